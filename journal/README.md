@@ -68,6 +68,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 
 - [What a client can make a node hold](http-door.md): unsent frames are counted, and a connection that leaves one unread is closed.
 - [Tokens](tokens.md): tokens are signed with public-key cryptography, verified once, and cached.
+- [Tenants](tenants.md): settings and usage are streams of the cluster's own, and nodes share a limit by reporting their use of it.
 - [Browsers](browsers.md): stored pages are sandboxed, caches vary by token, and a node without tokens admits only loopback origins.
 - [Offsets](offsets.md): a record's number is the first half of an offset, since a client does arithmetic on the second.
 - [Event IDs](event-ids.md): each SSE data event has an ID, so that an `EventSource` resumes by itself.

@@ -4,13 +4,15 @@
 //! in a [`ClientPool`], and meanwhile the node reads no more from the client that sent it. The
 //! request is refused only if its client would give up before the wait is over ([`Patience`]).
 //!
-//! There are no quotas. A single tenant may use most of the node, and gives way when another comes.
+//! No quota is needed for that: a single tenant may use most of the node, and gives way when another
+//! comes. An operator may still set limits, and a request then waits for its [`RateLimiter`] too.
 
 mod client_pool;
 mod eviction;
 mod patience;
 mod pool;
 mod queue;
+mod rate_limiter;
 mod scheduler;
 mod tenant;
 mod timing;
@@ -24,6 +26,7 @@ pub use eviction::Holder;
 pub use patience::Patience;
 pub use pool::{MemoryPermit, MemoryPool, Priority};
 pub use queue::{FairPermit, FairQueue, Flow, QueuePlace};
+pub use rate_limiter::RateLimiter;
 pub use scheduler::{LongWork, Scheduler, cost};
 pub use tenant::{Tenant, TenantKey};
 pub use timing::MIN_RETRY_AFTER_S;

@@ -38,6 +38,16 @@ pub const HOLDER_STALLED_AFTER: Duration = Duration::from_secs(1);
 /// A full queue takes seconds to drain, so trying sooner would gain nothing.
 pub const FULL_QUEUE_BACKOFF: Duration = Duration::from_millis(500);
 
+/// For how long a limit on a rate can be saved up, and then used at once.
+pub const RATE_LIMIT_BURST: Duration = Duration::from_secs(1);
+
+/// The shortest sleep of a waiter for a limit on a rate. Under a high limit, many waiters then share
+/// one timer.
+pub const SHORTEST_RATE_LIMIT_SLEEP: Duration = Duration::from_millis(1);
+
+/// The longest sleep of such a waiter, so that it notices when the limit is raised.
+pub const LONGEST_RATE_LIMIT_SLEEP: Duration = Duration::from_millis(500);
+
 // A round of eviction is seen to have worked before the next one begins.
 const _: () = assert!(GRANT_INTERVAL.as_millis() < EVICTION_INTERVAL.as_millis());
 // A client that waits outlasts the stalled holder whose memory it needs.

@@ -12,6 +12,8 @@ pub const MAINTAIN_DIRECTORY_EVERY: Duration = Duration::from_millis(100);
 /// How often the files of keys and certificates are read. `--auth-keys` promises that a change takes
 /// effect within seconds.
 pub const RELOAD_FILES_EVERY: Duration = Duration::from_secs(1);
+/// The timeout of one request to an identity provider.
+pub const FETCH_PROVIDER_KEYS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The timeout of a TLS handshake with a peer, so that a silent caller does not keep its place.
 pub const PEER_TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);

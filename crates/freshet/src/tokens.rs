@@ -53,9 +53,21 @@ pub struct TokenFlags {
     /// May read, tail and list these: `a/` is all under a, `a` is those and a itself, '*' is all
     #[arg(long, value_name = "SCOPE", group = "grant")]
     read: Vec<Scope>,
-    /// May create, append to, close, trim and delete these
+    /// May do all that --append, --trim, --delete and --fork allow to these, and use any producer's ID
     #[arg(long, value_name = "SCOPE", group = "grant")]
     write: Vec<Scope>,
+    /// May create, append to and close these. Its producer IDs are its subject's own
+    #[arg(long, value_name = "SCOPE", group = "grant")]
+    append: Vec<Scope>,
+    /// May drop the oldest records of these
+    #[arg(long, value_name = "SCOPE", group = "grant")]
+    trim: Vec<Scope>,
+    /// May delete these
+    #[arg(long, value_name = "SCOPE", group = "grant")]
+    delete: Vec<Scope>,
+    /// May create these as forks of streams that it may read
+    #[arg(long, value_name = "SCOPE", group = "grant")]
+    fork: Vec<Scope>,
     /// May use the admin port
     #[arg(long, group = "grant")]
     admin: bool,
@@ -100,14 +112,15 @@ impl KeyCommand {
 
 impl TokenFlags {
     pub fn run(self) -> anyhow::Result<()> {
-        let Self { read, write, admin, metrics, subject, expires_in, signing } = self;
-        let key = signing.read()?;
+        let Self { read, write, append, trim, delete, fork, admin, metrics, .. } = self;
+        let key = self.signing.read()?;
         let kid = public_half(&key)?.common.key_id;
+        let now = jsonwebtoken::get_current_timestamp();
         let claims = TokenClaims {
-            expires_unix_s: jsonwebtoken::get_current_timestamp()
-                .saturating_add(expires_in.as_secs()),
-            subject,
-            grant: Grant { read, write, admin, metrics },
+            issued_unix_s: Some(now),
+            expires_unix_s: now.saturating_add(self.expires_in.as_secs()),
+            subject: self.subject,
+            grant: Grant { read, write, append, trim, delete, fork, admin, metrics },
         };
         let header = Header { kid, ..Header::new(Algorithm::EdDSA) };
         println!("{}", jsonwebtoken::encode(&header, &claims, &key)?);

@@ -1,8 +1,10 @@
 //! The errors of both ports, and the status and headers that each is answered with.
 
 use std::fmt::Display;
+use std::time::Duration;
 
 use axum::response::IntoResponse;
+use freshet_admission::Patience;
 use freshet_core::stream::{Refusal, Shortage};
 use http::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, Response, StatusCode};
@@ -20,6 +22,8 @@ pub enum ApiError {
     MethodNotAllowed { allowed: &'static str },
     /// The node refused the operation.
     Refused(Refusal),
+    /// The token's subject has reached its limit on this `unit`, and would have had to wait so long.
+    OverLimit { unit: &'static str, wait: Duration },
 }
 
 impl ApiError {
@@ -103,6 +107,13 @@ impl From<ApiError> for ResponseBuilder {
                 (ResponseBuilder::new(status).static_header(WWW_AUTHENTICATE, "Bearer"), message)
             }
             ApiError::Status(status, message) => (ResponseBuilder::new(status), message),
+            ApiError::OverLimit { unit, wait } => {
+                let response = ResponseBuilder::new(StatusCode::TOO_MANY_REQUESTS)
+                    .number(RETRY_AFTER, Patience::GivesUp.retry_after_s(wait).into())
+                    .static_header(FRESHET_OUTCOME, "refused")
+                    .static_header(FRESHET_REFUSAL_REASON, "limit");
+                (response, format!("the token's subject is at its limit on {unit}"))
+            }
             ApiError::Refused(refusal) => {
                 freshet_metrics::count_refusal(&refusal);
                 (response_for(&refusal), refusal.to_string())

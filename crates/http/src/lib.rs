@@ -8,7 +8,8 @@
 //! 4. `streams` (the Durable Streams protocol) or `batch` (the batch calls) calls the node. For an
 //!    append, start at `streams/append.rs`.
 //!
-//! `admin` is the other port, over the same `transport` and `auth`.
+//! `admin` is the other port, over the same `transport` and `auth`. `tenancy` keeps each subject's
+//! limits, revocations and usage.
 
 mod admin;
 mod auth;
@@ -24,15 +25,17 @@ mod records;
 mod response;
 mod router;
 mod streams;
+mod tenancy;
 mod timing;
 mod transport;
 mod vectored;
 
 pub use admin::AdminServer;
 pub use auth::{
-    AllowedHosts, AllowedOrigins, BadHost, BadKeys, BadOrigin, BadScope, Grant, Keyring, Scope,
-    TokenClaims,
+    AllowedHosts, AllowedOrigins, BadGrantRule, BadHost, BadKeys, BadOrigin, BadScope, Grant,
+    GrantRule, IdentityProvider, Keyring, Scope, TokenClaims,
 };
 pub use port::Port;
 pub use router::{serve, serve_one};
+pub use tenancy::{SubjectLimits, Tenants, USAGE_STREAM, UsageRecord};
 pub use transport::{ConnectionExecutor, coalesce_wakeups};

@@ -16,20 +16,35 @@ use tokio_util::sync::CancellationToken;
 use crate::auth::{Access, AuthResult, Authentication, Authenticator, ConnectionAuthCache};
 use crate::error::ApiError;
 use crate::response::{ResponseBody, ResponseBuilder};
+use crate::tenancy::Account;
 use crate::timing::PREFLIGHT_MAX_AGE_S;
-use crate::transport::{self, ConnectionHandler, RequestContext, RequestHandler, Upload};
-use crate::{AllowedHosts, AllowedOrigins, Port, batch, openapi, streams};
+use crate::transport::{
+    self, ConnectionHandler, CountedConnection, RequestContext, RequestHandler, Upload,
+};
+use crate::{AllowedHosts, AllowedOrigins, Port, batch, openapi, streams, tenancy};
 
 /// Serves clients until `closing` is cancelled, and then until their requests are answered.
 pub async fn serve(port: Port, node: Node, closing: CancellationToken) {
     let Port { listener, tls, keyring, origins, hosts } = port;
     let cache_bytes = node.config().token_cache_bytes();
+    let tenants = keyring.as_ref().and_then(|keyring| keyring.tenants());
     let auth_cache = ConnectionAuthCache::new(
         keyring.map(|it| Authenticator::new(it, node.tenant_key(), cache_bytes)),
     );
     let admission = node.admission().clone();
-    let router = ClientRouter { node, auth_cache, origins, hosts, is_encrypted: tls.is_some() };
-    transport::serve(listener, tls, router, admission, closing).await;
+    let router = ClientRouter {
+        node: node.clone(),
+        auth_cache,
+        connection: CountedConnection::default(),
+        origins,
+        hosts,
+        is_encrypted: tls.is_some(),
+    };
+    let serving = transport::serve(listener, tls, router, admission, closing.clone());
+    match tenants {
+        Some(tenants) => tenancy::keep_accounts(tenants, node, closing, serving).await,
+        None => serving.await,
+    }
 }
 
 /// Serves one connection that no listener has accepted, without authentication, until it ends. The
@@ -39,6 +54,7 @@ pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
     let router = ClientRouter {
         node,
         auth_cache: ConnectionAuthCache::new(None),
+        connection: CountedConnection::default(),
         origins: AllowedOrigins::Any,
         hosts: AllowedHosts::Any,
         is_encrypted: false,
@@ -51,6 +67,7 @@ pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
 struct ClientRouter {
     node: Node,
     auth_cache: ConnectionAuthCache,
+    connection: CountedConnection,
     origins: AllowedOrigins,
     hosts: AllowedHosts,
     is_encrypted: bool,
@@ -81,6 +98,17 @@ impl ClientRouter {
         }
         let access = access?;
         Ok((route(head, &access, self.is_encrypted)?, access))
+    }
+
+    /// Counts the connection and the request against the account, and waits for the account's limits.
+    async fn pay(
+        &self,
+        account: &Arc<Account>,
+        context: &RequestContext,
+        declared_bytes: Option<u64>,
+        is_read: bool,
+    ) -> Result<(), ApiError> {
+        context.pay_for_request(self.connection.count_for(account)?, declared_bytes, is_read).await
     }
 }
 
@@ -165,7 +193,7 @@ impl RequestHandler for ClientRouter {
         upload: Upload,
     ) -> impl Future<Output = Response<ResponseBody>> + Send + 'static {
         let stopwatch = Stopwatch::start(call_kind(&head));
-        let (route, access) = match router.get().admit(&head, auth) {
+        let (mut route, access) = match router.get().admit(&head, auth) {
             Ok((route, access)) => (Ok(route), access),
             Err(error) => (Err(error), Access::EVERYTHING),
         };
@@ -174,6 +202,15 @@ impl RequestHandler for ClientRouter {
         let is_head = head.method == Method::HEAD;
         async move {
             let node = &router.get().node;
+            if let Some(account) = access.account() {
+                let is_get = is_read && !is_head;
+                let paying = router.get().pay(account, &context, upload.declared_bytes(), is_get);
+                // Boxed, so that a request without an account carries no room for it. The wait may
+                // outlast the token.
+                if let Err(error) = Box::pin(paying).await.and_then(|()| access.check_unexpired()) {
+                    route = Err(error);
+                }
+            }
             let response = match route {
                 Ok(ParsedRequest::Stream(parsed)) => {
                     parsed.respond(upload, &access, node, &context).await

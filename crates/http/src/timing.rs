@@ -4,6 +4,44 @@ use std::time::Duration;
 
 use freshet_admission::Patience;
 
+// Tokens and tenants.
+
+/// How far ahead of this node's clock the clock of a token's issuer may be, as it may for `nbf`.
+pub const ISSUER_CLOCK_LEEWAY: Duration = Duration::from_secs(60);
+
+/// The least time between two fetches of an identity provider's keys. Anybody can make a node want
+/// them, by sending a token that names an unknown key.
+pub const PROVIDER_KEYS_FRESH_FOR: Duration = Duration::from_secs(2);
+
+/// How often those keys are fetched in any case, so that one which is withdrawn is retired here too.
+pub const REFETCH_PROVIDER_KEYS_EVERY: Duration = Duration::from_secs(60);
+
+/// How long a node sleeps after a call for one of the cluster's own streams has failed.
+pub const SYSTEM_STREAM_RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// How long a stored change of a subject's settings may take to come back to the node that made it.
+/// A tail is promised its records within that time.
+pub const APPLY_SETTINGS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How often a node reports its use of the subjects' limits. A subject that begins on many nodes at
+/// once can pass its limit for about two of these intervals.
+pub const REPORT_LIMITS_EVERY: Duration = Duration::from_secs(1);
+
+/// How long such a report counts unless another follows. It outlasts one that is lost.
+pub const LIMIT_REPORT_LASTS: Duration = Duration::from_secs(3);
+
+/// The retention of those reports, in seconds. Nobody reads an old one.
+pub const LIMIT_REPORTS_KEPT_S: u64 = 600;
+
+/// How often a node records its tenants' usage, and so how much of it a crash can lose.
+pub const RECORD_USAGE_EVERY: Duration = Duration::from_secs(10);
+
+/// How long a node that is leaving tries to record the last of the usage.
+pub const LAST_USAGE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The retention of the usage, in seconds. It leaves a quarter's bills time to be disputed.
+pub const USAGE_KEPT_S: u64 = 180 * 86_400;
+
 // Accepting and closing connections.
 
 /// How long a client has for its TLS handshake. It allows for a few retransmissions on a bad

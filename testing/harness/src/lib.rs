@@ -27,6 +27,7 @@ pub use cluster::inspect::{Gauges, Verification};
 pub use cluster::{Cluster, ClusterOptions, EVERY_NODE_A_WRITER};
 pub use cores::{Cores, Pinning};
 pub use network::{Direction, Link};
+pub use port::Port;
 pub use silence::{Silence, SilentHost};
 pub use sql::{Backup, Postgres};
 pub use state::{NodeState, State};

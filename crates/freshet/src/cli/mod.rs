@@ -12,6 +12,7 @@ mod output;
 mod read;
 mod records;
 mod streams;
+mod tenants;
 
 use std::process::ExitCode;
 
@@ -57,6 +58,10 @@ pub enum ClientCommand {
     Rm(streams::RemoveFlags),
     /// See the nodes, and say where shards go
     Cluster(cluster::ClusterFlags),
+    /// Set a subject's limits, or revoke its tokens
+    Tenant(tenants::TenantFlags),
+    /// Show what each subject has used in a period, for billing
+    Usage(tenants::UsageFlags),
 }
 
 pub fn run(command: ClientCommand) -> ExitCode {
@@ -87,6 +92,8 @@ impl ClientCommand {
             Self::Trim(flags) => streams::trim(flags).await,
             Self::Rm(flags) => streams::remove(flags).await,
             Self::Cluster(flags) => cluster::run(flags).await,
+            Self::Tenant(flags) => tenants::tenant(flags).await,
+            Self::Usage(flags) => tenants::usage(flags).await,
         }
     }
 }

@@ -33,7 +33,7 @@ pub struct ReadFlags {
     stream: StreamFlags,
 }
 
-fn since(text: &str) -> Result<Timestamp, &'static str> {
+pub fn since(text: &str) -> Result<Timestamp, &'static str> {
     let Ok(ago) = humantime::parse_duration(text) else {
         return instant(text).map_err(|_| "give a time such as 2030-01-31T12:00:00Z, or 15m");
     };

@@ -1,15 +1,17 @@
 //! The flags for authentication and TLS, and how they are applied to the node's three ports.
 
 mod certificate;
+mod oidc;
 mod peers;
 mod watch;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use clap::{Args, ValueEnum};
+use clap::{ArgGroup, Args, ValueEnum};
 use freshet_host::{Network, Tcp};
 use freshet_http::{AllowedHosts, AllowedOrigins, Keyring, Port};
 use freshet_node::NodeConfig;
@@ -17,15 +19,24 @@ use rustls::pki_types::ServerName;
 use tokio::net::TcpListener;
 
 use self::certificate::Certificate;
+use self::oidc::OidcFlags;
 use self::watch::watch;
 
 #[derive(Args)]
-#[command(next_help_heading = "Security")]
+#[command(next_help_heading = "Security", group(ArgGroup::new("authentication").multiple(true)))]
 pub struct SecurityFlags {
     /// Ask every request for a token signed by one of these keys (see `freshet key`). Changes to
     /// the file take effect within seconds
-    #[arg(long, env = "FRESHET_AUTH_KEYS", value_name = "FILE")]
+    #[arg(long, env = "FRESHET_AUTH_KEYS", value_name = "FILE", group = "authentication")]
     auth_keys: Option<PathBuf>,
+    /// End every token this long after it was issued, whatever its own expiry
+    #[arg(long, env = "FRESHET_MAX_TOKEN_LIFETIME", value_name = "TIME")]
+    #[arg(value_parser = humantime::parse_duration, requires = "authentication")]
+    max_token_lifetime: Option<Duration>,
+    /// Record each subject's usage, and enforce its limits and revocations (see `freshet tenant`).
+    /// Give it to every node or to none
+    #[arg(long, env = "FRESHET_TENANTS", requires = "authentication")]
+    tenants: bool,
     /// Listen beyond loopback without --auth-keys. Whoever reaches a port can do anything
     #[arg(long, env = "FRESHET_ALLOW_ANONYMOUS")]
     allow_anonymous: bool,
@@ -56,6 +67,9 @@ pub struct SecurityFlags {
     #[arg(long, env = "FRESHET_PEER_NAME", value_name = "NAME", requires = "tls_cert")]
     #[arg(value_parser = peers::server_name)]
     peer_name: Option<ServerName<'static>>,
+
+    #[command(flatten)]
+    oidc: OidcFlags,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -71,11 +85,15 @@ impl SecurityFlags {
     pub fn check_exposure(&self, flag: &str, address: SocketAddr) -> anyhow::Result<()> {
         let is_private = address.ip().to_canonical().is_loopback();
         ensure!(
-            is_private || self.auth_keys.is_some() || self.allow_anonymous,
+            is_private || self.requires_tokens() || self.allow_anonymous,
             "{flag} {address} would let in anybody who can reach it; \
              give --auth-keys (see `freshet key new --help`), or --allow-anonymous"
         );
         Ok(())
+    }
+
+    fn requires_tokens(&self) -> bool {
+        self.auth_keys.is_some() || self.oidc.is_given()
     }
 
     pub fn scheme(&self, kind: PortKind) -> &'static str {
@@ -88,11 +106,7 @@ impl SecurityFlags {
 
     /// Reads the files, and goes on watching them.
     pub fn load(&self) -> anyhow::Result<PortSecurity<'_>> {
-        let keyring = self.auth_keys.clone().map(|keys| {
-            let keyring = Arc::<Keyring>::default();
-            let watched = keyring.clone();
-            watch([keys], move |[keys]| Ok(watched.trust(keys)?)).map(|()| keyring)
-        });
+        let keyring = self.requires_tokens().then(|| self.load_keyring());
         let pair = self.tls_cert.clone().zip(self.tls_key.clone());
         let certificate = pair.map(|(chain, key)| Certificate::watch(chain, key));
         Ok(PortSecurity {
@@ -100,6 +114,16 @@ impl SecurityFlags {
             keyring: keyring.transpose()?,
             certificate: certificate.transpose()?,
         })
+    }
+
+    fn load_keyring(&self) -> anyhow::Result<Arc<Keyring>> {
+        let tenants = self.tenants.then(Arc::default);
+        let keyring = Arc::new(Keyring::new(self.oidc.start()?, self.max_token_lifetime, tenants));
+        if let Some(keys) = self.auth_keys.clone() {
+            let watched = keyring.clone();
+            watch([keys], move |[keys]| Ok(watched.trust(keys)?))?;
+        }
+        Ok(keyring)
     }
 }
 

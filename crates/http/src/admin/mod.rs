@@ -7,11 +7,12 @@ mod handler;
 mod handoffs;
 mod state;
 mod status;
+mod tenants;
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::Router;
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post, put};
 use freshet_node::Node;
 use http::StatusCode;
 
@@ -42,8 +43,15 @@ impl AdminServer {
             .route("/weigh/{node_epoch}/{weight}", post(commands::weigh))
             .route("/pin/{shard}/{node_epoch}", post(commands::pin))
             .route("/unpin/{shard}", post(commands::unpin))
+            .route("/tenants", get(tenants::list))
+            .route("/tenants/{subject}", delete(tenants::forget))
+            .route("/tenants/{subject}/limits", put(tenants::limit))
+            .route("/tenants/{subject}/revoke", post(tenants::revoke))
+            .route("/tenants/{subject}/suspend", post(tenants::suspend))
+            .route("/tenants/{subject}/resume", post(tenants::resume))
             .fallback((StatusCode::NOT_FOUND, NO_SUCH_PATH));
-        handler::serve(port, routes.with_state(self.0)).await;
+        let tenants = port.keyring.as_ref().and_then(|keyring| keyring.tenants());
+        handler::serve(port, routes.with_state(AdminState { tenants, ..self.0 })).await;
     }
 
     /// Provides the node once it has joined. Until then most routes answer 503.

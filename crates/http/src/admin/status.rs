@@ -20,6 +20,7 @@ pub async fn ready(State(admin): State<AdminState>) -> Result<String, ApiError> 
     if admin.leaving.load(Relaxed) {
         Err(ApiError::unavailable("the node is leaving"))
     } else if admin.node()?.is_ready() {
+        admin.tenants.is_some().then(|| admin.tenants()).transpose()?;
         Ok(match admin.node()?.database_silence().as_secs() {
             0 => "ready\n".to_owned(),
             seconds => format!("ready, but the database has not answered for {seconds} s\n"),

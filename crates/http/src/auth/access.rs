@@ -5,24 +5,35 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use aws_lc_rs::digest::{self, SHA256};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use freshet_admission::Tenant;
 use freshet_core::StreamName;
-use freshet_core::stream::Op;
+use freshet_core::stream::{Append, Op, ProducerId};
+use futures::future::OptionFuture;
 use http::header::{CACHE_CONTROL, VARY};
 use http::{HeaderValue, Response, StatusCode};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use super::grant::{Permissions, Right};
 use super::keys::VerifyingKey;
-use super::{Grant, Right};
 use crate::error::ApiError;
 use crate::response::ResponseBody;
+use crate::tenancy::{Account, SYSTEM_PREFIX};
 
 /// What a token allows, once its signature has been checked.
 pub(super) struct VerifiedToken {
+    /// It is 0 if the token does not say, so that every revocation of its subject covers it.
+    pub issued_unix_s: u64,
     pub expires_unix_s: u64,
-    pub grant: Grant,
+    /// It is empty if the token has none.
+    pub subject: Box<str>,
+    pub permissions: Permissions,
     pub tenant: Tenant,
+    /// `None` if the node keeps no accounts of tenants.
+    pub account: Option<Arc<Account>>,
     pub key: Arc<VerifyingKey>,
 }
 
@@ -32,8 +43,22 @@ pub(super) fn unix_time() -> Duration {
 }
 
 impl VerifiedToken {
+    #[cfg(test)]
+    pub fn for_tests(key: Arc<VerifyingKey>, tenant: Tenant, expires: Duration) -> Arc<Self> {
+        Arc::new(Self {
+            issued_unix_s: 0,
+            expires_unix_s: expires.as_secs(),
+            subject: "".into(),
+            permissions: Permissions::default(),
+            tenant,
+            account: None,
+            key,
+        })
+    }
+
     /// The time until the token expires, or a message for the client if it is no longer valid.
     pub fn time_left_at(&self, now: Duration) -> Result<Duration, &'static str> {
+        self.account.as_ref().map_or(Ok(()), |account| account.check_token(self.issued_unix_s))?;
         match Duration::from_secs(self.expires_unix_s).checked_sub(now) {
             _ if self.key.is_retired() => Err("the token's key was retired; get a new token"),
             left => left.ok_or("the token has expired; get a new one"),
@@ -67,6 +92,8 @@ impl PresentedToken {
     async fn invalidated(self: Arc<Self>) -> ApiError {
         let retirement = self.key_retirement.get_or_init(|| self.verified.key.retirement());
         loop {
+            let account = self.verified.account.as_ref();
+            let revocation = OptionFuture::from(account.map(|it| it.next_revocation()));
             let left = match self.time_left() {
                 Ok(left) => left,
                 Err(error) => return error,
@@ -77,6 +104,7 @@ impl PresentedToken {
                 biased;
                 () = poll_fn(check) => {}
                 () = retirement.cancelled() => {}
+                Some(()) = revocation => {}
                 () = sleep(left) => {}
             }
         }
@@ -92,21 +120,41 @@ impl Access {
     /// The permissions of every request when authentication is off.
     pub const EVERYTHING: Self = Self(None);
 
+    /// The account of the token's subject, if the node keeps accounts.
+    pub fn account(&self) -> Option<&Arc<Account>> {
+        self.0.as_ref()?.verified.account.as_ref()
+    }
+
     pub fn may(&self, right: Right, name: &StreamName) -> Result<(), ApiError> {
-        self.require(
-            |grant| grant.scopes(right).iter().any(|scope| scope.covers(name)),
-            format_args!("{right} {name}"),
-        )
+        if right != Right::Read && name.as_str().starts_with(SYSTEM_PREFIX) {
+            let what = format_args!("use the admin port, since {name} is the cluster's own");
+            self.require(|rights| rights.admin, what)?;
+        }
+        self.require(|rights| rights.allow(right, name), format_args!("{right} {name}"))
     }
 
     pub fn may_perform(&self, name: &StreamName, op: &Op) -> Result<(), ApiError> {
-        self.may(if op.is_change() { Right::Write } else { Right::Read }, name)
+        self.may(Right::needed_for(op), name)
+    }
+
+    /// Moves the op's producer into a namespace of the token's subject, unless the token has the whole
+    /// right to write. Otherwise one writer could fence another, or have its appends dropped as
+    /// duplicates, by using that writer's producer ID.
+    pub fn confine_producer(&self, name: &StreamName, op: &mut Op) {
+        if let Some(PresentedToken { verified, .. }) = self.0.as_deref()
+            && let Op::Append(append) | Op::Import(append) = op
+            && let Append { stamp: Some(stamp), .. } = append
+            && !verified.permissions.allow(Right::Write, name)
+        {
+            stamp.producer = confined_producer(&verified.subject, &stamp.producer);
+        }
     }
 
     /// Requires the right to read every name that begins with `prefix`. Filtering the listing
     /// instead would still reveal the hidden streams, by where the pages end.
     pub fn may_list(&self, prefix: &str) -> Result<(), ApiError> {
-        let allows = |grant: &Grant| grant.read.iter().any(|scope| scope.covers_all_with(prefix));
+        let allows =
+            |rights: &Permissions| rights.scopes(Right::Read).any(|it| it.covers_all_with(prefix));
         let instead = "or list under a prefix that this one may read, such as chats/ with its /";
         match prefix {
             "" => self.require(allows, format_args!("read every stream, {instead}")),
@@ -115,27 +163,28 @@ impl Access {
     }
 
     pub fn may_administer(&self) -> Result<(), ApiError> {
-        self.require(|grant| grant.admin, format_args!("use the admin port"))
+        self.require(|rights| rights.admin, format_args!("use the admin port"))
     }
 
     pub fn may_scrape(&self) -> Result<(), ApiError> {
-        self.require(|grant| grant.metrics || grant.admin, format_args!("see the metrics"))
+        self.require(|rights| rights.metrics || rights.admin, format_args!("see the metrics"))
     }
 
     /// Requires a token that is not limited to one tenant's names. The cluster map includes the
     /// hash seed, with which a tenant could choose names that all fall in one shard.
     pub fn may_see_map(&self) -> Result<(), ApiError> {
-        let is_no_tenant =
-            |grant: &Grant| grant.admin || grant.write.iter().any(|it| it.covers_all_with(""));
+        let is_no_tenant = |rights: &Permissions| {
+            rights.admin || rights.scopes(Right::Append).any(|it| it.covers_all_with(""))
+        };
         self.may_list("").or_else(|_| self.require(is_no_tenant, format_args!("use all streams")))
     }
 
     fn require(
         &self,
-        allows: impl FnOnce(&Grant) -> bool,
+        allows: impl FnOnce(&Permissions) -> bool,
         what: std::fmt::Arguments,
     ) -> Result<(), ApiError> {
-        if self.0.as_ref().is_none_or(|presented| allows(&presented.verified.grant)) {
+        if self.0.as_ref().is_none_or(|presented| allows(&presented.verified.permissions)) {
             return Ok(());
         }
         Err(ApiError::new(StatusCode::FORBIDDEN, format_args!("use a token that may {what}")))
@@ -147,8 +196,8 @@ impl Access {
         self.0.as_ref().map_or(Ok(()), |presented| presented.time_left().map(drop))
     }
 
-    /// Resolves when the token expires or its key is retired, and never if there is no token. Every
-    /// live read must end when this resolves.
+    /// Resolves when the token expires, is revoked or its key is retired, and never if there is no
+    /// token. Every live read must end when this resolves.
     pub fn invalidated(&self) -> impl Future<Output = ApiError> + use<> {
         // Boxed, so that requests without a token do not carry room for a timer.
         let invalidated = self.0.clone().map(|presented| Box::pin(presented.invalidated()));
@@ -185,6 +234,15 @@ impl Access {
     }
 }
 
+/// The ID under which a subject's producer is stored: 128 bits of the SHA-256 of both.
+fn confined_producer(subject: &str, producer: &ProducerId) -> ProducerId {
+    let mut hash = digest::Context::new(&SHA256);
+    hash.update(&(subject.len() as u64).to_be_bytes());
+    hash.update(subject.as_bytes());
+    hash.update(producer.as_str().as_bytes());
+    ProducerId::new(&URL_SAFE_NO_PAD.encode(&hash.finish().as_ref()[..16])).expect("it is short")
+}
+
 #[cfg(test)]
 mod tests {
     use std::pin::pin;
@@ -197,10 +255,8 @@ mod tests {
     const HOUR: Duration = Duration::from_secs(3600);
 
     fn access(key: Arc<VerifyingKey>, lifetime: Duration) -> Access {
-        let expires_unix_s = (unix_time() + lifetime).as_secs();
-        let grant = Grant::default();
-        let verified = VerifiedToken { expires_unix_s, grant, tenant: Tenant::DEFAULT, key };
-        Access(Some(PresentedToken::new(b"", verified.into()).into()))
+        let verified = VerifiedToken::for_tests(key, Tenant::DEFAULT, unix_time() + lifetime);
+        Access(Some(PresentedToken::new(b"", verified).into()))
     }
 
     #[tokio::test(start_paused = true)]

@@ -10,29 +10,14 @@ use freshet_admission::{Tenant, TenantKey};
 use http::Method;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
 use super::access::{PresentedToken, VerifiedToken, unix_time};
 use super::cache::{TokenCache, TokenDigest};
-use super::keys::KeySet;
-use super::{Access, BadKeys};
+use super::{Access, Keyring};
 use crate::error::ApiError;
 
 const MAX_TOKEN_BYTES: usize = 4 << 10;
-
-/// The public keys whose tokens are accepted, which can be replaced while the node runs. It starts
-/// empty.
-#[derive(Default)]
-pub struct Keyring {
-    keys: RwLock<KeySet>,
-}
-
-impl Keyring {
-    /// From now on trusts the keys in this JSON Web Key Set, and only those.
-    pub fn trust(&self, key_set: &[u8]) -> Result<(), BadKeys> {
-        self.keys.write().replace(key_set)
-    }
-}
 
 /// Verifies the tokens of one port, and caches the results.
 pub struct Authenticator {
@@ -61,13 +46,7 @@ impl Authenticator {
             return Ok(cached);
         }
         *missed_cache = true;
-        let (claims, key) =
-            self.keyring.keys.read().verify(token).map_err(ApiError::unauthorized)?;
-        let tenant = claims.subject.map_or(Tenant::DEFAULT, |it| self.tenant_key.tenant_of(&it));
-        // The copy has none of the spare capacity that parsing left.
-        let grant = claims.grant.clone();
-        let expires_unix_s = claims.expires_unix_s;
-        let verified = Arc::new(VerifiedToken { expires_unix_s, grant, tenant, key });
+        let verified = Arc::new(self.keyring.verify(token, &self.tenant_key, now)?);
         self.cache.insert(digest, verified.clone(), now);
         Ok(verified)
     }
@@ -147,7 +126,7 @@ impl ConnectionAuthCache {
             }
         };
         presented.time_left()?;
-        if in_header.is_none() && !presented.verified.grant.only_reads() {
+        if in_header.is_none() && !presented.verified.permissions.only_read() {
             let advice = "URLs end up in logs, so put only a token that can only read in one";
             return Err(ApiError::unauthorized(advice));
         }

@@ -16,6 +16,7 @@ use indexmap::IndexMap;
 use parking_lot::RwLock;
 
 use super::access::VerifiedToken;
+use crate::tenancy::Account;
 use crate::timing::TOKEN_STALE_AFTER;
 
 /// The number of parts of the cache. Each has its own lock, and is small enough to be rehashed
@@ -23,7 +24,7 @@ use crate::timing::TOKEN_STALE_AFTER;
 const SHARDS: usize = 16;
 /// The number of entries from which a victim is chosen.
 const SAMPLES: usize = 8;
-/// The memory that an entry takes besides its token's grant, if the hash tables are half empty.
+/// The memory that an entry takes besides its token's rights and account, if the hash tables are half empty.
 const ENTRY_BYTES: usize = 256;
 
 /// A token's SHA-256, which is a tenth of its size and is no secret.
@@ -117,7 +118,9 @@ impl CacheShard {
 
 impl CachedToken {
     fn bytes(&self) -> usize {
-        ENTRY_BYTES + self.token.grant.heap_bytes()
+        let VerifiedToken { subject, permissions, account, .. } = &*self.token;
+        let account_bytes = account.as_deref().map_or(0, Account::bytes);
+        ENTRY_BYTES + subject.len() + permissions.heap_bytes() + account_bytes
     }
 
     fn is_stale(&self, now: Duration) -> bool {
@@ -131,7 +134,6 @@ mod tests {
     use std::ops::Range;
 
     use super::*;
-    use crate::Grant;
     use crate::auth::keys::VerifyingKey;
 
     const CAPACITY: u32 = 4000;
@@ -144,12 +146,8 @@ mod tests {
 
     /// Presents the tenant's tokens of these numbers in turn, and counts the misses.
     fn present(cache: &TokenCache, tenant: u64, numbers: Range<u32>, now: Duration) -> usize {
-        let token = Arc::new(VerifiedToken {
-            expires_unix_s: (now + LIFETIME).as_secs(),
-            grant: Grant::default(),
-            tenant: Tenant::from_hash(tenant),
-            key: VerifyingKey::for_tests(),
-        });
+        let key = VerifyingKey::for_tests();
+        let token = VerifiedToken::for_tests(key, Tenant::from_hash(tenant), now + LIFETIME);
         let digests = numbers.map(|n| TokenDigest::of(format!("{tenant}.{n}").as_bytes()));
         let misses = digests.filter(|&digest| cache.get(digest, now).is_none());
         misses.map(|digest| cache.insert(digest, token.clone(), now)).count()

@@ -1,12 +1,13 @@
-//! What a token allows: reading and writing under prefixes of names, the admin port, and metrics.
+//! What a token allows: rights under prefixes of names, the admin port, and metrics.
 
 use std::fmt;
 use std::str::FromStr;
 
 use freshet_core::StreamName;
+use freshet_core::stream::Op;
 use serde::{Deserialize, Serialize};
 
-/// The rights in a token. No right implies another, except that an admin may see the metrics.
+/// The rights in a token, as its `freshet` claim states them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Grant {
@@ -14,34 +15,47 @@ pub struct Grant {
     pub read: Vec<Scope>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub write: Vec<Scope>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub append: Vec<Scope>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub trim: Vec<Scope>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub delete: Vec<Scope>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub fork: Vec<Scope>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub admin: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub metrics: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Something that may be done to streams.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Right {
     Read,
+    /// All of the rights below, and the use of any producer's ID.
     Write,
+    /// Creating a stream, appending to it, and closing it.
+    Append,
+    Trim,
+    Delete,
+    /// Creating a stream as a fork of another.
+    Fork,
 }
 
-impl Grant {
-    pub(super) fn scopes(&self, right: Right) -> &[Scope] {
-        match right {
-            Right::Read => &self.read,
-            Right::Write => &self.write,
+impl Right {
+    pub(super) fn needed_for(op: &Op) -> Self {
+        match op {
+            Op::Read(_) | Op::Inspect => Self::Read,
+            Op::Create(_) | Op::Append(_) | Op::Import(_) => Self::Append,
+            Op::Trim { .. } => Self::Trim,
+            Op::Delete => Self::Delete,
         }
     }
 
-    /// The memory that the scopes take, with the allocator's rounding.
-    pub(super) fn heap_bytes(&self) -> usize {
-        let scopes = self.read.iter().chain(&self.write);
-        scopes.map(|scope| (size_of::<Scope>() + scope.0.len()).next_multiple_of(32)).sum()
-    }
-
-    pub(super) fn only_reads(&self) -> bool {
-        self.write.is_empty() && !self.admin
+    fn includes(self, needed: Self) -> bool {
+        self == needed || self == Self::Write && needed != Self::Read
     }
 }
 
@@ -50,7 +64,58 @@ impl fmt::Display for Right {
         f.write_str(match self {
             Self::Read => "read",
             Self::Write => "write",
+            Self::Append => "append to",
+            Self::Trim => "trim",
+            Self::Delete => "delete",
+            Self::Fork => "create the fork",
         })
+    }
+}
+
+/// The rights of a verified token, whether they come from a [`Grant`] or from the claims of an
+/// identity provider.
+#[derive(Debug, Default)]
+pub(super) struct Permissions {
+    pub scopes: Box<[(Right, Scope)]>,
+    pub admin: bool,
+    pub metrics: bool,
+}
+
+impl From<Grant> for Permissions {
+    fn from(Grant { read, write, append, trim, delete, fork, admin, metrics }: Grant) -> Self {
+        let by_right = [
+            (Right::Read, read),
+            (Right::Write, write),
+            (Right::Append, append),
+            (Right::Trim, trim),
+            (Right::Delete, delete),
+            (Right::Fork, fork),
+        ];
+        let scopes = by_right
+            .into_iter()
+            .flat_map(|(right, scopes)| scopes.into_iter().map(move |scope| (right, scope)));
+        Self { scopes: scopes.collect(), admin, metrics }
+    }
+}
+
+impl Permissions {
+    /// The scopes in which the token has this right.
+    pub fn scopes(&self, needed: Right) -> impl Iterator<Item = &Scope> {
+        self.scopes.iter().filter(move |(held, _)| held.includes(needed)).map(|(_, scope)| scope)
+    }
+
+    pub fn allow(&self, right: Right, name: &StreamName) -> bool {
+        self.scopes(right).any(|scope| scope.covers(name))
+    }
+
+    /// The memory that the scopes take, with the allocator's rounding.
+    pub fn heap_bytes(&self) -> usize {
+        let bytes = |entry: &(Right, Scope)| size_of_val(entry) + entry.1.0.len();
+        self.scopes.iter().map(|entry| bytes(entry).next_multiple_of(32)).sum()
+    }
+
+    pub fn only_read(&self) -> bool {
+        self.scopes.iter().all(|&(right, _)| right == Right::Read) && !self.admin
     }
 }
 
@@ -60,7 +125,7 @@ impl fmt::Display for Right {
 /// A scope matches whole path segments, so `users/1` does not cover `users/12`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "String")]
-pub struct Scope(String);
+pub struct Scope(Box<str>);
 
 #[derive(Debug, thiserror::Error)]
 #[error("give a scope as a stream's name, a prefix that ends in `/`, or `*` alone for all streams")]
@@ -70,13 +135,13 @@ impl Scope {
     const ALL: &str = "*";
 
     pub(super) fn covers(&self, name: &StreamName) -> bool {
-        self.covers_all_with(name.as_str()) || self.0 == name.as_str()
+        self.covers_all_with(name.as_str()) || *self.0 == *name.as_str()
     }
 
     /// Whether every name that begins with `prefix` is in the scope.
     pub(super) fn covers_all_with(&self, prefix: &str) -> bool {
         let is_below = |rest: &str| self.0.ends_with('/') || rest.starts_with('/');
-        self.0 == Self::ALL || prefix.strip_prefix(&self.0).is_some_and(is_below)
+        *self.0 == *Self::ALL || prefix.strip_prefix(&*self.0).is_some_and(is_below)
     }
 }
 
@@ -88,7 +153,7 @@ impl TryFrom<String> for Scope {
     fn try_from(text: String) -> Result<Self, BadScope> {
         let name = text.strip_suffix('/').unwrap_or(&text);
         let is_valid = text == Self::ALL || StreamName::new(name).is_ok() && !name.ends_with('*');
-        is_valid.then_some(Self(text)).ok_or(BadScope)
+        is_valid.then(|| Self(text.into())).ok_or(BadScope)
     }
 }
 

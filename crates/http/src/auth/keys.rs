@@ -7,18 +7,22 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, JwkSet};
 use jsonwebtoken::{DecodingKey, Validation};
-use serde::{Deserialize, Serialize};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio_util::sync::CancellationToken;
 
-use super::Grant;
+use super::grant::{Grant, Permissions};
+use crate::error::ApiError;
 
 /// The `aud` claim that means this service. A token need not have the claim, but if it does, this
 /// must be among its values.
 const AUDIENCE: &str = "freshet";
 
-/// The claims of a token's JWT.
+/// The claims of a JWT that one of the cluster's own keys has signed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TokenClaims {
+    #[serde(rename = "iat", default, deserialize_with = "whole_seconds")]
+    pub issued_unix_s: Option<u64>,
     #[serde(rename = "exp")]
     pub expires_unix_s: u64,
     /// Names the tenant. Tokens with the same subject share one fair part of a busy node.
@@ -30,6 +34,20 @@ pub struct TokenClaims {
     pub grant: Grant,
 }
 
+/// Reads a time that may have a fraction, as RFC 7519 allows. Anything but a number counts as absent.
+fn whole_seconds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
+    Ok(serde_json::Value::deserialize(deserializer)?.as_f64().map(|seconds| seconds as u64))
+}
+
+/// What a token with a good signature says, whoever has issued it.
+pub(super) struct SignedRights {
+    pub issued_unix_s: Option<u64>,
+    pub expires_unix_s: u64,
+    pub subject: Option<String>,
+    pub permissions: Permissions,
+    pub key: Arc<VerifyingKey>,
+}
+
 /// Why a file of keys was rejected. The messages never quote the file, which may hold a secret.
 #[derive(Debug, thiserror::Error)]
 pub enum BadKeys {
@@ -37,6 +55,8 @@ pub enum BadKeys {
     Syntax(usize),
     #[error("key {0} in it is unusable, or has no `kid` of its own")]
     Key(usize),
+    #[error("it has no public key for signatures that has a `kid`")]
+    NoneUsable,
 }
 
 /// One trusted key. Tokens keep a reference to it, to see when it is retired.
@@ -51,15 +71,12 @@ pub(super) struct VerifyingKey {
 }
 
 impl VerifyingKey {
-    fn new(jwk: &Jwk) -> Option<Self> {
+    fn new(jwk: &Jwk, expected: &Validation) -> Option<Self> {
         let decoding = DecodingKey::from_jwk(jwk).ok()?;
+        let mut validation = expected.clone();
         // The algorithm comes from the key and not from the token's header, which prevents
         // algorithm confusion.
-        let mut validation = Validation::new_for_family(decoding.family());
-        validation.set_audience(&[AUDIENCE]);
-        // Expiry is not checked here, but at each use of the token, and with no leeway.
-        validation.validate_exp = false;
-        validation.validate_nbf = true;
+        validation.algorithms = Validation::new_for_family(decoding.family()).algorithms;
         let retirement = CancellationToken::new();
         Some(Self { jwk: jwk.clone(), decoding, validation, retired: false.into(), retirement })
     }
@@ -67,7 +84,26 @@ impl VerifyingKey {
     #[cfg(test)]
     pub fn for_tests() -> Arc<Self> {
         let jwk = serde_json::from_str(r#"{"kty": "oct", "k": "AAAA"}"#).unwrap();
-        Arc::new(Self::new(&jwk).unwrap())
+        Arc::new(Self::new(&jwk, &Validation::default()).unwrap())
+    }
+
+    /// Checks the token's signature, and returns its claims. An error never quotes the token, and is
+    /// `missing_claims` if the token lacks some.
+    pub fn verify<Claims: DeserializeOwned>(
+        &self,
+        token: &[u8],
+        missing_claims: &str,
+    ) -> Result<Claims, ApiError> {
+        match jsonwebtoken::decode(token, &self.decoding, &self.validation) {
+            Ok(token) => Ok(token.claims),
+            Err(error) => Err(ApiError::unauthorized(match error.kind() {
+                ErrorKind::ImmatureSignature => "the token is not valid yet",
+                ErrorKind::InvalidAudience => "the token is meant for another service",
+                ErrorKind::InvalidIssuer => "the token's `iss` is not the node's --oidc-issuer",
+                ErrorKind::Json(_) | ErrorKind::MissingRequiredClaim(_) => missing_claims,
+                _ => "the token's signature is wrong; get a new token",
+            })),
+        }
     }
 
     pub fn is_retired(&self) -> bool {
@@ -85,48 +121,64 @@ impl VerifyingKey {
     }
 }
 
-/// The trusted keys, by their `kid`.
-#[derive(Default)]
-pub(super) struct KeySet(HashMap<String, Arc<VerifyingKey>>);
+/// The trusted keys of one issuer.
+pub(super) struct KeySet {
+    by_id: HashMap<String, Arc<VerifyingKey>>,
+    /// What the claims of their tokens must be.
+    expected: Validation,
+}
 
 impl KeySet {
-    /// Trusts the keys of this set, and retires all others. After an error nothing has changed.
+    /// An empty set for the cluster's own keys.
+    pub fn own() -> Self {
+        let mut expected = Validation::default();
+        expected.set_audience(&[AUDIENCE]);
+        // Expiry is not checked here, but at each use of the token, and with no leeway.
+        expected.validate_exp = false;
+        expected.validate_nbf = true;
+        Self { by_id: HashMap::new(), expected }
+    }
+
+    /// An empty set for an identity provider's keys. Those also sign tokens for other services, so
+    /// the issuer and the audience are required.
+    pub fn of_provider(issuer: &str, audience: &str) -> Self {
+        let mut keys = Self::own();
+        keys.expected.set_issuer(&[issuer]);
+        keys.expected.set_audience(&[audience]);
+        keys.expected.set_required_spec_claims(&["exp", "iss", "aud"]);
+        keys
+    }
+
+    /// Trusts the keys of this JSON Web Key Set, as [`Self::replace_with`] does.
     pub fn replace(&mut self, key_set: &[u8]) -> Result<(), BadKeys> {
         let set: JwkSet =
             serde_json::from_slice(key_set).map_err(|error| BadKeys::Syntax(error.line()))?;
+        self.replace_with(&set.keys)
+    }
+
+    /// Trusts these keys, and retires all others. After an error nothing has changed.
+    pub fn replace_with(&mut self, keys: &[Jwk]) -> Result<(), BadKeys> {
         let mut next = HashMap::new();
-        for (jwk, number) in set.keys.iter().zip(1..) {
+        for (jwk, number) in keys.iter().zip(1..) {
             let id = jwk.common.key_id.clone().filter(|id| !next.contains_key(id));
             let id = id.ok_or(BadKeys::Key(number))?;
-            let kept = self.0.get(&id).filter(|key| key.jwk == *jwk).cloned();
-            let key = kept.or_else(|| VerifyingKey::new(jwk).map(Arc::new));
+            let kept = self.get(&id).filter(|key| key.jwk == *jwk);
+            let key = kept.or_else(|| VerifyingKey::new(jwk, &self.expected).map(Arc::new));
             next.insert(id, key.ok_or(BadKeys::Key(number))?);
         }
-        for (id, old) in std::mem::replace(&mut self.0, next) {
-            if !self.0.get(&id).is_some_and(|new| Arc::ptr_eq(new, &old)) {
+        for (id, old) in std::mem::replace(&mut self.by_id, next) {
+            if !self.by_id.get(&id).is_some_and(|new| Arc::ptr_eq(new, &old)) {
                 old.retire();
             }
         }
         Ok(())
     }
 
-    /// Checks the token's signature, and returns its claims and its key. The error is a message for
-    /// the client, and never quotes the token.
-    pub fn verify(&self, token: &[u8]) -> Result<(TokenClaims, Arc<VerifyingKey>), &'static str> {
-        let header = jsonwebtoken::decode_header(token)
-            .map_err(|_| "the token is not a signed JWT; make one with `freshet token`")?;
-        let key = (header.kid.and_then(|id| self.0.get(&id)))
-            .ok_or("the token's key is not one that this node trusts; get a new token")?;
-        match jsonwebtoken::decode(token, &key.decoding, &key.validation) {
-            Ok(token) => Ok((token.claims, key.clone())),
-            Err(error) => Err(match error.kind() {
-                ErrorKind::ImmatureSignature => "the token is not valid yet",
-                ErrorKind::InvalidAudience => "the token is meant for another service",
-                ErrorKind::Json(_) | ErrorKind::MissingRequiredClaim(_) => {
-                    "give the token the claims `exp` and `freshet`, as `freshet token` does"
-                }
-                _ => "the token's signature is wrong; get a new token",
-            }),
-        }
+    pub fn get(&self, id: &str) -> Option<Arc<VerifyingKey>> {
+        self.by_id.get(id).cloned()
+    }
+
+    pub fn unknown_key() -> ApiError {
+        ApiError::unauthorized("the token's key is not one that this node trusts; get a new token")
     }
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use freshet_admission::cost;
 use freshet_core::batch::{self, Routes};
 use freshet_core::feed::CommitRequest;
-use freshet_core::stream::Refusal;
+use freshet_core::stream::{Op, Refusal};
 use freshet_node::Node;
 use futures::StreamExt;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
@@ -101,7 +101,7 @@ impl BatchCall {
         };
         Ok(match self {
             Self::Batch(encoding, coding) => {
-                let items = encoding.items(&body)?;
+                let mut items = encoding.items(&body)?;
                 if let Some(memory) = &mut memory {
                     memory.resize(body.len() + size_of_val(&items[..]));
                 }
@@ -110,6 +110,9 @@ impl BatchCall {
                 check_each(&items, |item| {
                     records::check_sizes(&item.op, node.config().max_record_bytes)
                 })?;
+                items.iter_mut().for_each(|item| access.confine_producer(&item.name, &mut item.op));
+                let has_reads = items.iter().any(|item| matches!(item.op, Op::Read(_)));
+                context.pay_for_items(items.len(), has_reads).await?;
                 let _for_results = context.reserve_response(items.len() * RESULT_BYTES).await?;
                 let calls = submit(items, node, context).await?;
                 drop(memory);
@@ -124,6 +127,7 @@ impl BatchCall {
             Self::Tail(encoding) => {
                 let follows = encoding.follows(&body)?;
                 check_each(&follows, |follow| access.may(Right::Read, &follow.name))?;
+                context.pay_for_items(follows.len(), false).await?;
                 context.reserve_tails(follows.len()).await?;
                 context.acquire_cpu(cost::BATCH_ITEM * follows.len() as u32).await;
                 let frames = tail::frames(follows, encoding, node, context);

@@ -40,7 +40,11 @@ const ERRORS: &[(u16, &str, &str)] = &[
     (412, "The stream does not end at `Freshet-If-Next`.", "Stream-Next-Offset"),
     (413, "The body, or a record, is too large.", ""),
     (415, "The body is compressed, or of the wrong type.", ""),
-    (429, "The node is overloaded.", "Retry-After Freshet-Outcome Freshet-Refusal-Reason"),
+    (
+        429,
+        "The node is overloaded, or the subject is at a limit.",
+        "Retry-After Freshet-Outcome Freshet-Refusal-Reason",
+    ),
     (500, "Stored data is damaged.", ""),
     (503, "No owner answered in time.", "Retry-After Freshet-Outcome"),
     (507, "The store is a directory, and its disk is nearly full.", "Retry-After Freshet-Outcome"),

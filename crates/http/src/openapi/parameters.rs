@@ -75,7 +75,7 @@ const RESPONSE_HEADERS: &[Definition] = &[
     ("Freshet-Outcome", OneOf(&["refused", "unknown"]), "Whether anything may have changed."),
     (
         "Freshet-Refusal-Reason",
-        OneOf(&["cpu", "memory", "log", "link"]),
+        OneOf(&["cpu", "memory", "log", "link", "limit"]),
         "What the node is short of.",
     ),
     ("ETag", Text, "Weak if the response may be compressed."),

@@ -59,7 +59,12 @@ impl AppendRequest {
         let append = self
             .with_body(&receive(upload, access, context).await?, node.config().max_record_bytes)?;
         let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
-        match node.streams(context.requester()).call(name, Op::Append(append)).await? {
+        let call = {
+            let mut op = Op::Append(append);
+            access.confine_producer(&name, &mut op);
+            node.streams(context.requester()).call(name, op)
+        };
+        match call.await? {
             Answer::Appended(ack) => Ok(acknowledge(ack, producer_epoch)),
             _ => Err(ApiError::unexpected_answer()),
         }

@@ -61,7 +61,7 @@ impl StreamRequest {
         is_encrypted: bool,
     ) -> Result<Self, ApiError> {
         let name = StreamName::new(&notation::unescape(name)?).map_err(ApiError::bad_request)?;
-        access.may(if head.method.is_safe() { Right::Read } else { Right::Write }, &name)?;
+        access.may(right_needed_for(head), &name)?;
         let operation = match head.method {
             Method::POST => StreamOperation::Append(append::AppendRequest::parse(
                 &WriteHeaders::of(&head.headers)?,
@@ -109,5 +109,17 @@ impl StreamRequest {
             Answer::Deleted => Ok(ResponseBuilder::new(status)),
             _ => Err(ApiError::unexpected_answer()),
         }
+    }
+}
+
+fn right_needed_for(head: &Parts) -> Right {
+    match head.method {
+        Method::POST => Right::Append,
+        Method::PUT if head.headers.contains_key("stream-forked-from") => Right::Fork,
+        Method::PUT => Right::Append,
+        Method::DELETE if head.uri.query().is_some() => Right::Trim,
+        Method::DELETE => Right::Delete,
+        _ if head.method.is_safe() => Right::Read,
+        _ => Right::Write,
     }
 }

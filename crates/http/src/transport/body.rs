@@ -31,9 +31,16 @@ pub struct MeteredBody {
 
 impl MeteredBody {
     pub(super) fn new(content: ResponseBody, context: Arc<RequestContext>) -> Self {
-        if !matches!(content, ResponseBody::Streaming(_)) {
-            context.end_tails();
-        }
+        let content = match (content, context.meter.get()) {
+            (ResponseBody::Streaming(frames), Some(meter)) => {
+                ResponseBody::Streaming(meter.pace(frames))
+            }
+            (content @ ResponseBody::Streaming(_), None) => content,
+            (content, _) => {
+                context.end_tails();
+                content
+            }
+        };
         Self { content, context: Some(context), written: None }
     }
 
@@ -76,6 +83,7 @@ impl MeteredBody {
     fn meter(&mut self, bytes: ChunkBytes, context: Arc<RequestContext>) -> BodyChunk {
         let size = bytes.as_buf().remaining();
         context.connection().note_use();
+        context.meter.get().inspect(|meter| meter.note_sent(size));
         let is_prepaid_in_use = context.has_prepaid_chunk.load(Relaxed);
         let memory = context.hold_response(size, !is_prepaid_in_use);
         if memory.is_none() {

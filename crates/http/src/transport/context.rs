@@ -1,8 +1,8 @@
 //! The context of an admitted request, through which it takes CPU and memory on its tenant's
 //! account.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_admission::{
@@ -17,8 +17,11 @@ use tokio_util::sync::WaitForCancellationFuture;
 use super::EvictableMemory;
 use super::evictable::Eviction;
 use super::executor::ResetHandle;
+use super::metering::RequestMeter;
 use super::priority::{self, SMALL_BODY_BYTES};
 use super::state::{ConnectionState, OpenRequest};
+use crate::error::ApiError;
+use crate::tenancy::AccountConnection;
 use crate::timing::TAIL_MEMORY_WAIT;
 
 /// The memory that an open request is charged, which includes [`PREPAID_BYTES`].
@@ -41,6 +44,8 @@ pub struct RequestContext {
     memory: Mutex<RequestMemory>,
     /// Whether a chunk of the response is using the request's [`PREPAID_BYTES`].
     pub(super) has_prepaid_chunk: AtomicBool,
+    /// Empty unless the request is charged to an account.
+    pub(super) meter: OnceLock<RequestMeter>,
 }
 
 #[derive(Default)]
@@ -87,6 +92,7 @@ impl RequestContext {
             reset: reset(),
             memory: Mutex::default(),
             has_prepaid_chunk: false.into(),
+            meter: OnceLock::new(),
         };
         context.count_as_request();
         Ok(Arc::new(context))
@@ -126,6 +132,26 @@ impl RequestContext {
             () = self.closing() => {}
             () = sleep_until(deadline) => {}
         }
+    }
+
+    /// Charges the request to the connection's account from now on, and waits until that account's
+    /// limits let it begin. `declared_bytes` is the size of its body, if that is known.
+    pub async fn pay_for_request(
+        &self,
+        connection: Arc<AccountConnection>,
+        declared_bytes: Option<u64>,
+        is_read: bool,
+    ) -> Result<(), ApiError> {
+        let patience = self.requester.patience;
+        let patience = (!self.is_alone() || patience == Patience::GivesUp).then_some(patience);
+        let meter = self.meter.get_or_init(|| RequestMeter::new(connection, patience));
+        meter.pay_for_request(declared_bytes, is_read).await
+    }
+
+    /// Waits until the account's limits let the items of a batch call begin, if there is an account.
+    pub async fn pay_for_items(&self, items: usize, has_reads: bool) -> Result<(), ApiError> {
+        let Some(meter) = self.meter.get() else { return Ok(()) };
+        meter.pay_for_items(items, has_reads).await
     }
 
     /// Waits until the tenant may use this much [CPU time](freshet_admission::cost).

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use freshet_admission::{MemoryPermit, cost};
+use freshet_core::batch::MAX_REQUEST_BYTES;
 use freshet_core::stream::Refusal;
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, Aborted};
@@ -64,6 +65,11 @@ impl Upload {
         Self { body, is_withheld: head.headers.contains_key(EXPECT), is_compressed }
     }
 
+    /// The size of the body, if the client has declared one that some route would take.
+    pub fn declared_bytes(&self) -> Option<u64> {
+        self.body.size_hint().exact().filter(|&bytes| bytes <= MAX_REQUEST_BYTES as u64)
+    }
+
     /// Receives the body, and then waits for the CPU to process it.
     pub async fn read(
         self,
@@ -87,7 +93,10 @@ impl Upload {
         context: &RequestContext,
     ) -> Result<ReceivedBody, ApiError> {
         match self.collect(limit_bytes, context).await {
-            Ok(body) => Ok(body),
+            Ok(body) => {
+                context.meter.get().inspect(|meter| meter.note_received(body.len()));
+                Ok(body)
+            }
             Err(error) => Err(self.refuse(error).await),
         }
     }

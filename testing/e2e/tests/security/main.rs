@@ -1,5 +1,6 @@
 //! Nobody gets in where they don't belong: real nodes, and clients that try.
 
+mod accounts;
 mod browsers;
 mod cluster;
 mod commands;
@@ -9,7 +10,9 @@ mod hoarders;
 mod hostile;
 mod memory;
 mod node;
+mod oidc;
 mod readers;
+mod rights;
 mod routes;
 mod secrets;
 mod tls;

@@ -35,6 +35,10 @@ impl Node {
     }
 
     pub fn spawn(flags: &str, logging: &str) -> Self {
+        Self::spawn_with(flags, logging, &[])
+    }
+
+    pub fn spawn_with(flags: &str, logging: &str, variables: &[(&str, &str)]) -> Self {
         let host = rand::random_range(0x7f01_0000..0x7fff_0000u32).into();
         let vault = Vault::for_host(host);
         let child = Command::from(vault.command(&format!("serve --threads 2 {flags}")))
@@ -42,6 +46,7 @@ impl Node {
             .env("FRESHET_ADMIN_LISTEN", format!("{host}:{ADMIN}"))
             .env("FRESHET_PEER_LISTEN", format!("{host}:{PEERS}"))
             .env("FRESHET_LOG", logging)
+            .envs(variables.iter().copied())
             .stderr(File::create(vault.path("log")).unwrap())
             .kill_on_drop(true)
             .spawn()

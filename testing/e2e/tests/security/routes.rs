@@ -57,6 +57,12 @@ const ADMIN_ROUTES: &[Route] = &[
     ("POST /weigh/7/1", "--admin", 404),
     ("POST /pin/0000000000000000/7", "--admin", 409),
     ("POST /unpin/0000000000000000", "--admin", 204),
+    ("GET /tenants", "--admin", 409),
+    ("PUT /tenants/a/limits {}", "--admin", 409),
+    ("POST /tenants/a/revoke", "--admin", 409),
+    ("POST /tenants/a/suspend", "--admin", 409),
+    ("POST /tenants/a/resume", "--admin", 409),
+    ("DELETE /tenants/a", "--admin", 409),
     ("GET /a/route/of/the/future", "--admin", 404),
 ];
 

@@ -47,12 +47,12 @@ impl AdminClient {
     }
 
     pub async fn get(&self, path: &[&str]) -> Result<Value> {
-        let body = self.call(Method::GET, path).await?;
+        let body = self.call(Method::GET, path, "").await?;
         serde_json::from_str(&body).context(WRONG_PORT)
     }
 
     pub async fn post(&self, path: &[&str]) -> Result<()> {
-        self.call(Method::POST, path).await.map(drop)
+        self.call(Method::POST, path, "").await.map(drop)
     }
 
     pub async fn view(&self) -> Result<ClusterStatus> {
@@ -92,10 +92,10 @@ impl AdminClient {
     }
 
     /// Tries each node in turn, which is safe since every admin call is idempotent.
-    async fn call(&self, method: Method, path: &[&str]) -> Result<String> {
+    pub async fn call(&self, method: Method, path: &[&str], body: &str) -> Result<String> {
         let mut errors = Vec::new();
         for base in &self.flags.admin {
-            match self.ask(base, method.clone(), path).await {
+            match self.ask(base, method.clone(), path, body).await {
                 Ok((status, body)) if status.is_success() => return Ok(body),
                 Ok((StatusCode::SERVICE_UNAVAILABLE, why)) => {
                     errors.push(format!("{base}: {}", why.trim()));
@@ -115,10 +115,16 @@ impl AdminClient {
         Err(CommandFailure::unanswered(&errors.join("; "), "--admin").into())
     }
 
-    async fn ask(&self, base: &str, method: Method, path: &[&str]) -> Result<(StatusCode, String)> {
+    async fn ask(
+        &self,
+        base: &str,
+        method: Method,
+        path: &[&str],
+        body: &str,
+    ) -> Result<(StatusCode, String)> {
         let mut url = Url::parse(base)?;
         url.path_segments_mut().ok().context("it is no URL")?.pop_if_empty().extend(path);
-        let response = self.http.request(method, url).send().await?;
+        let response = self.http.request(method, url).body(body.to_owned()).send().await?;
         Ok((response.status(), response.text().await?))
     }
 }

@@ -9,7 +9,7 @@ use freshet_client::StreamName;
 use serde::Deserialize;
 use serde_json::json;
 
-use self::admin::{AdminClient, AdminFlags};
+pub use self::admin::{AdminClient, AdminFlags};
 use self::view::{ClusterStatus, MemberStatus, ShardStatus};
 use super::failure::FailureCode;
 use super::output::{OutputFormat, count};

@@ -1,0 +1,142 @@
+//! The flags for an OpenID Connect identity provider, and the fetching of its keys.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use freshet_http::{GrantRule, IdentityProvider};
+use reqwest::redirect::Policy;
+use reqwest::{Client, Url};
+use serde::Deserialize;
+use tracing::{info, warn};
+
+use crate::timing::FETCH_PROVIDER_KEYS_TIMEOUT;
+
+/// The size limit of a discovery document or a set of keys.
+const MAX_DOCUMENT_BYTES: usize = 1 << 20;
+
+#[derive(Args)]
+#[command(next_help_heading = "Identity provider")]
+pub struct OidcFlags {
+    /// Also accept the tokens of this OpenID Connect provider. Give it exactly as their `iss` has it
+    #[arg(long, env = "FRESHET_OIDC_ISSUER", value_name = "URL", group = "authentication")]
+    #[arg(requires = "oidc_audience", requires = "oidc_grant")]
+    oidc_issuer: Option<String>,
+    /// What the `aud` of those tokens must include
+    #[arg(long, env = "FRESHET_OIDC_AUDIENCE", value_name = "NAME", requires = "oidc_issuer")]
+    oidc_audience: Option<String>,
+    /// Rights that are made from their claims, such as 'read,append=users/{sub}/' or 'admin if
+    /// groups=operators'. Repeat it, or put `;` between rules
+    #[arg(long, env = "FRESHET_OIDC_GRANT", value_name = "RULE", requires = "oidc_issuer")]
+    #[arg(value_delimiter = ';')]
+    oidc_grant: Vec<GrantRule>,
+    /// The claim that names the tenant
+    #[arg(long, env = "FRESHET_OIDC_SUBJECT", value_name = "CLAIM", default_value = "sub")]
+    oidc_subject: String,
+    /// Where the provider's keys are [default: as the issuer's discovery document says]
+    #[arg(long, env = "FRESHET_OIDC_JWKS", value_name = "URL", requires = "oidc_issuer")]
+    oidc_jwks: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct DiscoveryDocument {
+    issuer: String,
+    jwks_uri: String,
+}
+
+struct KeyFetcher {
+    http: Client,
+    issuer: String,
+    /// The URL of the keys, if it was given or has been discovered.
+    keys_url: Option<Url>,
+    provider: Arc<IdentityProvider>,
+}
+
+impl OidcFlags {
+    pub fn is_given(&self) -> bool {
+        self.oidc_issuer.is_some()
+    }
+
+    /// Begins to fetch the provider's keys. The node does not wait for them, so that it can start and
+    /// serve its own tokens while the provider is down.
+    pub fn start(&self) -> anyhow::Result<Option<Arc<IdentityProvider>>> {
+        let Some((issuer, audience)) = self.oidc_issuer.clone().zip(self.oidc_audience.as_ref())
+        else {
+            return Ok(None);
+        };
+        let first_url = safe_url(self.oidc_jwks.as_ref().unwrap_or(&issuer))?;
+        let mut http =
+            Client::builder().timeout(FETCH_PROVIDER_KEYS_TIMEOUT).redirect(Policy::none());
+        if first_url.scheme() == "http" {
+            // A container may have no authorities, which matters only if they are needed.
+            http = http.no_proxy().tls_certs_only([]);
+        }
+        let rules = self.oidc_grant.clone();
+        let provider =
+            Arc::new(IdentityProvider::new(&issuer, audience, &self.oidc_subject, rules));
+        let keys_url = self.oidc_jwks.is_some().then_some(first_url);
+        let fetcher =
+            KeyFetcher { http: http.build()?, issuer, keys_url, provider: provider.clone() };
+        tokio::spawn(fetcher.run_forever());
+        Ok(Some(provider))
+    }
+}
+
+impl KeyFetcher {
+    /// Logs each change between success and failure. After a failure the last keys stay in force.
+    async fn run_forever(mut self) {
+        let mut last_outcome = None;
+        loop {
+            let outcome = self.fetch_keys().await.map_err(|error| format!("{error:#}"));
+            match &outcome {
+                _ if last_outcome.as_ref() == Some(&outcome) => {}
+                Ok(()) => info!(issuer = self.issuer, "fetched the identity provider's keys"),
+                Err(error) => warn!("cannot fetch the identity provider's keys: {error}"),
+            }
+            last_outcome = Some(outcome);
+            self.provider.keys_due().await;
+        }
+    }
+
+    async fn fetch_keys(&mut self) -> anyhow::Result<()> {
+        let url = match self.keys_url.clone() {
+            Some(url) => url,
+            None => self.discover().await?,
+        };
+        self.provider.trust(&self.get(&url).await?).with_context(|| format!("cannot use {url}"))?;
+        self.keys_url = Some(url);
+        Ok(())
+    }
+
+    /// Finds the URL of the keys, by OpenID Connect Discovery.
+    async fn discover(&self) -> anyhow::Result<Url> {
+        let base = self.issuer.trim_end_matches('/');
+        let url = safe_url(&format!("{base}/.well-known/openid-configuration"))?;
+        let DiscoveryDocument { issuer, jwks_uri } = serde_json::from_slice(&self.get(&url).await?)
+            .with_context(|| format!("{url} is no discovery document; give --oidc-jwks"))?;
+        ensure!(issuer == self.issuer, "give --oidc-issuer as the provider does: {issuer}");
+        safe_url(&jwks_uri)
+    }
+
+    async fn get(&self, url: &Url) -> anyhow::Result<Vec<u8>> {
+        let mut response = self.http.get(url.clone()).send().await?;
+        ensure!(response.status().is_success(), "{url} answered {}", response.status());
+        let mut body = Vec::new();
+        while let Some(chunk) = response.chunk().await? {
+            body.extend(chunk);
+            ensure!(body.len() <= MAX_DOCUMENT_BYTES, "{url} is too large");
+        }
+        Ok(body)
+    }
+}
+
+/// Parses a URL from which keys may come. Whoever could change them on the way could sign tokens.
+fn safe_url(text: &str) -> anyhow::Result<Url> {
+    let url = Url::parse(text).with_context(|| format!("{text} is no URL"))?;
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    let is_loopback = host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback());
+    let is_safe = url.scheme() == "https" || url.scheme() == "http" && is_loopback;
+    ensure!(is_safe, "reach the identity provider by https:// or on loopback, and not at {url}");
+    Ok(url)
+}

@@ -1,0 +1,82 @@
+//! The admin port's routes for the subjects' settings. A change holds for the whole cluster.
+
+use std::time::{Duration, SystemTime};
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{Path, State};
+use http::StatusCode;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use super::state::AdminState;
+use crate::error::ApiError;
+use crate::tenancy::{DEFAULT_SUBJECT, SettingsChange, change_settings};
+
+/// `GET /tenants`: the settings of every subject that has any.
+pub async fn list(State(admin): State<AdminState>) -> Result<Json<Value>, ApiError> {
+    Ok(Json(admin.tenants()?.with_settings(|settings| json!(settings))))
+}
+
+/// `PUT /tenants/{subject}/limits`: replaces the subject's limits.
+pub async fn limit(
+    State(admin): State<AdminState>,
+    Path(subject): Path<String>,
+    body: Bytes,
+) -> Result<StatusCode, ApiError> {
+    let limits = Some(serde_json::from_slice(&body).map_err(ApiError::bad_request)?);
+    change(&admin, SettingsChange { subject, limits, ..SettingsChange::default() }).await
+}
+
+/// `POST /tenants/{subject}/revoke`: ends every token that the subject has been issued so far.
+pub async fn revoke(
+    State(admin): State<AdminState>,
+    Path(subject): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    // Tokens state whole seconds. So all of this second's are revoked, and the answer waits for the
+    // next, in which the caller can issue one that is valid.
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let next_second = now.as_secs() + 1;
+    let second_is_over = sleep(Duration::from_secs(next_second) - now);
+    let revocation = SettingsChange { revoked_before: Some(next_second), ..change_of(subject)? };
+    let status = change(&admin, revocation).await?;
+    second_is_over.await;
+    Ok(status)
+}
+
+/// `POST /tenants/{subject}/suspend`: refuses all of the subject's tokens, new ones too.
+pub async fn suspend(
+    State(admin): State<AdminState>,
+    Path(subject): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    change(&admin, SettingsChange { suspended: Some(true), ..change_of(subject)? }).await
+}
+
+/// `POST /tenants/{subject}/resume`: ends a suspension.
+pub async fn resume(
+    State(admin): State<AdminState>,
+    Path(subject): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    change(&admin, SettingsChange { suspended: Some(false), ..change_of(subject)? }).await
+}
+
+/// `DELETE /tenants/{subject}`: forgets the subject's limits, revocation and suspension.
+pub async fn forget(
+    State(admin): State<AdminState>,
+    Path(subject): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    change(&admin, SettingsChange::to(&subject, Default::default())).await
+}
+
+/// An empty change of one real subject.
+fn change_of(subject: String) -> Result<SettingsChange, ApiError> {
+    if subject == DEFAULT_SUBJECT {
+        return Err(ApiError::bad_request("name one subject; to end all tokens, retire their key"));
+    }
+    Ok(SettingsChange { subject, ..SettingsChange::default() })
+}
+
+async fn change(admin: &AdminState, change: SettingsChange) -> Result<StatusCode, ApiError> {
+    change_settings(admin.tenants()?, admin.node()?, change).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

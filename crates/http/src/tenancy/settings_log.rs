@@ -1,0 +1,103 @@
+//! The log of changes to the subjects' settings, from which every node builds the same table.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use freshet_core::Seq;
+use freshet_core::stream::{Answer, Append, Op, Refusal, Start};
+use freshet_node::Node;
+use tokio::time::{sleep, timeout};
+
+use super::registry::Tenants;
+use super::settings::{SettingsChange, SettingsTable};
+use super::system_stream::SystemStream;
+use crate::error::ApiError;
+use crate::timing::{APPLY_SETTINGS_TIMEOUT, SYSTEM_STREAM_RETRY_PAUSE};
+
+const SETTINGS_LOG: SystemStream = SystemStream { name: "_freshet/tenants", retention_s: None };
+/// Every node holds all settings in memory, at some 200 bytes each, so these two bound them.
+const MAX_SUBJECTS: usize = 100_000;
+const MAX_SUBJECT_BYTES: usize = 256;
+/// The log is compacted when it has this many records more than twice the subjects.
+const COMPACTION_SLACK: usize = 100;
+/// The most records in one append of a compaction, which keeps it under the size limit.
+const RECORDS_PER_APPEND: usize = 4_000;
+
+/// Keeps the settings up to date. While that fails, the last ones stay in force.
+pub(super) async fn follow_forever(tenants: Arc<Tenants>, node: Node) -> Infallible {
+    loop {
+        let Err(refusal) = follow(&tenants, &node).await;
+        tracing::warn!(%refusal, "cannot follow the tenants' settings in {}", SETTINGS_LOG.name);
+        sleep(SYSTEM_STREAM_RETRY_PAUSE).await;
+    }
+}
+
+async fn follow(tenants: &Tenants, node: &Node) -> Result<Infallible, Refusal> {
+    let mut tail = SETTINGS_LOG.tail(node, Start::Oldest).await?;
+    // No account sees the table until it is whole, or a lifted suspension would be in force again.
+    let mut settings = SettingsTable::default();
+    let end = loop {
+        let chunk = tail.next().await?;
+        SETTINGS_LOG.values(&chunk).for_each(|change| settings.apply(&change));
+        if chunk.is_up_to_date() {
+            break chunk.end();
+        }
+    };
+    tenants.replace_settings(settings, end);
+    loop {
+        let chunk = tail.next().await?;
+        tenants.apply(SETTINGS_LOG.values(&chunk), chunk.end());
+    }
+}
+
+/// Stores a change, and returns once it is in force on this node.
+pub async fn change_settings(
+    tenants: &Tenants,
+    node: &Node,
+    change: SettingsChange,
+) -> Result<(), ApiError> {
+    if change.subject.len() > MAX_SUBJECT_BYTES {
+        let advice = format!("name a subject of at most {MAX_SUBJECT_BYTES} bytes");
+        return Err(ApiError::bad_request(advice));
+    }
+    let (subjects, is_known) =
+        tenants.with_settings(|table| (table.0.len(), table.0.contains_key(&change.subject)));
+    if subjects >= MAX_SUBJECTS && !is_known {
+        let advice = format!("{MAX_SUBJECTS} subjects have settings; `freshet tenant forget` some");
+        return Err(ApiError::conflict(advice));
+    }
+    let end = append(node, SETTINGS_LOG.append_of(&[change])).await?;
+    let is_applied = timeout(APPLY_SETTINGS_TIMEOUT, tenants.has_applied(end)).await;
+    is_applied.map_err(|_| ApiError::unavailable("the change is stored, but not yet in force"))?;
+    if let Err(refusal) = compact_if_due(tenants, node).await {
+        tracing::debug!(%refusal, "the tenants' settings are left to be compacted later");
+    }
+    Ok(())
+}
+
+/// Appends every subject's settings anew, and trims all that came before. Each append depends on the
+/// log's end, so a change that comes between stops the compaction, and is never overwritten.
+async fn compact_if_due(tenants: &Tenants, node: &Node) -> Result<(), Refusal> {
+    let Answer::Found(log) = SETTINGS_LOG.call(node, Op::Inspect).await? else { return Ok(()) };
+    let subjects = tenants.with_settings(|table| table.0.len());
+    let is_due = (log.next - log.first) as usize > 2 * subjects + COMPACTION_SLACK;
+    if !is_due || tenants.applied() != Some(log.next) {
+        return Ok(());
+    }
+    let snapshot = tenants.with_settings(|table| {
+        Vec::from_iter(table.0.iter().map(|(subject, &it)| SettingsChange::to(subject, it)))
+    });
+    let mut end = log.next;
+    for part in snapshot.chunks(RECORDS_PER_APPEND) {
+        end = append(node, Append { if_next: Some(end), ..SETTINGS_LOG.append_of(part) }).await?;
+    }
+    SETTINGS_LOG.call(node, Op::Trim { before: log.next }).await.map(drop)
+}
+
+/// Returns the end of the appended records.
+async fn append(node: &Node, append: Append) -> Result<Seq, Refusal> {
+    match SETTINGS_LOG.call(node, Op::Append(append)).await? {
+        Answer::Appended(ack) => Ok(ack.records.ok_or(Refusal::Unknown)?.end),
+        _ => Err(Refusal::Unknown),
+    }
+}

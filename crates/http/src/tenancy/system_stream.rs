@@ -1,0 +1,59 @@
+//! The cluster's own streams, whose records are JSON.
+
+use freshet_core::stream::{
+    Append, Chunk, ContentType, Create, Expiry, Op, Outcome, Refusal, Retention, Settings, Start,
+};
+use freshet_core::{Bodies, StreamName};
+use freshet_node::{Node, Tail};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// What the names of these streams begin with. A token that changes one must be an admin's.
+pub const SYSTEM_PREFIX: &str = "_freshet/";
+
+#[derive(Clone, Copy)]
+pub(super) struct SystemStream {
+    pub name: &'static str,
+    pub retention_s: Option<u64>,
+}
+
+impl SystemStream {
+    /// An append of these values, which creates the stream if need be.
+    pub fn append_of(self, values: &[impl Serialize]) -> Append {
+        let encode = |value| serde_json::to_vec(value).expect("it is plain data");
+        Append {
+            content_type: ContentType::JSON,
+            bodies: Bodies::new(&Vec::from_iter(values.iter().map(encode))).expect("each is small"),
+            or_create: Some(Expiry::Never),
+            retention: self.retention(),
+            ..Append::default()
+        }
+    }
+
+    pub async fn call(self, node: &Node, op: Op) -> Outcome {
+        node.call(self.stream_name(), op).await
+    }
+
+    /// Creates the stream if need be, and begins a tail of it.
+    pub async fn tail(self, node: &Node, from: Start) -> Result<Tail, Refusal> {
+        let retention = self.retention();
+        let settings =
+            Settings { content_type: ContentType::JSON, expiry: Expiry::Never, retention };
+        self.call(node, Op::Create(Create { settings, ..Create::default() })).await?;
+        Ok(node.tail(self.stream_name(), from))
+    }
+
+    /// The values in a chunk. A record that an operator has put there by mistake is passed over.
+    pub fn values<T: DeserializeOwned>(self, chunk: &Chunk) -> impl Iterator<Item = T> {
+        let warn = move |error| tracing::warn!(stream = self.name, %error, "ignoring a record");
+        chunk.bodies().filter_map(move |body| serde_json::from_slice(body).map_err(warn).ok())
+    }
+
+    fn stream_name(self) -> StreamName {
+        StreamName::new(self.name).expect("it is a constant")
+    }
+
+    fn retention(self) -> Option<Retention> {
+        self.retention_s.map(|seconds| Retention::from_secs(seconds).expect("it is a constant"))
+    }
+}

@@ -1,0 +1,91 @@
+//! The rights that are narrower than writing, and the cap on a token's lifetime.
+
+use jsonwebtoken::{Algorithm, EncodingKey, Header};
+use serde_json::{Value, json};
+
+use crate::expect::{Expect, header};
+use crate::node::{AUTH, Node, status_of};
+
+#[tokio::test]
+async fn each_narrow_right_allows_only_its_own_requests_and_writing_allows_all() {
+    let node = Node::start(AUTH).await;
+    let owner = node.vault.token("--read * --write *");
+    let requests = [
+        ("append", "PUT /v1/stream/new"),
+        ("append", "POST /v1/stream/s 2"),
+        ("append", r#"POST /v1/batch [{"append": {"stream": "s", "records": [3]}}]"#),
+        ("fork", "PUT /v1/stream/fork"),
+        ("trim", "DELETE /v1/stream/s?before=0000000000000001_0000000000000000"),
+        ("trim", r#"POST /v1/batch [{"trim": {"stream": "s", "before": 1}}]"#),
+        ("delete", "DELETE /v1/stream/t"),
+        ("delete", r#"POST /v1/batch [{"delete": {"stream": "t"}}]"#),
+    ];
+    node.ask("PUT /v1/stream/s 1").bearer_auth(&owner).expect(201).await;
+    for right in ["append", "fork", "trim", "delete", "write"] {
+        let token = node.vault.token(&format!("--read s --{right} *"));
+        for (needed, line) in requests {
+            node.ask("PUT /v1/stream/t").bearer_auth(&owner).send().await.unwrap();
+            node.ask("DELETE /v1/stream/fork").bearer_auth(&owner).send().await.unwrap();
+            let mut request = node.ask(line).bearer_auth(&token);
+            if needed == "fork" {
+                request = request.header("stream-forked-from", "/v1/stream/s");
+            }
+            let status = status_of(request).await;
+            let expected = if [needed, "write"].contains(&right) { 200..300 } else { 403..404 };
+            assert!(expected.contains(&status), "{line} with --{right} gave {status}");
+        }
+    }
+    node.ask("PUT /v1/stream/_freshet/tenants").bearer_auth(&owner).expect(403).await;
+}
+
+#[tokio::test]
+async fn a_writer_that_only_appends_can_neither_fence_another_nor_pass_for_it() {
+    let node = Node::start(AUTH).await;
+    let token = |flags: &str| node.vault.token(&format!("--read s {flags}"));
+    let append = |token: &str, epoch: u64, counter: u64, record: u64| {
+        let request = node.ask(&format!("POST /v1/stream/s {record}")).bearer_auth(token);
+        let request = request.header("producer-id", "p").header("producer-epoch", epoch);
+        request.header("producer-seq", counter)
+    };
+    let backend = token("--write s");
+    let alice = token("--append s --subject alice");
+    let mallory = token("--append s --subject mallory");
+    node.ask("PUT /v1/stream/s []").bearer_auth(&alice).expect(201).await;
+    append(&backend, 0, 0, 1).expect(200).await;
+    append(&alice, 0, 0, 2).expect(200).await;
+    append(&mallory, 9, 0, 3).expect(200).await;
+    let stamp = json!({"id": "p", "epoch": 10, "seq": 0});
+    let batch = json!([{"append": {"stream": "s", "records": [4], "producer": stamp}}]);
+    node.ask(&format!("POST /v1/batch {batch}")).bearer_auth(&mallory).expect(200).await;
+
+    append(&backend, 0, 1, 5).expect(200).await;
+    append(&alice, 0, 1, 6).expect(200).await;
+    // A subject's producers are the same for all of its tokens, and in batch calls.
+    append(&token("--append * --subject alice"), 0, 1, 6).expect(204).await;
+    let fenced = append(&mallory, 9, 1, 7).expect(403).await;
+    assert_eq!(header(&fenced, "producer-epoch"), Some("10"));
+    let read = node.ask("GET /v1/stream/s").bearer_auth(&alice).expect(200).await;
+    assert_eq!(read.json::<Value>().await.unwrap(), json!([1, 2, 3, 4, 5, 6]));
+}
+
+#[tokio::test]
+async fn a_token_ends_at_the_cap_on_lifetimes_whatever_it_says() {
+    let node = Node::start(&format!("{AUTH} --max-token-lifetime 1h")).await;
+    let key = pem::parse(node.vault.read("signing-key.pem")).unwrap();
+    let header = Header { kid: Some(node.vault.key_id.clone()), ..Header::new(Algorithm::EdDSA) };
+    let now = jsonwebtoken::get_current_timestamp();
+    let sign = |issued: Option<u64>, expires: u64| {
+        let claims =
+            json!({"iat": issued, "exp": expires, "freshet": {"read": ["*"], "write": ["*"]}});
+        jsonwebtoken::encode(&header, &claims, &EncodingKey::from_ed_der(key.contents())).unwrap()
+    };
+    let year = 365 * 86_400;
+    node.ask("PUT /v1/stream/s").bearer_auth(sign(Some(now), now + year)).expect(201).await;
+    let tail = |token| node.ask("GET /v1/stream/s?offset=now&live=long-poll").bearer_auth(token);
+    tail(sign(Some(now - 3598), now + year)).expect(401).await;
+    for (issued, expires, status) in
+        [(None, now + 600, 200), (None, now + year, 401), (Some(now + year), now + year, 401)]
+    {
+        node.ask("HEAD /v1/stream/s").bearer_auth(sign(issued, expires)).expect(status).await;
+    }
+}
