@@ -44,4 +44,6 @@ processes share `orders/`, and one of them and a node are killed.
   was refused twice, and failed. A request now gets up to three new tokens.
 - **The test of the kill could not tell whether the client's own node had died.** It counted broken responses after the client had already
   aborted them, and often found none. Counted in the right place, about 20 of 60 tails break.
+- **Resending every append that had overtaken was slow.** Those behind an append that was still being retried overtook again, and a node holds
+  such a call for 2 s. The test with many faults took 10 to 15 s. Resending only up to the first append in flight made that 4.4 s.
 - **httpx splits lines at U+2028,** which a JSON string may hold unescaped. The Python client splits bytes itself.

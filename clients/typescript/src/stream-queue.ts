@@ -105,7 +105,11 @@ export class StreamQueue {
     while (this.#appends[0]?.state === "stored") this.#appends.shift();
     const oldest = this.#appends[0]?.state;
     if (oldest === "overtook") {
-      for (const later of this.#appends) if (later.state === "overtook") later.state = "due";
+      // Any behind one that is in flight could overtake again, and hold their whole call up for 2 s.
+      for (const later of this.#appends) {
+        if (later.state === "sent") break;
+        if (later.state === "overtook") later.state = "due";
+      }
     } else if (oldest instanceof FreshetError) {
       const sent = this.#appends.splice(0).flatMap(({ records }) => records);
       for (const record of sent.concat(this.#records.splice(0))) record.settle(oldest);

@@ -113,7 +113,10 @@ class StreamQueue:
             del self._appends[0]
         oldest = self._appends[0].state if self._appends else None
         if oldest == "overtook":
+            # Any behind one that is in flight could overtake again, and hold their call up for 2 s.
             for later in self._appends:
+                if later.state == "sent":
+                    break
                 if later.state == "overtook":
                     later.state = "due"
         elif isinstance(oldest, FreshetError):
