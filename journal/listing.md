@@ -16,7 +16,7 @@ A relay asks each owner once, 64 at a time, for ranges of hashes, and asks again
 were not answered. It keeps count in hashes, so splits and moves need no case of their own. An owner
 works on two listings at once, on the bulk threads, and confirms its ownership as for any read.
 
-Each run gives at most twice its fair part of the page and 128 rows more, tombstones included, and
+Each run gives at most twice its fair part of the page and 128 rows more ([now 16](growth.md#a-listing)), tombstones included, and
 says how far it got. A sum is complete as far as all its parts are, and that name is the cursor. It
 can be a deleted stream's, so a token must cover the whole prefix: filtering a page would leak.
 

@@ -33,7 +33,9 @@ pub fn run(input: &[u8]) -> Option<()> {
         for table in manifest.tables() {
             shelf.put(&table.object_key(), input.to_vec()).await;
         }
-        shelf.run_reader.warm(&manifest).await;
+        let manifests = [manifest.clone().into()];
+        shelf.run_reader.load_recent_filters(&manifests).await;
+        shelf.run_reader.load_older_filters(&manifests).await;
         shelf.use_runs(&manifest, &[StreamName::new("m").ok()?]).await;
         Some(())
     })

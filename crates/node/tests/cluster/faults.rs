@@ -5,10 +5,12 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::{Generation, LogPosition, NodeEpoch};
+use freshet_host::{Host, RealMachine};
 use freshet_meta::{
     Answered, CatchUp, Commit, Database, EpochRow, HeartbeatRow, MapSnapshot, MemoryDatabase,
     MetadataSnapshot, Pairing, Rebuilt, TableRow, Wanted, WriteOutcome,
@@ -33,6 +35,7 @@ struct State {
     holds: Vec<(Stage, &'static str)>,
     unconditional: bool,
     failing_reads: Option<(String, StoreError)>,
+    read_latency: Option<Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -92,6 +95,10 @@ impl Faults {
         self.state.send_modify(|state| state.failing_reads = None);
     }
 
+    pub fn delay_reads(&self, latency: Duration) {
+        self.state.send_modify(|state| state.read_latency = Some(latency));
+    }
+
     pub fn ignore_conditions(&self) {
         self.state.send_modify(|state| state.unconditional = true);
     }
@@ -148,6 +155,10 @@ impl Store for Faults {
             && key.starts_with(prefix)
         {
             return Err(error.clone());
+        }
+        let latency = self.state.borrow().read_latency;
+        if let Some(latency) = latency {
+            Host::new(RealMachine::on_current_runtime()).sleep(latency).await;
         }
         self.pass(&format!("get {key}"), async { self.store().get(key, range).await }).await
     }

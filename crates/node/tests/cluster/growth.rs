@@ -1,18 +1,105 @@
 //! What a node holds, waits for and asks of the database must not grow with the bytes stored.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_core::stream::{Answer, Op, Start};
 use freshet_core::{NodeEpoch, ObjectId, StreamId};
+use freshet_node::Node;
 use freshet_storage::{Put, keys};
 use futures::future::join_all;
 
 use crate::faults::Faults;
-use crate::rig::{Rig, append, create, name, read_all};
+use crate::rig::{Rig, append, create, name, read_all, stamped};
+
+const GET_LATENCY: Duration = Duration::from_millis(100);
 
 /// The largest number that follows `beginning` in any call.
 fn largest_count(faults: &Faults, beginning: &str) -> usize {
     let calls = faults.calls(beginning);
     calls.iter().map(|call| call[beginning.len()..].parse().unwrap()).max().unwrap()
+}
+
+/// Has the node compact all of its checkpoints, and leave.
+async fn compact_and_leave(rig: &Rig, node: Node) {
+    rig.until_trimmed().await;
+    rig.host.sleep(rig.config.reclaim_within).await;
+    node.leave().await;
+}
+
+/// Starts a node that has its filters but no blocks, and whose GETs take [`GET_LATENCY`].
+async fn start_cold(rig: &Rig) -> (Node, Arc<Faults>) {
+    let (node, faults) = rig.start_faulty().await;
+    rig.host.sleep(rig.config.idle_after).await;
+    faults.delay_reads(GET_LATENCY);
+    (node, faults)
+}
+
+/// A rig whose nodes soon compact their checkpoints, and soon drop their caches.
+fn ageing_rig() -> Rig {
+    let mut rig = Rig::new();
+    rig.config.reclaim_within = Duration::from_secs(6);
+    rig.config.idle_after = Duration::from_secs(4);
+    rig
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_owner_opens_its_shards_without_the_filters_of_compacted_runs() {
+    let rig = ageing_rig();
+    let first = rig.start(1).await.remove(0);
+    join_all((0..200).map(async |n| create(&first, &name(n)).await)).await;
+    compact_and_leave(&rig, first).await;
+
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let filters = faults.hold("get runs/");
+    let node = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    rig.host.sleep(Duration::from_millis(500)).await;
+    assert_eq!(node.gauges().shards, node.map().shards().len());
+
+    // They are loaded meanwhile, so that a new name needs no GET.
+    drop(filters);
+    rig.host.sleep(Duration::from_millis(500)).await;
+    let _store_down = faults.hold("get runs/");
+    let created = rig.host.timeout(Duration::from_secs(1), create(&node, &name(200))).await;
+    assert!(created.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_page_of_a_listing_takes_one_round_of_gets() {
+    let mut rig = ageing_rig();
+    rig.config.tuning.sizes.directory_block_bytes = 4 << 10;
+    let first = rig.start(1).await.remove(0);
+    let mut names = Vec::from_iter((0..8000).map(name));
+    join_all(names.iter().map(|name| create(&first, name))).await;
+    compact_and_leave(&rig, first).await;
+    names.sort();
+
+    let (node, _faults) = start_cold(&rig).await;
+    let began = rig.host.now();
+    let page = node.list("", Some(names[2999].clone()), 1000).await.unwrap();
+    assert_eq!((rig.host.now() - began).div_duration_f64(GET_LATENCY).round(), 1.0);
+    assert!(page.streams.iter().map(|it| &it.name).eq(&names[3000..4000]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_chunk_of_a_long_stream_takes_a_get_for_its_head_and_one_for_its_records() {
+    let mut rig = ageing_rig();
+    rig.config.stream_object_bytes = 0;
+    rig.config.tuning.chunk_bytes = 256;
+    rig.config.tuning.sizes.stream_block_bytes = 256;
+    rig.config.tuning.sizes.directory_block_bytes = 1 << 10;
+    let first = rig.start(1).await.remove(0);
+    create(&first, &name(0)).await;
+    let record = "long".repeat(100);
+    join_all((0..2000).map(|counter| first.call(name(0), stamped(counter, &record)))).await;
+    compact_and_leave(&rig, first).await;
+
+    let (node, _faults) = start_cold(&rig).await;
+    let began = rig.host.now();
+    let chunk = node.call(name(0), Op::read(Start::Oldest)).await;
+    assert!(matches!(chunk, Ok(Answer::Read(_))));
+    assert_eq!((rig.host.now() - began).div_duration_f64(GET_LATENCY).round(), 2.0);
+    assert_eq!(read_all(&node, &name(0)).await.unwrap().len(), 2000);
 }
 
 #[tokio::test(start_paused = true)]

@@ -34,7 +34,7 @@ use self::output::Output;
 use self::report::Report;
 use self::scale::ScaleOptions;
 pub(crate) use self::storage::{Shelf, write};
-use self::storage::{bulk, feed_resume, idle, producers, replay, soak, warm_replay};
+use self::storage::{bulk, cold, feed_resume, idle, producers, replay, soak, sweep, warm_replay};
 pub(crate) use self::store_meter::StoreMeter;
 use self::target::{Target, TargetOptions};
 
@@ -62,6 +62,10 @@ pub enum Bench {
     Idle(idle::IdleOptions),
     /// A long stream read cold, and a stream with very many producers
     Replay(replay::ReplayOptions),
+    /// Failovers, and then histories and listings that no node has cached
+    Cold(cold::ColdOptions),
+    /// The time and the memory that a sweep takes with millions of manifest rows
+    Sweep(sweep::SweepOptions),
     /// Cached streams read again and again, at their owners and relayed
     WarmReplay(warm_replay::WarmReplayOptions),
     /// A stream with millions of producers through a failover, and its neighbours' latency
@@ -169,6 +173,8 @@ impl Bench {
             Self::Scale(options) => scale::run(options).await,
             Self::Idle(options) => idle::run(options).await,
             Self::Replay(options) => replay::run(options).await,
+            Self::Cold(options) => cold::run(options).await,
+            Self::Sweep(options) => sweep::run(options).await,
             Self::WarmReplay(options) => warm_replay::run(options).await,
             Self::Producers(options) => producers::run(options).await,
             Self::Soak(options) => soak::run(options).await,

@@ -13,9 +13,9 @@ use freshet_host::Event;
 use freshet_meta::{MetadataSnapshot, Wanted};
 use freshet_storage::lsm::Manifest;
 use freshet_storage::markers::MarkedShard;
+use futures::StreamExt;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
 use super::deferred_replay::replay_deferred;
@@ -23,6 +23,9 @@ use crate::context::NodeContext;
 use crate::owner::serve::StreamServer;
 use crate::owner::shards::{Committer, Markers, OwnedShard, OwnedShards, ShardSet};
 use crate::timing::owner::READER_RECONNECT_GRACE;
+
+/// The most shards whose manifests one statement reads. A shard is split before its own is large.
+const SHARDS_PER_STATEMENT: usize = 32;
 
 pub(crate) struct Adopter {
     context: Arc<NodeContext>,
@@ -88,15 +91,18 @@ impl Adopter {
     async fn prefetch(&self, shards: &[Shard]) {
         let NodeContext { host, metadata, run_reader, .. } = &*self.context;
         let (manifests, _) = self.read_manifests(shards).await;
-        let filters = self.start_loading_filters(&manifests);
+        let filters = run_reader.load_recent_filters(&manifests);
         // Reading every node's heartbeat is not worth it for idle shards.
         if manifests.iter().any(|manifest| manifest.is_active(host.wall()))
             && let Ok(heartbeats) = metadata.read_heartbeats().await
         {
             self.note_previous_loads(shards, &heartbeats);
         }
-        filters.await;
-        join_all(manifests.iter().map(|manifest| run_reader.prefetch_directories(manifest))).await;
+        let directories = async {
+            filters.await;
+            join_all(manifests.iter().map(|it| run_reader.prefetch_directories(it))).await;
+        };
+        join(directories, run_reader.load_older_filters(&manifests)).await;
     }
 
     fn note_previous_loads(&self, shards: &[Shard], heartbeats: &Heartbeats) {
@@ -174,7 +180,8 @@ impl Adopter {
         // If the database lost this handoff, the shards' next owners would never see what is
         // written here. So a progress marker records it first, while filters and heads are loading
         // anyway.
-        let filters = self.start_loading_filters(&manifests);
+        let filters = context.run_reader.load_recent_filters(&manifests);
+        self.start_loading_older_filters(manifests.clone());
         let generation = snapshot.generation();
         server.change_shards(|set| {
             for (shard, manifest) in shards.iter().zip(&manifests) {
@@ -230,21 +237,29 @@ impl Adopter {
         tracing::info!(shards = shards.len(), "adopted shards");
     }
 
-    /// The manifests of these shards, and the snapshot that they were read from.
+    /// The manifests of these shards, and the first snapshot that they were read from.
+    ///
+    /// Only this epoch can change the manifests of its shards, so they need not be of one snapshot.
+    /// If the database becomes another incarnation between two, the first one's claim is not held.
     async fn read_manifests(&self, shards: &[Shard]) -> (Vec<Arc<Manifest>>, MetadataSnapshot) {
-        let wanted = Wanted::Shards(self.committer.epoch, shards.iter().map(Shard::id).collect());
-        let snapshot = self.committer.checked_snapshot(wanted).await;
-        let manifest =
-            |shard: &Shard| Manifest::from_rows(shard.range, &snapshot.tables).map(Arc::new);
-        let manifests = shards.iter().map(manifest).collect::<Result<_, _>>();
-        (self.context.fatal.unwrap_or_stop(manifests).await, snapshot)
+        let mut manifests = Vec::new();
+        let mut first = None;
+        for shards in shards.chunks(SHARDS_PER_STATEMENT) {
+            let ids = shards.iter().map(Shard::id).collect();
+            let wanted = Wanted::Shards(self.committer.epoch, ids);
+            let snapshot = self.committer.checked_snapshot(wanted).await;
+            for shard in shards {
+                let manifest = Manifest::from_rows(shard.range, &snapshot.tables);
+                manifests.push(Arc::new(self.context.fatal.unwrap_or_stop(manifest).await));
+            }
+            first.get_or_insert(snapshot);
+        }
+        (manifests, first.expect("there is at least one shard"))
     }
 
-    /// Loads the runs' filters. The loads begin with this call, not with the first poll.
-    fn start_loading_filters(
-        &self,
-        manifests: &[Arc<Manifest>],
-    ) -> impl Future<Output = ()> + use<> {
-        join_all(manifests.iter().map(|manifest| self.context.run_reader.warm(manifest))).map(drop)
+    /// Nothing waits for these filters. A call that needs one before it is there fetches it.
+    fn start_loading_older_filters(&self, manifests: Vec<Arc<Manifest>>) {
+        let run_reader = self.context.run_reader.clone();
+        self.context.host.detach(async move { run_reader.load_older_filters(&manifests).await });
     }
 }

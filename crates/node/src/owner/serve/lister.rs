@@ -22,8 +22,9 @@ use crate::timing::owner::LIST_TIMEOUT;
 
 /// The number of listings that run at once. It is low, to leave the store and the CPUs to streams.
 const PARALLEL_LISTINGS: u32 = 2;
-/// The number of shards that one listing scans at once.
-const PARALLEL_SHARDS: usize = 16;
+/// The number of shards that one listing scans at once. Their runs are more than the GETs that the
+/// store is sent at once, so a higher number would only hold more memory.
+const PARALLEL_SHARDS: usize = 64;
 /// An owner returns twice its expected share of a page, plus this many streams in case it has more.
 const SPARE_STREAMS: usize = 16;
 

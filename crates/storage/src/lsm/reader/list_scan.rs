@@ -9,14 +9,18 @@ use freshet_core::stream::{Entry, StreamHead};
 use freshet_core::{HashRange, HashSeed, StreamName};
 use futures::future::try_join_all;
 
+use super::head_blocks::HeadBlocks;
 use crate::lsm::{Manifest, Part, Row, RowKey, Run, RunReader};
 use crate::{ReadError, StorePriority};
 
-/// About a directory block's worth, which has to be fetched anyway.
-const SPARE_ROWS: usize = 128;
-/// The most of the quota that one block's rows other than heads use up. Streams that fill a block
-/// each then end a page after a few GETs, and a single one does not.
-const MOST_CHARGED_PER_BLOCK: usize = 16;
+/// The rows beyond twice the fair part of a page, for the shards whose fair part is only a few.
+const SPARE_ROWS: usize = 16;
+/// A low guess at the heads in a directory block. The blocks that are fetched in vain are the next
+/// pages' read-ahead.
+const HEADS_PER_BLOCK: usize = 32;
+/// The most blocks in a run's second round of GETs, which is its last. So where each stream has the
+/// extents or the producers to fill a block, a page is short instead of slow.
+const SECOND_ROUND_BLOCKS: usize = 16;
 
 /// What some range of the log says of the first of some names. A head here may lack its fork
 /// references, which no listing shows.
@@ -92,23 +96,29 @@ impl ListQuery<'_> {
 
     /// Tombstones, and the names that a split has left behind, use up the quota like any other row.
     async fn of_run(&self, run_reader: &RunReader, run: &Run) -> Result<ListScan, ReadError> {
-        let (names, tables) = (self.names, run.tables());
-        let mut rows_left = quota(self.limit, tables[0].hashes.share());
-        let (mut heads, mut last) = (BTreeMap::new(), None);
-        for table in with_heads(tables, names, |table| &table.first_name) {
-            let index = run_reader.index(self.tenant, table).await?;
-            for (_, block) in with_heads(&index.blocks, names, |(first, _)| first) {
-                let block =
-                    run_reader.block_in(self.tenant, table, *block, StorePriority::Replay).await?;
-                let mut other_rows = 0;
-                for row in Row::all(&block) {
+        let mut rows_left = quota(self.limit, run.tables()[0].hashes.share());
+        let mut blocks = HeadBlocks::new(run_reader, self.tenant, run, self.names);
+        let mut heads = BTreeMap::new();
+        let mut last = None;
+        // The first block may have no name in the range.
+        let mut count = 1 + rows_left.div_ceil(HEADS_PER_BLOCK);
+        for round in 0.. {
+            // A page must end at a name, or the next would begin where this one did.
+            if round >= 2 && last.is_some() && !blocks.has_ended() {
+                return Ok(ListScan { heads, through: last });
+            }
+            let addresses = blocks.take(count).await?;
+            if addresses.is_empty() {
+                break;
+            }
+            for block in run_reader.blocks(self.tenant, &addresses, StorePriority::Replay) {
+                for row in Row::all(&block.await?) {
                     let row = row?;
                     let key = RowKey::parse(row.key)?;
-                    if !names.contains(key.name) {
-                        continue;
+                    if self.names.end_before(key.name) {
+                        return Ok(ListScan { heads, through: None });
                     }
-                    if key.part != Part::Head {
-                        other_rows += usize::from(last.is_some());
+                    if key.part != Part::Head || !self.names.contains(key.name) {
                         continue;
                     }
                     if rows_left == 0 {
@@ -121,26 +131,9 @@ impl ListQuery<'_> {
                     }
                     last = Some(name);
                 }
-                rows_left = rows_left.saturating_sub(other_rows.min(MOST_CHARGED_PER_BLOCK));
             }
+            count = SECOND_ROUND_BLOCKS;
         }
         Ok(ListScan { heads, through: None })
     }
-}
-
-/// Those of some sorted tables or blocks that may hold the head of any of `names`, going by the
-/// first key in each. One that lies wholly among a stream's other rows is left out.
-fn with_heads<'a, T>(
-    parts: &'a [T],
-    names: &NameRange,
-    first: fn(&T) -> &str,
-) -> impl Iterator<Item = &'a T> + use<'a, T> {
-    let start = parts.partition_point(|part| first(part) <= names.start()).saturating_sub(1);
-    let end = parts.partition_point(|part| !names.end_before(RowKey::name_in(first(part))));
-    let has_heads = move |&at: &usize| {
-        let key = first(&parts[at]);
-        let name = RowKey::name_in(key);
-        key == name || parts.get(at + 1).is_none_or(|next| RowKey::name_in(first(next)) != name)
-    };
-    (start..end).filter(has_heads).map(|at| &parts[at])
 }

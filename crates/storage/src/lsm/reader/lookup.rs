@@ -2,13 +2,10 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use freshet_admission::Tenant;
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::{ProducerId, ProducerState, StreamHead};
 use freshet_core::{NameHash, StreamName};
-use freshet_host::ThreadPool;
-use futures::FutureExt;
 use futures::future::{Shared, join_all, try_join_all};
 
 use super::cache::Fetch;
@@ -16,9 +13,6 @@ use super::{BlockAddress, RunReader, back_to};
 use crate::lsm::{Index, Manifest, Part, Row, RowKey, Run, StreamRef, Table};
 use crate::store::retrying::Requesters;
 use crate::{ReadError, StorePriority};
-
-/// A directory up to this size takes no longer to fetch than its index alone.
-const SMALL_DIRECTORY_BYTES: u64 = 256 << 10;
 
 impl RunReader {
     /// Whether the filters in memory show, with no I/O, that no run knows the name.
@@ -180,7 +174,7 @@ impl RunReader {
         self.index_with(tenant, table, StorePriority::Load)
     }
 
-    fn index_with(
+    pub(super) fn index_with(
         &self,
         tenant: Tenant,
         table: &Table,
@@ -200,59 +194,5 @@ impl RunReader {
             let index = async move { Ok(Arc::new(Index::decode(&fetch.await?[0])?)) };
             loader.expect(table.place(), table.index.raw_bytes, requesters, index)
         })
-    }
-
-    /// Starts loading the shard's filters, as far as they fit. An adoption waits for them, so they go
-    /// ahead of the cold streams of the shards that came before.
-    pub fn warm(&self, manifest: &Manifest) -> impl Future<Output = ()> + use<> {
-        let mut room = (self.sizes.index_bytes as u64).saturating_sub(self.indexes.bytes());
-        let fits = |table: &&Table| {
-            room.checked_sub(table.index.raw_bytes.into()).map(|left| room = left).is_some()
-        };
-        let load = |table: &Table| {
-            self.fetch_recent_directory(table);
-            self.index_with(Tenant::DEFAULT, table, StorePriority::Recovery)
-        };
-        join_all(manifest.tables().filter(fits).map(load)).map(drop)
-    }
-
-    /// A checkpoint's streams are those most likely to be wanted next. So if its index has to be
-    /// fetched, the same GET brings the directory.
-    fn fetch_recent_directory(&self, table: &Table) {
-        let (place, origin) = (table.place(), u64::from(table.directory));
-        let is_small =
-            table.bytes().checked_sub(origin).is_some_and(|b| b <= SMALL_DIRECTORY_BYTES);
-        let mut loader = self.indexes.loader();
-        if !table.in_checkpoint || !is_small || loader.get(place).is_some() {
-            return;
-        }
-        let requesters = Requesters::new(Tenant::DEFAULT);
-        let (bucket, blocks, weight) = (
-            self.bucket.with_priority(StorePriority::Recovery).on_behalf_of(requesters.clone()),
-            self.blocks.clone(),
-            table.index.raw_bytes,
-        );
-        let table = table.clone();
-        let fetch = async move {
-            let open = |bytes: Bytes| Some((table.index.open(&bytes, origin)?, bytes));
-            let range = table.locate(origin..table.bytes());
-            let (index, bytes) = bucket.read(&table.object_key(), range, open).await?;
-            let index = Index::decode(&index)?;
-            for &(_, block) in &index.blocks {
-                let Some(raw) = block.open(&bytes, origin) else { continue };
-                blocks.insert(
-                    (table.object, table.locate(block.range()).start),
-                    block.raw_bytes,
-                    raw,
-                );
-            }
-            Ok(Arc::new(index))
-        };
-        drop(loader.expect(
-            place,
-            weight,
-            requesters,
-            self.bucket.host().spawn(ThreadPool::Compute, fetch),
-        ));
     }
 }

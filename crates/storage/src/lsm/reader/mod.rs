@@ -6,6 +6,8 @@ mod cache;
 mod change_scan;
 mod changed_blocks;
 mod extents;
+mod filters;
+mod head_blocks;
 mod list_scan;
 mod lookup;
 mod prefetch;

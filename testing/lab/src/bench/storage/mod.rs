@@ -4,6 +4,7 @@
 mod bill;
 pub mod bulk;
 mod churn;
+pub mod cold;
 pub mod feed_resume;
 pub mod idle;
 pub mod probe;
@@ -13,6 +14,7 @@ pub mod replay;
 mod rig;
 mod shelf;
 pub mod soak;
+pub mod sweep;
 pub mod warm_replay;
 
 pub use self::rig::RigOptions;

@@ -1,0 +1,74 @@
+//! Finding the directory blocks of a run that may hold the heads of a range of names.
+
+use std::collections::VecDeque;
+
+use freshet_admission::Tenant;
+use freshet_core::listing::NameRange;
+
+use super::{BlockAddress, RunReader};
+use crate::ReadError;
+use crate::lsm::{BlockRef, RowKey, Run, Table};
+
+/// How many further tables have their indexes fetched beside that of the table being opened.
+const INDEXES_AHEAD: usize = 2;
+
+/// A cursor over those blocks, in the order of their names.
+pub(super) struct HeadBlocks<'a> {
+    run_reader: &'a RunReader,
+    tenant: Tenant,
+    names: &'a NameRange,
+    /// The tables whose indexes have not been looked at.
+    unopened: VecDeque<&'a Table>,
+    found: VecDeque<(&'a Table, BlockRef)>,
+}
+
+impl<'a> HeadBlocks<'a> {
+    pub fn new(
+        run_reader: &'a RunReader,
+        tenant: Tenant,
+        run: &'a Run,
+        names: &'a NameRange,
+    ) -> Self {
+        let unopened = with_heads(run.tables(), names, |table| &table.first_name).collect();
+        Self { run_reader, tenant, names, unopened, found: VecDeque::new() }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.unopened.is_empty() && self.found.is_empty()
+    }
+
+    /// The next `count` blocks. There are fewer only at the end.
+    pub async fn take(&mut self, count: usize) -> Result<Vec<BlockAddress>, ReadError> {
+        while self.found.len() < count
+            && let Some(table) = self.unopened.pop_front()
+        {
+            let index = self.run_reader.index(self.tenant, table);
+            for later in self.unopened.iter().take(INDEXES_AHEAD) {
+                // The cache keeps the fetch going.
+                drop(self.run_reader.index(self.tenant, later));
+            }
+            let index = index.await?;
+            let blocks = with_heads(&index.blocks, self.names, |(first, _)| first);
+            self.found.extend(blocks.map(|&(_, block)| (table, block)));
+        }
+        let taken = self.found.drain(..count.min(self.found.len()));
+        Ok(taken.map(|(table, block)| BlockAddress::in_table(table, block)).collect())
+    }
+}
+
+/// Those of some sorted tables or blocks that may hold the head of any of `names`, going by the
+/// first key in each. One that lies wholly among a stream's other rows is left out.
+fn with_heads<'a, T>(
+    parts: &'a [T],
+    names: &NameRange,
+    first: fn(&T) -> &str,
+) -> impl Iterator<Item = &'a T> + use<'a, T> {
+    let start = parts.partition_point(|part| first(part) <= names.start()).saturating_sub(1);
+    let end = parts.partition_point(|part| !names.end_before(RowKey::name_in(first(part))));
+    let has_heads = move |&at: &usize| {
+        let key = first(&parts[at]);
+        let name = RowKey::name_in(key);
+        key == name || parts.get(at + 1).is_none_or(|next| RowKey::name_in(first(next)) != name)
+    };
+    (start..end).filter(has_heads).map(|at| &parts[at])
+}
