@@ -2,6 +2,7 @@
 
 use freshet_core::StreamName;
 use freshet_core::batch::Item;
+use freshet_core::erasure::ErasedPage;
 use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest};
 use freshet_core::listing::{ListPage, ListedStream};
 use freshet_core::stream::{Answer, Chunk, Start};
@@ -9,7 +10,8 @@ use futures::stream::BoxStream;
 
 use crate::cluster::ClusterHandle;
 use crate::{
-    Config, Error, FeedWorker, Producer, ProducerConfig, Stream, batch, feed, listing, tail,
+    Config, Error, FeedWorker, Producer, ProducerConfig, Stream, batch, erasure, feed, listing,
+    tail,
 };
 
 /// A connection to a cluster. Cheap to clone, and needs a tokio runtime.
@@ -81,6 +83,16 @@ impl Client {
         limit: usize,
     ) -> Result<ListPage, Error> {
         listing::page(&self.cluster, prefix, after, limit).await
+    }
+
+    /// [Erases](Stream::erase) one page of the streams whose names begin with `prefix`, which must not
+    /// be empty, and sort after `after`. The erasure ends when `next_after` is `None`.
+    pub async fn erase(
+        &self,
+        prefix: &str,
+        after: Option<StreamName>,
+    ) -> Result<ErasedPage, Error> {
+        erasure::erase_page(&self.cluster, prefix, after).await
     }
 
     /// Every stream whose name begins with `prefix`, in order, fetched a page at a time.

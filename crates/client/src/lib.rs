@@ -30,6 +30,7 @@ mod cluster;
 mod config;
 mod connection;
 mod credentials;
+mod erasure;
 mod error;
 mod feed;
 mod fork;
@@ -46,6 +47,7 @@ mod timing;
 mod worker;
 
 pub use freshet_core::batch::{Invalid, Item};
+pub use freshet_core::erasure::{ErasedPage, ForksPage, Relative};
 pub use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest, FeedStart, StreamChange};
 pub use freshet_core::listing::{ListPage, ListedStream};
 pub use freshet_core::stream::{

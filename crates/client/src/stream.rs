@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use freshet_core::batch::Item;
+use freshet_core::erasure::{ErasedPage, ForksPage};
 use freshet_core::stream::{Ack, Answer, Append, Chunk, ContentType, Create, Info, Op, Refusal};
 use freshet_core::stream::{Settings, Start};
 use freshet_core::{Bodies, Seq, StreamName};
@@ -10,7 +11,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::cluster::ClusterHandle;
-use crate::{Error, batch, fork, tail};
+use crate::{Error, batch, erasure, fork, tail};
 
 /// A handle on one stream. Cheap to clone.
 #[derive(Clone)]
@@ -82,7 +83,19 @@ impl Stream {
         }
     }
 
-    /// Deletes the stream. It is no error if there is none.
+    /// The stream's source and all of its forks. The stream may be deleted, and stored only for those.
+    pub async fn forks(&self) -> Result<ForksPage, Error> {
+        erasure::forks(&self.cluster, &self.name).await
+    }
+
+    /// Deletes the stream together with its forks and theirs, so that its records can be read no
+    /// more. It is no error if there is none. After any error, it is safe to call this again.
+    pub async fn erase(&self) -> Result<ErasedPage, Error> {
+        erasure::erase_stream(&self.cluster, &self.name).await
+    }
+
+    /// Deletes the stream. Its forks keep the records that they have inherited. It is no error if there
+    /// is no such stream.
     pub async fn delete(&self) -> Result<(), Error> {
         match self.call(Op::Delete).await {
             Ok(_) | Err(Error::Refused(Refusal::NotFound)) => Ok(()),

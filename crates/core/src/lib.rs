@@ -2,12 +2,13 @@
 //! pure function, so it can be tested directly and behaves the same in the simulation.
 //!
 //! [`stream`] has the rules of one stream, and [`cluster`] the rules of which node owns it. Start
-//! with those two. [`batch`], [`listing`] and [`feed`] are messages that clients and nodes share,
+//! with those two. [`batch`], [`listing`], [`feed`] and [`erasure`] are messages that clients and nodes share,
 //! [`codec`] is the binary encoding, and [`timing`] lists the timers.
 
 pub mod batch;
 pub mod cluster;
 pub mod codec;
+pub mod erasure;
 pub mod feed;
 mod headers;
 pub mod listing;

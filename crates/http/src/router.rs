@@ -78,6 +78,7 @@ enum ParsedRequest {
     Stream(streams::StreamRequest),
     Batch(batch::BatchCall),
     List(streams::ListStreamsRequest),
+    Erasure(streams::ErasureRequest),
     OpenApi,
     Preflight,
 }
@@ -121,7 +122,14 @@ fn route(head: &Parts, access: &Access, is_encrypted: bool) -> Result<ParsedRequ
         "/v1/streams" if head.method == Method::GET => {
             streams::ListStreamsRequest::parse(head, access).map(ParsedRequest::List)
         }
-        "/v1/streams" => Err(ApiError::MethodNotAllowed { allowed: "GET" }),
+        "/v1/forks" if head.method == Method::GET => {
+            streams::ErasureRequest::parse_forks(head, access).map(ParsedRequest::Erasure)
+        }
+        "/v1/streams" | "/v1/forks" => Err(ApiError::MethodNotAllowed { allowed: "GET" }),
+        "/v1/erase" if head.method == Method::POST => {
+            streams::ErasureRequest::parse_erase(head, access).map(ParsedRequest::Erasure)
+        }
+        "/v1/erase" => Err(ApiError::MethodNotAllowed { allowed: "POST" }),
         _ if let Some(parsed) = batch::BatchCall::parse(head) => parsed.map(ParsedRequest::Batch),
         "/" | "/health" | "/ready" | "/metrics" => Err(ApiError::not_found(
             "streams are at /v1/stream/{name}; the console, health checks and metrics are on the \
@@ -220,6 +228,9 @@ impl RequestHandler for ClientRouter {
                 }
                 Ok(ParsedRequest::List(parsed)) => {
                     Box::pin(parsed.respond(upload, node, &context)).await
+                }
+                Ok(ParsedRequest::Erasure(parsed)) => {
+                    Box::pin(parsed.respond(upload, &access, node, &context)).await
                 }
                 Ok(ParsedRequest::OpenApi) => Ok(openapi::respond()),
                 Ok(ParsedRequest::Preflight) => Ok(preflight()),

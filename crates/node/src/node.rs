@@ -238,7 +238,6 @@ impl Node {
     ///
     /// If the command is not one of those that an operator may give.
     pub async fn propose(&self, command: Command) -> Result<(), Unavailable> {
-        let context = &self.supervisor.context;
         let allowed = matches!(
             command,
             Command::ChangePlans(_)
@@ -249,9 +248,20 @@ impl Node {
                 | Command::Jobs(JobEvent::Retried, _)
         );
         assert!(allowed, "any other command needs a guard, or is the coordinator's");
+        self.append_command(command).await.map(drop)
+    }
+
+    /// Asks for a [purge](freshet_core::cluster::Purge) of all that has been deleted so far, and
+    /// returns the request's ID.
+    pub async fn request_purge(&self) -> Result<LogPosition, Unavailable> {
+        self.append_command(Command::RequestPurge(self.host().wall())).await
+    }
+
+    async fn append_command(&self, command: Command) -> Result<LogPosition, Unavailable> {
+        let context = &self.supervisor.context;
         let proposed = context.fatal.run_until_stopped(context.metadata.propose(&command)).await;
         context.map_watcher.refresh_soon();
-        proposed.unwrap_or_else(|fatal| Err(Unavailable(fatal.to_string()))).map(drop)
+        proposed.unwrap_or_else(|fatal| Err(Unavailable(fatal.to_string())))
     }
 
     /// Hands off every shard, within a time limit. The node goes on relaying requests.

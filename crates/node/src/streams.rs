@@ -1,14 +1,15 @@
 //! The streams of the cluster, as one tenant uses them through this node.
 
-use freshet_core::StreamName;
+use freshet_core::erasure::ErasedPage;
 use freshet_core::feed::{Assignment, CommitRequest, FeedError, FeedQuery, FeedStart};
 use freshet_core::listing::{ListPage, NameRange};
-use freshet_core::stream::fork::Fork;
+use freshet_core::stream::fork::{Fork, ForkStep, Relatives};
 use freshet_core::stream::{Op, Outcome, Refusal, Start};
+use freshet_core::{StreamId, StreamName};
 
 use crate::admission::Requester;
 use crate::peer::wire::CallKind;
-use crate::relay::{self, Feed, OrderedCalls, Relay, Tail};
+use crate::relay::{self, Erasure, Feed, OrderedCalls, Relay, Tail};
 
 /// Makes calls that count against one tenant, here and at the streams' owners.
 #[derive(Clone, Copy)]
@@ -65,5 +66,59 @@ impl Streams<'_> {
     ) -> Result<ListPage, Refusal> {
         let names = NameRange { prefix: prefix.to_owned(), after };
         self.relay.lists.list(self.requester, names, limit).await
+    }
+
+    /// The stream's source, and the first of its forks whose IDs come after `after`. The stream may be
+    /// soft-deleted.
+    pub async fn relatives(
+        self,
+        name: &StreamName,
+        after: Option<StreamId>,
+    ) -> Result<Relatives, Refusal> {
+        let step = ForkStep::ListRelatives { after, limit: Relatives::MAX_FORK_REFS };
+        relay::relatives(&self.relay.calls, self.requester, name, step).await
+    }
+
+    /// Deletes the stream, and all forks that descend from it through forks that `may_delete` allows.
+    /// After any error, it is safe to call this again.
+    pub async fn erase(
+        self,
+        name: StreamName,
+        may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
+    ) -> Result<ErasedPage, Refusal> {
+        let erasure = Erasure { calls: &self.relay.calls, requester: self.requester, may_delete };
+        self.within_deadline(erasure.erase(vec![name])).await
+    }
+
+    /// [Erases](Self::erase) a page of the streams whose names begin with `prefix` and sort after
+    /// `after`, those that are soft-deleted included.
+    pub async fn erase_prefix(
+        self,
+        prefix: &str,
+        after: Option<StreamName>,
+        may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
+    ) -> Result<ErasedPage, Refusal> {
+        let erasure = Erasure { calls: &self.relay.calls, requester: self.requester, may_delete };
+        let names = NameRange { prefix: prefix.to_owned(), after };
+        let erase = async {
+            let ListPage { streams, next_after } =
+                self.relay.lists.list_stored(self.requester, names).await?;
+            let erased = erasure.erase(streams.into_iter().map(|it| it.name).collect()).await?;
+            Ok(ErasedPage { next_after, ..erased })
+        };
+        self.within_deadline(erase).await
+    }
+
+    /// Runs an erasure. One that fails may have deleted some streams, so its outcome is unknown.
+    async fn within_deadline(
+        self,
+        erase: impl Future<Output = Result<ErasedPage, Refusal>>,
+    ) -> Result<ErasedPage, Refusal> {
+        let host = &self.relay.context.host;
+        let now = host.now();
+        match host.timeout(self.requester.deadline(now) - now, erase).await {
+            Some(erased @ (Ok(_) | Err(Refusal::Damaged(_)))) => erased,
+            _ => Err(Refusal::Unknown),
+        }
     }
 }

@@ -37,6 +37,8 @@ pub struct InventoryPages {
     runs: ListingPages,
     runs_per_page: usize,
     log_folders: Vec<LogFolder>,
+    /// Whether a log bucket has been passed over, because it could not be listed.
+    pub has_skipped: bool,
 }
 
 impl InventoryPages {
@@ -44,7 +46,7 @@ impl InventoryPages {
         let bucket = bucket.with_priority(StorePriority::GarbageCollection);
         let slots = bucket.all_pages(keys::LOG);
         let runs = bucket.all_pages(keys::RUNS);
-        Self { bucket, slots, runs, runs_per_page, log_folders }
+        Self { bucket, slots, runs, runs_per_page, log_folders, has_skipped: false }
     }
 
     pub async fn next(&mut self) -> Option<Inventory> {
@@ -75,7 +77,10 @@ impl InventoryPages {
                         log_folder: Some(folder),
                     });
                 }
-                (_, None) => tracing::warn!(folder.url, "a log bucket could not be listed"),
+                (_, None) => {
+                    tracing::warn!(folder.url, "a log bucket could not be listed");
+                    self.has_skipped = true;
+                }
             }
         }
     }
@@ -112,6 +117,18 @@ impl Inventory {
     pub fn is_all_in_use(&self, snapshot: &MetadataSnapshot) -> bool {
         let has_only_runs = self.markers.is_empty() && self.slots.is_empty();
         has_only_runs && self.unreferenced_runs(snapshot).next().is_none()
+    }
+
+    /// The keys of the objects that may hold records which no manifest accounts for: the WAL slots but
+    /// for empty fences, and the run objects that nothing refers to, even if a commit still may.
+    pub fn unaccounted_keys(&self, snapshot: &MetadataSnapshot) -> impl Iterator<Item = &String> {
+        let referenced: BTreeSet<_> = snapshot.tables.iter().map(|row| row.key.object).collect();
+        let is_unreferenced = move |listed: &&ListedObject| {
+            keys::parse_run_object(&listed.key).is_some_and(|it| !referenced.contains(&it))
+        };
+        let slots = self.slots.iter().filter(|listed| listed.bytes > 0);
+        let slots = slots.filter(|listed| WalKeys::parse_slot(&listed.key).is_some());
+        slots.chain(self.runs.iter().filter(is_unreferenced)).map(|listed| &listed.key)
     }
 
     pub fn bytes(&self) -> u64 {

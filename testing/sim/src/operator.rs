@@ -22,6 +22,10 @@ pub async fn meddle(workload: Arc<Workload>) {
 
 fn give_order(Workload { cluster, streams, .. }: &Workload) {
     let Some(server) = cluster.any_server() else { return };
+    if dice::percent(5) {
+        tally::count(Fault::PurgeRequested);
+        return drop(server.process.ask(async move { server.node.request_purge().await }));
+    }
     let map = server.node.map();
     // Most shards hold no stream, and moving those would show little.
     let shard = map.shard_of(server.node.seed().hash(&streams[dice::below(streams.len())].name));

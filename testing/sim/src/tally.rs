@@ -52,6 +52,7 @@ faults! {
     SplitOrdered,
     Pinned,
     Unpinned,
+    PurgeRequested,
     Reweigh,
     CallSlow,
     CallFailedBefore,

@@ -7,10 +7,11 @@
 use serde::{Deserialize, Serialize};
 
 use super::member::Member;
+use super::purge::PurgeStage;
 use super::quarantine::{Job, JobEvent, WalGap};
 use super::shard::{NewOwner, PlanChange};
 use crate::codec::Versioned;
-use crate::{BatchNo, NameHash, NodeEpoch, Timestamp};
+use crate::{BatchNo, HashRange, LogPosition, NameHash, NodeEpoch, StreamEpoch, Timestamp};
 
 /// One change to the cluster map. In each command, a shard is named by a hash in its range.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,10 +59,20 @@ pub enum Command {
     Audited(Vec<(NodeEpoch, Option<String>)>),
     /// A change feed is in use, and its readers may be away until this time.
     KeepTombstones { until: Timestamp },
+    /// An operator asks, at this time, for all deleted records to be removed from the bucket now.
+    RequestPurge(Timestamp),
+    /// The node has done a stage of the purge `id`, for these shards in these epochs. The last stage
+    /// is done for the whole cluster, and names no shard.
+    PurgeProgress {
+        node: NodeEpoch,
+        id: LogPosition,
+        stage: PurgeStage,
+        shards: Vec<(HashRange, StreamEpoch)>,
+    },
 }
 
 impl Versioned for Command {
-    const VERSION: u8 = 8;
+    const VERSION: u8 = 9;
 }
 
 /// The result of recovering a sealed node's WAL.

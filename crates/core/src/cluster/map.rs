@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::command::{Command, RecoveryOutcome};
 use super::fingerprint::{Fingerprint, Fingerprints};
 use super::member::{self, FinishedLog, LogBucket, Member, Members};
+use super::purge::{PurgeRequest, Purges};
 use super::quarantine::{Job, JobEvent, JobStatus, JobTable, WalGap};
 use super::shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, Shard};
 use super::shard_table::ShardTable;
@@ -34,10 +35,11 @@ pub struct ClusterMap {
     audits: WalAudits,
     /// Until this time a change feed may be resumed, so compaction keeps recent tombstones.
     pub keeps_tombstones_until: Timestamp,
+    purges: Purges,
 }
 
 impl Versioned for ClusterMap {
-    const VERSION: u8 = 7;
+    const VERSION: u8 = 8;
 }
 
 /// The damage to a WAL for which a shard is *stopped*: not served, because records may be missing.
@@ -110,6 +112,10 @@ impl ClusterMap {
     /// The state of recoveries, adoptions and compactions.
     pub fn jobs(&self) -> JobStatus<'_> {
         self.jobs.status(&self.members, &self.shards)
+    }
+
+    pub fn purges(&self) -> &Purges {
+        &self.purges
     }
 
     /// The sealed nodes that await recovery, except where that is suspended or has found a gap.
@@ -262,6 +268,18 @@ impl ClusterMap {
             Command::KeepTombstones { until } => {
                 self.keeps_tombstones_until = self.keeps_tombstones_until.max(until);
             }
+            Command::RequestPurge(at) => {
+                self.purges.request(PurgeRequest { id: self.position, at })
+            }
+            Command::PurgeProgress { node, id, stage, shards } if self.is_live(node) => {
+                let unchanged = shards.into_iter().filter(|&(range, epoch)| {
+                    let shard = self.shard_of(range.start);
+                    (shard.range, shard.epoch, shard.owner()) == (range, epoch, Some(node))
+                });
+                let ranges = Vec::from_iter(unchanged.map(|(range, _)| range));
+                self.purges.advance(id, stage, &ranges, &self.shards);
+            }
+            Command::PurgeProgress { .. } => {}
         }
     }
 

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use super::fork::{Fork, ForkRef, ForkReply, ForkStep, Lineage, SourceRange};
-use super::rules::{cleared, may_have_been_deleted_since_sent, refuse};
+use super::fork::{Fork, ForkRef, ForkReply, ForkStep, Lineage, Relatives, SourceRange};
+use super::rules::{cleared, deletion, may_have_been_deleted_since_sent, refuse};
 use super::{
     Answer, Change, Context, Create, Creation, Decision, Info, Read, Refusal, Start, StreamHead,
     Write,
@@ -16,6 +16,7 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
     match step {
         ForkStep::Probe => probe(head, context),
         ForkStep::AddRef { source, .. }
+        | ForkStep::Erase { id: source, .. }
         | ForkStep::ReadSource(SourceRange { stream: source, .. })
             if !head.is(source) =>
         {
@@ -28,11 +29,33 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
         ForkStep::Resolve { id, since } => resolve(head, id, since, context),
         ForkStep::DropRef { id } => drop_ref(head, id, context),
         ForkStep::ReadSource(source_range) => read_source(head, source_range, context),
+        ForkStep::ListRelatives { .. } if head.stored_settings().is_none() => {
+            refuse(Refusal::NotFound)
+        }
+        ForkStep::ListRelatives { after, limit } => answer_with(relatives(head, after, limit)),
+        ForkStep::Erase { limit, .. } if head.is_soft_deleted() => {
+            answer_with(relatives(head, None, limit))
+        }
+        ForkStep::Erase { id, limit } => {
+            Decision::Log(id, deletion(head, context), relatives(head, None, limit).into())
+        }
     }
 }
 
 fn answer_with(reply: ForkReply) -> Decision {
     Decision::Answer(Ok(reply.into()))
+}
+
+fn relatives(head: &StreamHead, after: Option<StreamId>, limit: usize) -> ForkReply {
+    let mut wanted = head.fork_refs().skip_while(|&(id, _)| Some(id) <= after);
+    let page = wanted.by_ref().take(limit.min(Relatives::MAX_FORK_REFS));
+    ForkReply::Relatives(Relatives {
+        id: head.id,
+        is_soft_deleted: head.is_soft_deleted(),
+        lineage: head.lineage().cloned(),
+        fork_refs: page.map(|(id, fork_ref)| (id, fork_ref.clone())).collect(),
+        has_more: wanted.next().is_some(),
+    })
 }
 
 fn probe(head: &StreamHead, context: &Context) -> Decision {

@@ -190,7 +190,8 @@ impl StreamHead {
         if self.is_soft_deleted() { None } else { self.stored_info(epoch) }
     }
 
-    pub(super) fn stored_info(&self, epoch: StreamEpoch) -> Option<Info> {
+    /// The stream's state, even if it is soft-deleted.
+    pub fn stored_info(&self, epoch: StreamEpoch) -> Option<Info> {
         let Self { id, first, next, closed, .. } = *self;
         Some(Info { id, settings: self.stored_settings()?.clone(), first, next, closed, epoch })
     }

@@ -3,6 +3,7 @@
 mod append;
 mod cluster;
 mod connection;
+mod erasure;
 mod export;
 mod failure;
 mod feed;
@@ -49,13 +50,17 @@ pub enum ClientCommand {
     Export(export::ExportFlags),
     /// Show a stream's settings and extent
     Info(streams::StreamFlags),
+    /// Show a stream's source and forks
+    Forks(streams::StreamFlags),
     /// End a stream for good, so that its readers know that nothing follows
     Close(streams::StreamFlags),
     /// Drop a stream's oldest records
     Trim(streams::TrimFlags),
-    /// Delete streams
+    /// Delete streams. Their forks keep the records that they have inherited
     #[command(alias = "delete")]
     Rm(streams::RemoveFlags),
+    /// Delete a stream, or all under a prefix, together with their forks
+    Erase(erasure::EraseFlags),
     /// See the nodes, and say where shards go
     Cluster(cluster::ClusterFlags),
     /// Set a subject's limits, or revoke its tokens
@@ -88,9 +93,11 @@ impl ClientCommand {
             Self::Feed(flags) => feed::feed(flags).await,
             Self::Export(flags) => export::export(flags).await,
             Self::Info(flags) => streams::info(flags).await,
+            Self::Forks(flags) => erasure::forks(flags).await,
             Self::Close(flags) => streams::close(flags).await,
             Self::Trim(flags) => streams::trim(flags).await,
             Self::Rm(flags) => streams::remove(flags).await,
+            Self::Erase(flags) => erasure::erase(flags).await,
             Self::Cluster(flags) => cluster::run(flags).await,
             Self::Tenant(flags) => tenants::tenant(flags).await,
             Self::Usage(flags) => tenants::usage(flags).await,

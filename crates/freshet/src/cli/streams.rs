@@ -34,7 +34,7 @@ impl StreamFlags {
     }
 }
 
-fn name(text: &str) -> anyhow::Result<StreamName> {
+pub fn name(text: &str) -> anyhow::Result<StreamName> {
     ensure!(
         !text.contains("://"),
         "give only the name, such as chats/42, and the node in --server"
@@ -223,20 +223,37 @@ pub async fn remove(
         }
     }
     let bar = progress("{wide_bar} {human_pos} of {human_len} streams", Some(names.len() as u64));
+    let mut kept = Vec::new();
     for names in names.chunks(DELETES_AT_ONCE) {
         for (name, deleted) in names.iter().zip(ask(names, Op::Delete).await) {
             if !matches!(deleted, Err(Error::Refused(Refusal::NotFound | Refusal::Gone))) {
                 deleted.about(name)?;
             }
         }
+        let found = names.iter().zip(ask(names, Op::Inspect).await);
+        let gone = found.filter(|(_, found)| matches!(found, Err(Error::Refused(Refusal::Gone))));
+        kept.extend(gone.map(|(name, _)| name));
         bar.inc(names.len() as u64);
     }
     drop(bar);
-    let text = match &names[..] {
-        [name] => format!("{name} is gone"),
-        all => format!("{} streams are gone", all.len()),
+    let text = match (&names[..], &kept[..]) {
+        ([name], []) => format!("{name} is gone"),
+        (all, []) => format!("{} streams are gone", all.len()),
+        (_, kept) => {
+            let warn = |name| {
+                format!(
+                    "{name} is deleted, but its forks can still read its records; \
+                     `freshet erase {name}` deletes those too"
+                )
+            };
+            Vec::from_iter(kept.iter().map(warn)).join("\n")
+        }
     };
-    format.print(json!({ "deleted": names }), text)
+    let mut json = json!({ "deleted": names });
+    if !kept.is_empty() {
+        json["kept"] = json!(kept);
+    }
+    format.print(json, text)
 }
 
 /// The stream as JSON, with the field names that batch calls use.

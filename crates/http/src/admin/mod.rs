@@ -5,6 +5,7 @@ mod commands;
 mod console;
 mod handler;
 mod handoffs;
+mod purge;
 mod state;
 mod status;
 mod tenants;
@@ -38,6 +39,7 @@ impl AdminServer {
             .route("/stats", get(status::stats))
             .route("/metrics", get(status::metrics))
             .route("/resume/{node_epoch}", post(commands::resume))
+            .route("/purge", get(purge::status).post(purge::request))
             .route("/retry", post(commands::retry))
             .route("/accept-loss/{shard}", post(commands::accept_loss))
             .route("/weigh/{node_epoch}/{weight}", post(commands::weigh))

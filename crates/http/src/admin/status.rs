@@ -12,6 +12,7 @@ use freshet_host::Event;
 use http::header::CONTENT_TYPE;
 use serde_json::{Map, Value, json};
 
+use super::purge;
 use super::state::AdminState;
 use crate::error::ApiError;
 
@@ -82,6 +83,7 @@ pub async fn cluster(State(admin): State<AdminState>) -> Result<Json<Value>, Api
     Ok(Json(json!({
         "quarantined": Value::from_iter(quarantined),
         "overdue": Value::from_iter(overdue),
+        "purges": purge::describe(&map),
         "position": map.position,
         "node_epoch": node.epoch(),
         "balanced": node.is_balanced(),

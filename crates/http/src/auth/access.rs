@@ -162,6 +162,20 @@ impl Access {
         }
     }
 
+    /// Requires the rights to list and to delete every name that begins with `prefix`.
+    pub fn may_erase(&self, prefix: &str) -> Result<(), ApiError> {
+        if prefix.starts_with(SYSTEM_PREFIX) || SYSTEM_PREFIX.starts_with(prefix) {
+            let what =
+                format_args!("use the admin port, since {SYSTEM_PREFIX} is the cluster's own");
+            self.require(|rights| rights.admin, what)?;
+        }
+        let allows = |rights: &Permissions| {
+            rights.scopes(Right::Delete).any(|it| it.covers_all_with(prefix))
+        };
+        self.require(allows, format_args!("delete all that begins {prefix:?}"))?;
+        self.may_list(prefix)
+    }
+
     pub fn may_administer(&self) -> Result<(), ApiError> {
         self.require(|rights| rights.admin, format_args!("use the admin port"))
     }

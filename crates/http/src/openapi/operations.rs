@@ -4,6 +4,7 @@
 //! defines.
 
 use freshet_core::batch::Routes;
+use freshet_core::erasure::{ErasedPage, ForksPage};
 use freshet_core::feed::{Assignment, CommitRequest, FeedRequest};
 use freshet_core::listing::ListPage;
 use serde_json::{Value, json};
@@ -61,6 +62,8 @@ pub fn paths(schemas: &mut Schemas) -> Value {
             "delete": delete().0,
         },
         "/v1/streams": {"get": list(schemas).0},
+        "/v1/forks": {"get": forks(schemas).0},
+        "/v1/erase": {"post": erase(schemas).0},
         "/v1/batch": {"post": batch(schemas).0},
         "/v1/tail": {"post": tail(schemas).0},
         "/v1/feed": {"post": feed(schemas).0},
@@ -118,6 +121,20 @@ fn list(schemas: &mut Schemas) -> Operation {
     Operation::new("list", "List streams by prefix", &["prefix after limit Accept-Encoding"])
         .answers(200, "A page. Only a null `next_after` is the end.", &[])
         .with(json!({json::MEDIA_TYPE: schemas.response::<ListPage>()}))
+}
+
+fn forks(schemas: &mut Schemas) -> Operation {
+    Operation::new("forks", "Show a stream's source and forks", &["stream after"])
+        .answers(200, "The source, and a page of the forks.", &[])
+        .with(json!({json::MEDIA_TYPE: schemas.response::<ForksPage>()}))
+        .fails(&[404])
+}
+
+fn erase(schemas: &mut Schemas) -> Operation {
+    let summary = "Delete one stream, or those under a prefix, with all of their forks";
+    Operation::new("erase", summary, &["stream prefix after"])
+        .answers(200, "A page is done. Only a null `next_after` is the end.", &[])
+        .with(json!({json::MEDIA_TYPE: schemas.response::<ErasedPage>()}))
 }
 
 fn batch(schemas: &mut Schemas) -> Operation {

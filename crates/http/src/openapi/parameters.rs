@@ -27,6 +27,7 @@ const QUERY: &[Definition] = &[
     ("cursor", Text, "The latest `Stream-Cursor`."),
     ("format", OneOf(&["records"]), "Give each record with its number and time, in JSON."),
     ("before", Offset, "Trim the records before this offset, and keep the stream."),
+    ("stream", Text, "The name of one stream."),
     ("prefix", Text, "What the names begin with. A token must cover all such names."),
     ("after", Text, "The `next_after` of the page before."),
     ("limit", Limit, "The most streams in the page."),

@@ -1,4 +1,4 @@
-//! The Durable Streams protocol, at `/v1/stream/{name}`, and the listing of streams.
+//! The Durable Streams protocol, at `/v1/stream/{name}`, and the listing and erasure of streams.
 //!
 //! A request is handled in two steps. `parse` validates the path and headers before any of the body
 //! is read. Then `respond` reads the body, calls the node and builds the response.
@@ -7,6 +7,7 @@ mod append;
 mod create;
 mod cursor;
 mod describe;
+mod erasure;
 mod fork;
 pub mod format;
 mod list;
@@ -25,6 +26,7 @@ use freshet_node::Node;
 use http::request::Parts;
 use http::{Method, StatusCode};
 
+pub use self::erasure::ErasureRequest;
 pub use self::list::ListStreamsRequest;
 pub use self::path::name_in;
 use self::write::WriteHeaders;

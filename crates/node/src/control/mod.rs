@@ -8,7 +8,7 @@
 //! | [`Failover`] | every node | starts this node's share of the [recoveries](recover) of sealed nodes |
 //! | [`Coordinator`] | the oldest node | chooses the writers, places shards, and truncates the command log |
 //! | [`WalAuditor`] | the oldest node | checks that recovered WALs had no gap |
-//! | [`BucketSweeper`] | the oldest node | deletes the objects that crashes have left behind |
+//! | [`BucketSweeper`] | the oldest node | deletes the objects that crashes have left behind, and ends purges |
 
 mod auditor;
 mod balancer;
@@ -94,6 +94,7 @@ impl Controller {
 
         let _coordinator = host.spawn(ThreadPool::Compute, coordinator.run_forever());
         let _auditor = host.spawn(ThreadPool::Compute, auditor.run_forever());
+        let _purges = host.spawn(ThreadPool::Background, sweeper.clone().finish_purges_forever());
         let _sweeper = host.spawn(ThreadPool::Background, sweeper.run_forever());
         let _failure_detector = host.spawn(ThreadPool::Control, failure_detector);
         host.spawn(ThreadPool::Control, self.store_probe.clone().run_forever()).await

@@ -3,11 +3,13 @@
 //! Owners delete their own garbage as they go. An orphan is an object that nothing refers to and
 //! that no live owner knows of, such as a table whose writer crashed before committing it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_core::NameHash;
-use freshet_core::cluster::ClusterMap;
+use freshet_core::cluster::{ClusterMap, Command, PurgeStage};
 use freshet_host::Event;
+use freshet_meta::MetadataSnapshot;
 use freshet_storage::gc::{Inventory, InventoryPages};
 use freshet_storage::markers::Roots;
 use freshet_storage::timing::LOG_BUCKET_SWEEP_TIMEOUT;
@@ -15,8 +17,9 @@ use freshet_storage::timing::LOG_BUCKET_SWEEP_TIMEOUT;
 use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::sweep_schedule::SweepSchedule;
-use crate::timing::control::SWEEP_DELAY;
+use crate::timing::control::{PURGE_SWEEP_PAUSE, SWEEP_DELAY};
 
+#[derive(Clone)]
 pub(super) struct BucketSweeper {
     pub context: Arc<NodeContext>,
     pub owner: Arc<Owner>,
@@ -33,7 +36,7 @@ impl BucketSweeper {
             let before = context.map_watcher.wait_for(is_coordinator).await;
             context.host.sleep(context.config.sweep_every.min(SWEEP_DELAY)).await;
             let kept_wals = context.map().kept_logs();
-            self.sweep().await;
+            self.sweep(|_, _| {}).await;
             let may_have_new_orphans = |now: &ClusterMap| {
                 before.members.keys().any(|node| !now.members.contains_key(node))
                     || !kept_wals.is_empty() && !kept_wals.is_subset(&now.kept_logs())
@@ -48,7 +51,45 @@ impl BucketSweeper {
         }
     }
 
-    async fn sweep(&self) {
+    /// While this node is the coordinator, does the last stage of each purge.
+    ///
+    /// By then no manifest refers to an object with the deleted records. So they have left the bucket
+    /// once every object is gone that no manifest accounted for in the first sweep.
+    pub async fn finish_purges_forever(self) -> ! {
+        let NodeContext { host, map_watcher, metadata, .. } = &*self.context;
+        let node = self.owner.epoch;
+        let stage = PurgeStage::Sweep;
+        let due_purge = |map: &ClusterMap| {
+            let purge = map.purges().running.as_ref().filter(|purge| purge.stage == stage)?;
+            (map.coordinator() == Some(node)).then_some(purge.request.id)
+        };
+        loop {
+            let map = map_watcher.wait_for(|map| due_purge(map).is_some()).await;
+            let id = due_purge(&map).expect("it was waited for");
+            let began = host.now();
+            let mut suspects: Option<BTreeSet<String>> = None;
+            while due_purge(&self.context.map()) == Some(id) {
+                let mut left = BTreeSet::new();
+                let is_suspect =
+                    |key: &&String| suspects.as_ref().is_none_or(|it| it.contains(*key));
+                let sweep = self.sweep(|inventory, snapshot| {
+                    left.extend(inventory.unaccounted_keys(snapshot).filter(is_suspect).cloned());
+                });
+                if sweep.await {
+                    suspects = Some(left);
+                }
+                if suspects.as_ref().is_some_and(BTreeSet::is_empty) {
+                    let done = Command::PurgeProgress { node, id, stage, shards: Vec::new() };
+                    metadata.propose_and_wait(&done).await;
+                }
+                // A damaged WAL can hold a purge up for days, and each sweep costs listings.
+                host.sleep(PURGE_SWEEP_PAUSE.max((host.now() - began) / 8)).await;
+            }
+        }
+    }
+
+    /// Clears the orphans, and shows each page to `observe`. Returns whether it has seen every page.
+    async fn sweep(&self, mut observe: impl FnMut(&Inventory, &MetadataSnapshot)) -> bool {
         let context = &self.context;
         let runs_per_page = context.config.tuning.runs_per_sweep_page;
         let log_folders = context.log_stores.known_to(&context.map());
@@ -56,35 +97,44 @@ impl BucketSweeper {
         let began = context.host.now();
         let mut objects = 0;
         while let Some(inventory) = context.bucket_check.check_during(pages.next()).await {
-            let Some(cleared) = self.sweep_page(&inventory).await else { return };
+            let (snapshot, map) = context.claims.trusted_snapshot(&inventory.wanted()).await;
+            observe(&inventory, &snapshot);
+            let Some(cleared) = self.sweep_page(&inventory, &snapshot, &map).await else {
+                return false;
+            };
             objects += cleared;
         }
         if objects > 0 {
             tracing::info!(objects, took = ?context.host.now() - began, "swept the bucket");
         }
+        !pages.has_skipped
     }
 
     /// Returns how many orphans it has cleared, or `None` if this node may no longer clear any.
-    async fn sweep_page(&self, inventory: &Inventory) -> Option<usize> {
+    async fn sweep_page(
+        &self,
+        inventory: &Inventory,
+        snapshot: &MetadataSnapshot,
+        map: &ClusterMap,
+    ) -> Option<usize> {
         let context = &self.context;
-        let (snapshot, map) = context.claims.trusted_snapshot(&inventory.wanted()).await;
-        context.rollback_check.check(&inventory.markers, &snapshot, &map).await;
+        context.rollback_check.check(&inventory.markers, snapshot, map).await;
         // A sealed node would count its own progress marker as an orphan, and that may be the last.
         if snapshot.epoch(self.owner.epoch).is_none_or(|own| own.is_sealed()) {
             return None;
         }
-        if inventory.is_all_in_use(&snapshot) {
+        if inventory.is_all_in_use(snapshot) {
             return Some(0);
         }
-        let orphans = inventory.orphans(&snapshot, &map, &Roots::read(&context.bucket).await);
+        let orphans = inventory.orphans(snapshot, map, &Roots::read(&context.bucket).await);
         if orphans.count() == 0 {
             return Some(0);
         }
         // The marker goes first, so that no database that still needs the orphans can use the bucket.
         // Other nodes' commits are in the roots, or else what they let go of is no orphan yet.
-        self.owner.markers.save(&snapshot).await;
+        self.owner.markers.save(snapshot).await;
         context.bucket_check.check().await;
-        if !context.claims.is_still_held(&snapshot).await {
+        if !context.claims.is_still_held(snapshot).await {
             return None;
         }
         match &inventory.log_folder {

@@ -29,7 +29,7 @@ use freshet_host::ThreadPool::{Background, Compute, Requests};
 use futures::FutureExt;
 use futures::future::select_all;
 
-use self::jobs::{Adopter, Checkpointer, Compactor, GarbageCollector, Handoff};
+use self::jobs::{Adopter, Checkpointer, Compactor, GarbageCollector, Handoff, Purger};
 use self::serve::{FeedServer, Lister, ReadBarrier, StreamServer};
 use self::shards::{Committer, Markers, OwnedShards};
 use self::wal::WalBuffer;
@@ -106,6 +106,13 @@ impl Owner {
         let on_durable = move |key, entry: &_| streams.notify_subscribers(key, entry);
         let checkpoints =
             jobs::run_checkpoint_loop(context.clone(), checkpointer.clone(), handoff.clone());
+        let purger = Purger {
+            context: context.clone(),
+            wal: wal.clone(),
+            committer: self.committer.clone(),
+            shards: self.shards.clone(),
+            gc: gc.clone(),
+        };
         let tasks = [
             host.spawn(Requests, wal::run_writer(context.clone(), wal.clone(), on_durable)),
             host.spawn(Requests, self.barrier.clone().run()),
@@ -119,6 +126,7 @@ impl Owner {
             host.spawn(Requests, self.compactor.clone().run()),
             host.spawn(Requests, gc.clone().run()),
             host.spawn(Background, gc.clone().run_sweeps()),
+            host.spawn(Background, purger.run()),
             host.spawn(Background, wait_for_rebuild(context.clone(), self.wal.clone())),
         ];
         tokio::select! {

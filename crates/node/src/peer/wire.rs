@@ -35,6 +35,8 @@ pub struct ListRequest {
     pub names: NameRange,
     /// The most streams in the whole page, of which this owner's are only a part.
     pub limit: usize,
+    /// Whether to list also the streams that are deleted, but stored for their forks.
+    pub with_soft_deleted: bool,
 }
 
 impl ListRequest {

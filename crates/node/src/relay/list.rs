@@ -58,17 +58,39 @@ impl ListClient {
         names: NameRange,
         limit: usize,
     ) -> Result<ListPage, Refusal> {
+        let page = async {
+            let limit = limit.clamp(1, MAX_LIMIT);
+            let (page, expired) = self.gather(requester, &names, limit, false).await?;
+            let apply_expiry = |listed| self.apply_expiry(requester.tenant, listed, &expired);
+            let streams = try_join_all(page.streams.into_iter().map(apply_expiry)).await?;
+            Ok(ListPage { streams: streams.into_iter().flatten().collect(), ..page })
+        };
+        self.within_limits(requester, page).await
+    }
+
+    /// A page of all streams that may still be stored: also those that are soft-deleted or have expired.
+    pub async fn list_stored(
+        &self,
+        requester: Requester,
+        names: NameRange,
+    ) -> Result<ListPage, Refusal> {
+        let page = self.gather(requester, &names, MAX_LIMIT, true);
+        Ok(self.within_limits(requester, page).await?.0)
+    }
+
+    /// Runs a listing once there is memory for it, until the request's deadline.
+    async fn within_limits<T>(
+        &self,
+        requester: Requester,
+        listing: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
         let Requester { tenant, patience, .. } = requester;
         let host = &self.context.host;
         let page = async {
             let memory = self.context.admission.requests.take(tenant, ListRequest::BYTES, NORMAL);
             let memory = host.timeout(patience.longest_wait(), memory).await.flatten();
             let _memory = memory.ok_or(Refusal::Overloaded(Shortage::Memory))?;
-            let (page, expired) = self.gather(requester, &names, limit.clamp(1, MAX_LIMIT)).await?;
-            let streams =
-                page.streams.into_iter().map(|listed| self.apply_expiry(tenant, listed, &expired));
-            let streams = try_join_all(streams).await?.into_iter().flatten().collect();
-            Ok(ListPage { streams, ..page })
+            listing.await
         };
         let now = host.now();
         host.timeout(requester.deadline(now) - now, page).await.unwrap_or(Err(Refusal::Unavailable))
@@ -88,6 +110,7 @@ impl ListClient {
         Requester { tenant, patience, .. }: Requester,
         names: &NameRange,
         limit: usize,
+        with_soft_deleted: bool,
     ) -> Result<(ListPage, BTreeSet<StreamName>), Refusal> {
         let NodeContext { host, map_watcher, .. } = &*self.context;
         let mut page = ListPage::default();
@@ -102,6 +125,7 @@ impl ListClient {
                     hashes: hashes.clone(),
                     names: names.clone(),
                     limit,
+                    with_soft_deleted,
                 };
                 (hashes, self.ask_owner(owner, request).await)
             });

@@ -32,6 +32,7 @@ use self::calls::{CallTable, DeferredCalls};
 use self::feed::FeedClient;
 pub(crate) use self::feed::commit;
 pub use self::feed::{Feed, FeedPage};
+pub(crate) use self::forks::{Erasure, relatives};
 use self::forks::{ForkCreator, ForkRefChecker, InheritedReader};
 use self::list::ListClient;
 use self::maintenance::Maintenance;

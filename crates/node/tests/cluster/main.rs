@@ -9,6 +9,7 @@ mod copies;
 mod damage;
 mod database;
 mod deadlines;
+mod erasure;
 mod faults;
 mod feed;
 mod fingerprints;

@@ -42,6 +42,12 @@ impl Run {
         (bytes as f64 * (range.share() / self.0[0].hashes.share()).min(1.0)) as u64
     }
 
+    /// Whether its objects also hold data of other shards than the one with this range. An object
+    /// stays while any shard refers to it, with whatever the others have deleted.
+    pub(super) fn is_shared(&self, range: HashRange) -> bool {
+        self.0[0].in_checkpoint || self.0[0].hashes != range
+    }
+
     pub(super) fn table_of(&self, key: &str) -> Option<&Table> {
         let after = self.0.partition_point(|table| *table.first_name <= *key);
         Some(&self.0[after.checked_sub(1)?])

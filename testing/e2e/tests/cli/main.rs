@@ -1,5 +1,6 @@
 //! The command line, run as a shell would run it, against real clusters.
 
+mod erasure;
 mod export;
 mod orders;
 mod pipes;

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use regex::Regex;
+use serde_json::{Value, json};
 
 use crate::expect::{Expect, header};
 use crate::node::{ADMIN, AUTH, CLIENTS, Node};
@@ -15,6 +16,7 @@ type Route = (&'static str, &'static str, u16);
 const READ: &str = "--read a/";
 const WRITE: &str = "--write a/";
 const GROUP: &str = "--read a/ --read g/ --write g/";
+const READ_AND_WRITE: &str = "--read a/ --write a/";
 const ADMIN_AND_READ: &str = "--admin --read a/";
 
 const CLIENT_ROUTES: &[Route] = &[
@@ -37,6 +39,9 @@ const CLIENT_ROUTES: &[Route] = &[
     (r#"POST /v1/feed {"prefix":"a/"}"#, READ, 200),
     (r#"POST /v1/feed/commit {"group":"g/1","prefix":"a/","worker":"w"}"#, GROUP, 200),
     ("GET /v1/streams?prefix=a/", READ, 200),
+    ("GET /v1/forks?stream=a/s", READ, 200),
+    ("POST /v1/erase?stream=a/t", WRITE, 200),
+    ("POST /v1/erase?prefix=a/none/", READ_AND_WRITE, 200),
     ("GET /v1/map", "--read *", 200),
     ("DELETE /v1/stream/a/s?before=0000000000000001_0000000000000000", WRITE, 204),
     ("DELETE /v1/stream/a/s", WRITE, 204),
@@ -53,6 +58,8 @@ const ADMIN_ROUTES: &[Route] = &[
     ("GET /owner/a/s", "--admin", 200),
     ("POST /resume/7", "--admin", 404),
     ("POST /accept-loss/x", "--admin", 400),
+    ("GET /purge", "--admin", 200),
+    ("POST /purge", "--admin", 200),
     ("POST /retry", "--admin", 404),
     ("POST /weigh/7/1", "--admin", 404),
     ("POST /pin/0000000000000000/7", "--admin", 409),
@@ -70,7 +77,7 @@ const ADMIN_ROUTES: &[Route] = &[
 fn all_but(needed: &str, line: &str) -> &'static str {
     match needed {
         READ | ADMIN_AND_READ => "--write * --admin --read b/ --read a/s/ --read a/t/",
-        WRITE => "--read * --admin --write b/ --write a/s/ --write a/t/",
+        WRITE | READ_AND_WRITE => "--read * --admin --write b/ --write a/s/ --write a/t/",
         GROUP => "--read * --admin --write a/",
         "--read *" => "--read a/ --write a/",
         _ if line == "GET /metrics" => "--read * --write *",
@@ -165,6 +172,34 @@ async fn a_fork_needs_the_right_to_read_its_source_and_to_write_its_own_name() {
     fork("b/../a/s", "--read b/ --write *").expect(400).await;
     fork("a/s", "--read * --write a/").expect(403).await;
     fork("a/s", "--read a/s --write b/s").expect(201).await;
+}
+
+#[tokio::test]
+async fn a_fork_beyond_a_tokens_scope_is_neither_named_nor_erased() {
+    let node = Node::start(AUTH).await;
+    let own = node.vault.token(READ_AND_WRITE);
+    let all = node.vault.token(ALL_RIGHTS);
+    node.ask("PUT /v1/stream/a/s 1").bearer_auth(&own).expect(201).await;
+    let fork = node.ask("PUT /v1/stream/b/s").header("stream-forked-from", "/v1/stream/a/s");
+    fork.bearer_auth(&all).expect(201).await;
+    let answer = async |line: &str, token: &str| {
+        node.ask(line).bearer_auth(token).expect(200).await.json::<Value>().await.unwrap()
+    };
+    let forks = answer("GET /v1/forks?stream=a/s", &own).await;
+    assert_eq!(forks["forks"], json!([{ "name": null, "before": 1 }]));
+
+    node.ask("POST /v1/erase?prefix=a/").bearer_auth(node.vault.token(WRITE)).expect(403).await;
+    let all_streams = node.vault.token("--read * --write *");
+    node.ask("POST /v1/erase?prefix=_").bearer_auth(all_streams).expect(403).await;
+    for query in ["", "?prefix=", "?prefix=a/&stream=a/s", "?prefix=a/&aftre=a/s"] {
+        node.ask(&format!("POST /v1/erase{query}")).bearer_auth(&all).expect(400).await;
+    }
+    let erased = answer("POST /v1/erase?prefix=a/", &own).await;
+    assert_eq!(erased, json!({ "deleted": 1, "kept": ["a/s"], "next_after": null }));
+    node.ask("GET /v1/stream/b/s").bearer_auth(&all).expect(200).await;
+    let erased = answer("POST /v1/erase?stream=a/s", &all).await;
+    assert_eq!(erased, json!({ "deleted": 1, "kept": [], "next_after": null }));
+    node.ask("GET /v1/stream/b/s").bearer_auth(&all).expect(404).await;
 }
 
 #[tokio::test]

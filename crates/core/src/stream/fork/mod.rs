@@ -13,10 +13,12 @@
 
 mod kept;
 mod links;
+mod relatives;
 mod request;
 mod step;
 
 pub use kept::KeptRecords;
 pub use links::{ForkLinks, ForkRef, ForkRefCheck, Lineage};
+pub use relatives::Relatives;
 pub use request::Fork;
 pub use step::{ForkReply, ForkStep, SourceRange};

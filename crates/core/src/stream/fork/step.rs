@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ForkRef, Lineage};
+use super::{ForkRef, Lineage, Relatives};
 use crate::stream::{Create, Info};
 use crate::{LogicalTime, Seq, StreamId, StreamName, Timestamp};
 
@@ -32,6 +32,11 @@ pub enum ForkStep {
     DropRef { id: StreamId },
     /// Asks a source for records on behalf of a fork, even if they are trimmed or soft-deleted.
     ReadSource(SourceRange),
+    /// Asks for a stream's source, and for up to `limit` of the forks whose IDs come after `after`.
+    ListRelatives { after: Option<StreamId>, limit: usize },
+    /// Deletes the stream with this `id`, unless it is soft-deleted already. Asks for its source and up
+    /// to `limit` of its forks.
+    Erase { id: StreamId, limit: usize },
 }
 
 /// The records of a source that a read of its fork needs.
@@ -69,11 +74,12 @@ pub enum ForkReply {
         source: StreamName,
         source_range: SourceRange,
     },
+    Relatives(Relatives),
 }
 
 impl ForkStep {
     pub fn is_change(&self) -> bool {
-        !matches!(self, Self::Probe | Self::ReadSource(_))
+        !matches!(self, Self::Probe | Self::ReadSource(_) | Self::ListRelatives { .. })
     }
 
     /// The size in bytes of the records that the step would store.

@@ -1,18 +1,23 @@
 //! `freshet cluster`: asks the admin port for a change, and waits until the cluster has made it.
 
 mod admin;
+mod purge;
 mod view;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use freshet_client::StreamName;
+use reqwest::Method;
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
+use tokio::time::sleep;
 
 pub use self::admin::{AdminClient, AdminFlags};
+use self::purge::PurgesStatus;
 use self::view::{ClusterStatus, MemberStatus, ShardStatus};
 use super::failure::FailureCode;
-use super::output::{OutputFormat, count};
+use super::output::{OutputFormat, count, progress};
+use crate::timing;
 
 #[derive(Args)]
 pub struct ClusterFlags {
@@ -54,6 +59,12 @@ enum ClusterCommand {
         /// Every pinned shard
         #[arg(long, group = "ShardSelector")]
         all: bool,
+    },
+    /// Remove all deleted records from the bucket now, and confirm that they have left
+    Purge {
+        /// Return at once. `freshet cluster status` shows when the purge is complete
+        #[arg(long)]
+        no_wait: bool,
     },
     /// Accept the loss that stopped a dead node's shards, unless its log is whole again, and serve them
     Resume {
@@ -106,6 +117,7 @@ pub async fn run(ClusterFlags { command, format, admin }: ClusterFlags) -> Resul
         ClusterCommand::Unpin { selector, .. } => {
             unpin(admin, format, selector.hash(admin).await?).await
         }
+        ClusterCommand::Purge { no_wait } => purge(admin, format, no_wait).await,
         ClusterCommand::Resume { node } => resume(admin, format, node).await,
         ClusterCommand::AcceptLoss { selector } => {
             let hash = selector.hash(admin).await?.context("name a stream or a shard")?;
@@ -169,6 +181,36 @@ async fn unpin(admin: &AdminClient, format: OutputFormat, hash: Option<String>) 
     let freed = pinned(&view);
     let text = format!("unpinned {}", count(freed.len() as u64, "shard"));
     format.print(json!({ "unpinned": freed }), text)
+}
+
+/// Asks for a purge. It sets no limit on the wait, since one shard's compaction can take many minutes.
+async fn purge(admin: &AdminClient, format: OutputFormat, no_wait: bool) -> Result<()> {
+    let answer: Value = serde_json::from_str(&admin.call(Method::POST, &["purge"], "").await?)?;
+    let id = u64::deserialize(&answer["id"])?;
+    if no_wait {
+        let text = "a purge has been requested; `freshet cluster status` shows when it is complete";
+        return format.print(json!({ "id": id }), text);
+    }
+    let bar = progress("{spinner} {msg}", None);
+    loop {
+        let status = admin.get(&["purge"]).await;
+        let status = status.context("the purge continues, but cannot be watched")?;
+        let PurgesStatus { position, completed, running } = PurgesStatus::deserialize(status)?;
+        if let Some(completed) = completed.filter(|completed| completed.id >= id) {
+            drop(bar);
+            let json = json!({ "id": completed.id, "requested_at": completed.requested_at });
+            return format.print(json, completed.confirmation());
+        }
+        match running {
+            Some(running) => bar.set_message(running.to_string()),
+            None if position < id => {}
+            None => {
+                let advice = "the database has been rebuilt, which ends a purge; run this again";
+                return Err(FailureCode::Unavailable.because(advice).into());
+            }
+        }
+        sleep(timing::POLL_CLUSTER_EVERY).await;
+    }
 }
 
 async fn resume(admin: &AdminClient, format: OutputFormat, node: u64) -> Result<()> {

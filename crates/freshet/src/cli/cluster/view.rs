@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::Deserialize;
 
+use super::purge::PurgesStatus;
 use crate::cli::failure::{CommandFailure, FailureCode};
 use crate::cli::output::{count, table};
 
@@ -16,6 +17,7 @@ pub struct ClusterStatus {
     pub shards: Vec<ShardStatus>,
     quarantined: Vec<QuarantineStatus>,
     overdue: Vec<OverdueStatus>,
+    purges: PurgesStatus,
 }
 
 #[derive(Deserialize)]
@@ -177,7 +179,7 @@ impl fmt::Display for ClusterStatus {
         for OverdueStatus { job, node_epoch, reason } in &self.overdue {
             write!(f, "\n{job} is overdue at node {node_epoch}: {reason}")?;
         }
-        Ok(())
+        self.purges.lines().try_for_each(|line| write!(f, "\n{line}"))
     }
 }
 

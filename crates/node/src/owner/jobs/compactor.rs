@@ -183,6 +183,10 @@ impl Compactor {
         };
         let first_idle = manifest.runs.partition_point(|run| Some(run.rank()) <= after);
         let mut due = self.tiers().due(manifest, first_idle, context.host.wall());
+        let to_purge = owned.purge_goal.and_then(|(_, goal)| goal.first_run_left(manifest));
+        if let Some(start) = to_purge.filter(|&start| start >= first_idle) {
+            due.insert(0, DueCompaction { runs: start..manifest.runs.len(), can_wait: false });
+        }
         due.retain(|due| due.fits_in(manifest, context.bucket.space().free_bytes));
         due.into_iter().map(|due| (due, CompactionStrategy::Tiered { after })).collect()
     }

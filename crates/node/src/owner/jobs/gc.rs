@@ -14,7 +14,7 @@ use freshet_storage::markers::Roots;
 use freshet_storage::wal::WalBuckets;
 use futures::future::join;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use crate::context::NodeContext;
 use crate::owner::shards::{Committer, Markers, OwnedShard, OwnedShards};
@@ -42,6 +42,8 @@ struct Garbage {
     keys: Vec<String>,
     /// Run objects that this owner no longer uses, but that other nodes' shards still may.
     run_objects: BTreeSet<ObjectId>,
+    /// Each is dropped at the end of the round that takes this garbage.
+    waiters: Vec<oneshot::Sender<()>>,
 }
 
 impl GarbageCollector {
@@ -76,6 +78,14 @@ impl GarbageCollector {
         self.added.notify_one();
     }
 
+    /// Waits until the keys that have been queued so far are deleted.
+    pub(super) async fn flush(&self) {
+        let (waiter, round_ended) = oneshot::channel();
+        self.garbage.lock().waiters.push(waiter);
+        self.added.notify_one();
+        _ = round_ended.await;
+    }
+
     pub(super) fn set_shared_below(&self, serial: u64) {
         self.shared_below.store(serial, Relaxed);
     }
@@ -101,7 +111,8 @@ impl GarbageCollector {
 
     /// Makes one round, for the new garbage and what was `held`. Returns what is still held.
     async fn collect(&self, held: BTreeSet<ObjectId>) -> BTreeSet<ObjectId> {
-        let Garbage { mut keys, mut run_objects } = std::mem::take(&mut *self.garbage.lock());
+        let Garbage { mut keys, mut run_objects, waiters: _waiters } =
+            std::mem::take(&mut *self.garbage.lock());
         run_objects.extend(held);
         if keys.is_empty() && run_objects.is_empty() {
             // Other nodes may have garbage that only this node's marker holds.
@@ -175,20 +186,24 @@ impl GarbageCollector {
     }
 
     /// Queues the deletion of the shard's orphaned stream objects, such as a crash leaves behind.
-    async fn sweep(&self, shard: &OwnedShard) {
+    /// Returns whether it has looked at all of the shard's objects.
+    pub(super) async fn sweep(&self, shard: &OwnedShard) -> bool {
         let NodeContext { host, bucket, run_reader, identity, config, .. } = &*self.context;
         let epoch = self.committer.epoch;
         let mut pages = stream_object_pages(bucket, shard.range());
+        let mut is_complete = true;
         loop {
             let floor = self.committer.object_ids.floor();
             let listed = pages.next(config.tuning.stream_objects_per_sweep_page).await;
             if listed.is_empty() {
-                return;
+                return is_complete;
             }
             // If the epoch is still live after the listing, no later owner has written what was listed.
             self.committer.checked_snapshot(Wanted::Objects(epoch, Vec::new())).await;
             let set = self.shards.current().committed();
-            let Some(manifest) = set.find_same(shard).map(|it| it.manifest.clone()) else { return };
+            let Some(manifest) = set.find_same(shard).map(|it| it.manifest.clone()) else {
+                return false;
+            };
             let seed = identity.seed;
             match orphaned_stream_objects(run_reader, seed, &manifest, listed, (epoch, floor)).await
             {
@@ -196,7 +211,10 @@ impl GarbageCollector {
                     orphans.iter().for_each(|_| host.note(Event::OrphanCollected));
                     self.add_keys(orphans);
                 }
-                Err(error) => tracing::debug!(%error, "a page of a sweep is left for next time"),
+                Err(error) => {
+                    tracing::debug!(%error, "a page of a sweep is left for next time");
+                    is_complete = false;
+                }
             }
         }
     }

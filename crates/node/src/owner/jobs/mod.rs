@@ -2,7 +2,8 @@
 //!
 //! The [`Checkpointer`] flushes the WAL into runs, the [`Compactor`] compacts those runs, and the
 //! [`GarbageCollector`] deletes the objects that either has made obsolete. Shards arrive through
-//! the [`Adopter`], and split or leave through [`Handoff`].
+//! the [`Adopter`], and split or leave through [`Handoff`]. The [`Purger`] hurries the first three
+//! when an operator asks.
 
 mod adopter;
 mod checkpoint_loop;
@@ -14,6 +15,7 @@ mod deferred_replay;
 mod gc;
 mod handoff;
 mod new_owner_wait;
+mod purger;
 mod stagger;
 
 pub(super) use adopter::Adopter;
@@ -22,3 +24,4 @@ pub(super) use checkpointer::Checkpointer;
 pub(super) use compactor::Compactor;
 pub(super) use gc::GarbageCollector;
 pub(super) use handoff::Handoff;
+pub(super) use purger::Purger;

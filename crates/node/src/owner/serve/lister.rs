@@ -116,7 +116,7 @@ impl Lister {
         }
         scan.absorb(from_wal);
         let max_streams = (2.0 * limit as f64 * share) as usize + SPARE_STREAMS;
-        Ok(self.response(scan, max_streams.min(limit)))
+        Ok(self.response(scan, max_streams.min(limit), request.with_soft_deleted))
     }
 
     /// Scans one shard's runs. If the manifest is merely out of date, the relay asks again.
@@ -135,12 +135,19 @@ impl Lister {
         }
     }
 
-    fn response(&self, ListScan { heads, through }: ListScan, limit: usize) -> ListResponse {
+    fn response(
+        &self,
+        ListScan { heads, through }: ListScan,
+        limit: usize,
+        with_soft_deleted: bool,
+    ) -> ListResponse {
         let now = self.context.host.wall();
         let mut expired = Vec::new();
         let mut streams = Vec::new();
         for (name, head) in heads {
-            let Some(info) = head.info(Default::default()) else { continue };
+            let is_wanted = with_soft_deleted || !head.is_soft_deleted();
+            let info = head.stored_info(Default::default()).filter(|_| is_wanted);
+            let Some(info) = info else { continue };
             if streams.len() < limit && head.next_deadline().is_some_and(|deadline| deadline <= now)
             {
                 expired.push(name.clone());

@@ -5,9 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::{Ownership, Shard};
-use freshet_core::{BatchNo, Generation, HashRange, LogicalTime, NameHash, NodeEpoch, StreamEpoch};
+use freshet_core::{
+    BatchNo, Generation, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, StreamEpoch,
+};
 use freshet_host::{Host, Instant};
 use freshet_storage::lsm::Manifest;
+use freshet_storage::lsm::compaction::PurgeGoal;
 use freshet_storage::markers::MarkedShard;
 
 use super::load_meter::LoadMeter;
@@ -49,6 +52,8 @@ pub(crate) struct OwnedShard {
     pub is_read_only: bool,
     /// When the previous owner's readers were given their grace, as long as that is not committed.
     pub uncommitted_grace: Option<Instant>,
+    /// What the purge with this ID waits for compaction to drop.
+    pub purge_goal: Option<(LogPosition, PurgeGoal)>,
     pub meter: Arc<LoadMeter>,
     pub recent_reads: Arc<RecentReads>,
 }
@@ -68,6 +73,7 @@ impl OwnedShard {
             is_closing: false,
             is_read_only: false,
             uncommitted_grace: None,
+            purge_goal: None,
             meter: Arc::new(LoadMeter::new(host.now())),
             recent_reads: Arc::default(),
         }

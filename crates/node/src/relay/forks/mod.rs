@@ -2,10 +2,13 @@
 //! spans two, so the relay coordinates whatever involves both.
 
 mod create;
+mod erase;
 mod inherited;
 mod ref_checks;
 mod requests;
 
 pub(super) use create::ForkCreator;
+pub(crate) use erase::Erasure;
 pub(super) use inherited::InheritedReader;
 pub(super) use ref_checks::ForkRefChecker;
+pub(crate) use requests::relatives;

@@ -10,6 +10,7 @@ use freshet_host::Event;
 use futures::future::join_all;
 
 use super::requests::fork_step;
+use crate::admission::Requester;
 use crate::relay::calls::CallTable;
 use crate::timing::relay::{FORK_REF_CHECK_PAUSE, FORK_REF_CHECK_PAUSE_AFTER_FAILURE};
 
@@ -29,7 +30,8 @@ impl ForkRefChecker {
         let queue = &context.ref_checks;
         loop {
             let checks = queue.take(PARALLEL_CHECKS).await;
-            let results = join_all(checks.iter().map(|check| self.check(check))).await;
+            let check = |check| drop_ref_unless_alive(&self.calls, Tenant::DEFAULT.into(), check);
+            let results = join_all(checks.iter().map(check)).await;
             let mut pause = FORK_REF_CHECK_PAUSE;
             for (check, result) in checks.into_iter().zip(results) {
                 if result.is_err_and(|refusal| !matches!(refusal, Refusal::Damaged(_))) {
@@ -42,16 +44,21 @@ impl ForkRefChecker {
             context.host.sleep(pause).await;
         }
     }
+}
 
-    /// Asks the fork's owner whether the fork exists. If not, that owner makes sure that it never
-    /// will, and then the source's owner is told to drop the reference.
-    async fn check(&self, check: &ForkRefCheck) -> Result<(), Refusal> {
-        let &ForkRefCheck { id, since, .. } = check;
-        let step = |name, step| fork_step(&self.calls, Tenant::DEFAULT, name, step);
-        if step(&check.fork, ForkStep::Resolve { id, since }).await? == ForkReply::Aborted {
-            step(&check.source, ForkStep::DropRef { id }).await?;
-            self.calls.context.host.note(Event::ForkRefDropped);
-        }
-        Ok(())
+/// Asks the fork's owner whether the fork exists, and returns the answer. If it does not, that owner
+/// makes sure that it never will, and then the source's owner is told to drop the reference.
+pub(super) async fn drop_ref_unless_alive(
+    calls: &CallTable,
+    requester: Requester,
+    check: &ForkRefCheck,
+) -> Result<bool, Refusal> {
+    let &ForkRefCheck { id, since, .. } = check;
+    let step = |name, step| fork_step(calls, requester, name, step);
+    let is_alive = step(&check.fork, ForkStep::Resolve { id, since }).await? != ForkReply::Aborted;
+    if !is_alive {
+        step(&check.source, ForkStep::DropRef { id }).await?;
+        calls.context.host.note(Event::ForkRefDropped);
     }
+    Ok(is_alive)
 }

@@ -1,7 +1,7 @@
 //! The calls that forks are made of, with their answers unwrapped.
 
 use freshet_core::StreamName;
-use freshet_core::stream::fork::{ForkReply, ForkStep};
+use freshet_core::stream::fork::{ForkReply, ForkStep, Relatives};
 use freshet_core::stream::{Answer, Info, Op, Refusal};
 
 use crate::admission::Requester;
@@ -17,6 +17,19 @@ pub(super) async fn fork_step(
 ) -> Result<ForkReply, Refusal> {
     match calls.submit(requester, name.clone(), step.into()).await? {
         Answer::Fork(reply) => Ok(*reply),
+        _ => Err(Refusal::Unavailable),
+    }
+}
+
+/// Has the owner of `name` take a step that it answers with the stream's relatives.
+pub(crate) async fn relatives(
+    calls: &CallTable,
+    requester: Requester,
+    name: &StreamName,
+    step: ForkStep,
+) -> Result<Relatives, Refusal> {
+    match fork_step(calls, requester, name, step).await? {
+        ForkReply::Relatives(relatives) => Ok(relatives),
         _ => Err(Refusal::Unavailable),
     }
 }

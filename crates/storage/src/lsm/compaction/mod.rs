@@ -3,6 +3,7 @@
 mod damage;
 mod ordinary;
 mod output;
+mod purge;
 mod salvage;
 mod spill;
 mod tiers;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use freshet_core::stream::fork::ForkRefCheck;
 use freshet_core::{HashRange, HashSeed, StreamName};
 
+pub use self::purge::PurgeGoal;
 pub use self::tiers::{DueCompaction, Tiers};
 use crate::lsm::{Run, RunReader, Table, TableSizes};
 use crate::{ObjectIdLease, ReadError};

@@ -89,11 +89,7 @@ fn reclaim_from(manifest: &Manifest, patience: Duration, now: Timestamp) -> Opti
         let expired = table.expires.map(|expires| expires.max(table.written));
         table.obsoletes.is_some_and(overdue) || expired.is_some_and(overdue)
     });
-    // An object stays while any shard refers to it, with whatever the others have deleted.
-    let pins_others = |run: &Run| {
-        let table = &run.tables()[0];
-        (table.in_checkpoint || table.hashes != manifest.range) && overdue(table.written)
-    };
+    let pins_others = |run: &Run| run.is_shared(manifest.range) && overdue(run.tables()[0].written);
     if hides_data { Some(0) } else { manifest.runs.iter().position(pins_others) }
 }
 

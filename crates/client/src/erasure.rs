@@ -1,0 +1,55 @@
+//! Showing a stream's source and forks, and erasing streams together with their forks.
+
+use bytes::Bytes;
+use freshet_core::StreamName;
+use freshet_core::erasure::{ErasedPage, ForksPage};
+use freshet_core::stream::Refusal;
+use http::Method;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::de::DeserializeOwned;
+
+use crate::Error;
+use crate::cluster::ClusterHandle;
+
+/// Fetches every page, and returns them as one.
+pub async fn forks(cluster: &ClusterHandle, name: &StreamName) -> Result<ForksPage, Error> {
+    let mut all = ForksPage::default();
+    loop {
+        let query = [("stream", name.as_str()), ("after", all.next_after.as_deref().unwrap_or(""))];
+        let mut page: ForksPage = match call(cluster, Method::GET, "/v1/forks", &query).await {
+            Err(Error::Rejected { status: 404, .. }) => return Err(Refusal::NotFound.into()),
+            page => page?,
+        };
+        page.forks.splice(..0, all.forks);
+        all = page;
+        if all.next_after.is_none() {
+            return Ok(all);
+        }
+    }
+}
+
+pub async fn erase_stream(cluster: &ClusterHandle, name: &StreamName) -> Result<ErasedPage, Error> {
+    call(cluster, Method::POST, "/v1/erase", &[("stream", name.as_str())]).await
+}
+
+pub async fn erase_page(
+    cluster: &ClusterHandle,
+    prefix: &str,
+    after: Option<StreamName>,
+) -> Result<ErasedPage, Error> {
+    let query = [("prefix", prefix), ("after", after.as_ref().map_or("", StreamName::as_str))];
+    call(cluster, Method::POST, "/v1/erase", &query).await
+}
+
+async fn call<T: DeserializeOwned>(
+    cluster: &ClusterHandle,
+    method: Method,
+    path: &str,
+    query: &[(&str, &str)],
+) -> Result<T, Error> {
+    let encode = |&(key, value): &(&str, &str)| {
+        format!("{key}={}", utf8_percent_encode(value, NON_ALPHANUMERIC))
+    };
+    let query = Vec::from_iter(query.iter().map(encode)).join("&");
+    cluster.call_any(method, &format!("{path}?{query}"), Bytes::new()).await
+}

@@ -1,0 +1,98 @@
+//! The progress of a *purge*, which removes all deleted records from the bucket now, and confirms it.
+//!
+//! Left alone, deleted records leave within `--reclaim-within`, and nothing says when. A purge goes
+//! through three [stages](PurgeStage). Its progress is in the cluster map, so every node can report it
+//! and no failover loses it. It rests on no clock.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::shard::Shard;
+use crate::{HashRange, LogPosition, NameHash, Timestamp};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purges {
+    /// The latest purge to have completed. It has done the work of all earlier requests too.
+    pub completed: Option<PurgeRequest>,
+    pub running: Option<Purge>,
+    /// The latest request that came while a purge was running, which may have passed its records.
+    pub queued: Option<PurgeRequest>,
+}
+
+/// A request to purge all that was deleted before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurgeRequest {
+    /// The position of its command.
+    pub id: LogPosition,
+    /// Only for people to read.
+    pub at: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purge {
+    pub request: PurgeRequest,
+    pub stage: PurgeStage,
+    /// The ranges of the shards that have done this stage, by their first hashes. A shard that splits
+    /// afterwards has done it in both halves.
+    done: BTreeMap<NameHash, HashRange>,
+}
+
+/// Each stage begins when all shards have done the one before. Shards share checkpoint objects, so a
+/// shard that was compacted early could otherwise come to keep another's deleted records in the bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PurgeStage {
+    /// Each owner waits until the deletions are in committed runs.
+    Checkpoint,
+    /// Each owner compacts the deleted records away, and deletes its unreferenced stream objects.
+    Compaction,
+    /// The coordinator sweeps, until the WAL objects and unreferenced runs that it first saw are gone.
+    Sweep,
+}
+
+impl Purge {
+    fn new(request: PurgeRequest, stage: PurgeStage) -> Self {
+        Self { request, stage, done: BTreeMap::new() }
+    }
+
+    /// Whether the purge waits for the owner of this shard.
+    pub fn awaits(&self, shard: &Shard) -> bool {
+        let nearest = self.done.range(..=shard.id()).next_back();
+        self.stage != PurgeStage::Sweep && nearest.is_none_or(|(_, it)| it.last < shard.range.last)
+    }
+}
+
+impl Purges {
+    pub(super) fn request(&mut self, request: PurgeRequest) {
+        match self.running {
+            Some(_) => self.queued = Some(request),
+            None => self.running = Some(Purge::new(request, PurgeStage::Checkpoint)),
+        }
+    }
+
+    /// Records that the shards with these `ranges` have done a stage, of all the cluster's `shards`.
+    pub(super) fn advance(
+        &mut self,
+        id: LogPosition,
+        stage: PurgeStage,
+        ranges: &[HashRange],
+        shards: &[Shard],
+    ) {
+        let is_meant = |purge: &&mut Purge| purge.request.id == id && purge.stage == stage;
+        let Some(purge) = self.running.as_mut().filter(is_meant) else { return };
+        for &range in ranges {
+            purge.done.entry(range.start).or_insert(range);
+        }
+        if shards.iter().any(|shard| purge.awaits(shard)) {
+            return;
+        }
+        match stage {
+            PurgeStage::Checkpoint => *purge = Purge::new(purge.request, PurgeStage::Compaction),
+            PurgeStage::Compaction => *purge = Purge::new(purge.request, PurgeStage::Sweep),
+            PurgeStage::Sweep => {
+                self.completed = Some(purge.request);
+                self.running = self.queued.take().map(|it| Purge::new(it, PurgeStage::Checkpoint));
+            }
+        }
+    }
+}

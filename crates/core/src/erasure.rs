@@ -1,0 +1,43 @@
+//! What clients are told of a stream's relatives, and of an *erasure*: the deletion of streams together
+//! with every fork that could still read their records.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Seq, StreamName};
+
+/// A stream's source, and one page of its forks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(rename = "Forks"))]
+pub struct ForksPage {
+    /// Whether the stream has been deleted, and is stored only because its forks read its records.
+    pub deleted: bool,
+    /// The stream that this one is a fork of.
+    pub source: Option<Relative>,
+    /// The forks of this stream itself. Each may have forks of its own.
+    pub forks: Vec<Relative>,
+    /// Where the next page begins. `None` at the end.
+    pub next_after: Option<String>,
+}
+
+/// A source or a fork.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(rename = "Relative"))]
+pub struct Relative {
+    /// `None` if the token may not read this stream.
+    pub name: Option<StreamName>,
+    /// The fork has inherited the source's records that have lower numbers than this.
+    pub before: Seq,
+}
+
+/// The result of erasing one page of streams.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(rename = "Erased"))]
+pub struct ErasedPage {
+    /// How many streams this request has deleted, forks included.
+    pub deleted: u64,
+    /// Streams that are deleted, but whose records can still be read through a fork that the token may
+    /// not delete.
+    pub kept: Vec<StreamName>,
+    /// The erasure is complete up to this name. `None` at the end.
+    pub next_after: Option<StreamName>,
+}

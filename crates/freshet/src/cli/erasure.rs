@@ -1,0 +1,87 @@
+//! `freshet forks` and `freshet erase`.
+
+use clap::Args;
+use freshet_client::{ErasedPage, ForksPage, Relative, StreamName};
+use serde_json::json;
+
+use super::connection::ConnectionFlags;
+use super::failure::{About, FailureCode};
+use super::output::{OutputFormat, count, progress};
+use super::streams::{StreamFlags, name};
+
+pub async fn forks(flags: StreamFlags) -> anyhow::Result<()> {
+    let name = &flags.name;
+    let ForksPage { deleted, source, forks, .. } = flags.open().await?.forks().await.about(name)?;
+    let mut lines = Vec::new();
+    if deleted {
+        lines.push(format!("{name} is deleted, but its forks can still read its records"));
+    }
+    lines.extend(source.iter().map(|source| format!("source  {}", describe(source))));
+    lines.extend(forks.iter().map(|fork| format!("fork    {}", describe(fork))));
+    if lines.is_empty() {
+        lines.push(format!("{name} is no fork, and has none"));
+    }
+    let json = json!({ "stream": name, "deleted": deleted, "source": source, "forks": forks });
+    flags.format.print(json, lines.join("\n"))
+}
+
+fn describe(Relative { name, before }: &Relative) -> String {
+    let name = name.as_ref().map_or("a stream that this token may not read", StreamName::as_str);
+    format!("{name}, for the records before {before}")
+}
+
+#[derive(Args)]
+pub struct EraseFlags {
+    #[command(flatten)]
+    selection: EraseSelection,
+    #[command(flatten)]
+    format: OutputFormat,
+    #[command(flatten)]
+    connection: ConnectionFlags,
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+struct EraseSelection {
+    /// One stream
+    #[arg(value_parser = name)]
+    name: Option<StreamName>,
+    /// Every stream whose name begins with this, such as users/42/
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    prefix: Option<String>,
+}
+
+pub async fn erase(EraseFlags { selection, format, connection }: EraseFlags) -> anyhow::Result<()> {
+    let client = connection.open().await?;
+    let mut all = ErasedPage::default();
+    if let Some(name) = &selection.name {
+        all = client.stream(name.as_str())?.erase().await.about(name)?;
+    }
+    if let Some(prefix) = &selection.prefix {
+        let bar = progress("{spinner} {human_pos} streams deleted", None);
+        loop {
+            let page = client.erase(prefix, all.next_after).await;
+            let page =
+                page.about(format_args!("erasing {prefix} is unfinished; run this again"))?;
+            bar.inc(page.deleted);
+            all.deleted += page.deleted;
+            all.kept.extend(page.kept);
+            all.next_after = page.next_after;
+            if all.next_after.is_none() {
+                break;
+            }
+        }
+    }
+    let text = format!(
+        "deleted {}, forks included; `freshet cluster purge` removes the records from the bucket",
+        count(all.deleted, "stream")
+    );
+    format.print(json!({ "deleted": all.deleted, "kept": all.kept }), text)?;
+    let Some(first) = all.kept.first() else { return Ok(()) };
+    let advice = format!(
+        "{}, such as {first}, can still be read through forks that this token may not delete; \
+         run this again with one that may",
+        count(all.kept.len() as u64, "stream")
+    );
+    Err(FailureCode::Denied.because(advice).into())
+}

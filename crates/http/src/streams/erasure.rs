@@ -1,0 +1,129 @@
+//! `GET /v1/forks`, which shows a stream's source and forks, and `POST /v1/erase`, which deletes
+//! streams together with their forks.
+
+use freshet_admission::cost;
+use freshet_core::erasure::{ForksPage, Relative};
+use freshet_core::stream::fork::ForkRef;
+use freshet_core::{StreamId, StreamName};
+use freshet_node::Node;
+use http::StatusCode;
+use http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use http::request::Parts;
+use serde::Serialize;
+
+use crate::auth::{Access, Right};
+use crate::error::ApiError;
+use crate::notation;
+use crate::response::ResponseBuilder;
+use crate::transport::{RequestContext, Upload};
+
+pub enum ErasureRequest {
+    ShowForks { name: StreamName, after: Option<StreamId> },
+    EraseStream(StreamName),
+    ErasePrefix { prefix: String, after: Option<StreamName> },
+}
+
+impl ErasureRequest {
+    pub fn parse_forks(head: &Parts, access: &Access) -> Result<Self, ApiError> {
+        let [stream, after] = parameters(head, ["stream", "after"])?;
+        let name = name(&stream.ok_or_else(|| ApiError::bad_request("give a stream"))?)?;
+        access.may(Right::Read, &name)?;
+        let advice = || ApiError::bad_request("set after to the next_after of the page before");
+        let after = after.map(|id| StreamId::parse(&id).ok_or_else(advice)).transpose()?;
+        Ok(Self::ShowForks { name, after })
+    }
+
+    pub fn parse_erase(head: &Parts, access: &Access) -> Result<Self, ApiError> {
+        match parameters(head, ["stream", "prefix", "after"])? {
+            [Some(stream), None, None] => {
+                let name = name(&stream)?;
+                access.may(Right::Delete, &name)?;
+                Ok(Self::EraseStream(name))
+            }
+            [None, Some(prefix), after] if prefix.len() <= StreamName::MAX_BYTES => {
+                access.may_erase(&prefix)?;
+                Ok(Self::ErasePrefix { prefix, after: after.as_deref().map(name).transpose()? })
+            }
+            _ => Err(ApiError::bad_request(
+                "give either a stream, or a prefix that is not empty and no longer than a name",
+            )),
+        }
+    }
+
+    pub async fn respond(
+        self,
+        upload: Upload,
+        access: &Access,
+        node: &Node,
+        context: &RequestContext,
+    ) -> Result<ResponseBuilder, ApiError> {
+        upload.ignore(cost::LISTING, context).await;
+        let streams = node.streams(context.requester());
+        let may_delete = |fork: &StreamName| access.may(Right::Delete, fork).is_ok();
+        match self {
+            Self::ShowForks { name, after } => {
+                let relatives = streams.relatives(&name, after).await?;
+                let relative = |name: &StreamName, fork_ref: &ForkRef| Relative {
+                    name: access.may(Right::Read, name).is_ok().then(|| name.clone()),
+                    before: fork_ref.records.end,
+                };
+                let last = relatives.fork_refs.last().filter(|_| relatives.has_more);
+                let page = ForksPage {
+                    deleted: relatives.is_soft_deleted,
+                    source: relatives.lineage.map(|it| relative(&it.source, &it.fork_ref)),
+                    forks: relatives
+                        .fork_refs
+                        .iter()
+                        .map(|(_, it)| relative(&it.fork, it))
+                        .collect(),
+                    next_after: last.map(|(id, _)| id.to_string()),
+                };
+                respond_with(&page, context)
+            }
+            Self::EraseStream(name) => {
+                respond_with(&streams.erase(name, &may_delete).await?, context)
+            }
+            Self::ErasePrefix { prefix, after } => {
+                respond_with(&streams.erase_prefix(&prefix, after, &may_delete).await?, context)
+            }
+        }
+    }
+}
+
+/// The values of these query parameters, unless they are empty. Any other parameter is an error, so
+/// that a misspelt one cannot widen an erasure.
+fn parameters<const N: usize>(
+    head: &Parts,
+    keys: [&str; N],
+) -> Result<[Option<String>; N], ApiError> {
+    let mut values = [const { None }; N];
+    for pair in head.uri.query().unwrap_or_default().split('&').filter(|pair| !pair.is_empty()) {
+        let (key, value) = pair.split_once('=').unwrap_or((pair, ""));
+        match keys.iter().position(|own| *own == key) {
+            Some(_) if value.is_empty() => {}
+            Some(index) if values[index].is_none() => {
+                values[index] = Some(notation::unescape(&value.replace('+', " "))?.into_owned());
+            }
+            None if key == "access_token" => {}
+            _ => {
+                let advice = format!("give no parameter but {}, and none twice", keys.join(", "));
+                return Err(ApiError::bad_request(advice));
+            }
+        }
+    }
+    Ok(values)
+}
+
+fn name(text: &str) -> Result<StreamName, ApiError> {
+    StreamName::new(text).map_err(ApiError::bad_request)
+}
+
+fn respond_with(
+    page: &impl Serialize,
+    context: &RequestContext,
+) -> Result<ResponseBuilder, ApiError> {
+    let body = serde_json::to_vec(page).expect("a page is plain data");
+    context.room_for(body.len())?;
+    let response = ResponseBuilder::new(StatusCode::OK).static_header(CACHE_CONTROL, "no-store");
+    Ok(response.static_header(CONTENT_TYPE, "application/json").body(body))
+}

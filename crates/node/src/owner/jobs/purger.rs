@@ -1,0 +1,116 @@
+//! An owner's part in a [purge](freshet_core::cluster::Purge): the stages that each shard must do.
+//!
+//! It keeps no state that matters. A shard that moves or splits within a stage does that stage again.
+
+use std::sync::Arc;
+
+use freshet_core::LogPosition;
+use freshet_core::cluster::{ClusterMap, Command, PurgeStage, Shard};
+use freshet_storage::lsm::compaction::PurgeGoal;
+
+use super::gc::GarbageCollector;
+use crate::context::NodeContext;
+use crate::owner::shards::{Committer, OwnedShard, OwnedShards};
+use crate::owner::wal::WalBuffer;
+use crate::timing::owner::PURGE_POLL_INTERVAL;
+
+pub(crate) struct Purger {
+    pub context: Arc<NodeContext>,
+    pub wal: Arc<WalBuffer>,
+    pub committer: Arc<Committer>,
+    pub shards: Arc<OwnedShards>,
+    pub gc: Arc<GarbageCollector>,
+}
+
+impl Purger {
+    pub async fn run(self) {
+        let NodeContext { host, map_watcher, metadata, .. } = &*self.context;
+        let node = self.committer.epoch;
+        loop {
+            let map = map_watcher.wait_for(|map| map.purges().running.is_some()).await;
+            let purge = map.purges().running.as_ref().expect("it was waited for");
+            let id = purge.request.id;
+            let stage = purge.stage;
+            let awaited = self.awaited_shards(&map, |shard| purge.awaits(shard));
+            let done = match stage {
+                _ if awaited.is_empty() => awaited,
+                PurgeStage::Checkpoint => self.await_checkpoint(awaited).await,
+                _ => self.compact_and_sweep(id, awaited).await,
+            };
+            if !done.is_empty() {
+                let shards = done.iter().map(|shard| (shard.range(), shard.epoch)).collect();
+                metadata
+                    .propose_and_wait(&Command::PurgeProgress { node, id, stage, shards })
+                    .await;
+            }
+            host.sleep(PURGE_POLL_INTERVAL).await;
+        }
+    }
+
+    /// The open shards that the purge waits for, with their committed manifests. A damaged shard holds
+    /// the purge up, since compaction leaves its damaged objects as they are.
+    fn awaited_shards(
+        &self,
+        map: &ClusterMap,
+        is_awaited: impl Fn(&Shard) -> bool,
+    ) -> Vec<OwnedShard> {
+        let is_wanted = |owned: &&OwnedShard| {
+            let shard = map.shard_of(owned.id());
+            is_awaited(shard) && shard.damage.is_none()
+        };
+        self.shards.current().committed().open_shards().filter(is_wanted).cloned().collect()
+    }
+
+    /// Returns the `shards` once all that the WAL has accepted so far is in committed runs.
+    async fn await_checkpoint(&self, shards: Vec<OwnedShard>) -> Vec<OwnedShard> {
+        let end = self.wal.flush().await;
+        while self.shards.current().trim_point < end {
+            self.context.host.sleep(PURGE_POLL_INTERVAL).await;
+        }
+        shards
+    }
+
+    /// Gives each shard its goal, which the compactor works towards. Sweeps the shards that have reached
+    /// theirs, and returns those whose unreferenced stream objects have all been deleted.
+    async fn compact_and_sweep(&self, id: LogPosition, shards: Vec<OwnedShard>) -> Vec<OwnedShard> {
+        let mut compacted = Vec::new();
+        for shard in shards {
+            match shard.purge_goal.filter(|&(own, _)| own == id) {
+                None => self.set_goal(&shard, Some((id, PurgeGoal::of(&shard.manifest)))),
+                Some((_, goal)) if goal.first_run_left(&shard.manifest).is_some() => {}
+                Some(_) => compacted.push(shard),
+            }
+        }
+        if compacted.is_empty() {
+            return compacted;
+        }
+        // A sweep spares the objects of compactions that are still running. One that began before its
+        // shard split will be abandoned, and may have copied deleted records.
+        let object_ids = &self.committer.object_ids;
+        let ceiling = object_ids.ceiling();
+        while object_ids.floor() < ceiling {
+            self.context.host.sleep(PURGE_POLL_INTERVAL).await;
+        }
+        let mut swept = Vec::new();
+        for shard in compacted {
+            if self.gc.sweep(&shard).await {
+                swept.push(shard);
+            }
+        }
+        self.gc.flush().await;
+        swept.iter().for_each(|shard| self.set_goal(shard, None));
+        swept
+    }
+
+    fn set_goal(&self, shard: &OwnedShard, goal: Option<(LogPosition, PurgeGoal)>) {
+        // Calls are decided without the goal, so the server's copies of the set need not change.
+        self.shards.change(
+            |set| {
+                if set.find_same(shard).is_some() {
+                    set.get_mut(shard.id()).purge_goal = goal;
+                }
+            },
+            |_| {},
+        );
+    }
+}

@@ -1,0 +1,246 @@
+//! Erasing streams with their forks, and purging their records from the bucket.
+
+use std::time::Duration;
+
+use freshet_admission::Tenant;
+use freshet_core::cluster::{Plan, PurgeStage};
+use freshet_core::stream::fork::Fork;
+use freshet_core::stream::{Answer, Append, Op, Refusal};
+use freshet_core::{Bodies, LogPosition, NodeEpoch, ObjectId, StreamId, StreamName};
+use freshet_node::Node;
+use freshet_storage::{Put, keys};
+use futures::future::join_all;
+
+use crate::log_stores::ZONES;
+use crate::rig::{Rig, append, create, name, plan_shard, read_all, soon};
+
+fn named(name: &str) -> StreamName {
+    StreamName::new(name).unwrap()
+}
+
+async fn fork(node: &Node, name: &str, source: &str) {
+    let created = node.fork(named(name), Fork::of(named(source))).await;
+    assert!(matches!(created, Ok(Answer::Created(_))), "{created:?}");
+}
+
+/// Erases every page, trying again as a client would. Returns the streams that are kept.
+async fn erase(node: &Node, prefix: &str, may_delete: fn(&StreamName) -> bool) -> Vec<StreamName> {
+    let mut kept = Vec::new();
+    let mut after = None;
+    loop {
+        let page = node.streams(Tenant::DEFAULT).erase_prefix(prefix, after.clone(), &may_delete);
+        let Ok(page) = page.await else { continue };
+        kept.extend(page.kept);
+        after = page.next_after;
+        if after.is_none() {
+            return kept;
+        }
+    }
+}
+
+/// Makes streams under `alice/` with forks of every kind, and returns all that an erasure must delete.
+async fn make_family(node: &Node, forks_of_one: usize) -> Vec<String> {
+    for source in ["alice/chat", "alice/removed", "alice/wide", "bob/chat"] {
+        create(node, &named(source)).await;
+        append(node, &named(source), 0, "text").await;
+    }
+    let mut doomed = Vec::from(["alice/chat", "alice/removed", "alice/wide"].map(String::from));
+    for (name, source) in [
+        ("alice/retry", "alice/chat"),
+        ("shared/1", "alice/chat"),
+        ("shared/2", "shared/1"),
+        ("shared/3", "shared/2"),
+        ("shared/4", "alice/removed"),
+        ("alice/of-bob", "bob/chat"),
+    ] {
+        fork(node, name, source).await;
+        doomed.push(name.to_owned());
+    }
+    let wide = Vec::from_iter((0..forks_of_one).map(|n| format!("wide/{n}")));
+    join_all(wide.iter().map(|name| fork(node, name, "alice/wide"))).await;
+    for removed in ["alice/removed", "shared/2"] {
+        node.call(named(removed), Op::Delete).await.unwrap();
+    }
+    [doomed, wide].concat()
+}
+
+/// A stream that is only soft-deleted answers `Gone`.
+async fn assert_erased(node: &Node, names: &[String]) {
+    let found = join_all(names.iter().map(|name| node.call(named(name), Op::Inspect))).await;
+    for (name, found) in names.iter().zip(found) {
+        assert_eq!(found, Err(Refusal::NotFound), "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_deletes_every_fork_wherever_it_is_and_nothing_else() {
+    let rig = Rig::new();
+    let node = &rig.start(3).await[0];
+    let mut doomed = make_family(node, 1100).await;
+    let plain = Vec::from_iter((0..1100).map(|n| format!("alice/plain/{n}")));
+    join_all(plain.iter().map(async |name| create(node, &named(name)).await)).await;
+    doomed.extend(plain);
+
+    let streams = node.streams(Tenant::DEFAULT);
+    let first = streams.relatives(&named("alice/wide"), None).await.unwrap();
+    let last = first.fork_refs.last().map(|(id, _)| *id);
+    let rest = streams.relatives(&named("alice/wide"), last).await.unwrap();
+    assert_eq!((first.fork_refs.len(), first.has_more), (1000, true));
+    assert_eq!((rest.fork_refs.len(), rest.has_more), (100, false));
+
+    assert_eq!(soon(erase(node, "alice/", |_| true)).await, []);
+    assert_erased(node, &doomed).await;
+    assert_eq!(read_all(node, &named("bob/chat")).await.unwrap(), ["text"]);
+    assert_eq!(streams.relatives(&named("bob/chat"), None).await.unwrap().fork_refs, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_that_the_client_may_not_delete_stays_and_its_source_is_reported() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let doomed = make_family(node, 3).await;
+    let kept = soon(erase(node, "alice/", |fork| fork.as_str() != "shared/3")).await;
+    assert_eq!(kept, [named("alice/chat")]);
+    assert_eq!(read_all(node, &named("shared/3")).await.unwrap(), ["text"]);
+
+    assert_eq!(soon(erase(node, "alice/", |_| true)).await, []);
+    assert_erased(node, &doomed).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_whose_node_dies_at_any_step_is_completed_through_another() {
+    for milliseconds in (0..200).step_by(20) {
+        let rig = Rig::new();
+        let mut nodes = rig.start(3).await;
+        let doomed = make_family(&nodes[0], 5).await;
+        let time = Duration::from_millis(milliseconds);
+        rig.host.timeout(time, erase(&nodes[0], "alice/", |_| true)).await;
+        drop(nodes.remove(0));
+        assert_eq!(soon(erase(&nodes[0], "alice/", |_| true)).await, []);
+        assert_erased(&nodes[1], &doomed).await;
+    }
+}
+
+/// Random bytes, which compression leaves as they are.
+fn secret(rig: &Rig) -> Vec<u8> {
+    Vec::from_iter((0..256).flat_map(|_| rig.host.random().to_le_bytes()))
+}
+
+async fn store(node: &Node, name: StreamName, record: &[u8]) {
+    let bodies = Bodies::one(record).unwrap();
+    let append = Append { bodies, or_create: Some(<_>::default()), ..Append::default() };
+    node.call(name, Op::Append(append)).await.unwrap();
+}
+
+async fn keys_holding(rig: &Rig, secret: &[u8]) -> Vec<String> {
+    let mut holding = Vec::new();
+    for key in rig.keys("").await {
+        let object = rig.store.get(&key, None).await.unwrap_or_default();
+        if object.windows(16).any(|window| window == &secret[1000..1016]) {
+            holding.push(key);
+        }
+    }
+    holding
+}
+
+fn has_completed(node: &Node, id: LogPosition) -> bool {
+    node.map().purges().completed.is_some_and(|completed| completed.id >= id)
+}
+
+#[tokio::test(start_paused = true)]
+async fn when_a_purge_completes_no_object_holds_a_deleted_record() {
+    let stages = [PurgeStage::Checkpoint, PurgeStage::Compaction, PurgeStage::Sweep];
+    for (stream_object_bytes, crash_at) in [0, 1 << 20].into_iter().flat_map(|bytes| {
+        stages.map(Some).into_iter().chain([None]).map(move |stage| (bytes, stage))
+    }) {
+        let mut rig = Rig::new();
+        rig.config.stream_object_bytes = stream_object_bytes;
+        let mut nodes = rig.start(3).await;
+        let node = nodes.pop().unwrap();
+        let secret = secret(&rig);
+        let doomed = |n: usize| named(&format!("alice/{n}"));
+        join_all((0..100).map(async |n| create(&node, &name(n)).await)).await;
+        // The records end up in compacted runs, in a split shard's, in checkpoints, and in the WAL.
+        for round in 0..9 {
+            let kept =
+                join_all((0..100).map(async |n| append(&node, &name(n), round, "kept").await));
+            tokio::join!(kept, join_all((0..4).map(|n| store(&node, doomed(n), &secret))));
+            if round == 7 {
+                plan_shard(&node, &doomed(0), Plan::Split).await;
+            }
+            rig.until_trimmed().await;
+        }
+        // Crashed compactions have left copies behind.
+        let object = ObjectId { node: NodeEpoch(1_000_000), serial: 0 };
+        let orphan = keys::stream_object(node.seed().hash(&doomed(0)), StreamId::default(), object);
+        for key in [keys::run_object(object), orphan] {
+            rig.store.put(&key, vec![secret.clone().into()], Put::Overwrite).await.unwrap();
+        }
+        store(&node, doomed(4), &secret).await;
+        erase(&node, "alice/", |_| true).await;
+        assert!(keys_holding(&rig, &secret).await.len() > 4);
+
+        let id = node.request_purge().await.unwrap();
+        let purge = async {
+            if crash_at.is_some() {
+                let stage = || node.map().purges().running.as_ref().map(|purge| purge.stage);
+                rig.until("the stage", async || stage() == crash_at).await;
+                drop(nodes.remove(0));
+            }
+            rig.until("the purge", async || has_completed(&node, id)).await;
+        };
+        // Other streams go on being written and deleted, which must not hold the purge up.
+        let churn = async {
+            for n in 100.. {
+                store(&node, name(n), b"other").await;
+                _ = node.call(name(n), Op::Delete).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = purge => {}
+            () = churn => {}
+        }
+        assert_eq!(keys_holding(&rig, &secret).await, [""; 0], "after a crash at {crash_at:?}");
+        for n in 0..100 {
+            assert_eq!(read_all(&node, &name(n)).await.unwrap(), ["kept"; 9]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_waits_for_the_store_to_delete_and_covers_no_later_deletion() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    let secrets = [secret(&rig), secret(&rig)];
+    join_all([0, 1].map(|n| store(&node, name(n), &secrets[n]))).await;
+    rig.until_trimmed().await;
+
+    let deletes = faults.hold("delete");
+    node.call(name(0), Op::Delete).await.unwrap();
+    let first = node.request_purge().await.unwrap();
+    rig.host.sleep(Duration::from_secs(30)).await;
+    assert!(!has_completed(&node, first));
+    node.call(name(1), Op::Delete).await.unwrap();
+    let second = node.request_purge().await.unwrap();
+    drop(deletes);
+    for (id, secret) in [first, second].into_iter().zip(&secrets) {
+        rig.until("the purge", async || has_completed(&node, id)).await;
+        assert_eq!(keys_holding(&rig, secret).await, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_is_not_confirmed_while_a_log_bucket_cannot_be_listed() {
+    let mut rig = Rig::new();
+    rig.config.log_stores = ZONES.map(String::from).into();
+    let node = &rig.start(1).await[0];
+    store(node, name(0), b"secret").await;
+    rig.log_stores.take_down("a");
+    node.call(name(0), Op::Delete).await.unwrap();
+    let id = node.request_purge().await.unwrap();
+    rig.host.sleep(Duration::from_secs(100)).await;
+    assert!(!has_completed(node, id));
+    rig.log_stores.bring_up("a", Duration::ZERO);
+    rig.until("the purge", async || has_completed(node, id)).await;
+}
