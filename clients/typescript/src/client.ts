@@ -17,6 +17,10 @@ export interface ListedStream {
   /** The number that the next record will get. */
   next: number;
   closed: boolean;
+  /** The size of all records that have been appended, even if they are trimmed. Not from `create`. */
+  bytes?: number;
+  /** The time of the latest write or trim, in milliseconds since 1970. Not from `create`. */
+  changedMs?: number;
 }
 
 export interface StreamInfo extends ListedStream, Omit<StreamSettings, "contentType"> {
@@ -25,9 +29,10 @@ export interface StreamInfo extends ListedStream, Omit<StreamSettings, "contentT
 }
 
 /** A stream as a node describes it. */
-interface Description extends Omit<ListedStream, "contentType"> {
+interface Description extends Omit<ListedStream, "contentType" | "changedMs"> {
   id: string;
   content_type: string;
+  changed_ms?: number;
   ttl?: number;
   expires_at?: string;
   retention?: number;
@@ -72,8 +77,9 @@ export class Freshet {
         streams: Description[];
         next_after: string | null;
       }>({ method: "GET", path });
-      for (const { name, content_type: contentType, first, next, closed } of page.streams) {
-        yield { name, contentType, first, next, closed };
+      for (const listed of page.streams) {
+        const { name, content_type: contentType, first, next, closed, bytes } = listed;
+        yield { name, contentType, first, next, closed, bytes, changedMs: listed.changed_ms };
       }
       after = page.next_after;
     }
@@ -154,6 +160,8 @@ function toInfo(name: string, description: Description): StreamInfo {
     first,
     next,
     closed,
+    bytes: description.bytes,
+    changedMs: description.changed_ms,
     contentType: description.content_type,
     ttlSeconds: description.ttl,
     expiresAt: expiresAt === undefined ? undefined : new Date(expiresAt),

@@ -3,8 +3,8 @@
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use crate::stream::{ContentType, Info};
-use crate::{Seq, StreamName};
+use crate::stream::{Activity, ContentType, Info};
+use crate::{Seq, StreamName, Timestamp};
 
 /// The most streams in one page.
 pub const MAX_LIMIT: usize = 1000;
@@ -43,6 +43,10 @@ pub struct ListedStream {
     /// The number that the next record will get.
     pub next: Seq,
     pub closed: bool,
+    /// The size of all records that have been appended to the stream, even if they are trimmed.
+    pub bytes: u64,
+    /// The time of the latest write or trim.
+    pub changed_ms: Timestamp,
 }
 
 /// Decodes through an owned string, since a content type with quotes in it cannot be borrowed from
@@ -52,8 +56,10 @@ fn escaped<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ContentType, D:
 }
 
 impl ListedStream {
-    pub fn new(name: StreamName, Info { settings, first, next, closed, .. }: Info) -> Self {
-        Self { name, content_type: settings.content_type, first, next, closed }
+    pub fn new(name: StreamName, info: Info, Activity { bytes, changed }: Activity) -> Self {
+        let Info { settings, first, next, closed, .. } = info;
+        let content_type = settings.content_type;
+        Self { name, content_type, first, next, closed, bytes, changed_ms: changed }
     }
 }
 

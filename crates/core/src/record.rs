@@ -112,6 +112,11 @@ impl Bodies {
         self.count == 0
     }
 
+    /// The size of the bodies, without their framing.
+    pub fn bytes(&self) -> u64 {
+        self.iter().map(|body| body.len() as u64).sum()
+    }
+
     /// The packed form, from which `try_from` makes the same bodies again.
     pub fn packed(&self) -> &Bytes {
         &self.packed

@@ -8,6 +8,8 @@ macro_rules! names {
 
 names! {
     CROSS_ORIGIN_RESOURCE_POLICY = "cross-origin-resource-policy",
+    FRESHET_BYTES = "freshet-bytes",
+    FRESHET_CHANGED_AT = "freshet-changed-at",
     FRESHET_FIRST_OFFSET = "freshet-first-offset",
     FRESHET_FIRST_SEQ = "freshet-first-seq",
     FRESHET_OUTCOME = "freshet-outcome",

@@ -207,7 +207,15 @@ pub mod testing {
                 Settings { content_type: ContentType::new(name).unwrap(), ..Settings::default() };
             let id = StreamId { node: NodeEpoch(u64::MAX), serial: u64::MAX };
             let epoch = StreamEpoch(u64::MAX);
-            let info = Info { id, settings, first: start, next: start + 50, closed: false, epoch };
+            let info = Info {
+                id,
+                settings,
+                first: start,
+                next: start + 50,
+                closed: false,
+                epoch,
+                activity: None,
+            };
             let records = records.iter().map(|(headers, body)| Record {
                 headers: Headers::new(headers.clone()).unwrap(),
                 body: body.as_bytes(),

@@ -58,6 +58,10 @@ class ListedStream:
     next: int
     """The number that the next record will get."""
     closed: bool
+    bytes: int | None
+    """The size of all records that have been appended, even if trimmed. `None` from `create`."""
+    changed_ms: int | None
+    """The time of the latest write or trim, in milliseconds since 1970. `None` from `create`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -132,7 +136,13 @@ def decode_records(stream: str, page: dict[str, Any]) -> list[Record]:
 
 def decode_listed(fields: dict[str, Any]) -> ListedStream:
     return ListedStream(
-        fields["name"], fields["content_type"], fields["first"], fields["next"], fields["closed"]
+        name=fields["name"],
+        content_type=fields["content_type"],
+        first=fields["first"],
+        next=fields["next"],
+        closed=fields["closed"],
+        bytes=fields["bytes"],
+        changed_ms=fields["changed_ms"],
     )
 
 
@@ -144,6 +154,8 @@ def decode_info(name: str, fields: dict[str, Any]) -> StreamInfo:
         first=fields["first"],
         next=fields["next"],
         closed=fields["closed"],
+        bytes=fields.get("bytes"),
+        changed_ms=fields.get("changed_ms"),
         id=fields["id"],
         ttl=fields.get("ttl"),
         expires_at=datetime.fromisoformat(expires_at) if expires_at else None,

@@ -18,7 +18,7 @@ use crate::stream::{Chunk, Op, Refusal, Start};
 
 /// The `Content-Type` of the binary encoding.
 pub const MEDIA_TYPE: &str = "application/vnd.freshet.batch";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// The most items in one batch, and the most streams in one tail.
 pub const MAX_ITEMS: usize = 10_000;
@@ -143,7 +143,7 @@ mod tests {
         };
         let items = vec![item(Op::Append(append)), item(Op::Trim { before: Seq(7) })];
         let sent =
-            b"\x01\x02\x01s\x01\x0atext/plain\x04\0\x02hi\x01\x01p\x02\x03\0\0\0\0\0\x01s\x04\x07";
+            b"\x02\x02\x01s\x01\x0atext/plain\x04\0\x02hi\x01\x01p\x02\x03\0\0\0\0\0\x01s\x04\x07";
         assert_eq!(encoded(&items), sent);
         assert_eq!(decode::<Bounded<Item>>(sent).unwrap().0, items);
     }

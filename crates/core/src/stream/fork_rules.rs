@@ -116,7 +116,7 @@ fn create_fork(
     let (inherited, epoch) = (lineage.fork_ref.records.clone(), context.after.epoch);
     let span = Span { first: inherited.end, timestamp: context.timestamp(head).max(at), bodies };
     let (first, next) = (inherited.start, span.end());
-    let info = Info { id, settings: settings.clone(), first, next, closed, epoch };
+    let info = Info { id, settings: settings.clone(), first, next, closed, epoch, activity: None };
     if head.is(id) {
         Decision::Answer(Ok(Answer::Created(info)))
     } else if may_have_been_deleted_since_sent(head, context) {

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use super::fork::{ForkLinks, ForkRef, KeptRecords, Lineage};
 use super::producer::StampCheck;
 use super::{
-    Change, Cohorts, Entry, Expiry, Info, ProducerId, ProducerState, Producers, Settings, Stamp,
-    TailState, Ttl,
+    Activity, Change, Cohorts, Entry, Expiry, Info, ProducerId, ProducerState, Producers, Settings,
+    Stamp, TailState, Ttl,
 };
 use crate::{LogicalTime, Seq, StreamEpoch, StreamId, Timestamp};
 
@@ -26,6 +26,8 @@ pub struct StreamHead {
     /// The sequence number that the next record will get.
     pub next: Seq,
     pub closed: bool,
+    /// The size of the bodies of the records that the delta has appended.
+    pub appended_bytes: u64,
     /// The time of the latest use. It never decreases, and so neither do records' timestamps.
     pub touched: Timestamp,
     /// The time of the latest write, trim or deletion, or 0 if the delta has none. It never decreases
@@ -84,6 +86,7 @@ impl StreamHead {
                 }
                 self.next = write.span.end();
                 self.closed |= write.close;
+                self.appended_bytes = self.appended_bytes.saturating_add(write.span.bodies.bytes());
                 self.is_json |= write.is_json;
                 if write.writer_seq.is_some() {
                     self.writer_seq.clone_from(&write.writer_seq);
@@ -142,6 +145,7 @@ impl StreamHead {
         self.first = self.first.max(newer.first);
         self.next = self.next.max(newer.next);
         self.closed |= newer.closed;
+        self.appended_bytes = self.appended_bytes.saturating_add(newer.appended_bytes);
         self.touched = self.touched.max(newer.touched);
         self.changed = self.changed.max(newer.changed);
         self.is_json |= newer.is_json;
@@ -193,7 +197,12 @@ impl StreamHead {
     /// The stream's state, even if it is soft-deleted.
     pub fn stored_info(&self, epoch: StreamEpoch) -> Option<Info> {
         let Self { id, first, next, closed, .. } = *self;
-        Some(Info { id, settings: self.stored_settings()?.clone(), first, next, closed, epoch })
+        let settings = self.stored_settings()?.clone();
+        Some(Info { id, settings, first, next, closed, epoch, activity: None })
+    }
+
+    pub fn activity(&self) -> Activity {
+        Activity { bytes: self.appended_bytes, changed: self.changed }
     }
 
     /// A logical time after every deletion of this name, if the delta has a creation or a deletion.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Settings;
-use crate::{Seq, StreamEpoch, StreamId};
+use crate::{Seq, StreamEpoch, StreamId, Timestamp};
 
 /// A stream's identity, settings and extent at one moment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,4 +16,16 @@ pub struct Info {
     pub next: Seq,
     pub closed: bool,
     pub epoch: StreamEpoch,
+    /// Only the answer to an inspection has this, so that reads need not carry it.
+    pub activity: Option<Box<Activity>>,
+}
+
+/// How much has been written to a stream, and when.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Activity {
+    /// The size of all records that have been appended, before compression. It includes those that have
+    /// been trimmed since, and not those that a fork has inherited.
+    pub bytes: u64,
+    /// The time of the latest write or trim.
+    pub changed: Timestamp,
 }

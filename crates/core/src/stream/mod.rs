@@ -28,7 +28,7 @@ pub use entry::{Change, Creation, Entry, Write};
 pub use expiry::{StreamUsage, Use, due_expiry_change};
 pub use fork_rules::decide_fork_step;
 pub use head::{Origin, StreamHead};
-pub use info::Info;
+pub use info::{Activity, Info};
 pub use op::{Append, Create, Op, Read, Start};
 pub use producer::{ProducerState, Producers, Stamp};
 pub use retention::{BadRetention, Cohorts, Retention};

@@ -141,7 +141,8 @@ fn create(head: &StreamHead, create: Create, context: &Context) -> Decision {
     let (id, epoch) = (context.call, context.after.epoch);
     let creation = Some(Box::new(creation));
     let write = Write { creation, close: closed, cohort, ..Write::of(span, &settings, id) };
-    let info = Info { id, settings, first: Seq(0), next: write.span.end(), closed, epoch };
+    let info =
+        Info { id, settings, first: Seq(0), next: write.span.end(), closed, epoch, activity: None };
     Decision::Log(id, Change::Write(write), Answer::Created(info))
 }
 

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::connection::ConnectionFlags;
 use super::failure::CommandFailure;
-use super::output::OutputFormat;
+use super::output::{OutputFormat, time};
 
 #[derive(Args)]
 pub struct ListFlags {
@@ -19,7 +19,7 @@ pub struct ListFlags {
     /// Stop after this many streams
     #[arg(long, value_name = "COUNT")]
     limit: Option<usize>,
-    /// Show each one's count of records, its state and its type too
+    /// Show each one's count of records, its bytes, its last change, its state and its type too
     #[arg(short, long)]
     long: bool,
     #[command(flatten)]
@@ -38,11 +38,17 @@ pub async fn list(flags: ListFlags) -> anyhow::Result<()> {
         let page = page.map_err(CommandFailure::from)?;
         found_any |= !page.streams.is_empty();
         wanted = wanted.saturating_sub(page.streams.len());
-        for ListedStream { name, content_type, first, next, closed } in page.streams {
+        for listed in page.streams {
+            let ListedStream { name, content_type, first, next, closed, bytes, changed_ms } =
+                listed;
             let records = next - first;
             let state = if closed { "closed" } else { "open" };
             let text = match flags.long {
-                true => format!("{records:>10}  {state:6}  {:24}  {name}", content_type.as_str()),
+                true => format!(
+                    "{records:>10}  {bytes:>13}  {}  {state:6}  {:24}  {name}",
+                    time(changed_ms),
+                    content_type.as_str()
+                ),
                 false => name.to_string(),
             };
             let described = json!({
@@ -51,6 +57,8 @@ pub async fn list(flags: ListFlags) -> anyhow::Result<()> {
                 "first": first,
                 "next": next,
                 "closed": closed,
+                "bytes": bytes,
+                "changed_ms": changed_ms,
             });
             flags.format.print(described, text)?;
         }

@@ -147,12 +147,15 @@ pub async fn info(flags: StreamFlags) -> anyhow::Result<()> {
         Expiry::At(at) => time(at),
     };
     let keeps = info.settings.retention.map(|it| format!("records for {}", period(it.as_secs())));
+    let activity = info.activity.clone().unwrap_or_default();
     let rows = [
         ("stream", name.to_string()),
         ("id", info.id.to_string()),
         ("type", info.settings.content_type.to_string()),
         ("holds", extent(&info)),
         ("next", if info.closed { "none: it is closed".into() } else { info.next.to_string() }),
+        ("appended", count(activity.bytes, "byte")),
+        ("changed", time(activity.changed)),
         ("keeps", keeps.unwrap_or("every record".into())),
         ("expires", expires),
     ];
@@ -270,6 +273,10 @@ fn describe(name: &StreamName, info: &Info) -> Value {
         Expiry::Never => {}
         Expiry::Idle { seconds } => described["ttl"] = seconds.into(),
         Expiry::At(at) => described["expires_at"] = time(at).into(),
+    }
+    if let Some(activity) = &info.activity {
+        described["bytes"] = activity.bytes.into();
+        described["changed_ms"] = activity.changed.0.into();
     }
     if let Some(retention) = info.settings.retention {
         described["retention"] = retention.as_secs().into();

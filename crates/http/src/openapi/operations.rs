@@ -107,7 +107,7 @@ fn read(schemas: &mut Schemas) -> Operation {
 
 fn inspect() -> Operation {
     Operation::new("inspect", "Get a stream's state", &[])
-        .answers(200, "The state.", &[STATE])
+        .answers(200, "The state.", &[STATE, "Freshet-Bytes Freshet-Changed-At"])
         .fails(&[404, 410])
 }
 

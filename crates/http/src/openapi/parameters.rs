@@ -71,6 +71,8 @@ const RESPONSE_HEADERS: &[Definition] = &[
     ("Freshet-First-Seq", Number, "The number of the first record stored or returned."),
     ("Freshet-Record-Count", Number, "How many were."),
     ("Freshet-First-Offset", Offset, "The oldest record that is kept."),
+    ("Freshet-Bytes", Number, "The size of all records that were appended, even if trimmed."),
+    ("Freshet-Changed-At", Time, "When the stream was last written or trimmed."),
     ("Freshet-Retention", Number, "As the stream was created."),
     ("Freshet-Stream-Epoch", Number, "Rises whenever the stream gets a new owner."),
     ("Freshet-Outcome", OneOf(&["refused", "unknown"]), "Whether anything may have changed."),

@@ -20,6 +20,12 @@ pub fn describe(status: StatusCode, info: &Info) -> ResponseBuilder {
         Some(retention) => response.number(FRESHET_RETENTION, retention.as_secs()),
         None => response,
     };
+    let response = match &info.activity {
+        Some(activity) => response
+            .number(FRESHET_BYTES, activity.bytes)
+            .text(FRESHET_CHANGED_AT, notation::write_time(activity.changed)),
+        None => response,
+    };
     match info.settings.expiry {
         Expiry::Never => response,
         Expiry::Idle { seconds } => response.number(STREAM_TTL, seconds),

@@ -180,7 +180,10 @@ impl ListClient {
             return Ok(Some(listed));
         }
         match self.calls.submit(tenant, listed.name.clone(), CallKind::Do(Op::Inspect)).await {
-            Ok(Answer::Found(info)) => Ok(Some(ListedStream::new(listed.name, info))),
+            Ok(Answer::Found(mut info)) => {
+                let activity = info.activity.take().unwrap_or_default();
+                Ok(Some(ListedStream::new(listed.name, info, *activity)))
+            }
             Ok(_) | Err(Refusal::NotFound | Refusal::Gone) => Ok(None),
             Err(refusal) => Err(refusal),
         }

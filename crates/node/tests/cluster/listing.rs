@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_core::cluster::Plan;
 use freshet_core::stream::fork::Fork;
-use freshet_core::stream::{Create, Expiry, Op, Refusal, Settings, Start};
+use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal, Settings, Start};
 use freshet_core::{Seq, StreamName};
 use freshet_node::Node;
 use futures::FutureExt;
@@ -93,6 +93,38 @@ async fn a_listing_shows_no_change_until_it_is_durable() {
     drop(log);
     changes.await;
     assert_eq!(seen().await, [(name(0), Seq(2)), (name(2), Seq(0))]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn bytes_and_the_last_write_add_up_through_failovers_and_count_only_what_is_durable() {
+    let rig = Rig::new();
+    let (mut node, mut faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let shown = async |node: &Node| {
+        let listed = soon(node.list("", None, 10)).await.unwrap().streams.remove(0);
+        let Ok(Answer::Found(info)) = node.call(name(0), Op::Inspect).await else { panic!() };
+        let activity = info.activity.unwrap();
+        assert_eq!((listed.bytes, listed.changed_ms), (activity.bytes, activity.changed));
+        (activity.bytes, activity.changed)
+    };
+    for round in 0..8 {
+        rig.host.sleep(Duration::from_secs(1)).await;
+        let before = shown(&node).await;
+        let log = faults.hold("put log/");
+        let sent_at = rig.host.wall();
+        let appended = node.call(name(0), stamped(round, "12345"));
+        log.caught(1).await;
+        assert_eq!(shown(&node).await, before);
+        drop(log);
+        appended.await.unwrap();
+        if round % 2 == 0 {
+            drop(node);
+            (node, faults) = rig.start_faulty().await;
+        }
+        let (bytes, changed) = shown(&node).await;
+        assert_eq!(bytes, 5 * (round + 1));
+        assert!(changed >= sent_at && changed > before.1);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -51,7 +51,11 @@ async fn a_listing_runs_over_many_pages_and_can_be_fed_to_rm() {
     assert!(listed.lines().eq(&names));
     assert_eq!(shell.text("ls --after a/2498 --limit 1").await, "a/2499\n");
     shell.text(&format!("rm {}", listed.trim().replace('\n', " "))).await;
-    assert!(shell.text("ls -l").await.split_whitespace().eq(["1", "closed", "text/plain", "b"]));
+    let info = shell.text("info b").await;
+    assert!(info.contains("appended  2 bytes"), "{info}");
+    let changed = info.lines().find_map(|line| line.strip_prefix("changed")).unwrap().trim();
+    let columns = ["1", "2", changed, "closed", "text/plain", "b"];
+    assert!(shell.text("ls -l").await.split_whitespace().eq(columns));
     assert_eq!(shell.json("ls").await["stream"], "b");
     cluster.stop().await.unwrap();
 }

@@ -153,8 +153,11 @@ async fn a_listing_goes_on_from_its_cursor_when_an_owner_is_killed() -> Result<(
     assert_eq!(listed, names);
     let page: Value = api.ask(Method::GET, "streams?prefix=b").send().await?.json().await?;
     let content_type = "application/octet-stream";
-    let b =
-        json!({"name": "b", "content_type": content_type, "first": 0, "next": 0, "closed": false});
+    let changed = client.stream("b")?.info().await?.activity.unwrap().changed;
+    let b = json!({
+        "name": "b", "content_type": content_type, "first": 0, "next": 0, "closed": false,
+        "bytes": 0, "changed_ms": changed,
+    });
     assert_eq!(page, json!({"streams": [b], "next_after": null}));
     api.cluster.stop().await
 }

@@ -5,8 +5,8 @@
 
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
-use freshet_core::listing::{ListPage, ListedStream};
-use freshet_core::stream::{Chunk, Refusal, Start};
+use freshet_core::listing::ListPage;
+use freshet_core::stream::{Chunk, Info, Refusal, Start};
 use freshet_core::{Seq, Span, StreamName};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -87,8 +87,15 @@ fn describe(name: StreamName, chunk: &Chunk) -> Value {
         })
     });
     let place = json!({ "from": chunk.end().max(newest), "stream": chunk.info.id.to_string() });
+    let Info { settings, first, next, closed, .. } = &chunk.info;
     json!({
-        "stream": ListedStream::new(name, chunk.info.clone()),
+        "stream": {
+            "name": name,
+            "content_type": settings.content_type,
+            "first": first,
+            "next": next,
+            "closed": closed,
+        },
         "records": Value::from_iter(records),
         "place": (!chunk.is_final()).then_some(place),
     })

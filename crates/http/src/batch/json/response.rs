@@ -42,6 +42,12 @@ pub struct JsonStreamState<'a> {
     first: Seq,
     next: Seq,
     closed: bool,
+    /// Only for `inspect`: the size of all records that have been appended, even if they are trimmed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    bytes: Option<u64>,
+    /// Only for `inspect`: the time of the latest write or trim.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    changed_ms: Option<Timestamp>,
     stream_epoch: StreamEpoch,
 }
 
@@ -166,6 +172,8 @@ fn state(info: &Info) -> JsonStreamState<'_> {
         first: info.first,
         next: info.next,
         closed: info.closed,
+        bytes: info.activity.as_ref().map(|activity| activity.bytes),
+        changed_ms: info.activity.as_ref().map(|activity| activity.changed),
         stream_epoch: info.epoch,
     }
 }

@@ -152,7 +152,7 @@ impl Lister {
             {
                 expired.push(name.clone());
             }
-            streams.push(ListedStream::new(name, info));
+            streams.push(ListedStream::new(name, info, head.activity()));
         }
         let mut page = ListPage::default();
         page.absorb(ListPage { streams, next_after: through }, limit);

@@ -47,7 +47,8 @@ pub(super) struct RunRead {
 
 impl StreamReader {
     pub fn inspect(&self, stream: &ResidentStream, mut info: Info, responder: Responder) {
-        let (awaits_wal, _) = self.hide_undurable_records(stream, &mut info);
+        let (awaits_wal, visible) = self.hide_undurable_records(stream, &mut info);
+        info.activity = Some(Box::new(stream.activity_up_to(visible)));
         self.answer(awaits_wal, responder, Ok(Answer::Found(info)));
     }
 

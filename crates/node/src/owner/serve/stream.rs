@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use freshet_admission::Tenant;
 use freshet_core::stream::{
-    Change, Entry, Op, ProducerId, ProducerState, StreamHead, TailState, Write,
+    Activity, Change, Entry, Op, ProducerId, ProducerState, StreamHead, TailState, Write,
 };
 use freshet_core::{BatchNo, Span, StreamName, Timestamp};
 use freshet_host::Instant;
@@ -26,6 +26,8 @@ pub(super) struct ResidentStream {
     /// The records that no checkpoint holds, each with its batch: the stream's part of the
     /// memtable.
     pub recent: VecDeque<(BatchNo, Span)>,
+    /// The time of the last change before those records, while there are any.
+    changed_before_recent: Timestamp,
     /// The number of the batch after the one with the stream's last entry.
     pub entries_end: BatchNo,
     /// The same, for the last entry that did more than add records.
@@ -57,6 +59,7 @@ impl ResidentStream {
             key,
             head: StreamHead::default(),
             recent: VecDeque::new(),
+            changed_before_recent: Timestamp(0),
             entries_end: BatchNo(0),
             state_changes_end: BatchNo(0),
             subscribers: SmallVec::new(),
@@ -104,11 +107,27 @@ impl ResidentStream {
         self.reorder_buffer.take_ready(&self.head, self.producers.as_deref())
     }
 
+    /// The stream's activity, without the recent records after the first `visible` spans.
+    pub fn activity_up_to(&self, visible: usize) -> Activity {
+        let mut activity = self.head.activity();
+        if visible < self.recent.len() {
+            let hidden = self.recent.range(visible..).map(|(_, span)| span.bodies.bytes());
+            activity.bytes = activity.bytes.saturating_sub(hidden.sum());
+            let last_visible = self.recent.range(..visible).next_back();
+            activity.changed =
+                last_visible.map_or(self.changed_before_recent, |(_, span)| span.timestamp);
+        }
+        activity
+    }
+
     /// Applies an entry that is being added to the WAL's open batch.
     pub fn apply(&mut self, entry: &Entry, batch: BatchNo, hasher: TableHasher) {
         if let Change::Write(Write { creation: None, span, .. }) = &entry.change {
             debug_assert_eq!(span.first, self.head.next, "sequence numbers must have no gaps");
             debug_assert!(!self.head.closed || span.bodies.is_empty(), "the stream is closed");
+        }
+        if self.recent.is_empty() {
+            self.changed_before_recent = self.head.changed;
         }
         self.head.apply(entry);
         self.entries_end = batch + 1;
@@ -130,7 +149,9 @@ impl ResidentStream {
 
     /// Frees the records of the batches before `end`.
     pub fn free_records_before(&mut self, end: BatchNo) {
-        while self.recent.pop_front_if(|(batch, _)| *batch < end).is_some() {}
+        while let Some((_, span)) = self.recent.pop_front_if(|(batch, _)| *batch < end) {
+            self.changed_before_recent = span.timestamp;
+        }
         if self.recent.is_empty() {
             self.recent.shrink_to_fit();
         }

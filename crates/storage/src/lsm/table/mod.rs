@@ -63,7 +63,7 @@ pub struct Table {
 }
 
 impl Versioned for Table {
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
 }
 
 impl Table {
