@@ -43,7 +43,9 @@ processes share `orders/`, and one of them and a node are killed.
 - **One renewal for each request was too few.** With tokens of 4 s, on an overloaded machine, a write that a failover had held up
   was refused twice, and failed. A request now gets up to three new tokens.
 - **The test of the kill could not tell whether the client's own node had died.** It counted broken responses after the client had already
-  aborted them, and often found none. Counted in the right place, about 20 of 60 tails break.
+  aborted them, and often found none. Counted in the right place, about 20 of 60 tails break, but one run in about twenty still found none. We did not
+  find out why: the tails may have been between tokens, or HAProxy may have taken the busy node for dead. The tests now ask the balancer which node
+  carries one tail, whose token does not expire, and kill that one.
 - **Resending every append that had overtaken was slow.** Those behind an append that was still being retried overtook again, and a node holds
   such a call for 2 s. The test with many faults took 10 to 15 s. Resending only up to the first append in flight made that 4.4 s.
 - **httpx splits lines at U+2028,** which a JSON string may hold unescaped. The Python client splits bytes itself.

@@ -28,7 +28,11 @@ export async function startCluster(test, labFlags = [], nodeFlags = ["--threads=
   return {
     nodes: state.nodes,
     urls: state.nodes.map((node) => node.url),
-    kill: (index) => process.kill(state.nodes[index].pid, "SIGKILL"),
+    /** Kills the node that a load balancer has named in `Served-By`. nginx lists all that it tried. */
+    kill(servedBy) {
+      const node = state.nodes.find(({ url }) => servedBy.endsWith(new URL(url).host));
+      process.kill(node.pid, "SIGKILL");
+    },
     /** Mints a token as docs/security.md says. It lasts for `seconds`, or up to one more. */
     token({ read = ["*"], write = ["*"], seconds = 3600 } = {}) {
       const encode = (part) => Buffer.from(JSON.stringify(part)).toString("base64url");
@@ -44,6 +48,9 @@ export async function startHaproxy(test, cluster, edit = (settings) => settings)
   const address = `${OWN_HOST}:${nextPort++}`;
   const settings = deployed("haproxy.cfg", cluster)
     .replace("bind :4437", `bind ${address}`)
+    .replace(/^backend nodes$/m, `$&
+      http-response set-header Served-By %si:%sp
+      http-response add-header Access-Control-Expose-Headers Served-By`)
     .replace(/node(\d) (\S+) port 4438/g, (_, number, node) => {
       return `node${number} ${node} port ${new URL(cluster.nodes[number - 1].admin_url).port}`;
     });
@@ -55,7 +62,8 @@ export async function startHaproxy(test, cluster, edit = (settings) => settings)
 /** Starts nginx with deploy/nginx.conf, as `edit` changes it, and returns its URL. */
 export async function startNginx(test, cluster, edit = (settings) => settings) {
   const address = `${OWN_HOST}:${nextPort++}`;
-  const settings = deployed("nginx.conf", cluster).replace("listen 4437", `listen ${address}`);
+  const settings = deployed("nginx.conf", cluster)
+    .replace("listen 4437;", `listen ${address}; add_header Served-By $upstream_addr;`);
   const folder = scratch();
   // Started by root, nginx gives its workers to another user, who keeps large bodies here.
   chmodSync(folder, 0o755);

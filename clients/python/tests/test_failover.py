@@ -1,11 +1,11 @@
-"""Chats through HAProxy, while a node that carries them is killed and tokens expire."""
+"""Chats through HAProxy, while nodes that carry them are killed and tokens expire."""
 
 import asyncio
 import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from itertools import islice
+from contextlib import suppress
 from unittest import IsolatedAsyncioTestCase
 
 import httpx
@@ -20,14 +20,23 @@ def short_lived_token():
     return mint(read=["chats/"], write=["chats/"], seconds=4)
 
 
-class CountingTransport(httpx.AsyncHTTPTransport):
-    """Counts the requests that fail, and the responses that break off."""
+class Witness(httpx.AsyncHTTPTransport):
+    """Carries the first chat's tail, kills its node, and counts the responses that break off.
+
+    That tail has a token that outlasts the test, so it is certain to be open at the kill.
+    """
 
     failures = 0
 
+    def kill_node(self):
+        [node] = [node for node in NODES if node["url"].endswith(self.served_by)]
+        # The other witness may have had the same node.
+        with suppress(ProcessLookupError):
+            os.kill(node["pid"], signal.SIGKILL)
+
     async def handle_async_request(self, request):
         response = await super().handle_async_request(request)
-        self.failures += response.status_code >= 500
+        self.served_by = response.headers.get("served-by")
 
         async def pieces():
             try:
@@ -42,17 +51,24 @@ class CountingTransport(httpx.AsyncHTTPTransport):
         return httpx.Response(response.status_code, headers=response.headers, content=pieces())
 
 
-def chat_in_threads(chats, transport):
+def chat_in_threads(chats, witness):
     def speak():
         for token in TOKENS:
             time.sleep(0.03)
             yield token
 
     def listen(chat):
-        return [record.value for record in islice(client.tail(chat), len(TOKENS))]
+        heard = []
+        for record in (watched if chat == chats[0] else client).tail(chat):
+            heard.append(record.value)
+            if chat == chats[0] and len(heard) == len(TOKENS) // 4:
+                witness.kill_node()
+            if len(heard) == len(TOKENS):
+                return heard
 
     with (
-        Freshet(URL, token=short_lived_token, transport=transport) as client,
+        Freshet(URL, token=short_lived_token) as client,
+        Freshet(URL, token=mint(), transport=witness) as watched,
         ThreadPoolExecutor(2 * len(chats)) as threads,
     ):
         producer = client.producer()
@@ -61,7 +77,7 @@ def chat_in_threads(chats, transport):
         return list(heard)
 
 
-async def chat_in_tasks(chats, transport):
+async def chat_in_tasks(chats, witness):
     async def speak():
         for token in TOKENS:
             await asyncio.sleep(0.03)
@@ -69,14 +85,17 @@ async def chat_in_tasks(chats, transport):
 
     async def listen(chat):
         heard = []
-        async for record in client.tail(chat):
+        async for record in (watched if chat == chats[0] else client).tail(chat):
             heard.append(record.value)
             if chat == chats[0] and len(heard) == len(TOKENS) // 4:
-                os.kill(NODES[0]["pid"], signal.SIGKILL)
+                witness.kill_node()
             if len(heard) == len(TOKENS):
                 return heard
 
-    async with AsyncFreshet(URL, token=short_lived_token, transport=transport) as client:
+    async with (
+        AsyncFreshet(URL, token=short_lived_token) as client,
+        AsyncFreshet(URL, token=mint(), transport=witness) as watched,
+    ):
         producer = client.producer()
         heard = asyncio.gather(*map(listen, chats))
         await asyncio.gather(*(producer.append_all(chat, speak()) for chat in chats))
@@ -90,13 +109,13 @@ class Failover(IsolatedAsyncioTestCase):
         client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint()))
         await asyncio.gather(*map(client.create, chats))
 
-        transports = [CountingTransport(), CountingTransport()]
+        witnesses = [Witness(), Witness()]
         in_tasks, in_threads = await asyncio.gather(
-            chat_in_tasks(chats[:20], transports[0]),
-            asyncio.to_thread(chat_in_threads, chats[20:], transports[1]),
+            chat_in_tasks(chats[:20], witnesses[0]),
+            asyncio.to_thread(chat_in_threads, chats[20:], witnesses[1]),
         )
-        for transport in transports:
-            self.assertGreater(transport.failures, 0, "the killed node carried some requests")
+        for witness in witnesses:
+            self.assertGreater(witness.failures, 0, "the kill broke the first chat's tail")
         for chat, heard in zip(chats, in_tasks + in_threads, strict=True):
             self.assertEqual(heard, TOKENS, chat)
             self.assertEqual([record.value async for record in client.read(chat)], TOKENS, chat)

@@ -13,18 +13,20 @@ import { startHaproxy, startNginx } from "../../../testing/clients/rig.js";
 const TOKENS = 200;
 
 /**
- * Writes and tails each chat, follows their prefix, and calls `kill` a quarter of the way through. Returns what each reader
- * got, and how many requests failed. Chromium runs this too, so it uses only its arguments.
+ * Writes and tails each chat, and follows their prefix. A quarter of the way through, it kills the node
+ * of the first chat's tail. Returns what each reader got, and how many of that tail's requests failed.
+ * Chromium runs this too, so it uses only its arguments.
  */
 async function chatThroughKill({ Freshet, url, token, kill, chats, tokens }) {
   let failures = 0;
-  const countingFetch = async (url, init) => {
+  let servedBy;
+  const watchingFetch = async (url, init) => {
     const countAndThrow = (error) => {
       if (!init.signal.aborted) failures++;
       throw error;
     };
     const response = await fetch(url, init).catch(countAndThrow);
-    if (response.status >= 500) failures++;
+    servedBy = response.headers.get("served-by");
     const reader = response.body.getReader();
     async function pull(output) {
       const { done, value } = await reader.read().catch(countAndThrow);
@@ -33,7 +35,9 @@ async function chatThroughKill({ Freshet, url, token, kill, chats, tokens }) {
     }
     return new Response(new ReadableStream({ pull }), response);
   };
-  const client = new Freshet({ url, token, fetch: countingFetch });
+  const client = new Freshet({ url, token: () => token(4) });
+  // This token outlasts the test, so the first chat's tail is certain to be open at the kill.
+  const witness = new Freshet({ url, token: () => token(3600), fetch: watchingFetch });
   const producer = client.producer();
   async function* speak() {
     for (let number = 0; number < tokens; number++) {
@@ -43,8 +47,8 @@ async function chatThroughKill({ Freshet, url, token, kill, chats, tokens }) {
   }
   async function listen(chat) {
     const heard = [];
-    for await (const { seq, value } of client.tail(chat)) {
-      if (chat === chats[0] && seq === tokens / 4) await kill();
+    for await (const { seq, value } of (chat === chats[0] ? witness : client).tail(chat)) {
+      if (chat === chats[0] && seq === tokens / 4) await kill(servedBy);
       if (heard.push(value) === tokens) return heard;
     }
   }
@@ -65,7 +69,7 @@ async function chatThroughKill({ Freshet, url, token, kill, chats, tokens }) {
 }
 
 async function assertWhole(cluster, chats, { heard, heardByPrefix, failures }) {
-  assert.ok(failures > 0, "the node that was killed carried some of the client's requests");
+  assert.ok(failures > 0, "the kill broke the first chat's tail");
   const client = new Freshet({ url: cluster.urls, token: cluster.token() });
   for (const [place, chat] of chats.entries()) {
     assert.deepEqual(heard[place], range(TOKENS), chat);
@@ -85,8 +89,8 @@ describe("no chat has a repeated or missing token", { concurrency: true }, () =>
       await assertPassesEverything(new Freshet({ url, token: cluster.token() }));
 
       const chats = range(60).map((number) => `chats/${number}`);
-      const token = () => cluster.token({ read: ["chats/"], write: ["chats/"], seconds: 4 });
-      const kill = () => cluster.kill(0);
+      const token = (seconds) => cluster.token({ read: ["chats/"], write: ["chats/"], seconds });
+      const { kill } = cluster;
       const result = await chatThroughKill({ Freshet, url, token, kill, chats, tokens: TOKENS });
       await assertWhole(cluster, chats, result);
     });
@@ -94,7 +98,7 @@ describe("no chat has a repeated or missing token", { concurrency: true }, () =>
 
   test("in Chromium, through HAProxy", { timeout: 180_000 }, async (t) => {
     const cluster = await startCluster(t);
-    // Chromium opens six connections to a host, too few to reach every node. So all go to one.
+    // Chromium opens six connections to a host, too few to be sure of each node. So all go to one.
     const url = await startHaproxy(t, cluster, (it) =>
       it.replace(/server node[23].*/g, "$& backup"),
     );
@@ -107,8 +111,8 @@ describe("no chat has a repeated or missing token", { concurrency: true }, () =>
     t.after(() => files.close().closeAllConnections());
 
     const { page, assertNoMishaps } = await openPage(t);
-    await page.exposeFunction("token", () => cluster.token({ seconds: 4 }));
-    await page.exposeFunction("kill", () => cluster.kill(0));
+    await page.exposeFunction("token", (seconds) => cluster.token({ seconds }));
+    await page.exposeFunction("kill", cluster.kill);
     await page.goto(`http://127.0.0.1:${files.address().port}`);
     const chats = range(3).map((number) => `chats/${number}`);
     const result = await page.evaluate(`import("/index.js").then(({ Freshet }) =>
