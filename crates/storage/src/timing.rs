@@ -81,7 +81,7 @@ pub const PACER_BURST: Duration = Duration::from_millis(40);
 pub const LONGEST_DELAY_SAMPLE: Duration = Duration::from_millis(1500);
 /// The time in which the carry limit grows from nothing to its usual value. It spans about two
 /// checkpoints, so the limit stays low if each checkpoint meets congestion.
-pub const CARRY_REGROWTH: Duration = Duration::from_secs(11);
+pub const CARRY_REGROWTH: Duration = Duration::from_secs(9);
 
 // The contract's tests
 

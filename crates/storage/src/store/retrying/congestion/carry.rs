@@ -2,7 +2,8 @@
 //!
 //! The limit counts batches, not bytes in flight. So the WAL's bandwidth stays a fixed multiple of
 //! the rate of appends, and does not grow when the store slows down. The limit is halved on
-//! congestion, and grows back with the square of the time since.
+//! congestion, and grows back with the cube of the time since, as CUBIC's window does: it stays low
+//! while a narrow store keeps cutting it, and is soon whole once that is over.
 
 use freshet_host::Instant;
 
@@ -18,7 +19,7 @@ pub(super) struct CarryLimit(Option<LimitCut>);
 impl CarryLimit {
     pub fn batches(&self, now: Instant) -> f64 {
         let growth = |cut: LimitCut| {
-            USUAL_BATCHES * (now - cut.at).div_duration_f64(timing::CARRY_REGROWTH).powi(2)
+            USUAL_BATCHES * (now - cut.at).div_duration_f64(timing::CARRY_REGROWTH).powi(3)
         };
         self.0.map_or(f64::INFINITY, |cut| cut.to + growth(cut))
     }
