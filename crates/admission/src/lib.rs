@@ -9,6 +9,7 @@
 
 mod client_pool;
 mod eviction;
+mod executor;
 mod patience;
 mod pool;
 mod queue;
@@ -23,6 +24,7 @@ use freshet_host::Host;
 
 pub use client_pool::{ClientPool, Registration};
 pub use eviction::Holder;
+pub use executor::FairExecutor;
 pub use patience::Patience;
 pub use pool::{MemoryPermit, MemoryPool, Priority};
 pub use queue::{FairPermit, FairQueue, Flow, QueuePlace};
@@ -40,8 +42,8 @@ pub struct Admission {
     /// Starts the work of this node's clients.
     pub scheduler: Scheduler,
     /// Runs loads of cold streams and reads of old records, whichever node their clients are on.
-    /// Those requests have been admitted already, so they do not compete with new ones for permits.
-    pub run_read_scheduler: Scheduler,
+    /// Those requests have been admitted already, so they need no permits from the scheduler.
+    pub run_reads: FairExecutor,
     /// Memory for connections and tails, which is freed when the client closes them.
     pub connections: ClientPool,
     /// A second count of the part of `connections` that tails of one stream use. Its limit is half
@@ -71,7 +73,7 @@ impl Admission {
         Arc::new(Self {
             host: host.clone(),
             scheduler: Scheduler::new(host, threads),
-            run_read_scheduler: Scheduler::new(host, threads),
+            run_reads: FairExecutor::new(host, threads),
             connections: ClientPool::new(host, memory.connections),
             single_tails: MemoryPool::new(memory.connections / 2),
             uploads: ClientPool::new(host, memory.uploads),

@@ -24,8 +24,6 @@ pub mod cost {
     pub const REQUEST: u32 = 25;
     /// One item of a batch call.
     pub const BATCH_ITEM: u32 = 10;
-    /// One step of reading a cold stream's head, or old records, from the runs.
-    pub const RUN_READ_STEP: u32 = 15;
     /// One page of a listing of streams.
     pub const LISTING: u32 = 1000;
     /// An owner's look at its new WAL batches, for one change feed.

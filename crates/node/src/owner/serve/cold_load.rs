@@ -4,7 +4,6 @@
 //! other streams do not wait.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -16,7 +15,6 @@ use freshet_storage::lsm::StreamRef;
 use futures::future::join_all;
 use tokio::sync::Semaphore;
 
-use super::turns::run_in_turns;
 use crate::context::NodeContext;
 use crate::owner::shards::{OwnedShard, OwnedShards, ShardSet};
 
@@ -69,7 +67,7 @@ impl ColdLoader {
         self.heads_in_flight.fetch_add(1, Relaxed);
         let loaded = loop {
             let lookup = self.context.run_reader.head(tenant, &shard.manifest, name, hash);
-            let error = match run_in_turns(&self.context, tenant, pin!(lookup)).await {
+            let error = match lookup.await {
                 Ok(head) => break Some(Loaded::Head(Box::new(head))),
                 Err(error) => error,
             };
@@ -129,13 +127,12 @@ impl ColdLoader {
             return false;
         };
         let Ok(permit) = self.prefetches.clone().try_acquire_owned() else { return false };
-        let context = self.context.clone();
+        let run_reader = self.context.run_reader.clone();
         let manifest = manifest.clone();
         let name = name.clone();
         self.context.host.note(Event::HeadPrefetched);
-        self.context.host.detach(async move {
-            let lookup = context.run_reader.prefetch_head(tenant, &manifest, &name, hash);
-            run_in_turns(&context, tenant, pin!(lookup)).await;
+        self.context.admission.run_reads.spawn(tenant, async move {
+            run_reader.prefetch_head(tenant, &manifest, &name, hash).await;
             drop(permit);
         });
         true

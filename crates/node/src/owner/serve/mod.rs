@@ -21,7 +21,6 @@ mod resident;
 mod server;
 mod stream;
 mod timers;
-mod turns;
 
 pub(super) use feed::FeedServer;
 pub(super) use lister::Lister;

@@ -1,7 +1,6 @@
 //! Answers reads: the latest records from memory, and older ones from the runs.
 
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 
 use freshet_admission::MemoryPool;
@@ -13,7 +12,6 @@ use freshet_storage::lsm::RecordReader;
 use super::pending_call::PendingCall;
 use super::read_barrier::ReadBarrier;
 use super::stream::ResidentStream;
-use super::turns::run_in_turns;
 use crate::context::NodeContext;
 use crate::owner::responder::Responder;
 use crate::owner::shards::{OwnedShard, OwnedShards};
@@ -34,7 +32,7 @@ pub(super) struct StreamReader {
 /// A read that has been decided, and whose first records must come from the runs.
 pub(super) struct RunRead {
     /// The call to decide again if the runs change under the read.
-    pending: PendingCall,
+    pub pending: PendingCall,
     shard: OwnedShard,
     info: Info,
     records: Range<Seq>,
@@ -128,9 +126,7 @@ impl StreamReader {
             bytes: max_bytes,
         };
         shard.recent_reads.note(&reader, self.context.host.now());
-        let reading = reader.read(&self.context.run_reader);
-        let spans = run_in_turns(&self.context, pending.tenant(), pin!(reading)).await;
-        match spans {
+        match reader.read(&self.context.run_reader).await {
             Ok(mut spans) => {
                 shard.meter.count_replay(spans.iter().map(Span::bytes).sum());
                 if spans.last().is_none_or(|last| last.end() == first_in_memory) {

@@ -232,7 +232,7 @@ impl StreamServer {
 
     fn start_run_read(self: &Arc<Self>, read: RunRead) {
         let this = self.clone();
-        self.context.host.detach(async move {
+        self.context.admission.run_reads.spawn(read.pending.tenant(), async move {
             if let Some(retry) = this.sequencer.reader.read_runs(read).await {
                 this.dispatch(&mut this.streams.lock(retry.hash()), retry);
             }
@@ -248,7 +248,7 @@ impl StreamServer {
     ) {
         let this = self.clone();
         let shard = shard.clone();
-        self.context.host.detach(async move {
+        self.context.admission.run_reads.spawn(tenant, async move {
             let epoch = shard.epoch;
             if let Some(loaded) = this.loader.load_head(tenant, shard, &name, hash).await {
                 this.resume_after_load(epoch, &name, hash, loaded);
@@ -269,7 +269,7 @@ impl StreamServer {
         let name = stream.name.clone();
         let hash = stream.key.hash;
         let id = stream.head.id;
-        self.context.host.detach(async move {
+        self.context.admission.run_reads.spawn(tenant, async move {
             let stream = StreamRef { name: &name, hash, id };
             let loaded = this.loader.load_producers(tenant, &shard, stream, missing).await;
             this.resume_after_load(shard.epoch, &name, hash, loaded);
