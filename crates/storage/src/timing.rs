@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use freshet_admission::Patience;
+
 // Timeouts
 
 /// The base of an attempt's timeout, after which a second attempt is sent beside it. It is several
@@ -17,9 +19,9 @@ pub const READ_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a background read is retried. It is longer because a compaction that gives up wastes
 /// all that it has done.
 pub const BACKGROUND_READ_PATIENCE: Duration = Duration::from_secs(60);
-/// How long a read waits for memory for its blocks. It is refused while its client still waits, so
-/// that the node does not work through a queue of abandoned reads.
-pub const READ_MEMORY_WAIT: Duration = Duration::from_secs(3);
+/// How long a read waits for memory for its blocks. A client that waits is refused no sooner than
+/// this. Waiting longer would have the node work through a queue of reads that have timed out.
+pub const READ_MEMORY_WAIT: Duration = Patience::Waits.longest_wait();
 /// The pause before a throttled WAL object is sent again. The few PUTs that the store allows are
 /// better spent on later objects, which carry its batch too. One has usually landed by then.
 pub const THROTTLED_WAL_PAUSE: Duration = Duration::from_millis(800);

@@ -93,3 +93,23 @@ async fn a_read_of_cached_records_does_not_queue_behind_reads_that_wait_for_the_
     let records = rig.host.timeout(Duration::from_millis(100), read_all(&node, cached)).await;
     assert!(records == Some(Ok(vec![record])));
 }
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_queue_for_memory_for_seconds_are_not_refused() {
+    let mut rig = Rig::new();
+    let first = rig.start(1).await.remove(0);
+    let names: Vec<_> = (0..40).map(name).collect();
+    let record = "long".repeat(10_000);
+    join_all(names.iter().map(|name| create(&first, name))).await;
+    join_all(names.iter().map(|name| append(&first, name, 0, &record))).await;
+    first.leave().await;
+
+    rig.config.memory_bytes = 16 << 20;
+    let (node, faults) = rig.start_faulty().await;
+    join_all(names.iter().map(|name| node.call(name.clone(), Op::Inspect))).await;
+    let store_down = faults.hold("get ");
+    let reads = join_all(names.iter().map(|name| node.call(name.clone(), Op::read(Start::Oldest))));
+    rig.host.sleep(Duration::from_secs(4)).await;
+    drop(store_down);
+    assert!(reads.await.iter().all(Result::is_ok));
+}
