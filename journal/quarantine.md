@@ -69,3 +69,10 @@ but stays with its owner.
 declared job: it recurs whenever a client asks again. A relay that looks for its call in a finished log
 decodes that log undeclared, once. And a job can still be quarantined innocently, if nodes die during it six
 or seven times running; it is then retried after 30 s, or by `freshet cluster retry`.
+
+## An eighth crash
+
+In 9 of 900 runs of `a_log_that_crashes_its_recoverers`, eight nodes died, where the documents promise seven. The second recoverer
+had crashed but was not sealed yet, so the third saw one crash, and replayed the WAL too. Making the third wait would cost a failover
+15 s whenever the second merely hangs. So it goes ahead, but only fences the WAL: once one node has crashed, every earlier attempt
+counts as a crash. Before any crash, attempts overlap freely, because the loss of a zone depends on that.

@@ -77,6 +77,20 @@ fn the_last_attempt_at_a_recovery_goes_to_one_node() {
 }
 
 #[test]
+fn after_a_crash_the_third_recovery_defers_without_waiting_for_the_second_to_be_sealed() {
+    let mut map = ClusterMap::default();
+    let [sealed, first, second, third] = [(); 4].map(|()| join(&mut map));
+    map.apply(Command::Seal(sealed));
+    let defers = |map: &mut ClusterMap, node| {
+        map.apply(Command::Jobs(JobEvent::Begun(node), vec![Job::Recovery(sealed)]));
+        map.jobs().must_defer(sealed)
+    };
+    assert!(!defers(&mut map, first));
+    map.apply(Command::Seal(first));
+    assert_eq!([second, third].map(|node| defers(&mut map, node)), [false, true]);
+}
+
+#[test]
 fn an_overdue_attempt_is_shown_and_lets_one_more_begin() {
     let mut map = ClusterMap::default();
     let [sealed, first, second] = [(); 3].map(|()| join(&mut map));

@@ -118,8 +118,13 @@ impl<'a> JobStatus<'a> {
     }
 
     /// Whether the WAL of this sealed node should only be fenced, and left to the shards' new owners.
+    /// Ask after declaring the attempt. Once one node has crashed, every earlier attempt counts as a
+    /// crash, since its node may be dead and not sealed yet.
     pub fn must_defer(self, node: NodeEpoch) -> bool {
-        self.crashes(Job::Recovery(node)) >= CRASHES_BEFORE_DEFERRAL
+        let job = Job::Recovery(node);
+        let crashes = self.crashes(job);
+        crashes >= CRASHES_BEFORE_DEFERRAL
+            || (crashes > 0 && self.declarers(job).count() > CRASHES_BEFORE_DEFERRAL)
     }
 
     /// The message that tells clients and operators about a quarantined job.
