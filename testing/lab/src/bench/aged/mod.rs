@@ -28,7 +28,7 @@ use freshet_node::NodeConfig;
 use freshet_sim::sandbox;
 use serde::{Deserialize, Serialize};
 
-use self::month::Month;
+use self::month::{FirstHour, Month};
 use self::population::Population;
 use self::projection::Bill;
 use self::reduction::Reduction;
@@ -50,7 +50,7 @@ pub struct AgedOptions {
     #[arg(long, default_value_t = 12, value_parser = value_parser!(u32).range(1..))]
     months: u32,
     /// The streams of the close-up, which have their full size. With 0 there is none
-    #[arg(long, default_value_t = 20_000)]
+    #[arg(long, default_value_t = 40_000)]
     close_up_streams: u32,
     /// The nodes' --stream-object-size, at full size
     #[arg(long)]
@@ -74,9 +74,9 @@ pub struct AgedOptions {
 
 #[derive(Serialize, Deserialize)]
 struct Year {
-    /// Each month's bill includes the `first_hour`.
+    /// Each month includes the `first_hour`.
     months: Vec<Month>,
-    first_hour: Bill,
+    first_hour: FirstHour,
 }
 
 pub fn run(options: AgedOptions) -> Result<()> {
@@ -88,8 +88,8 @@ pub fn run(options: AgedOptions) -> Result<()> {
         config.tuning.compaction_fan_in = fan_in.into();
     }
     let AgedOptions { streams, shrink, seed, close_up_streams, .. } = options;
-    let reduction = Reduction { streams, shrink, day: SIMULATED_DAY, steps_per_day: 24 };
-    let hourly = Reduction { streams: close_up_streams, shrink: 1, ..reduction };
+    let reduction = Reduction { streams, shards: 4, shrink, day: SIMULATED_DAY, steps_per_day: 24 };
+    let hourly = Reduction { streams: close_up_streams, shards: 1, shrink: 1, ..reduction };
     let steps_per_day = REAL_DAY.div_duration_f64(config.checkpoint_every) as u32;
     let real_pace = Reduction { day: REAL_DAY, steps_per_day, ..hourly };
 
@@ -98,11 +98,16 @@ pub fn run(options: AgedOptions) -> Result<()> {
         [real_pace, hourly].map(|it| simulate(seed, live_a_day(config.clone(), it, seed)))
     });
     let first_hour = match close_up {
-        Some([real_pace, hourly]) => real_pace()?.plus(-1.0, &hourly()?),
-        None => Bill::default(),
+        Some([real_pace, hourly]) => {
+            let (real_bill, real_runs) = real_pace()?;
+            let (hourly_bill, hourly_runs) = hourly()?;
+            let bill = real_bill.plus(-1.0, &hourly_bill);
+            FirstHour { bill, runs_per_shard: real_runs - hourly_runs }
+        }
+        None => FirstHour::default(),
     };
     let mut months = year()?;
-    months.iter_mut().for_each(|month| month.bill = month.bill.plus(1.0, &first_hour));
+    months.iter_mut().for_each(|month| month.include(&first_hour));
     publish(&options, &Year { months, first_hour })
 }
 
@@ -122,7 +127,7 @@ async fn live_months(
     count: u32,
 ) -> Result<Vec<Month>> {
     let bar = progress("Living through the months", count.into());
-    let mut cluster = SimulatedCluster::start(reduction.scale(&config)).await?;
+    let mut cluster = SimulatedCluster::start(&config, reduction).await?;
     let mut population = Population::new(reduction, seed, &cluster);
     let mut months = Vec::new();
     for _ in 0..count {
@@ -134,21 +139,27 @@ async fn live_months(
     Ok(months)
 }
 
-/// The bill for a month of first days.
-async fn live_a_day(config: NodeConfig, reduction: Reduction, seed: u64) -> Result<Bill> {
-    let mut cluster = SimulatedCluster::start(reduction.scale(&config)).await?;
+/// The bill for a month of first days, and the mean number of a shard's runs.
+async fn live_a_day(config: NodeConfig, reduction: Reduction, seed: u64) -> Result<(Bill, f64)> {
+    let mut cluster = SimulatedCluster::start(&config, reduction).await?;
     let mut population = Population::new(reduction, seed, &cluster);
     // The first step creates every stream.
     population.step(&cluster).await?;
     sandbox::sleep(reduction.step()).await;
     let appended_before = population.appended_bytes;
     cluster.begin_counting();
-    population.live(&cluster, 1).await?;
+    let mut runs = 0;
+    for _ in 0..reduction.steps_per_day {
+        population.wait_for_step(&cluster).await;
+        runs += cluster.node().gauges().runs;
+        population.step(&cluster).await?;
+    }
     // By then each shard is one run, whatever its tiers held when the day ended.
     sandbox::sleep(cluster.node().config().reclaim_within).await;
     let usage = cluster.usage(population.appended_bytes - appended_before);
     population.read_back(&cluster, f64::INFINITY).await?;
-    Ok(usage.project(reduction, 1))
+    let runs_per_shard = runs as f64 / f64::from(reduction.steps_per_day * reduction.shards);
+    Ok((usage.project(reduction, 1), runs_per_shard))
 }
 
 fn publish(options: &AgedOptions, year: &Year) -> Result<()> {
@@ -156,10 +167,10 @@ fn publish(options: &AgedOptions, year: &Year) -> Result<()> {
     println!("A bare GET's p99 is {:.0} ms.", store::BARE_GET_P99_MS);
     let last = &year.months[year.months.len() - 1].bill;
     for (what, Bill { amplification, dollars, .. }) in
-        [("In the last month", last), ("Of that, by the close-up", &year.first_hour)]
+        [("In the last month", last), ("Of that, by the close-up", &year.first_hour.bill)]
     {
         println!(
-            "{what}: amplification {amplification:.2?} for records in runs, directories and stream objects;"
+            "{what}: amplification {amplification:.2?} for records in runs, directories, stream objects and markers;"
         );
         println!("    dollars {dollars:.0?} for stream objects, runs, cold streams and the rest.");
     }

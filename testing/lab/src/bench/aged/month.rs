@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use freshet_core::codec::Versioned;
 use freshet_load::Latencies;
 use freshet_sim::sandbox;
 use freshet_storage::keys;
-use freshet_storage::lsm::Table;
+use freshet_storage::lsm::{Table, TableSizes};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::population::Population;
-use super::projection::Bill;
-use super::reduction::{DAYS_PER_MONTH, Reduction, SHARDS, TARGET_WRITERS};
+use super::projection::{Bill, marker_amplification};
+use super::reduction::{DAYS_PER_MONTH, Reduction, TARGET_SHARDS, TARGET_WRITERS};
 use super::simulated::SimulatedCluster;
 
 /// The failovers of an inspection are of three kinds, and there are this many of each.
@@ -21,22 +22,30 @@ const COLD_READS_PER_FAILOVER: usize = 16;
 /// Enough to reach every shard.
 const FAILOVER_APPENDS: usize = 32;
 
+/// What a checkpoint every 5 s adds to a month that has one every hour.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct FirstHour {
+    pub bill: Bill,
+    pub runs_per_shard: f64,
+}
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Month {
     #[serde(flatten)]
     pub bill: Bill,
-    /// These five are projected to full size.
+    /// These seven are projected to full size.
     pub appended_tb: f64,
     pub stored_tb: f64,
     pub in_runs_gb: f64,
     pub directories_gb: f64,
     pub million_stream_objects: f64,
+    pub runs_per_shard: f64,
+    pub manifest_rows: f64,
     /// The filters and indexes of one writer's shards, at full size.
     pub indexes_mb: f64,
     /// The rest are as measured. This is the node's memory for heads and caches.
     pub memory_mb: f64,
-    pub manifest_rows: f64,
-    pub runs_per_shard: f64,
+    pub manifest_row_bytes: f64,
     /// For how long the record had been dead that has been so for longest, and is still in the bucket.
     pub dead_for_hours: f64,
     /// The median time from the writer's death until appends to some devices have been acknowledged.
@@ -73,6 +82,16 @@ impl Month {
         Ok(month)
     }
 
+    /// Adds the first hour, and then works out the figures that depend on it.
+    pub fn include(&mut self, first_hour: &FirstHour) {
+        self.bill = self.bill.plus(1.0, &first_hour.bill);
+        self.runs_per_shard += first_hour.runs_per_shard;
+        let full_tables = self.in_runs_gb * 1e9 / TableSizes::default().object_bytes as f64;
+        self.manifest_rows = full_tables + self.runs_per_shard * TARGET_SHARDS;
+        let manifest_bytes = self.manifest_rows * self.manifest_row_bytes;
+        self.bill.amplification[3] = marker_amplification(manifest_bytes, self.appended_tb * 1e12);
+    }
+
     async fn add_holdings(
         &mut self,
         cluster: &SimulatedCluster,
@@ -87,9 +106,9 @@ impl Month {
         self.in_runs_gb += (records * reduction.byte_factor() + directories) / 1e9;
         self.directories_gb += directories / 1e9;
         self.indexes_mb += indexes / TARGET_WRITERS / 1e6;
-        self.manifest_rows += sum(|_| 1);
+        self.manifest_row_bytes += sum(|table| table.to_bytes().len() as u64) / tables.len() as f64;
         let gauges = cluster.node().gauges();
-        self.runs_per_shard += gauges.runs as f64 / SHARDS * weight;
+        self.runs_per_shard += gauges.runs as f64 / f64::from(reduction.shards) * weight;
         self.memory_mb += (gauges.cached_bytes as f64 + gauges.head_bytes as f64) / 1e6 * weight;
         Ok(())
     }

@@ -3,11 +3,12 @@
 use std::sync::LazyLock;
 
 use freshet_load::{Content, Sizes};
+use freshet_node::NodeConfig;
 use freshet_storage::lsm::TableSizes;
 use serde::{Deserialize, Serialize};
 
-use super::reduction::{DAYS_PER_MONTH, Reduction, SHARDS, TARGET_SHARDS, TARGET_WRITERS};
-use crate::bench::store_meter::Requests;
+use super::reduction::{DAYS_PER_MONTH, Reduction, TARGET_WRITERS};
+use crate::bench::store_meter::{Requests, SECONDS_PER_MONTH};
 
 /// What a compaction fetches in one GET.
 const WINDOW_BYTES: f64 = (1 << 20) as f64;
@@ -46,8 +47,8 @@ pub struct Usage {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Bill {
     /// Bytes written over compressed bytes appended: for records in runs, for the runs' directories,
-    /// and for stream objects.
-    pub amplification: [f64; 3],
+    /// for stream objects, and for markers.
+    pub amplification: [f64; 4],
     /// For stream objects, for runs, for loads of cold streams, and for the rest.
     pub dollars: [f64; 4],
     pub million_puts: f64,
@@ -60,7 +61,7 @@ impl Usage {
     pub fn project(&self, reduction: Reduction, days: u32) -> Bill {
         let compressed = self.appended_bytes / *COMPRESSION;
         let streams = reduction.stream_factor();
-        let shards = TARGET_SHARDS / SHARDS;
+        let shards = reduction.shard_factor();
         let run_bytes =
             self.run_record_bytes * reduction.byte_factor() + self.directory_bytes * streams;
         let tables = run_bytes / TableSizes::default().object_bytes as f64;
@@ -79,13 +80,20 @@ impl Usage {
         let requests = requests.map(|it| it.times(f64::from(DAYS_PER_MONTH) / f64::from(days)));
         let directory_bytes = self.directory_bytes / f64::from(reduction.shrink);
         Bill {
-            amplification: [self.run_record_bytes, directory_bytes, self.stream_object_bytes]
+            amplification: [self.run_record_bytes, directory_bytes, self.stream_object_bytes, 0.0]
                 .map(|bytes| bytes / compressed),
             dollars: requests.map(Requests::dollars),
             million_puts: requests.iter().map(|it| it.put + it.list).sum::<f64>() / 1e6,
             million_gets: requests.iter().map(|it| it.get).sum::<f64>() / 1e6,
         }
     }
+}
+
+/// The write amplification of a month's progress markers. Each writer saves its manifests in one for
+/// every checkpoint.
+pub fn marker_amplification(manifest_bytes: f64, appended_bytes: f64) -> f64 {
+    let checkpoints = SECONDS_PER_MONTH / NodeConfig::default().checkpoint_every.as_secs_f64();
+    checkpoints * manifest_bytes / (appended_bytes / *COMPRESSION)
 }
 
 impl Bill {

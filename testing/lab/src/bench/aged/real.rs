@@ -24,6 +24,8 @@ use crate::bench::store_meter::Requests;
 use crate::bench::target::OwnCluster;
 
 const NODES: usize = 3;
+/// The shards that a new cluster has.
+const FIRST_SHARDS: u32 = 16;
 const PARALLEL_GETS: usize = 32;
 
 #[derive(Args, Debug)]
@@ -52,7 +54,7 @@ struct RealServers {
 
 pub async fn run(options: AgedClusterOptions) -> Result<()> {
     let AgedClusterOptions { streams, months, day, seed, json, mut own } = options;
-    let reduction = Reduction { streams, shrink: 1, day, steps_per_day: 24 };
+    let reduction = Reduction { streams, shards: FIRST_SHARDS, shrink: 1, day, steps_per_day: 24 };
     let config = reduction.scale(&NodeConfig::default());
     let times = [
         ("checkpoint-every", config.checkpoint_every),

@@ -9,9 +9,6 @@ pub const TARGET_STREAMS: f64 = 40e6;
 /// The writers and the shards that the target load gets.
 pub const TARGET_WRITERS: f64 = 10.0;
 pub const TARGET_SHARDS: f64 = 128.0;
-/// The shards of a simulated cluster that get streams. The rest stay empty, since the smaller a table
-/// is, the more its fixed costs distort the figures.
-pub const SHARDS: f64 = 4.0;
 /// A day, in the seconds of the target's life.
 pub const DAY: f64 = 86_400.0;
 pub const DAYS_PER_MONTH: u32 = 30;
@@ -20,6 +17,9 @@ pub const DAYS_PER_MONTH: u32 = 30;
 pub struct Reduction {
     /// The streams that exist at any time.
     pub streams: u32,
+    /// The shards that get streams. The rest stay empty, since the smaller a table is, the more its
+    /// fixed costs distort the figures.
+    pub shards: u32,
     /// Each stream has this many times fewer records than at full size.
     pub shrink: u32,
     /// How long a day lasts on the nodes' clock.
@@ -32,6 +32,11 @@ impl Reduction {
     /// The target's streams for each one here.
     pub fn stream_factor(self) -> f64 {
         TARGET_STREAMS / f64::from(self.streams)
+    }
+
+    /// The target's shards for each one here.
+    pub fn shard_factor(self) -> f64 {
+        TARGET_SHARDS / f64::from(self.shards)
     }
 
     /// The target's bytes of records for each one here.
@@ -52,7 +57,7 @@ impl Reduction {
     pub fn scale(self, full: &NodeConfig) -> NodeConfig {
         let shrink = self.shrink as usize;
         let time = |full: Duration| self.on_clock(full.as_secs_f64());
-        let shard_factor = self.byte_factor() * SHARDS / TARGET_SHARDS;
+        let run_factor = self.byte_factor() / self.shard_factor();
         let Tuning { sizes, chunk_bytes, lowest_tier_bytes, .. } = full.tuning;
         let sizes = TableSizes {
             stream_block_bytes: sizes.stream_block_bytes / shrink,
@@ -69,7 +74,7 @@ impl Reduction {
             tuning: Tuning {
                 sizes,
                 chunk_bytes: chunk_bytes / shrink,
-                lowest_tier_bytes: (lowest_tier_bytes as f64 / shard_factor).ceil() as u64,
+                lowest_tier_bytes: (lowest_tier_bytes as f64 / run_factor).ceil() as u64,
                 ..full.tuning.clone()
             },
             ..full.clone()

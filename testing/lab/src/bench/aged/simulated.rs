@@ -20,7 +20,7 @@ use futures::future::join_all;
 
 use super::population::Servers;
 use super::projection::Usage;
-use super::reduction::SHARDS;
+use super::reduction::Reduction;
 use super::store::CountingStore;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -33,18 +33,29 @@ pub struct SimulatedCluster {
     pub store: Arc<CountingStore>,
     database: Arc<MemoryDatabase>,
     config: NodeConfig,
+    shards_in_use: usize,
     writer: NodeProcess,
     /// The writer's events when the counting began.
     events_before: [u64; 3],
 }
 
 impl SimulatedCluster {
-    pub async fn start(config: NodeConfig) -> Result<Self> {
+    pub async fn start(full_size: &NodeConfig, reduction: Reduction) -> Result<Self> {
+        let config = reduction.scale(full_size);
+        let shards_in_use = reduction.shards as usize;
         let mut machines = Machines::default();
         let store = Arc::<CountingStore>::default();
         let database = Arc::new(MemoryDatabase::new(sandbox::now));
         let writer = machines.start(store.clone(), database.clone(), config.clone()).await?;
-        let cluster = Self { machines, store, database, config, writer, events_before: [0; 3] };
+        let cluster = Self {
+            machines,
+            store,
+            database,
+            config,
+            shards_in_use,
+            writer,
+            events_before: [0; 3],
+        };
         cluster.until_served().await?;
         Ok(cluster)
     }
@@ -111,7 +122,7 @@ impl SimulatedCluster {
 #[async_trait]
 impl Servers for SimulatedCluster {
     fn takes(&self, name: &StreamName) -> bool {
-        self.node().seed().hash(name) < self.node().map().shards()[SHARDS as usize].id()
+        self.node().seed().hash(name) < self.node().map().shards()[self.shards_in_use].id()
     }
 
     fn now(&self) -> Duration {
