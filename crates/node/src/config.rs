@@ -7,7 +7,7 @@ use freshet_admission::ClientMemory;
 use freshet_core::Bodies;
 use freshet_core::cluster::writers::FEWEST_WRITERS;
 use freshet_storage::gc::STREAM_OBJECTS_PER_PAGE;
-use freshet_storage::lsm::compaction::Tiers;
+use freshet_storage::lsm::compaction::{SpillPolicy, Tiers};
 use freshet_storage::lsm::{CacheSizes, TableSizes};
 
 use crate::memory;
@@ -44,7 +44,8 @@ pub struct NodeConfig {
     pub log_puts_per_s: u32,
     /// The interval between checkpoints.
     pub checkpoint_every: Duration,
-    /// The size at which a compaction moves a stream's records into an object of their own.
+    /// The size at which a compaction moves a stream's records into an object of their own. Records
+    /// count once more for each time that they have been rewritten to reclaim space.
     pub stream_object_bytes: usize,
     /// The time within which deleted, trimmed or expired records leave the bucket.
     pub reclaim_within: Duration,
@@ -77,6 +78,9 @@ pub struct Tuning {
     pub compaction_fan_in: usize,
     /// The size up to which all runs count as being of the lowest tier.
     pub lowest_tier_bytes: u64,
+    /// The size below which a stream's objects are joined. A read fetches 64 blocks at most, so
+    /// objects of a 64th of a chunk are large enough.
+    pub small_object_bytes: usize,
     /// The number of commands between snapshots of the cluster map.
     pub snapshot_every: u64,
     /// The most run objects that a sweep lists, and asks the database about, at once.
@@ -122,6 +126,7 @@ impl Default for Tuning {
             sizes: TableSizes::default(),
             compaction_fan_in: 6,
             lowest_tier_bytes: 256 << 10,
+            small_object_bytes: 64 << 10,
             snapshot_every: 500,
             runs_per_sweep_page: 5_000,
             stream_objects_per_sweep_page: STREAM_OBJECTS_PER_PAGE,
@@ -140,6 +145,15 @@ impl NodeConfig {
             fan_in: self.tuning.compaction_fan_in,
             lowest_bytes: self.tuning.lowest_tier_bytes,
             reclaim_within: self.reclaim_within,
+        }
+    }
+
+    pub(crate) fn spill_policy(&self) -> SpillPolicy {
+        SpillPolicy {
+            stream_object_bytes: self.stream_object_bytes,
+            // What is joined must fit in one object, or it would be joined again and again.
+            small_object_bytes: self.tuning.small_object_bytes.min(self.sizes().object_bytes / 16),
+            rewrite_interval: self.tiers().rewrite_interval(),
         }
     }
 

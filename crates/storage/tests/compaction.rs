@@ -15,7 +15,7 @@ use freshet_core::{
 };
 use freshet_host::{Host, RealMachine};
 use freshet_storage::lsm::checkpoint::Checkpoint;
-use freshet_storage::lsm::compaction::Compaction;
+use freshet_storage::lsm::compaction::{Compaction, SpillPolicy};
 use freshet_storage::lsm::{CacheSizes, Manifest, Run, RunReader, Table, TableSizes};
 use freshet_storage::{
     ListedObject, ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, StoreError,
@@ -153,7 +153,7 @@ impl Fixture {
             lease: self.object_ids.lease(),
             seed: SEED,
             sizes: SIZES,
-            stream_object_bytes: usize::MAX,
+            spill: SpillPolicy::by_size(usize::MAX),
             range: HashRange::ALL,
             inputs: inputs.clone(),
             tombstone_retention: None,

@@ -11,7 +11,7 @@ use freshet_core::stream::{Change, Entry};
 use freshet_core::{BatchNo, HashRange, HashSeed, NodeEpoch, StreamEpoch, StreamId, StreamName};
 use freshet_host::{Host, Instant, RealMachine};
 use freshet_storage::lsm::checkpoint::Checkpoint;
-use freshet_storage::lsm::compaction::Compaction;
+use freshet_storage::lsm::compaction::{Compaction, SpillPolicy};
 use freshet_storage::lsm::{CacheSizes, Run, RunReader, TableSizes};
 use freshet_storage::markers::ProgressMarker;
 use freshet_storage::{
@@ -120,7 +120,7 @@ async fn a_compaction_outlasts_a_store_that_fails_for_half_a_minute() {
         lease,
         seed,
         sizes,
-        stream_object_bytes: usize::MAX,
+        spill: SpillPolicy::by_size(usize::MAX),
         range,
         inputs: vec![Run::new(written.into_iter().map(|written| written.table).collect())],
         tombstone_retention: None,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_core::{HashSeed, StreamName, Timestamp};
 use freshet_host::{Host, RealMachine};
-use freshet_storage::lsm::compaction::Compaction;
+use freshet_storage::lsm::compaction::{Compaction, SpillPolicy};
 use freshet_storage::lsm::{CacheSizes, Manifest, RecordReader, Run, RunReader, TableSizes};
 use freshet_storage::{ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, verify};
 use tokio::runtime::{Builder, Runtime};
@@ -58,7 +58,10 @@ impl Shelf {
             lease: self.object_ids.lease(),
             seed: SEED,
             sizes: SIZES,
-            stream_object_bytes: 24,
+            spill: SpillPolicy {
+                small_object_bytes: SIZES.object_bytes / 16,
+                ..SpillPolicy::by_size(24)
+            },
             range: manifest.range,
             inputs: manifest.runs.clone(),
             tombstone_retention: None,

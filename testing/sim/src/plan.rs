@@ -287,6 +287,7 @@ fn config() -> NodeConfig {
             },
             compaction_fan_in: 2 + dice::below(4),
             lowest_tier_bytes: dice::pick(&[128, 1024, 256 << 10]),
+            small_object_bytes: Tuning::default().small_object_bytes,
             snapshot_every: dice::scale(2..100),
             runs_per_sweep_page: dice::pick(&[5, 30, 5000]),
             stream_objects_per_sweep_page: dice::pick(&[5, 30, 5000]),

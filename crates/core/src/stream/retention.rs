@@ -65,6 +65,11 @@ impl Cohorts {
         self.0.drain(..begun.saturating_sub(1));
     }
 
+    /// The first record of each cohort, and when the cohort is due to be trimmed.
+    pub fn starts_and_deadlines(&self) -> impl DoubleEndedIterator<Item = (Seq, Timestamp)> {
+        self.0.iter().map(|cohort| (cohort.first, cohort.due))
+    }
+
     /// When the oldest cohort is due to be trimmed.
     pub(super) fn due(&self) -> Option<Timestamp> {
         self.0.first().map(|oldest| oldest.due)

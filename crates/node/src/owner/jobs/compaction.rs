@@ -157,7 +157,7 @@ impl CompactionJob<'_> {
             lease: self.committer.object_ids.lease(),
             seed: context.identity.seed,
             sizes: context.config.sizes(),
-            stream_object_bytes: context.config.stream_object_bytes,
+            spill: context.config.spill_policy(),
             range: self.shard.range(),
             tombstone_retention: (context.host.wall() < context.map().keeps_tombstones_until)
                 .then_some(context.config.feed_retention),

@@ -62,7 +62,7 @@ impl Checkpoint<'_> {
         // trip is not worth it for an ordinary checkpoint, which a failover may be waiting for.
         let is_large = record_bytes > self.sizes.object_bytes;
         let large_stream_bytes =
-            is_large.then(|| self.stream_object_bytes.max(self.sizes.small_object_bytes()));
+            is_large.then(|| self.stream_object_bytes.max(self.sizes.checkpoint_object_bytes()));
         let bucket = bucket.with_priority(StorePriority::Checkpoint);
         let upload = |tables| {
             let upload = upload_together(bucket.clone(), lease.clone(), tables);

@@ -6,6 +6,7 @@ mod output;
 mod purge;
 mod salvage;
 mod spill;
+mod spill_policy;
 mod tiers;
 
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use freshet_core::stream::fork::ForkRefCheck;
 use freshet_core::{HashRange, HashSeed, StreamName};
 
 pub use self::purge::PurgeGoal;
+pub use self::spill_policy::SpillPolicy;
 pub use self::tiers::{DueCompaction, Tiers};
 use crate::lsm::{Run, RunReader, Table, TableSizes};
 use crate::{ObjectIdLease, ReadError};
@@ -24,8 +26,7 @@ pub struct Compaction {
     pub lease: Arc<ObjectIdLease>,
     pub seed: HashSeed,
     pub sizes: TableSizes,
-    /// A stream with this much in the inputs' own blocks moves it to a stream object.
-    pub stream_object_bytes: usize,
+    pub spill: SpillPolicy,
     pub range: HashRange,
     /// Neighbours in the manifest, oldest first.
     pub inputs: Vec<Run>,

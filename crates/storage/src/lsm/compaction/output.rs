@@ -6,12 +6,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::stream::{Origin, ProducerId, ProducerState};
-use freshet_core::{LogicalTime, Timestamp};
+use freshet_core::{LogicalTime, Seq, Timestamp};
 use freshet_host::{Task, ThreadPool};
 
 use super::spill::{self, Spill, Spilled};
 use super::{Compaction, CompactionOutput};
-use crate::lsm::{Run, Scan, ScannedStream, StreamRef, Table, TableWriter, WrittenTable};
+use crate::lsm::{
+    RecordSource, Run, Scan, ScannedStream, StreamRef, Table, TableWriter, WrittenTable,
+};
 use crate::{ReadError, keys};
 
 /// Together they also move no more than one object's worth.
@@ -66,7 +68,6 @@ impl<'a> Output<'a> {
     }
 
     async fn add(&mut self, mut stream: ScannedStream) -> Result<(), ReadError> {
-        self.output.retired.append(&mut stream.superseded);
         if self.compaction.from_oldest {
             // No older run is left for a tombstone to hide.
             if let Origin::Deleted { cleared } = stream.head.origin {
@@ -75,6 +76,7 @@ impl<'a> Output<'a> {
                 let Some(kept_until) = kept_until.filter(|&until| until > self.now) else {
                     self.forgotten = self.forgotten.max(cleared);
                     self.forgotten_at = self.forgotten_at.max(deleted_at);
+                    self.discard(stream);
                     return Ok(());
                 };
                 self.writer.note_expiry(kept_until);
@@ -84,12 +86,12 @@ impl<'a> Output<'a> {
         if self.writer.is_empty() {
             self.make_room();
         }
-        match spill::plan(self.compaction, &mut stream) {
-            None => self.copy(stream)?,
-            Some(rewritten) => {
-                let row = self.writer.end_stream(stream.name.as_str(), stream.hash, &stream.head);
-                self.start(row, Spill::new(self.compaction, stream, rewritten)).await?;
-            }
+        let plan = self.compaction.spill.plan(&mut stream, self.compaction.from_oldest, self.now);
+        self.output.retired.append(&mut stream.superseded);
+        self.copy(&stream, plan.as_ref().map_or(Seq(0), |plan| plan.until))?;
+        let row = self.writer.end_stream(stream.name.as_str(), stream.hash, &stream.head);
+        if let Some(plan) = plan {
+            self.start(row, Spill::new(self.compaction, stream, plan)).await?;
         }
         if self.writer.is_full() {
             self.end_table().await?;
@@ -111,7 +113,7 @@ impl<'a> Output<'a> {
         Ok(())
     }
 
-    /// Leaves out a stream that a run beyond the inputs has deleted.
+    /// Leaves out a stream that has been deleted.
     pub fn discard(&mut self, mut stream: ScannedStream) {
         self.output.retired.extend(stream.object_keys());
         self.output.retired.append(&mut stream.superseded);
@@ -140,17 +142,19 @@ impl<'a> Output<'a> {
         self.writer.records.reserve(bytes + bytes / 16);
     }
 
-    fn copy(&mut self, stream: ScannedStream) -> Result<(), ReadError> {
+    /// Adds the stream's records from `first` on to the table, or their extents if they have objects.
+    fn copy(&mut self, stream: &ScannedStream, first: Seq) -> Result<(), ReadError> {
         let kept = stream.head.kept();
-        for source in stream.sources {
-            match &source.block {
+        for RecordSource { extent, block } in &stream.sources {
+            let part = extent.records.start.max(first)..extent.records.end;
+            match block {
+                _ if part.is_empty() => {}
                 Some(block) => {
-                    spill::copy(&source.extent, &block.raw()?, &kept, &mut self.writer.records)?;
+                    spill::copy(extent, &part, &block.raw()?, &kept, &mut self.writer.records)?;
                 }
-                None => self.writer.records.refer(source.extent),
+                None => self.writer.records.refer(extent.clone()),
             }
         }
-        self.writer.end_stream(stream.name.as_str(), stream.hash, &stream.head);
         Ok(())
     }
 

@@ -1,36 +1,32 @@
-//! Moving one stream's records into stream objects, and joining those that are small.
+//! Moving one stream's records into new stream objects, from tables and from its old objects.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
-use freshet_core::ObjectId;
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::fork::KeptRecords;
+use freshet_core::{Seq, Span};
 use freshet_host::Event;
 use futures::TryStreamExt;
 
 use super::Compaction;
+use super::spill_policy::SpillPlan;
 use crate::ReadError;
 use crate::lsm::{
     Extent, Piece, RecordBlocks, RecordSource, ScannedStream, StreamObjectWriter, TableSizes,
     decode_spans, load,
 };
 
-/// Small objects are joined once a stream has this many, so that a byte is rewritten about once
-/// on its way into an object that is not small.
-const JOIN_AT: usize = 8;
-
 pub(super) struct Spill {
     objects: StreamObjectWriter,
     sizes: TableSizes,
     stream: ScannedStream,
-    /// The stream objects to be rewritten, along with all that is still in tables.
-    rewritten: BTreeSet<ObjectId>,
+    plan: SpillPlan,
 }
 
 #[derive(Default)]
 pub(super) struct Spilled {
-    /// Where all of the stream's records are now, in order.
+    /// Where the stream's records before [`SpillPlan::until`] are now, in order.
     pub extents: Vec<Extent>,
     pub created: Vec<String>,
     pub retired: Vec<String>,
@@ -38,52 +34,23 @@ pub(super) struct Spilled {
     pub damage: Option<ReadError>,
 }
 
-/// Drops the extents that nobody can read. If the stream needs a new object, says which of
-/// its old ones go into that.
-pub(super) fn plan(
-    compaction: &Compaction,
-    stream: &mut ScannedStream,
-) -> Option<BTreeSet<ObjectId>> {
-    let kept = stream.head.kept();
-    let (mut in_tables, mut objects) = (0, BTreeMap::<ObjectId, u64>::new());
-    let mut rewritten = BTreeSet::new();
-    for RecordSource { extent, .. } in stream.sources.iter().filter(|it| !it.extent.is_lost()) {
-        match extent.object {
-            None if kept.has_any(&extent.records) => in_tables += extent.bytes(),
-            None => {}
-            Some(object) => {
-                *objects.entry(object).or_default() += u64::from(extent.block.stored_bytes);
-                rewritten.extend((!kept.has_all(&extent.records)).then_some(object));
-            }
-        }
-    }
-    objects.retain(|_, bytes| *bytes < compaction.sizes.small_object_bytes() as u64);
-    if objects.len() >= JOIN_AT {
-        compaction.run_reader.bucket().host().note(Event::StreamObjectsJoined);
-        rewritten.extend(objects.into_keys());
-    }
-    stream.sources.retain(|source| kept.has_any(&source.extent.records));
-    (!rewritten.is_empty() || in_tables >= compaction.stream_object_bytes.max(1))
-        .then_some(rewritten)
-}
-
 impl Spill {
-    pub fn new(
-        compaction: &Compaction,
-        stream: ScannedStream,
-        rewritten: BTreeSet<ObjectId>,
-    ) -> Self {
+    pub fn new(compaction: &Compaction, mut stream: ScannedStream, plan: SpillPlan) -> Self {
+        stream.sources.retain(|source| source.extent.records.start < plan.until);
+        if plan.joins_objects {
+            compaction.run_reader.bucket().host().note(Event::StreamObjectsJoined);
+        }
         let objects = StreamObjectWriter {
             bucket: compaction.run_reader.bucket_for_compaction(),
             lease: compaction.lease.clone(),
             hash: stream.hash,
             stream: stream.head.id,
         };
-        Self { objects, sizes: compaction.sizes, stream, rewritten }
+        Self { objects, sizes: compaction.sizes, stream, plan }
     }
 
     fn moves(&self, source: &RecordSource) -> bool {
-        source.extent.object.is_none_or(|object| self.rewritten.contains(&object))
+        source.extent.object.is_none_or(|object| self.plan.rewritten.contains(&object))
     }
 
     /// How much it moves.
@@ -106,64 +73,75 @@ impl Spill {
 
     /// Returns whether any of the objects to be rewritten was damaged.
     async fn leave_damaged_objects(&mut self) -> Result<bool, ReadError> {
-        let before = self.rewritten.len();
+        let before = self.plan.rewritten.len();
         for source in &self.stream.sources {
-            if let Some(object) = source.extent.object.filter(|it| self.rewritten.contains(it)) {
+            if let Some(object) = source.extent.object.filter(|it| self.plan.rewritten.contains(it))
+            {
                 match source
                     .clone()
                     .check(&self.objects.bucket, self.stream.hash, self.stream.head.id)
                     .await
                 {
-                    Err(error) if error.is_damage() => _ = self.rewritten.remove(&object),
+                    Err(error) if error.is_damage() => _ = self.plan.rewritten.remove(&object),
                     checked => checked?,
                 }
             }
         }
-        Ok(self.rewritten.len() < before)
+        Ok(self.plan.rewritten.len() < before)
     }
 
     async fn rewrite(&self, spilled: &mut Spilled) -> Result<(), ReadError> {
         let sources = self.stream.sources.iter().cloned();
         let (moving, staying): (Vec<_>, Vec<_>) = sources.partition(|source| self.moves(source));
         spilled.extents = staying.into_iter().map(|source| source.extent).collect();
-        spilled.retired = self.rewritten.iter().map(|&object| self.objects.key(object)).collect();
+        spilled.retired =
+            self.plan.rewritten.iter().map(|&object| self.objects.key(object)).collect();
         let (kept, empty) =
             (self.stream.head.kept(), || RecordBlocks::new(self.sizes.stream_block_bytes));
         let mut blocks = empty();
         let mut loads = load(&self.objects.bucket, self.stream.hash, self.stream.head.id, moving);
         while let Some((extent, block)) = loads.try_next().await? {
-            copy(&extent, &block, &kept, &mut blocks)?;
-            if blocks.bytes() >= self.sizes.object_bytes {
-                self.upload(std::mem::replace(&mut blocks, empty()), spilled).await;
+            let mut start = extent.records.start;
+            let end = extent.records.end.min(self.plan.until);
+            while start < end {
+                let is_full = blocks.bytes() >= self.sizes.object_bytes;
+                if is_full || self.plan.cuts.contains(&start) {
+                    self.upload(std::mem::replace(&mut blocks, empty()), spilled).await;
+                }
+                let next_cut = self.plan.cuts.range(start + 1..end).next().copied().unwrap_or(end);
+                copy(&extent, &(start..next_cut), &block, &kept, &mut blocks)?;
+                start = next_cut;
             }
         }
-        if blocks.bytes() > 0 {
-            self.upload(blocks, spilled).await;
-        }
+        self.upload(blocks, spilled).await;
         spilled.extents.sort_by_key(|extent| extent.records.start);
         Ok(())
     }
 
     async fn upload(&self, blocks: RecordBlocks, spilled: &mut Spilled) {
+        if blocks.bytes() == 0 {
+            return;
+        }
         let (key, extents) = self.objects.upload(blocks).await;
         spilled.extents.extend(extents);
         spilled.created.push(key);
     }
 }
 
-/// Copies those of an extent's records that are kept.
+/// Copies those records in a `part` of an extent that are kept.
 pub(super) fn copy(
     extent: &Extent,
+    part: &Range<Seq>,
     block: &Bytes,
     kept: &KeptRecords,
     to: &mut RecordBlocks,
 ) -> Result<(), DecodeError> {
-    if kept.has_all(&extent.records) {
+    if *part == extent.records && kept.has_all(part) {
         to.add(Piece::of_extent(extent, block)?);
         return Ok(());
     }
-    for span in decode_spans(extent, block)?.into_iter().flat_map(|span| kept.parts_of(span)) {
-        to.add_span(&span);
-    }
+    let clip = |span: Span| span.starting_at(part.start)?.ending_at(part.end);
+    let spans = decode_spans(extent, block)?.into_iter().filter_map(clip);
+    spans.flat_map(|span| kept.parts_of(span)).for_each(|span| to.add_span(&span));
     Ok(())
 }

@@ -39,18 +39,21 @@ impl DueCompaction {
 }
 
 impl Tiers {
+    /// How long dead records wait for their compaction to fall due. An expired stream takes two
+    /// compactions, one to find it and one to drop it, and a third of the time is left for the work.
+    pub fn rewrite_interval(&self) -> Duration {
+        self.reclaim_within / 3
+    }
+
     /// What is due, given that the runs before `first_idle` are not to be touched. Start the first
     /// that there is room for: a shard that waits to be rewritten must still keep its runs few.
-    ///
-    /// An expired stream takes two compactions, one to find it and one to drop it, so each is due after
-    /// a third of the time and a third is left for the work.
     pub fn due(
         &self,
         manifest: &Manifest,
         first_idle: usize,
         now: Timestamp,
     ) -> Vec<DueCompaction> {
-        let start = reclaim_from(manifest, self.reclaim_within / 3, now);
+        let start = reclaim_from(manifest, self.rewrite_interval(), now);
         let reclaim = start.filter(|&start| start >= first_idle).map(|start| DueCompaction {
             runs: start..manifest.runs.len(),
             can_wait: reclaim_from(manifest, self.reclaim_within * 5 / 12, now).is_none(),

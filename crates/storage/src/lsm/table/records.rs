@@ -21,6 +21,11 @@ impl<'a> Piece<'a> {
         let bytes = block.get(within).ok_or(DecodeError::Malformed)?;
         Ok(Self { records: extent.records.clone(), latest: extent.latest, bytes })
     }
+
+    /// The timestamp of its first record.
+    pub fn earliest(&self) -> Option<Timestamp> {
+        codec::take(&mut &*self.bytes).ok()
+    }
 }
 
 /// The spans of an extent. They share the memory of `block`.

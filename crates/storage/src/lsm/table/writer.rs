@@ -1,5 +1,6 @@
 //! Writing a table, one row after another in the order of their keys.
 
+use std::borrow::Cow;
 use std::fmt::Write;
 use std::ops::Range;
 use std::sync::Arc;
@@ -42,9 +43,8 @@ impl TableSizes {
         self.object_bytes.div_ceil(4)
     }
 
-    /// A stream object below this size is to be joined with others. By default a larger one fills
-    /// a block, so joining it would save no extent.
-    pub(crate) fn small_object_bytes(self) -> usize {
+    /// The least that a checkpoint puts into a stream object. By default that fills a block.
+    pub(crate) fn checkpoint_object_bytes(self) -> usize {
         self.object_bytes.div_ceil(16)
     }
 
@@ -86,6 +86,8 @@ struct OpenRow {
     state: Range<usize>,
     /// Only a head row has any. They are cut into pages when the table is finished.
     extents: Range<usize>,
+    /// The extents that were [placed](TableWriter::place) later, and come before those.
+    placed: Range<usize>,
     /// 0 in all but a head row.
     changed: Timestamp,
 }
@@ -147,15 +149,16 @@ impl TableWriter {
             key: key_start..self.keys.len(),
             state: state_start..self.states.len(),
             extents: 0..0,
+            placed: 0..0,
             changed: Timestamp::default(),
         });
         self.rows.len() - 1
     }
 
-    /// Tells a row that was ended without records where they are, in stream objects.
+    /// Tells a row that has been ended where its earlier records are, in stream objects.
     pub fn place(&mut self, row: usize, extents: Vec<Extent>) {
         extents.into_iter().for_each(|extent| self.records.refer(extent));
-        let before = std::mem::replace(&mut self.rows[row].extents, self.records.end_stream());
+        let before = std::mem::replace(&mut self.rows[row].placed, self.records.end_stream());
         assert!(before.is_empty());
     }
 
@@ -171,7 +174,11 @@ impl TableWriter {
         let mut packer = DirectoryBlocks::new(self.sizes.directory_block_bytes, &mut bytes);
         for row in &self.rows {
             let (key, state) = (&self.keys[row.key.clone()], &self.states[row.state.clone()]);
-            let mut pages = extents[row.extents.clone()].chunks(self.sizes.extents_per_row());
+            let own = match (&extents[row.placed.clone()], &extents[row.extents.clone()]) {
+                ([], all) | (all, []) => Cow::Borrowed(all),
+                (placed, later) => Cow::Owned([placed, later].concat()),
+            };
+            let mut pages = own.chunks(self.sizes.extents_per_row());
             let mut previous = pages.next().unwrap_or_default();
             packer.add(key, row.stream, state, previous);
             packer.note_change(row.changed);

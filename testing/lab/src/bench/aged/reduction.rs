@@ -74,6 +74,7 @@ impl Reduction {
             tuning: Tuning {
                 sizes,
                 chunk_bytes: chunk_bytes / shrink,
+                small_object_bytes: full.tuning.small_object_bytes / shrink,
                 lowest_tier_bytes: (lowest_tier_bytes as f64 / run_factor).ceil() as u64,
                 ..full.tuning.clone()
             },

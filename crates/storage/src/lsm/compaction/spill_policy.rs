@@ -1,0 +1,118 @@
+//! Which of a stream's records a compaction moves into new stream objects. No I/O.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use freshet_core::{ObjectId, Seq, Timestamp};
+
+use crate::keys;
+use crate::lsm::{RecordSource, ScannedStream};
+
+/// Small objects are joined once a stream has this many in a row, so that a byte is rewritten about
+/// once on its way into an object that is not small.
+const JOIN_AT: usize = 8;
+
+/// All sizes are of records before compression.
+#[derive(Clone, Copy, Debug)]
+pub struct SpillPolicy {
+    /// The bytes of rewriting that one stream object is worth.
+    pub stream_object_bytes: usize,
+    /// A stream object below this size is to be joined with its neighbours.
+    pub small_object_bytes: usize,
+    /// How often a shard's oldest run is rewritten while streams are being deleted.
+    pub rewrite_interval: Duration,
+}
+
+/// What goes into a stream's new objects.
+pub(super) struct SpillPlan {
+    /// The records in tables that come before this one move. No object has this or a later one.
+    pub until: Seq,
+    /// The old objects whose records move too.
+    pub rewritten: BTreeSet<ObjectId>,
+    /// The records that begin a new object. Each follows records that will be trimmed earlier, or
+    /// that stay where they are, so that a trim deletes whole objects and rewrites none.
+    pub cuts: BTreeSet<Seq>,
+    pub joins_objects: bool,
+}
+
+impl SpillPolicy {
+    /// A policy that goes by size alone, and joins nothing.
+    pub const fn by_size(stream_object_bytes: usize) -> Self {
+        Self { stream_object_bytes, small_object_bytes: 0, rewrite_interval: Duration::MAX }
+    }
+
+    /// Drops the extents that nobody can read, and plans the stream's new objects if it needs any.
+    /// Only a compaction `from_oldest` charges records for their age, since no other sees them all.
+    pub(super) fn plan(
+        &self,
+        stream: &mut ScannedStream,
+        from_oldest: bool,
+        now: Timestamp,
+    ) -> Option<SpillPlan> {
+        let mut rewritten = drop_trimmed(stream);
+        let cohorts = stream.head.cohorts.starts_and_deadlines();
+        let mut cuts = BTreeSet::from_iter(cohorts.map(|(start, _)| start));
+        let joined = self.objects_to_join(&stream.sources, &cuts);
+        let joins_objects = !joined.is_empty();
+        rewritten.extend(joined);
+
+        let due = self.due_until(stream, from_oldest, now);
+        if due.is_none() && rewritten.is_empty() {
+            return None;
+        }
+        let mut until = due.unwrap_or_default();
+        for RecordSource { extent, .. } in &stream.sources {
+            let Some(object) = extent.object else { continue };
+            until = until.max(extent.records.end);
+            cuts.extend((!rewritten.contains(&object)).then_some(extent.records.end));
+        }
+        Some(SpillPlan { until, rewritten, cuts, joins_objects })
+    }
+
+    /// The record before which the stream's records should leave the tables, if any should.
+    fn due_until(&self, stream: &ScannedStream, from_oldest: bool, _: Timestamp) -> Option<Seq> {
+        let in_tables = stream.sources.iter().filter(|source| source.extent.object.is_none());
+        let end = in_tables.clone().next_back()?.extent.records.end;
+        let bytes: usize = in_tables.map(|source| source.extent.bytes()).sum();
+        (from_oldest || bytes >= self.stream_object_bytes).then_some(end)
+    }
+
+    /// The small objects of which there are enough in a row, with no cut between them.
+    fn objects_to_join(&self, sources: &[RecordSource], cuts: &BTreeSet<Seq>) -> Vec<ObjectId> {
+        let mut joined = Vec::new();
+        let mut row = Vec::new();
+        let mut end_row = |row: &mut Vec<ObjectId>| {
+            if row.len() >= JOIN_AT {
+                joined.append(row);
+            }
+            row.clear();
+        };
+        for same_object in sources.chunk_by(|a, b| a.extent.object == b.extent.object) {
+            let first = &same_object[0].extent;
+            let Some(object) = first.object else { continue };
+            let bytes: usize = same_object.iter().map(|source| source.extent.bytes()).sum();
+            let is_small = bytes < self.small_object_bytes && !first.is_lost();
+            if !is_small || cuts.contains(&first.records.start) {
+                end_row(&mut row);
+            }
+            row.extend(is_small.then_some(object));
+        }
+        end_row(&mut row);
+        joined
+    }
+}
+
+/// Drops the extents that nobody can read, and supersedes the objects that had no others. Returns the
+/// objects that are trimmed only in part.
+fn drop_trimmed(stream: &mut ScannedStream) -> BTreeSet<ObjectId> {
+    let kept = stream.head.kept();
+    let extents = stream.sources.iter().map(|source| &source.extent);
+    let trimmed = extents.filter(|extent| !extent.is_lost() && !kept.has_all(&extent.records));
+    let mut emptied = BTreeSet::from_iter(trimmed.filter_map(|extent| extent.object));
+    stream.sources.retain(|source| kept.has_any(&source.extent.records));
+    let left = stream.sources.iter().filter_map(|source| source.extent.object);
+    let partly_trimmed = left.filter(|object| emptied.remove(object)).collect();
+    let key = |object| keys::stream_object(stream.hash, stream.head.id, object);
+    stream.superseded.extend(emptied.into_iter().map(key));
+    partly_trimmed
+}
