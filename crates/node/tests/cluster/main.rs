@@ -36,6 +36,7 @@ mod rig;
 mod rollbacks;
 mod rows;
 mod short_store;
+mod spills;
 mod stress;
 mod tenants;
 mod three_zones;

@@ -1,12 +1,17 @@
 //! Which of a stream's records a compaction moves into new stream objects. No I/O.
+//!
+//! Records in a run are written again whenever any stream of the shard has to leave it. Records in a
+//! stream object stay put, but the object costs a PUT. This is the ski rental problem (Karlin et al.,
+//! "Competitive Snoopy Caching"): a stream buys an object once its rewrites have cost as much as one.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use freshet_core::{ObjectId, Seq, Timestamp};
 
 use crate::keys;
-use crate::lsm::{RecordSource, ScannedStream};
+use crate::lsm::{Extent, Piece, RecordSource, ScannedStream};
 
 /// Small objects are joined once a stream has this many in a row, so that a byte is rewritten about
 /// once on its way into an object that is not small.
@@ -70,11 +75,28 @@ impl SpillPolicy {
     }
 
     /// The record before which the stream's records should leave the tables, if any should.
-    fn due_until(&self, stream: &ScannedStream, from_oldest: bool, _: Timestamp) -> Option<Seq> {
+    fn due_until(&self, stream: &ScannedStream, from_oldest: bool, now: Timestamp) -> Option<Seq> {
+        let price = self.stream_object_bytes.max(1) as f64;
         let in_tables = stream.sources.iter().filter(|source| source.extent.object.is_none());
         let end = in_tables.clone().next_back()?.extent.records.end;
-        let bytes: usize = in_tables.map(|source| source.extent.bytes()).sum();
-        (from_oldest || bytes >= self.stream_object_bytes).then_some(end)
+        let mut cohorts = stream.head.cohorts.starts_and_deadlines().rev();
+        let newest_start = cohorts.next().map_or(Seq(0), |(start, _)| start);
+        let cost = |source: &RecordSource| {
+            let age = if from_oldest { mean_age(source, now) } else { Duration::ZERO };
+            bytes_within(&source.extent, newest_start..end) * self.writes_in(age)
+        };
+        if in_tables.clone().map(cost).sum::<f64>() >= price {
+            return Some(end);
+        }
+        // An earlier cohort will not grow, and it is known how long it will stay.
+        let (start, deadline) = cohorts.next().filter(|_| from_oldest)?;
+        let bytes: f64 = in_tables.map(|it| bytes_within(&it.extent, start..newest_start)).sum();
+        (bytes * self.writes_in(deadline.since(now)) >= price).then_some(newest_start)
+    }
+
+    /// How often a record is written if it stays in tables for so long.
+    fn writes_in(&self, time: Duration) -> f64 {
+        1.0 + time.as_millis() as f64 / self.rewrite_interval.as_millis().max(1) as f64
     }
 
     /// The small objects of which there are enough in a row, with no cut between them.
@@ -115,4 +137,18 @@ fn drop_trimmed(stream: &mut ScannedStream) -> BTreeSet<ObjectId> {
     let key = |object| keys::stream_object(stream.hash, stream.head.id, object);
     stream.superseded.extend(emptied.into_iter().map(key));
     partly_trimmed
+}
+
+/// About how many of the extent's bytes belong to these records.
+fn bytes_within(extent: &Extent, records: Range<Seq>) -> f64 {
+    let Range { start, end } = extent.records;
+    let shared = end.min(records.end).0.saturating_sub(start.max(records.start).0);
+    extent.bytes() as f64 * shared as f64 / end.0.saturating_sub(start.0).max(1) as f64
+}
+
+/// The mean of the ages of the first and the last record in a table's extent.
+fn mean_age(RecordSource { extent, block }: &RecordSource, now: Timestamp) -> Duration {
+    let raw = block.as_ref().and_then(|block| block.raw().ok());
+    let earliest = raw.and_then(|raw| Piece::of_extent(extent, &raw).ok()?.earliest());
+    now.since(Timestamp(extent.latest.0.midpoint(earliest.unwrap_or(extent.latest).0)))
 }

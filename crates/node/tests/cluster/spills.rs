@@ -1,0 +1,89 @@
+//! When a stream's records move to stream objects, and how often they are written again.
+
+use std::time::Duration;
+
+use freshet_core::Seq;
+use freshet_core::stream::{Create, Op, Retention, Settings};
+use freshet_node::Node;
+
+use crate::rig::{Rig, append, create, name, read_all};
+
+const RECLAIM_WITHIN: Duration = Duration::from_secs(3);
+
+fn rig_with_objects_of(stream_object_bytes: usize) -> Rig {
+    let mut rig = Rig::new();
+    rig.config.stream_object_bytes = stream_object_bytes;
+    rig.config.reclaim_within = RECLAIM_WITHIN;
+    rig
+}
+
+/// Deletes another stream in the shard of the first, and waits until its runs have been rewritten.
+async fn delete_a_neighbour(rig: &Rig, node: &Node) {
+    let shard = |name: &_| node.map().shard_of(node.seed().hash(name)).id();
+    let neighbour = (1..).map(name).find(|other| shard(other) == shard(&name(0))).unwrap();
+    create(node, &neighbour).await;
+    node.call(neighbour, Op::Delete).await.unwrap();
+    rig.host.sleep(RECLAIM_WITHIN).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_stream_leaves_the_runs_once_its_rewrites_have_cost_as_much_as_an_object() {
+    // The shard may be rewritten once a second, so a tenth of an object's worth waits for 9 s.
+    let rig = rig_with_objects_of(10_000);
+    let node = &rig.start(1).await[0];
+    let record = "x".repeat(1000);
+    create(node, &name(0)).await;
+    append(node, &name(0), 0, &record).await;
+    for _ in 0..2 {
+        delete_a_neighbour(&rig, node).await;
+    }
+    assert_eq!(rig.keys("streams/").await, [""; 0]);
+    for _ in 0..3 {
+        delete_a_neighbour(&rig, node).await;
+    }
+    assert_eq!(rig.keys("streams/").await.len(), 1);
+    assert_eq!(read_all(node, &name(0)).await.unwrap(), [record]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_deletes_whole_stream_objects_and_rewrites_none() {
+    let rig = rig_with_objects_of(1000);
+    let (node, faults) = rig.start_faulty().await;
+    let settings = Settings { retention: Retention::from_secs(32).ok(), ..Settings::default() };
+    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    let record = |number: usize| format!("{number:>300}");
+    for number in 0..300 {
+        append(&node, &name(0), number as u64, &record(number)).await;
+        rig.host.sleep(Duration::from_millis(300)).await;
+    }
+    assert!(faults.calls("put streams/").len() > 2 * rig.keys("streams/").await.len());
+    assert_eq!(faults.calls("get streams/"), [""; 0]);
+    let kept = read_all(&node, &name(0)).await.unwrap();
+    assert!(kept.len() > 50);
+    assert_eq!(kept, Vec::from_iter((300 - kept.len()..300).map(record)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trim_rewrites_only_the_object_that_it_cuts_and_moves_no_new_record() {
+    let rig = rig_with_objects_of(1000);
+    let node = &rig.start(1).await[0];
+    let record = |number: u64| format!("{number:>600}");
+    create(node, &name(0)).await;
+    for objects in 1..=2 {
+        for number in [2 * objects - 2, 2 * objects - 1] {
+            append(node, &name(0), number, &record(number)).await;
+        }
+        delete_a_neighbour(&rig, node).await;
+    }
+    append(node, &name(0), 4, "new").await;
+    node.call(name(0), Op::Trim { before: Seq(1) }).await.unwrap();
+    rig.host.sleep(RECLAIM_WITHIN).await;
+    let before = rig.keys("streams/").await;
+    assert_eq!(before.len(), 2);
+
+    node.call(name(0), Op::Trim { before: Seq(2) }).await.unwrap();
+    rig.host.sleep(RECLAIM_WITHIN).await;
+    let after = rig.keys("streams/").await;
+    assert!(after.len() == 1 && after.iter().all(|key| before.contains(key)), "{after:?}");
+    assert_eq!(read_all(node, &name(0)).await.unwrap(), [&record(2), &record(3), "new"]);
+}
