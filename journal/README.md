@@ -24,6 +24,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [A stream's state is a sum](heads-are-sums.md): a run holds only what its part of the log added, so recovery loads no stream.
 - [Producers are rows](producers-are-rows.md): a stream's producers lie in rows of bounded size, which are read on demand.
 - [Stream objects](stream-objects.md): a stream gets an object of its own once one compaction holds 256 KiB of it.
+- [A year of history](a-year-of-history.md): small streams get objects too, once rewriting them has cost as much, and tiers merge 20 runs.
 - [Large records](large-records.md): checkpoints go in parallel parts, and a WAL batch has a largest size. Small appends beside them are still slow.
 - [Forks](forks.md): a source keeps a named reference for each fork, and drops it only on the word of the fork's owner.
 - [Erasure](erasure.md): soft-deleted streams are an erasure's only state, and a purge is confirmed by commits and listings, not by a clock.

@@ -38,3 +38,6 @@ for a GB; one stream of 1 GB (`bench replay`) gave 0.61 and 87.
 Small objects are joined once a stream has eight. Joining each to the last, as a binary counter does,
 would rewrite a byte six times on the way from 256 KiB to 16 MiB; this way it is about twice. Since
 [large records](large-records.md), only objects under 1 MiB are joined, so it is about once.
+
+[A year of history](a-year-of-history.md) showed what these short runs could not, and changed both rules: age counts
+towards the threshold, and only objects under 64 KiB are joined.

@@ -74,7 +74,8 @@ pub struct Tuning {
     /// The most of those rows that a stream keeps in memory once a checkpoint holds them.
     pub cached_producers: usize,
     pub sizes: TableSizes,
-    /// How many runs of one size tier a compaction combines.
+    /// How many runs of one size tier a compaction combines. With 18 or more, a record is merged only
+    /// twice between its checkpoint and the rewrite of its shard, at their default intervals.
     pub compaction_fan_in: usize,
     /// The size up to which all runs count as being of the lowest tier.
     pub lowest_tier_bytes: u64,
@@ -124,7 +125,7 @@ impl Default for Tuning {
             inline_producers: 8,
             cached_producers: 256,
             sizes: TableSizes::default(),
-            compaction_fan_in: 6,
+            compaction_fan_in: 20,
             lowest_tier_bytes: 256 << 10,
             small_object_bytes: 64 << 10,
             snapshot_every: 500,
@@ -234,7 +235,7 @@ impl NodeConfig {
             block_bytes: self.share(memory::BLOCK_CACHE).min(4 << 30),
             fresh_bytes: self.share(memory::FRESH_CACHE).min(1 << 30),
             reading_bytes: self.share(memory::READS).min(1 << 30),
-            window_bytes: (self.sizes().object_bytes / 8).clamp(512, 1 << 20),
+            window_bytes: (self.sizes().object_bytes / 12).clamp(512, 1 << 20),
         }
     }
 

@@ -56,5 +56,5 @@ shares! {
 }
 
 /// The memory of all running compactions, in tables. Each holds its output table, a copy of it, and
-/// three windows of each input; two large compactions and four small ones can run at once.
+/// about two tables' worth of windows on its inputs; two large compactions and four small ones can run at once.
 pub const TABLES_IN_COMPACTION: usize = 10;

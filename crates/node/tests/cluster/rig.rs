@@ -14,7 +14,7 @@ use freshet_core::{Bodies, LogPosition, NodeEpoch, StreamName};
 use freshet_host::{Connection, Host, Network, RealMachine};
 use freshet_meta::{Database, Incarnation, MemoryDatabase};
 use freshet_node::{
-    Environment, Fatal, Mismatch, Node, NodeConfig, Requester, Verification, verify,
+    Environment, Fatal, Mismatch, Node, NodeConfig, Requester, Tuning, Verification, verify,
 };
 use freshet_storage::{ObjectStoreBackend, Put, Store};
 use parking_lot::Mutex;
@@ -63,6 +63,8 @@ impl Rig {
             host,
             config: NodeConfig {
                 checkpoint_every: Duration::from_millis(200),
+                // Lower than the default, so that a short test meets many compactions.
+                tuning: Tuning { compaction_fan_in: 6, ..Tuning::default() },
                 ..NodeConfig::default()
             },
             store: Arc::new(ObjectStoreBackend::in_memory()),

@@ -7,9 +7,12 @@ use freshet_core::Timestamp;
 
 use crate::lsm::{Manifest, Run};
 
+/// A run that is over this many times the size of every newer one is of a higher tier.
+const TIER_RATIO: u64 = 3;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Tiers {
-    /// This many runs of one tier are compacted, and a tier's runs are this many times the last's.
+    /// This many runs of one tier are compacted.
     pub fan_in: usize,
     /// All runs below this size are of the lowest tier.
     pub lowest_bytes: u64,
@@ -65,19 +68,21 @@ impl Tiers {
             .collect()
     }
 
-    /// The newest tier that has too many runs. A run counts as no smaller than any newer one, which
-    /// keeps a tier's runs together, and their number bounded whatever the sizes are.
+    /// The newest tier that has too many runs. As in RocksDB's universal compaction, a tier ends
+    /// where a run is much larger than any newer one. Fixed bounds would not do: a compaction that
+    /// moves records to stream objects may stay within them, and would then be repeated.
     fn full_tier(&self, manifest: &Manifest, first_idle: usize) -> Option<Range<usize>> {
-        let (mut tier, mut end) = (0, manifest.runs.len());
+        let mut largest_newer = 0;
+        let mut end = manifest.runs.len();
         for (at, run) in manifest.runs.iter().enumerate().skip(first_idle).rev() {
-            let size = run.bytes_in(manifest.range) / self.lowest_bytes;
-            let own = size.checked_ilog(self.fan_in as u64).map_or(0, |log| log + 1);
-            if own > tier {
+            let bytes = run.bytes_in(manifest.range);
+            if bytes >= self.lowest_bytes && bytes > TIER_RATIO * largest_newer {
                 if end - (at + 1) >= self.fan_in {
                     return Some(at + 1..end);
                 }
-                (tier, end) = (own, at + 1);
+                end = at + 1;
             }
+            largest_newer = largest_newer.max(bytes);
         }
         // After a backlog, the oldest go first: they are compacted a bounded number at a time.
         (end - first_idle.min(end) >= self.fan_in)
@@ -101,7 +106,30 @@ mod tests {
     use freshet_core::{HashRange, LogicalTime};
 
     use super::*;
-    use crate::lsm::{Table, TableSizes, TableWriter};
+    use crate::lsm::{BlockRef, Table, TableSizes, TableWriter};
+
+    fn manifest_of(sizes: impl IntoIterator<Item = u32>) -> Manifest {
+        let writer = TableWriter::new(TableSizes::default());
+        let table = writer.finish(HashRange::ALL, LogicalTime::default(), Timestamp(0)).1;
+        let index = |offset| BlockRef { offset, ..table.index };
+        let run = |bytes| Run::new(vec![Table { index: index(bytes), ..table.clone() }]);
+        Manifest { range: HashRange::ALL, runs: sizes.into_iter().map(run).collect() }
+    }
+
+    #[test]
+    fn an_output_that_is_smaller_than_its_inputs_still_leaves_their_tier() {
+        let tiers = Tiers { fan_in: 20, lowest_bytes: 1000, reclaim_within: Duration::MAX };
+        let after_output = |count| manifest_of([8000].into_iter().chain(vec![1100; count]));
+        assert_eq!(tiers.full_tier(&after_output(19), 0), None);
+        assert_eq!(tiers.full_tier(&after_output(20), 0), Some(1..21));
+    }
+
+    #[test]
+    fn a_load_that_falls_slowly_stays_in_one_tier() {
+        let tiers = Tiers { fan_in: 20, lowest_bytes: 1000, reclaim_within: Duration::MAX };
+        let falling = manifest_of((0..20).map(|halvings| 1 << (30 - halvings)));
+        assert_eq!(tiers.full_tier(&falling, 0), Some(0..20));
+    }
 
     #[test]
     fn a_rewrite_can_wait_only_for_a_while_and_holds_up_no_other_merge() {

@@ -17,7 +17,7 @@ pub(crate) use self::lost_rows::LostRowEffects;
 use self::lost_rows::LostRows;
 use self::source::Block;
 pub(crate) use self::source::{RecordSource, load};
-use self::table_stream::TableStream;
+use self::table_stream::{TableStream, window_bytes};
 use super::{Index, Part, Row, RowKey, Run, RunReader, Table};
 use crate::{ReadError, keys, timing};
 
@@ -101,11 +101,13 @@ impl<'a> Scan<'a> {
         with_records: bool,
         lost: Option<LostRows>,
     ) -> Result<Self, ReadError> {
+        let all_bytes = runs.iter().map(|run| run.bytes_in(range)).sum();
         let cursor = |run: &'a Run| Cursor {
             run_reader,
             seed,
             range,
             with_records,
+            window_bytes: window_bytes(run_reader, run.bytes_in(range), all_bytes),
             tables: run.tables(),
             open: None,
             lost: lost.clone(),
@@ -187,6 +189,7 @@ struct Cursor<'a> {
     seed: HashSeed,
     range: HashRange,
     with_records: bool,
+    window_bytes: u64,
     /// Those not yet opened.
     tables: &'a [Table],
     open: Option<OpenTable<'a>>,
@@ -329,8 +332,9 @@ impl<'a> Cursor<'a> {
         table: &'a Table,
     ) -> impl Future<Output = Result<OpenTable<'a>, ReadError>> + use<'a> {
         let (start, end) = (table.directory.into(), table.index.offset.into());
-        let directory = TableStream::new(self.run_reader, table, start..end);
-        let records = self.with_records.then(|| TableStream::new(self.run_reader, table, 0..start));
+        let stream = |part| TableStream::new(self.run_reader, table, part, self.window_bytes);
+        let directory = stream(start..end);
+        let records = self.with_records.then(|| stream(0..start));
         let (run_reader, mut fetch) =
             (self.run_reader, self.run_reader.index(Tenant::DEFAULT, table));
         async move {

@@ -11,11 +11,24 @@ use crate::ReadError;
 use crate::lsm::{BlockRef, RunReader, Table};
 
 const WINDOWS_AHEAD: usize = 2;
+/// The runs of one scan share this many windows of the full size.
+const SHARED_WINDOWS: u64 = 8;
+/// The most by which a small run's window is smaller than that.
+const SMALLEST_WINDOW_DIVISOR: u64 = 16;
+
+/// The size of a run's windows, in a scan of runs with `all_bytes`. A scan gets through each run at
+/// a rate that follows its size, so the windows do too. More runs then take little more memory.
+pub(super) fn window_bytes(run_reader: &RunReader, run_bytes: u64, all_bytes: u64) -> u64 {
+    let full = run_reader.sizes.window_bytes as u64;
+    let share = (full * SHARED_WINDOWS) as f64 * run_bytes as f64 / all_bytes.max(1) as f64;
+    (share as u64).clamp(full.div_ceil(SMALLEST_WINDOW_DIVISOR), full)
+}
 
 /// Offsets count from the start of the table.
 pub(super) struct TableStream<'a> {
     run_reader: &'a RunReader,
     table: &'a Table,
+    window_bytes: u64,
     window: Bytes,
     /// Where `window` begins.
     origin: u64,
@@ -26,10 +39,22 @@ pub(super) struct TableStream<'a> {
 
 impl<'a> TableStream<'a> {
     /// Starts fetching at once.
-    pub fn new(run_reader: &'a RunReader, table: &'a Table, part: Range<u64>) -> Self {
+    pub fn new(
+        run_reader: &'a RunReader,
+        table: &'a Table,
+        part: Range<u64>,
+        window_bytes: u64,
+    ) -> Self {
         let (window, ahead) = Default::default();
-        let mut stream =
-            Self { run_reader, table, window, origin: part.start, ahead, unasked: part };
+        let mut stream = Self {
+            run_reader,
+            table,
+            window_bytes,
+            window,
+            origin: part.start,
+            ahead,
+            unasked: part,
+        };
         stream.ask_ahead();
         stream
     }
@@ -66,7 +91,7 @@ impl<'a> TableStream<'a> {
     fn ask_ahead(&mut self) {
         while self.ahead.len() < WINDOWS_AHEAD && !self.unasked.is_empty() {
             let Range { start, end } = self.unasked;
-            self.unasked.start = end.min(start + self.run_reader.sizes.window_bytes as u64);
+            self.unasked.start = end.min(start + self.window_bytes);
             self.ahead.push_back(self.fetch(start..self.unasked.start));
         }
     }

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::reduction::{DAYS_PER_MONTH, Reduction, TARGET_WRITERS};
 use crate::bench::store_meter::{Requests, SECONDS_PER_MONTH};
 
-/// What a compaction fetches in one GET.
-const WINDOW_BYTES: f64 = (1 << 20) as f64;
+/// What a compaction fetches in one GET: 8 MiB, shared by 20 inputs.
+const WINDOW_BYTES: f64 = (8 << 20) as f64 / 20.0;
 /// The GETs that the load of a cold stream's head is taken to need: one for each run that knows the
 /// stream. They cannot be counted here, where a shard's few directory blocks are all in the cache.
 const GETS_PER_LOAD: f64 = 4.0;
