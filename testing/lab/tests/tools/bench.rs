@@ -117,6 +117,10 @@ fn a_stream_with_many_producers_refuses_their_duplicates_after_a_failover() {
 fn a_month_of_the_targets_life_is_read_back_and_leaves_no_dead_record_behind() {
     let year = bench("aged --streams=400 --shrink=32 --months=1 --close-up-streams=0 --json");
     assert_positive(&year["months"][0], &["records_read_back", "million_stream_objects"]);
+    // The clock is simulated, so the figure does not depend on the machine.
+    let parts = year["months"][0]["amplification"].as_array().unwrap();
+    let amplification: f64 = parts.iter().filter_map(Value::as_f64).sum();
+    assert!((2.0..4.0).contains(&amplification), "{parts:?}");
 }
 
 #[test]

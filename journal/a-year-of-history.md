@@ -1,0 +1,108 @@
+# A year of history
+
+## The problem
+
+The target load adds 30 TB a month, and the longest run had lasted 90 minutes. From the code it was clear that one
+deletion rewrites all of its shard's runs. The goals, for the twelfth month: at most 6 bytes written to the bucket for each
+compressed byte appended, and at most $1,000 a month for requests, both without the WAL.
+
+## The benchmark
+
+    freshet-lab bench aged --plot year.svg
+
+Real nodes live on the simulation's clock, against a store that answers in 30 to 150 ms. The figures therefore do not
+depend on the machine, and a seed gives the same ones each time. [The load](../testing/lab/src/bench/aged/life.rs) is
+devices that write a record every half minute, conversations in bursts of 5 KB/s, and small orders. Half of the devices
+have a retention, and 1% of all streams are deleted each day. Every answer is checked. Each month the benchmark opens every
+object in the bucket and looks for dead records, and then kills the writer 24 times.
+
+No single reduction keeps both a year and a checkpoint every 5 s, so there are two:
+
+| | Streams | Their sizes | Checkpoints | Days |
+|---|---|---|---|---|
+| The year | 4,000, one in 10,000 | A 16th, and so are all thresholds | One an hour | 360 |
+| The close-up | 40,000, one in 1,000 | Full | Every 5 s, and again one an hour | 1 |
+
+The difference between the two close-ups is added to each month. "Compressed bytes appended" is the strictest figure that we
+could think of: the records alone, in a block of a megabyte, which is 3.3 times smaller than the raw records.
+
+What is assumed and not measured: 10 writers and 128 shards; 4 GETs for a cold stream's head; and the markers' bytes, which are
+worked out from the manifests. Readers' requests are not in the bill. The simulated clock charges nothing for CPU, and the
+year's shards have 6 runs where a real one has 26. So its latencies show what grows with age, and are too low for a busy node.
+
+## What the old policy did
+
+In the twelfth month it wrote 16 bytes for each one appended.
+
+Three things made up the excess:
+
+- **Small streams never left the runs.** An order of 25 KB was rewritten three times a day for as long as it lived.
+- **Retention rewrote objects again and again.** What a trim left of an object went into one new object with the stream's
+  newest records, and the next trim cut that one too. Joining objects of under 1 MiB cost another 0.3.
+- **A device's record was merged four times** on its way from a checkpoint to the 8-hourly rewrite, at 0.6 each.
+
+## The layout of the oldest run
+
+Rewriting only the tables that a deletion touches was set aside on paper. A table of 16 MiB holds over a thousand small
+streams, so at 1% a day every table is touched every day. Small streams must leave the runs, and the question is when.
+
+Both ways were built. These are third months, with the same tiers, and without the markers:
+
+| A stream gets an object | Amplification | Requests | In runs | Stream objects |
+|---|---|---|---|---|
+| At every rewrite of its shard, so that the oldest run has only heads | 5.25 | **$1,745** | 69 GB | 220 million |
+| Once its records have been rewritten for 256 KiB | 5.74 | $897 | 121 GB | 142 million |
+| The same with 320 KiB | 5.93 | $905 | 136 GB | 133 million |
+| The same with 384 KiB | 6.12 | $891 | 155 GB | 124 million |
+
+The first is simpler, and writes less. But it buys three PUTs a day for each of two million devices. The second is the
+ski rental problem, and the old threshold turned out to be the right price for a PUT. It needs no new field: the rent is
+the records' size times their age, over the interval between rewrites.
+
+For retention, an object now ends where a cohort ends, so a trim deletes whole objects. The first version moved all of a stream's
+records at once, and waited until they could pay for one object for each cohort. That paid twice: waiting saves no PUT for a cohort that has
+ended. Now such a cohort moves at once if the rest of its life in the runs would cost more, and the newest cohort stays behind.
+That gave 0.2 less, at the same price.
+
+Objects are joined only under 64 KiB, since 64 of those fill a chunk and a read fetches that many at once. Without the close-up,
+joining under 1 MiB gave 3.09 and 86 million objects, and no joining gave 2.82 and 144 million, at the same price.
+
+## Tiers
+
+There are 5,760 checkpoints between two rewrites of a shard. With a fan-in of 6 that is four merges, with 9 to 17 it is three, and
+from 18 it is two. Third months again:
+
+| Fan-in | A tier ends | Amplification | Requests | Runs of a shard |
+|---|---|---|---|---|
+| 6 | At fixed sizes | 8.20 | $963 | about 14 |
+| 12 | At fixed sizes | 6.62 | $1,045 | about 19 |
+| 20 | At fixed sizes | 6.30 | $940 | |
+| 18 | At a run that is twice any newer one | 5.95 | $995 | |
+| 20 | The same, or at three times | 5.74 | $897 | 26 |
+
+The first two rows had a smaller close-up, whose tiny blocks compress worse. With a fan-in of 12, one that was four times as large gave
+0.26 less.
+
+We first blamed the fixed sizes for the miss at 12, and were wrong: there the ratio gained 0.04. It matters at 20. A merge sends half of
+its bytes to stream objects, so its output often stayed in the tier of its inputs, and was merged again.
+
+**The price is twice as many runs.** A cold load reads a block of each run that knows the stream, a new owner loads each run's index,
+and a cold listing reads every run. Those GETs go in parallel, so the simulation shows no delay, but they cost a busy node CPU after a failover.
+Only the memory was kept level: a compaction's inputs now share their windows, by size.
+
+The other way to reach 6 is to rewrite a shard every 16 hours and not every 8, with a fan-in of 12 and about 21 runs. That needs a
+separate scan for expired streams, since finding them and dropping them now take a rewrite each. It was not built.
+
+## Failed GETs
+
+A compaction retries each GET for 60 s from its first failure, and its uploads for ever. A test takes the store away for 30 s
+(`crates/storage/tests/congestion.rs`). And at the target load a shard's runs now hold 1 GB, so little is lost if it does give up.
+
+## What still grows
+
+- A stream's extents, about 25 bytes for each object, are rewritten with its head. With 1% deleted a day that levels off. If only
+  a few streams were ever deleted, each year of history would add about 0.2 to the amplification.
+- A compaction holds the keys of all objects that it retires, so the deletion of most of a shard's streams at once is not bounded
+  by `--memory`.
+
+[What grew with the bytes stored](growth.md) has the rest.
