@@ -57,6 +57,13 @@ for a token. Development builds, taken in turn, on a machine that other builds k
 Each median after is within the range before, so these runs cannot show a cost below about 5%. Without `--tenants` a request gains four
 tests of an empty option, and no task, timer or stream exists. With it, a request gains a lock, an allocation and three shared counters.
 
+## What went wrong
+
+A node recorded its last usage after it had served its last request, by when it had handed off its shards. So the last node of a
+cluster, or a lone one, had nowhere to append, and lost up to 10 s at each orderly stop. It now records before the handoff too.
+
+npm's stock producer, with a token that only appends and a limit of 200 KB a second, stored 2 MB in 9.0 s without an error.
+
 ## Not done
 
 No limit on stored bytes or on the number of tails. The limits have been run on three nodes, and not on eighty, where each node would

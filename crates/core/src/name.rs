@@ -29,6 +29,8 @@ pub enum BadName {
 
 impl StreamName {
     pub const MAX_BYTES: usize = 512;
+    /// What the names of the cluster's own streams begin with. Only an admin's token may change those.
+    pub const SYSTEM_PREFIX: &str = "_freshet/";
 
     pub fn new(name: &str) -> Result<Self, BadName> {
         if name.is_empty() {

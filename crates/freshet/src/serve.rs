@@ -46,6 +46,7 @@ async fn run_node(flags: ServeFlags) -> anyhow::Result<()> {
     let admin_url =
         format!("{}://{}", flags.security.scheme(PortKind::Admin), operators.local_addr()?);
     let clients = security.port(PortKind::Clients, clients, &config);
+    let tenants = clients.keyring.as_ref().and_then(|keyring| keyring.tenants());
     let operators = security.port(PortKind::Admin, operators, &config);
     let peers = security.network(peers, &config.peer_address)?;
 
@@ -68,6 +69,9 @@ async fn run_node(flags: ServeFlags) -> anyhow::Result<()> {
     info!("handing over; signal again to stop at once");
     admin.leaving();
     let leave = async {
+        if let Some(tenants) = tenants {
+            freshet_http::record_usage_now(tenants, node.clone()).await;
+        }
         // Clients are served all through the handover, while load balancers see `/ready` fail.
         node.drain().await;
         closing.cancel();

@@ -37,5 +37,5 @@ pub use auth::{
 };
 pub use port::Port;
 pub use router::{serve, serve_one};
-pub use tenancy::{SubjectLimits, Tenants, USAGE_STREAM, UsageRecord};
+pub use tenancy::{SubjectLimits, Tenants, USAGE_STREAM, UsageRecord, record_usage_now};
 pub use transport::{ConnectionExecutor, coalesce_wakeups};

@@ -34,6 +34,15 @@ pub struct StreamSelection {
     pub overwrite: bool,
 }
 
+impl StreamSelection {
+    /// The cluster's own streams are restored only by name. Otherwise restoring all streams would undo
+    /// the revocations and the usage since the backup.
+    fn wants(&self, name: &StreamName) -> bool {
+        let is_system = |text: &str| text.starts_with(StreamName::SYSTEM_PREFIX);
+        !is_system(name.as_str()) || is_system(&self.prefix)
+    }
+}
+
 /// What became of one stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StreamOutcome {
@@ -91,7 +100,7 @@ where
         loop {
             let (streams, through) = self.reader.page(shard, &names).await?;
             let mut waiting = VecDeque::new();
-            for saved in streams {
+            for saved in streams.into_iter().filter(|saved| self.selection.wants(&saved.name)) {
                 let name = saved.name.clone();
                 match self.begin(saved) {
                     Ok(copy) => waiting.push_back(copy),

@@ -148,9 +148,9 @@ pub async fn usage(flags: UsageFlags) -> Result<()> {
     totals.into_iter().try_for_each(|(subject, total)| {
         let [bytes_in, bytes_out] = [total.bytes_in, total.bytes_out].map(ByteSize);
         let operations = total.operations;
-        let text = format!(
-            "{operations:>12} operations  {bytes_in:>10} in  {bytes_out:>10} out  {subject}"
-        );
+        let name = if subject.is_empty() { "(no subject)" } else { &subject };
+        let text =
+            format!("{operations:>12} operations  {bytes_in:>10} in  {bytes_out:>10} out  {name}");
         flags.format.print(json!(UsageRecord { subject, ..total }), text)
     })
 }

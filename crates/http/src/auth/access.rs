@@ -21,7 +21,7 @@ use super::grant::{Permissions, Right};
 use super::keys::VerifyingKey;
 use crate::error::ApiError;
 use crate::response::ResponseBody;
-use crate::tenancy::{Account, SYSTEM_PREFIX};
+use crate::tenancy::Account;
 
 /// What a token allows, once its signature has been checked.
 pub(super) struct VerifiedToken {
@@ -126,7 +126,7 @@ impl Access {
     }
 
     pub fn may(&self, right: Right, name: &StreamName) -> Result<(), ApiError> {
-        if right != Right::Read && name.as_str().starts_with(SYSTEM_PREFIX) {
+        if right != Right::Read && name.as_str().starts_with(StreamName::SYSTEM_PREFIX) {
             let what = format_args!("use the admin port, since {name} is the cluster's own");
             self.require(|rights| rights.admin, what)?;
         }
@@ -164,9 +164,13 @@ impl Access {
 
     /// Requires the rights to list and to delete every name that begins with `prefix`.
     pub fn may_erase(&self, prefix: &str) -> Result<(), ApiError> {
-        if prefix.starts_with(SYSTEM_PREFIX) || SYSTEM_PREFIX.starts_with(prefix) {
-            let what =
-                format_args!("use the admin port, since {SYSTEM_PREFIX} is the cluster's own");
+        if prefix.starts_with(StreamName::SYSTEM_PREFIX)
+            || StreamName::SYSTEM_PREFIX.starts_with(prefix)
+        {
+            let what = format_args!(
+                "use the admin port, since {} is the cluster's own",
+                StreamName::SYSTEM_PREFIX
+            );
             self.require(|rights| rights.admin, what)?;
         }
         let allows = |rights: &Permissions| {

@@ -3,10 +3,10 @@
 
 use std::str::FromStr;
 
+use freshet_core::StreamName;
 use serde_json::Value;
 
 use super::grant::{Permissions, Right, Scope};
-use crate::tenancy::SYSTEM_PREFIX;
 
 /// The most scopes that one rule makes out of claims that are lists.
 const MAX_SCOPES_PER_RULE: usize = 256;
@@ -98,7 +98,7 @@ impl ScopeTemplate {
             texts = texts.into_iter().flat_map(longer).take(MAX_SCOPES_PER_RULE).collect();
         }
         let is_fixed = self.claims.is_empty();
-        texts.retain(|text| is_fixed || !format!("{text}/").starts_with(SYSTEM_PREFIX));
+        texts.retain(|text| is_fixed || !format!("{text}/").starts_with(StreamName::SYSTEM_PREFIX));
         texts.into_iter().filter_map(|text| text.try_into().ok()).collect()
     }
 }
@@ -138,7 +138,6 @@ pub(super) fn claim_values(claims: &Value, name: &str) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
-    use freshet_core::StreamName;
     use serde_json::json;
 
     use super::*;

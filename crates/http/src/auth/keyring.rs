@@ -36,7 +36,8 @@ impl Keyring {
         self.own_keys.write().replace(key_set)
     }
 
-    pub(crate) fn tenants(&self) -> Option<Arc<Tenants>> {
+    /// The accounts of the tokens' subjects, if the node keeps any.
+    pub fn tenants(&self) -> Option<Arc<Tenants>> {
         self.tenants.clone()
     }
 

@@ -29,8 +29,7 @@ pub use self::registry::Tenants;
 pub use self::settings::SubjectLimits;
 pub(crate) use self::settings::{DEFAULT_SUBJECT, SettingsChange};
 pub(crate) use self::settings_log::change_settings;
-pub(crate) use self::system_stream::SYSTEM_PREFIX;
-pub use self::usage_log::{USAGE_STREAM, UsageRecord};
+pub use self::usage_log::{USAGE_STREAM, UsageRecord, record_usage_now};
 use crate::timing::LAST_USAGE_TIMEOUT;
 
 /// Runs `serving` once the settings are loaded, so that no revoked token is let in before, and keeps

@@ -8,9 +8,6 @@ use freshet_node::{Node, Tail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// What the names of these streams begin with. A token that changes one must be an admin's.
-pub const SYSTEM_PREFIX: &str = "_freshet/";
-
 #[derive(Clone, Copy)]
 pub(super) struct SystemStream {
     pub name: &'static str,

@@ -14,7 +14,9 @@ use tokio_util::sync::CancellationToken;
 use super::account::Account;
 use super::registry::Tenants;
 use super::system_stream::SystemStream;
-use crate::timing::{RECORD_USAGE_EVERY, SYSTEM_STREAM_RETRY_PAUSE, USAGE_KEPT_S};
+use crate::timing::{
+    LAST_USAGE_TIMEOUT, RECORD_USAGE_EVERY, SYSTEM_STREAM_RETRY_PAUSE, USAGE_KEPT_S,
+};
 
 /// The name of the stream, whose records are [`UsageRecord`]s.
 pub const USAGE_STREAM: &str = "_freshet/usage";
@@ -37,14 +39,25 @@ pub(super) async fn record_until(tenants: Arc<Tenants>, node: Node, has_served: 
     let mut stamp = new_producer(&node);
     loop {
         let is_last = timeout(RECORD_USAGE_EVERY, has_served.cancelled()).await.is_ok();
-        let records = Vec::from_iter(tenants.accounts().iter().filter_map(|it| take_usage(it)));
-        tenants.drop_unused_accounts();
-        for part in records.chunks(RECORDS_PER_APPEND) {
-            append_once(&node, &mut stamp, USAGE_LOG.append_of(part)).await;
-        }
+        record(&tenants, &node, &mut stamp).await;
         if is_last {
             return;
         }
+    }
+}
+
+/// Records the usage so far, or gives up waiting for that. Call it before the node hands off its
+/// shards, since no node may be left to take an append afterwards.
+pub async fn record_usage_now(tenants: Arc<Tenants>, node: Node) {
+    let recording = async move { record(&tenants, &node, &mut new_producer(&node)).await };
+    let _ = timeout(LAST_USAGE_TIMEOUT, tokio::spawn(recording)).await;
+}
+
+async fn record(tenants: &Tenants, node: &Node, stamp: &mut Stamp) {
+    let records = Vec::from_iter(tenants.accounts().iter().filter_map(|it| take_usage(it)));
+    tenants.drop_unused_accounts();
+    for part in records.chunks(RECORDS_PER_APPEND) {
+        append_once(node, stamp, USAGE_LOG.append_of(part)).await;
     }
 }
 

@@ -455,6 +455,9 @@ async fn a_restore_that_is_killed_at_any_step_can_be_run_again() {
             }
             () = hold.caught(1) => {}
         }
+        let mut early = target.empty_beside();
+        early.store = target.store.clone();
+        assert!(early.try_start().await.is_err(), "a node has started after {step}");
     }
     vault.restore_into(&backup, &target).await.unwrap();
     assert_eq!(read_all(&target.start(1).await[0], &name(0)).await.unwrap().len(), 20);

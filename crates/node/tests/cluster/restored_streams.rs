@@ -185,3 +185,19 @@ async fn a_restore_that_is_killed_again_and_again_stores_each_record_once() {
         assert_eq!(node.call(renamed(0), Op::Append(last)).await, Err(Refusal::WriterSeqRegressed));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_clusters_own_streams_are_restored_only_by_name() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let own = StreamName::new("_freshet/tenants").unwrap();
+    create(node, &own).await;
+    create(node, &name(0)).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    for (prefix, restored) in [("", name(0)), ("_freshet/", own)] {
+        let selection = StreamSelection { prefix: prefix.to_owned(), ..select(prefix, true) };
+        let outcomes = restore(node, (&vault, &backup), selection).await;
+        assert_eq!(outcomes, [(restored, StreamOutcome::Restored)].into());
+    }
+}

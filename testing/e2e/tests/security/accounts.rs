@@ -234,4 +234,11 @@ async fn usage_is_counted_once_on_every_node_when_its_streams_owner_is_killed() 
         json!({"subject": "alice", "operations": 3, "bytes_in": 2000, "bytes_out": 2000});
     eventually(async || usage("").parse::<Value>().unwrap() == expected).await;
     assert_eq!(usage("--until 1h"), "");
+
+    // The last node to stop has nobody to hand its shards to.
+    landlord.cluster.terminate(leaving).await.unwrap();
+    landlord.inspect(staying, &alice).expect(200).await;
+    landlord.cluster.terminate(staying).await.unwrap();
+    landlord.cluster.restart(staying).await.unwrap();
+    assert_eq!(usage("").parse::<Value>().unwrap()["operations"], 4);
 }
