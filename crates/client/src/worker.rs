@@ -5,7 +5,8 @@ use freshet_core::feed::{Assignment, CommitRequest, FeedEvent, FeedRequest, Feed
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use http::Method;
-use tokio::time::{Instant, timeout_at};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 
 use crate::cluster::ClusterHandle;
 use crate::timing::WORKER_COMMIT_INTERVAL;
@@ -22,49 +23,79 @@ pub struct FeedWorker {
     with_records: bool,
     events: BoxStream<'static, Result<FeedEvent, Error>>,
     commit_due: Instant,
+    /// Whether the share may change at the next commit, so that no change may be at work meanwhile.
+    must_pause: bool,
+    /// A commit that keeps the share, and so can go on while changes are dealt with.
+    busy_commit: JoinSet<Result<Assignment, Error>>,
 }
 
 impl FeedWorker {
     pub(crate) fn new(cluster: ClusterHandle, join: CommitRequest, with_records: bool) -> Self {
-        let events = stream::pending().boxed();
-        Self { cluster, commit: join, with_records, events, commit_due: Instant::now() }
+        Self {
+            cluster,
+            commit: join,
+            with_records,
+            events: stream::pending().boxed(),
+            commit_due: Instant::now(),
+            must_pause: true,
+            busy_commit: JoinSet::new(),
+        }
     }
 
     /// The next event. After an error it may be called again, and joins the group anew.
     pub async fn next(&mut self) -> Result<FeedEvent, Error> {
+        self.next_event().await.inspect_err(|_| {
+            self.busy_commit = JoinSet::new();
+            self.commit.generation = None;
+            self.commit_due = Instant::now();
+            self.must_pause = true;
+        })
+    }
+
+    async fn next_event(&mut self) -> Result<FeedEvent, Error> {
         loop {
-            if Instant::now() >= self.commit_due {
-                self.renew().await?;
-            }
-            let Ok(event) = timeout_at(self.commit_due, self.events.next()).await else { continue };
-            match event.expect("a live feed ends only after an error") {
-                Ok(FeedEvent::Position { position, up_to_date }) => {
-                    self.commit.position = Some(position.clone());
-                    return Ok(FeedEvent::Position { position, up_to_date });
-                }
-                Ok(event) => return Ok(event),
-                Err(error) => {
-                    self.commit.generation = None;
-                    self.commit_due = Instant::now();
-                    return Err(error);
+            if self.busy_commit.is_empty() && Instant::now() >= self.commit_due {
+                let commit = CommitRequest { busy: !self.must_pause, ..self.commit.clone() };
+                let sending = send_commit(self.cluster.clone(), commit);
+                if self.must_pause {
+                    self.accept(sending.await?);
+                } else {
+                    self.busy_commit.spawn(sending);
                 }
             }
+            let is_committing = !self.busy_commit.is_empty();
+            let event = tokio::select! {
+                biased;
+                Some(answer) = self.busy_commit.join_next() => {
+                    self.accept(answer.unwrap_or(Err(Error::UNKNOWN))?);
+                    continue;
+                }
+                event = self.events.next() => event,
+                () = sleep_until(self.commit_due), if !is_committing => continue,
+            };
+            let event = event.expect("a live feed ends only after an error")?;
+            if let FeedEvent::Position { position, .. } = &event {
+                self.commit.position = Some(position.clone());
+            }
+            return Ok(event);
         }
     }
 
     /// Saves the last position that [`Self::next`] has returned, and gives the streams to the other workers.
     pub async fn leave(mut self) -> Result<(), Error> {
-        self.commit.leave = true;
-        self.send_commit().await.map(drop)
+        // A commit that arrived after this one would join the group again.
+        self.busy_commit.join_next().await;
+        send_commit(self.cluster, CommitRequest { leave: true, ..self.commit }).await.map(drop)
     }
 
-    async fn renew(&mut self) -> Result<(), Error> {
-        let Assignment { generation, position, .. } = self.send_commit().await?;
-        self.commit_due = Instant::now() + WORKER_COMMIT_INTERVAL;
-        self.commit.position = None;
+    fn accept(&mut self, Assignment { generation, position, rebalance, .. }: Assignment) {
+        self.commit_due =
+            if rebalance { Instant::now() } else { Instant::now() + WORKER_COMMIT_INTERVAL };
+        self.must_pause = rebalance;
         if self.commit.generation.replace(generation) == Some(generation) {
-            return Ok(());
+            return;
         }
+        self.commit.position = None;
         let follow = |position| FeedRequest {
             prefix: self.commit.prefix.clone(),
             from: FeedStart::Position(position),
@@ -75,12 +106,11 @@ impl FeedWorker {
             Some(request) => feed::start(&self.cluster, request),
             None => stream::pending().boxed(),
         };
-        Ok(())
     }
+}
 
-    async fn send_commit(&mut self) -> Result<Assignment, Error> {
-        let mut body = Vec::new();
-        batch::encode(&self.commit, &mut body);
-        self.cluster.call_any(Method::POST, "/v1/feed/commit", body.into()).await
-    }
+async fn send_commit(cluster: ClusterHandle, commit: CommitRequest) -> Result<Assignment, Error> {
+    let mut body = Vec::new();
+    batch::encode(&commit, &mut body);
+    cluster.call_any(Method::POST, "/v1/feed/commit", body.into()).await
 }

@@ -74,6 +74,12 @@ impl Group {
         Some((member.generation, member.share.map(|share| self.position.part(share))))
     }
 
+    /// Whether the worker's share would change at a commit that is not busy.
+    pub fn is_rebalance_due(&self, worker: &str) -> bool {
+        let held = self.workers.get(worker).and_then(|member| member.share);
+        self.next_share(worker, held) != held
+    }
+
     /// Applies a commit whose record has the timestamp `now`. Time decides only who works on a stream.
     /// No change is missed whatever it is, since every position that is saved is a true claim.
     pub fn apply(&mut self, commit: &WorkerCommit, now: Timestamp) {
@@ -106,9 +112,10 @@ impl Group {
     /// The equal part of all hashes that is due to `worker`, once no other holds any of it. Until then,
     /// what the worker holds of that part already. So two commits by each worker settle the shares.
     fn next_share(&self, worker: &str, held: Option<HashRange>) -> Option<HashRange> {
-        let index = self.workers.keys().filter(|other| other.as_str() < worker).count();
-        let due = HashRange::nth_of(index, self.workers.len() + 1);
-        let mut others = self.workers.values().filter_map(|other| other.share);
+        let others = self.workers.iter().filter(|(name, _)| *name != worker);
+        let index = others.clone().filter(|(name, _)| name.as_str() < worker).count();
+        let due = HashRange::nth_of(index, others.clone().count() + 1);
+        let mut others = others.filter_map(|(_, other)| other.share);
         if others.all(|other| other.overlap(due).is_none()) {
             Some(due)
         } else {
@@ -159,6 +166,9 @@ mod tests {
             }
             let expected = Vec::from_iter((0..6).map(|index| HashRange::nth_of(index, 6)));
             prop_assert_eq!(shares(&group), expected);
+            prop_assert!(!group.is_rebalance_due("0"));
+            commit(&mut group, 5, true, now);
+            prop_assert!(group.is_rebalance_due("4"));
         }
     }
 }

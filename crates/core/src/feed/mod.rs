@@ -210,6 +210,8 @@ pub struct Assignment {
     pub position: Option<String>,
     /// How many workers the group has.
     pub workers: usize,
+    /// Whether the worker's share is due to change, which it does at a commit that is not `busy`.
+    pub rebalance: bool,
 }
 
 /// Why a feed could not begin, or a worker could not commit.

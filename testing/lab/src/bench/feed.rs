@@ -34,6 +34,9 @@ pub struct FeedOptions {
     /// Streams that are tailed through any node; as many are tailed at their owners
     #[arg(long, default_value_t = 200)]
     tailed: u64,
+    /// How long the workers stay away when the load begins, so that they must catch up while it goes on
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    away: Duration,
     #[command(flatten)]
     load: BatchedOptions,
 }
@@ -49,7 +52,7 @@ struct Deliveries {
 
 /// Fails unless the workers get every record, with the right bytes and each stream's in order.
 pub async fn run(target: &Target, options: FeedOptions) -> Result<Figures> {
-    let FeedOptions { workers, tailed, load } = options;
+    let FeedOptions { workers, tailed, away, load } = options;
     let alone = batched::run(target, Schedule::new(load)).await?;
 
     let schedule = Schedule { start: Instant::now() + JOINING, ..Schedule::new(load) };
@@ -66,12 +69,14 @@ pub async fn run(target: &Target, options: FeedOptions) -> Result<Figures> {
         Client::connect_with(&target.urls, config)
     };
     let group = StreamName::new(&format!("groups/{}", schedule.first_stream))?;
+    let lease = Some((away + CATCH_UP_WITHIN).as_secs() as u32);
     let mut working = JoinSet::new();
     for worker in 0..workers {
         let join = CommitRequest::join(group.clone(), String::new(), worker.to_string());
-        let worker =
-            connect(false).await?.feed_worker(CommitRequest { from: FeedStart::Now, ..join }, true);
-        working.spawn(deliveries.clone().work(worker));
+        let worker = connect(false)
+            .await?
+            .feed_worker(CommitRequest { from: FeedStart::Now, lease, ..join }, true);
+        working.spawn(deliveries.clone().work(worker, away));
     }
     let sample = |offset| {
         (0..tailed)
@@ -115,7 +120,7 @@ pub async fn run(target: &Target, options: FeedOptions) -> Result<Figures> {
 }
 
 impl Deliveries {
-    async fn work(self: Arc<Self>, mut worker: FeedWorker) -> Result<Latencies> {
+    async fn work(self: Arc<Self>, mut worker: FeedWorker, away: Duration) -> Result<Latencies> {
         let mut latencies = Latencies::default();
         let mut expected = Vec::new();
         while let Some(event) = self.stop.run_until_cancelled(worker.next()).await {
@@ -123,6 +128,10 @@ impl Deliveries {
             let Some(stream) = number_of(&change.name) else { continue };
             let index = stream.wrapping_sub(self.schedule.first_stream) as usize;
             let Some(next) = self.next.get(index) else { continue };
+            let back = self.schedule.start + away;
+            if Instant::now() < back {
+                sleep_until(back).await;
+            }
             let first = change.first().0;
             let known = next.fetch_max(change.next.0, Relaxed);
             ensure!(first <= known, "{} went from record {known} to {first}", change.name);

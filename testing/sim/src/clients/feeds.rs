@@ -144,7 +144,7 @@ impl Workload {
         let call = async move {
             node.streams(freshet_admission::Tenant::DEFAULT).commit_feed(&request).await
         };
-        let Assignment { generation, position, workers } = served(ask(&server, call).await?)?;
+        let Assignment { generation, position, workers, .. } = served(ask(&server, call).await?)?;
         commit.generation = Some(generation);
         reader.from = position.clone().map_or(FeedStart::Start, FeedStart::Position);
         position.map(|_| workers == 1)

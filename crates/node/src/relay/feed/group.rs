@@ -47,6 +47,7 @@ pub(crate) async fn commit(
     };
     let (end, group) = stream.read().await?;
     let workers = group.workers();
+    let rebalance = group.is_rebalance_due(&request.worker);
     let (generation, position) = match group.assignment(&request.worker) {
         Some(assignment) => assignment,
         None if request.leave => (0, None),
@@ -60,7 +61,12 @@ pub(crate) async fn commit(
     {
         let _ = stream.call(Op::Trim { before: end }).await;
     }
-    Ok(Assignment { generation, position: position.map(|it| signer.write_position(&it)), workers })
+    Ok(Assignment {
+        generation,
+        position: position.map(|it| signer.write_position(&it)),
+        workers,
+        rebalance,
+    })
 }
 
 fn check(request: &CommitRequest, signer: FeedSigner) -> Result<WorkerCommit, FeedError> {
