@@ -16,6 +16,7 @@ of calls, a retry budget, and the same timers. These are the differences.
 | Plain Python runs the asyncio client on a thread | One implementation of the hard parts. | Half as long again, below. |
 | A feed's repeats are filtered, in two generations of 100,000 streams | The server's feed is at least once, and a page that tails a prefix should show no token twice. An exact filter would grow with the streams. | Up to 200,000 names in memory. |
 | A worker is an iterator, not a callback | Asking for the next change acknowledges the last, so there is nothing to call and nothing to forget. | One change at a time for each worker. |
+| A worker commits in the background, as the Rust one does | A commit takes as long as an append, and one each second would hold the work up for a tenth of its time. | A change of shares takes a commit more. |
 | A chat's route responds with a position, and the page tails Freshet | A first reading and a resumed one are then the same code. | The first token waits for the store. |
 
 ## Writing to 10,000 conversations

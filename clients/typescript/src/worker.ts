@@ -17,6 +17,8 @@ export interface WorkOptions extends ChangeOptions {
 interface Share {
   generation: number;
   position: string | null;
+  /** Whether the share is due to change, which takes a commit between two changes. */
+  rebalance: boolean;
 }
 
 export async function* work<T>(
@@ -38,7 +40,7 @@ export async function* work<T>(
       for await (const event of feedEvents<T>(cluster, prefix, { ...options, from }, filter)) {
         if (typeof event === "string") member.position = event;
         else yield event;
-        if (member.isCommitDue && (await member.commit()) === "reassigned") break;
+        if (member.mustCommit && (await member.commit()) === "reassigned") break;
       }
     }
   } finally {
@@ -50,14 +52,14 @@ export async function* work<T>(
 class GroupMember {
   /** The last position before which every change has been dealt with. */
   position: string | null = null;
+  /** Whether the worker must stop between two changes, and call `commit`. */
+  mustCommit = false;
   readonly #cluster: Cluster;
   readonly #identity: object;
   readonly #signal: AbortSignal | undefined;
-  readonly #renewEveryMs: number;
   readonly #left = new AbortController();
-  readonly #renewals: Promise<void>;
+  readonly #backgroundCommits: Promise<void>;
   #generation: number | undefined;
-  #committedAt = 0;
 
   constructor(cluster: Cluster, prefix: string, options: WorkOptions) {
     const { group, from, leaseSeconds: lease = DEFAULT_LEASE_SECONDS } = options;
@@ -65,19 +67,15 @@ class GroupMember {
     this.#cluster = cluster;
     this.#identity = { group, prefix, worker, from, lease };
     this.#signal = options.signal;
-    this.#renewEveryMs = (lease * 1000) / 4;
-    this.#renewals = this.#renewLeaseUntilLeft().catch(() => {});
-  }
-
-  get isCommitDue(): boolean {
-    return performance.now() - this.#committedAt >= COMMIT_EVERY_MS;
+    const everyMs = Math.min(COMMIT_EVERY_MS, (lease * 1000) / 4);
+    this.#backgroundCommits = this.#commitUntilLeft(everyMs).catch(() => {});
   }
 
   /** Joins, or saves the position. After `reassigned`, the feed must begin again at `position`. */
   async commit(): Promise<"kept" | "reassigned"> {
     const request = { ...this.#request({}), signal: this.#signal };
     const share = await this.#cluster.callWithRetries<Share>(request);
-    this.#committedAt = performance.now();
+    this.mustCommit = false;
     if (share.generation === this.#generation && this.position !== null) return "kept";
     this.#generation = share.generation;
     this.position = share.position;
@@ -87,19 +85,20 @@ class GroupMember {
   /** Saves the position and gives the streams up. If that fails, the lease runs out instead. */
   async leave(): Promise<void> {
     this.#left.abort();
-    await this.#renewals;
+    await this.#backgroundCommits;
     if (this.#generation === undefined) return;
     await this.#cluster.call(this.#request({ leave: true })).catch(() => {});
   }
 
-  /** Keeps the lease while the caller is slow over a change, or the feed is being resumed. */
-  async #renewLeaseUntilLeft(): Promise<never> {
+  /** Saves the position and renews the lease, without holding up the work or changing the share. */
+  async #commitUntilLeft(everyMs: number): Promise<never> {
     for (;;) {
-      await sleep(this.#renewEveryMs, this.#left.signal);
-      const isOverdue = performance.now() - this.#committedAt >= this.#renewEveryMs;
-      if (this.#generation === undefined || !isOverdue) continue;
-      // A failure or a new generation is left for the next commit to find.
-      await this.#cluster.call(this.#request({ busy: true })).catch(() => {});
+      await sleep(everyMs, this.#left.signal);
+      if (this.position === null) continue;
+      const request = this.#request({ busy: true });
+      // A failure is left for `commit` to retry or to throw.
+      const share = await this.#cluster.call<Share>(request).catch(() => undefined);
+      this.mustCommit ||= !share || share.rebalance || share.generation !== this.#generation;
     }
   }
 

@@ -5,7 +5,6 @@ import json
 import secrets
 from collections.abc import AsyncGenerator
 from contextlib import aclosing, suppress
-from time import monotonic
 from typing import Literal
 
 from . import _timing
@@ -34,19 +33,20 @@ class GroupWorker:
             "from": options.get("from_position", "start"),
             "lease": lease,
         }
-        self._renew_every = lease / 4
+        self._commit_every = min(_timing.COMMIT_EVERY, lease / 4)
         self._generation: int | None = None
         # The last position before which every change has been dealt with. There is none while other
         # workers still hold all of this one's share.
         self._position: str | None = None
-        self._committed_at = 0.0
+        # Whether the worker must stop between two changes, and call `_commit`.
+        self._must_commit = False
         self._left = asyncio.Event()
-        # Held during a renewal of the lease, which would join the group again if it came after `leave`.
-        self._renewing = asyncio.Lock()
+        # Held during a commit in the background, which would join the group again after `leave`.
+        self._committing = asyncio.Lock()
 
     async def changes(self) -> AsyncGenerator[Change, None]:
         repeats = RepeatFilter()
-        renewals = asyncio.create_task(self._renew_lease_until_left())
+        background_commits = asyncio.create_task(self._commit_until_left())
         try:
             await self._commit()
             while True:
@@ -62,17 +62,16 @@ class GroupWorker:
                             self._position = event
                         else:
                             yield event
-                        is_due = monotonic() - self._committed_at >= _timing.COMMIT_EVERY
-                        if is_due and await self._commit() == "reassigned":
+                        if self._must_commit and await self._commit() == "reassigned":
                             break
         finally:
             await self.leave()
-            renewals.cancel()
+            background_commits.cancel()
 
     async def leave(self) -> None:
         """Saves the position and gives the streams up. If that fails, the lease runs out instead."""
         self._left.set()
-        async with self._renewing:
+        async with self._committing:
             if self._generation is None:
                 return
             request = self._request(leave=True)
@@ -85,23 +84,30 @@ class GroupWorker:
         if self._left.is_set():
             raise RuntimeError("the client is closed")
         share = await self._cluster.call_with_retries(self._request())
-        self._committed_at = monotonic()
+        self._must_commit = False
         if share["generation"] == self._generation and self._position is not None:
             return "kept"
         self._generation = share["generation"]
         self._position = share["position"]
         return "reassigned"
 
-    async def _renew_lease_until_left(self) -> None:
-        """Keeps the lease while the caller is slow over a change, or the feed is being resumed."""
-        while not self._left.is_set():
-            await asyncio.sleep(self._renew_every)
-            async with self._renewing:
-                is_overdue = monotonic() - self._committed_at >= self._renew_every
-                if self._generation is not None and is_overdue:
-                    # A failure or a new generation is left for the next commit to find.
-                    with suppress(FreshetError):
-                        await self._cluster.call(self._request(busy=True))
+    async def _commit_until_left(self) -> None:
+        """Saves the position and renews the lease, without holding up the work."""
+        while True:
+            await asyncio.sleep(self._commit_every)
+            async with self._committing:
+                if self._left.is_set():
+                    return
+                if self._position is None:
+                    continue
+                try:
+                    share = await self._cluster.call(self._request(busy=True))
+                except FreshetError:
+                    # The failure is left for `_commit` to retry or to raise.
+                    self._must_commit = True
+                else:
+                    is_stale = share["generation"] != self._generation
+                    self._must_commit |= is_stale or share["rebalance"]
 
     def _request(self, **flags: bool) -> Request:
         progress = {"generation": self._generation, "position": self._position}
