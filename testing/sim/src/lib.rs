@@ -53,18 +53,26 @@ pub enum Suite {
 
 impl Suite {
     pub fn run(self, seed: u64) -> Verdict {
-        self.trace(seed).0
+        self.trace(seed, None).0
     }
 
     /// Also returns the digest of the run, which is the same whenever the seed is.
-    pub fn trace(self, seed: u64) -> (Verdict, Digest) {
-        run_plan(seed, move || match self {
+    /// With `log_buckets`, every WAL is in that many, whatever the seed would choose.
+    pub fn trace(self, seed: u64, log_buckets: Option<usize>) -> (Verdict, Digest) {
+        run_plan(seed, move || match log_buckets {
+            Some(log_buckets) => Plan { log_buckets, log_buckets_percent: 100, ..self.plan(seed) },
+            None => self.plan(seed),
+        })
+    }
+
+    fn plan(self, seed: u64) -> Plan {
+        match self {
             Self::Faults => Plan::draw(),
             Self::Peak => peak::trouble::plan(Trouble::ALL[seed as usize % Trouble::ALL.len()]),
             Self::Mass => {
                 peak::mass::plan(MassFailure::ALL[seed as usize % MassFailure::ALL.len()])
             }
-        })
+        }
     }
 }
 

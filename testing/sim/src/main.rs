@@ -7,6 +7,7 @@ use std::num::NonZero;
 use std::process::ExitCode;
 
 use clap::Parser;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use freshet_sim::{Suite, Tally, run_seeds};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -30,6 +31,10 @@ struct Arguments {
     /// Which series of seeds to run.
     #[arg(long, value_enum, default_value_t)]
     suite: Suite,
+    /// Keep every WAL in this many log buckets [default: each seed of `faults` chooses; 0 for others]
+    #[arg(long, value_name = "N", conflicts_with = "repeat")]
+    #[arg(value_parser = PossibleValuesParser::new(["0", "1", "3"]).try_map(|it| it.parse::<usize>()))]
+    log_stores: Option<usize>,
     /// Also replay each seed twice in other processes, and fail if any of the three runs differs.
     #[arg(long, conflicts_with = "seed")]
     repeat: bool,
@@ -42,7 +47,8 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, from, seed, suite, repeat, digests, threads } = Arguments::parse();
+    let Arguments { seeds, from, seed, suite, log_stores, repeat, digests, threads } =
+        Arguments::parse();
     if seed.is_some() {
         let stamp: fn(&mut Writer) -> fmt::Result = |out| out.write_str(&freshet_sim::stamp());
         let log = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env());
@@ -55,7 +61,7 @@ fn main() -> ExitCode {
         if repeat {
             return replay::run_and_replay(suite, seed);
         }
-        let (verdict, digest) = suite.trace(seed);
+        let (verdict, digest) = suite.trace(seed, log_stores);
         if digests {
             println!("digest of seed {seed}: {digest}");
         }
@@ -74,7 +80,7 @@ fn main() -> ExitCode {
         }
     });
     println!("{total}\n{failures} of {count} seeds failed");
-    let is_exhaustive = seed.is_none() && matches!(suite, Suite::Faults);
+    let is_exhaustive = seed.is_none() && log_stores.is_none() && matches!(suite, Suite::Faults);
     let unreached = if is_exhaustive { total.never_reached() } else { Vec::new() };
     unreached.iter().for_each(|name| println!("never reached: {name}"));
     if failures == 0 && unreached.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

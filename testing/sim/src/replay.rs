@@ -9,7 +9,7 @@ use freshet_sim::{Suite, Verdict};
 /// Runs the seed here and then in two new processes. Their logs must be the same, byte for byte,
 /// and all three runs must have the same digest.
 pub fn run_and_replay(suite: Suite, seed: u64) -> Verdict {
-    let (verdict, digest) = suite.trace(seed);
+    let (verdict, digest) = suite.trace(seed, None);
     let replay =
         || log_of(suite, seed).map_err(|error| format!("it could not be replayed: {error}"));
     let first = replay()?;

@@ -5,8 +5,8 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use freshet_fake_s3::Conditions;
+use anyhow::{Context, Result, ensure};
+use freshet_fake_s3::{Conditions, LogStores, Stats};
 use freshet_harness::{Cluster, ClusterOptions, EVERY_NODE_A_WRITER, StoreChoice};
 use freshet_load::{Load, Plan, Setback, Tally};
 
@@ -118,6 +118,33 @@ async fn clients_see_no_error_when_a_node_joins(store: StoreChoice) -> Result<()
 async fn clients_see_no_error_when_a_node_is_terminated(store: StoreChoice) -> Result<()> {
     let mut scene = Scene::start(store).await?;
     scene.cluster.terminate(VICTIM).await?;
+    let retries = scene.finish().await?.retries;
+    ensure!(retries.keys().all(|&setback| setback == Setback::Unsent), "clients saw {retries:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clients_see_no_error_when_rolling_restarts_turn_log_buckets_on_and_off() -> Result<()> {
+    let mut scene = Scene::start(StoreChoice::default()).await?;
+    let store = scene.cluster.store_control().context("the stand-in")?.clone();
+    let flag = LogStores { log_stores: 3, ..LogStores::default() }.node_flag().context("a flag")?;
+    for is_on in [true, false] {
+        if is_on {
+            scene.cluster.add_node_flag(&flag);
+        } else {
+            scene.cluster.remove_node_flag(&flag);
+        }
+        for node in 0..3 {
+            scene.cluster.terminate(node).await?;
+            scene.cluster.restart(node).await?;
+        }
+        let before = store.stats().await?;
+        scene.carry(APPENDS_PER_S).await?;
+        let after = store.stats().await?;
+        let has_grown = |count: fn(&Stats) -> u64| count(&after) > count(&before);
+        ensure!(has_grown(|stats| stats.log_buckets[2].bytes_in) == is_on);
+        ensure!(has_grown(|stats| stats.prefixes["log/"].bytes_in) != is_on);
+    }
     let retries = scene.finish().await?.retries;
     ensure!(retries.keys().all(|&setback| setback == Setback::Unsent), "clients saw {retries:?}");
     Ok(())

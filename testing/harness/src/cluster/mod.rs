@@ -202,6 +202,11 @@ impl Cluster {
         self.nodes[node].wait_ready(&self.admin).await.with_context(about(node))
     }
 
+    /// Adds to [`ClusterOptions::node_flags`] for the processes that are started from now.
+    pub fn add_node_flag(&mut self, flag: &str) {
+        self.recipe.flags.push(flag.to_owned());
+    }
+
     /// Leaves one of [`ClusterOptions::node_flags`] out for the processes that are started from now.
     pub fn remove_node_flag(&mut self, flag: &str) {
         self.recipe.flags.retain(|other| other != flag);

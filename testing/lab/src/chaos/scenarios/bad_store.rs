@@ -62,10 +62,14 @@ async fn damage(trial: &mut Trial) -> Result<()> {
     trial.hurt_all(Harm::Kill).await?;
     trial.story.damaged_from = Some(trial.clients.now());
 
+    // A deletion that was on its way may still land, and leave only the newest slots.
+    sleep(Duration::from_millis(500)).await;
+
     // Not the very end of a log: if that is lost, nothing is left to say that it ever was.
     for (epoch, is_lost) in epochs.into_iter().zip([true, false]) {
         let logs = trial.log_of(epoch).await?;
-        let inner_slot = logs.first().and_then(|(_, slots)| slots.iter().nth_back(20));
+        let inner_slot =
+            logs.first().and_then(|(_, slots)| slots.iter().nth_back(20.min(slots.len() / 2)));
         let (key, _) = inner_slot.context("the log is too short")?;
         let copies = logs.iter().filter(|(_, slots)| slots.iter().any(|(other, _)| other == key));
         for (bucket, _) in copies {
