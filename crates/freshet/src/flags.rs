@@ -9,7 +9,7 @@ use anyhow::{bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use freshet_client::Bodies;
-use freshet_node::{NodeConfig, Tuning};
+use freshet_node::NodeConfig;
 use sysinfo::System;
 
 use crate::logging::LogFormat;
@@ -118,12 +118,6 @@ pub struct ServeFlags {
     /// [default: 50, and 100 with --log-store]
     #[arg(long, env = "FRESHET_LOG_PUTS_PER_S", value_name = "N")]
     log_puts_per_s: Option<NonZeroU32>,
-    /// For a trial: let no WAL object carry earlier batches
-    #[arg(long, hide = true)]
-    no_carry: bool,
-    /// For a trial: cut a batch at once whenever none is in flight
-    #[arg(long, hide = true)]
-    cut_when_idle: bool,
     /// The time between checkpoints, which bounds the work of a failover
     #[arg(long, env = "FRESHET_CHECKPOINT_EVERY", value_name = "TIME", default_value = "5s")]
     #[arg(value_parser = period)]
@@ -205,11 +199,6 @@ impl ServeFlags {
             feed_retention: self.feed_retention,
             sweep_every: self.sweep_every,
             idle_after: self.idle_after,
-            tuning: Tuning {
-                carry_bytes: if self.no_carry { 0 } else { Tuning::default().carry_bytes },
-                cuts_when_idle: self.cut_when_idle,
-                ..Tuning::default()
-            },
             ..NodeConfig::default()
         })
     }

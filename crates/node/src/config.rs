@@ -65,8 +65,6 @@ pub struct Tuning {
     pub window: u16,
     /// The most bytes of earlier batches, not yet durable, that a WAL object carries along.
     pub carry_bytes: usize,
-    /// Whether a batch is cut ahead of the schedule whenever none is in flight.
-    pub cuts_when_idle: bool,
     /// The growth of the WAL that triggers a checkpoint early. It bounds the work of a failover.
     pub checkpoint_bytes: usize,
     /// About the most that one read returns.
@@ -122,7 +120,6 @@ impl Default for Tuning {
         Self {
             window: 32,
             carry_bytes: 2 << 20,
-            cuts_when_idle: false,
             checkpoint_bytes: 32 << 20,
             chunk_bytes: 4 << 20,
             inline_producers: 8,

@@ -275,7 +275,6 @@ fn config() -> NodeConfig {
         tuning: Tuning {
             window: window(),
             carry_bytes: dice::pick(&[0, 200, 2000, 2 << 20]),
-            cuts_when_idle: false,
             checkpoint_bytes: dice::pick(&[4 << 10, 32 << 20]),
             chunk_bytes: dice::pick(&[256, 4096, 4 << 20]),
             inline_producers: dice::pick(&[0, 1, 8]),

@@ -101,10 +101,6 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             if cut_at.is_some_and(|due| due <= now) {
                 let object = self.cut(&conditions);
                 puts.push(put_object(self.context, self.wal, object));
-                let cuts_when_idle = self.context.config.tuning.cuts_when_idle;
-                if cuts_when_idle {
-                    self.schedule.next_cut = self.schedule.next_cut.min(now);
-                }
                 // A full batch is cut ahead of the schedule, which then stands.
                 if self.schedule.next_cut <= now {
                     self.schedule_next_cut(&conditions);
@@ -165,9 +161,6 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let due = match self.in_flight.back() {
             _ if !self.window.has_room() => return None,
             _ if self.wal.has_full_batch() => conditions.now,
-            None if self.context.config.tuning.cuts_when_idle && self.wal.has_work() => {
-                conditions.now
-            }
             _ if conditions.is_stranded || self.wal.has_work() => self.schedule.next_cut,
             Some((cut, _)) if is_awaited => {
                 self.schedule.next_cut.max(*cut + conditions.hedge_after)
@@ -218,9 +211,8 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         self.schedule.next_cut = self.schedule.next_cut.max(earliest);
         self.schedule.advance();
         self.busy_cuts = self.busy_cuts.saturating_add(1);
-        let is_steady =
-            self.busy_cuts >= STEADY_AFTER_CUTS && !self.context.config.tuning.cuts_when_idle;
-        *self.wal.steady_schedule.lock() = is_steady.then_some(self.schedule);
+        *self.wal.steady_schedule.lock() =
+            (self.busy_cuts >= STEADY_AFTER_CUTS).then_some(self.schedule);
     }
 
     /// The interval between batches that keeps to the configured rate of PUTs.
