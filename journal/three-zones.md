@@ -43,3 +43,74 @@ its markers, and readers open what they find there. The folder in a log bucket c
 [guard against copies](copies.md) already ties to the database. A second chain of claims in each log bucket was not needed.
 
 A directory bucket lists in no order, so the sweep takes each log bucket as one page. That holds seconds of WAL and 64 fences for each crash.
+
+## The trials
+
+Both alternatives were built behind hidden flags in the commit "Try a WAL without carry", and removed in the next.
+
+    freshet-lab bench steady --warm-up 4s --duration 10s --log-stores N [--log-bucket-fault down] -- --log-puts-per-s R [FLAG]
+    FLAG: --no-carry, or --cut-when-idle, which cuts a batch at once whenever none is in flight, and otherwise at the interval
+
+Delivery p99 in ms, three runs, with the `release` profile. Three nodes take 3,125 appends/s and 3,750 tailers each, half by SSE. Three
+benchmarks ran at a time, each on ten cores of one virtual machine, whose host was sometimes busy.
+
+| Buckets | R | Carry, at a fixed interval | Without carry | At once when idle | Its batches a second |
+|---|---|---|---|---|---|
+| Three | 200 | 22.4, 24.5, 21.6 | | | |
+| | 150 | 25.7, 23.5, 24.3 | 26.9, 25.9, 26.9 | 24.6, 23.5, 25.2 | 151 |
+| | 125 | 25.5, 25.4, 24.4 | | | |
+| | 100 | 26.6, 26.7, 27.1 | 26.5, one run | 26.5, 25.8, 26.3 | 113 |
+| | 50 | 36.5, 38.0, 35.6 | | | |
+| | 20 | | | 28.5, 28.6, 29.3 | 106 |
+| Three, one down | 150 | 33.1, 32.5, 32.9 | 37.1, 34.9, 35.7 | 33.0, 32.5, 31.8 | 150 |
+| | 20 | | | 44.5, 46.5, 45.3 | 62 |
+| One | 150 | 21.3, 22.5, 21.6 | 24.4, 25.6, 24.2 | 23.6, 22.6, 21.7 | 160 |
+| | 100 | 25.2, 25.1, 25.0 | 26.9, one run | | |
+| | 20 | | | 27.8, 29.2, 27.8 | 133 |
+
+**Carry stays.** The design's model said that it makes no difference on so fast a store, and at 100 batches a second in three buckets it makes
+none. But the interval that the target needs is shorter than a PUT, so batches overlap, and carry takes 2 to 3 ms off. It doubles the bytes, which
+costs $5 a month for each writer at this load.
+
+**The fixed interval stays.** Cutting at once is group commit as databases do it, and the guess was that it would save half an interval. It does not:
+a busy writer nearly always has a batch in flight, and a quiet one already cuts at once. By itself (R = 20) it makes an append wait out the PUT
+ahead of it, so it is 2 ms worse at the same bill, and 12 ms worse when a bucket is down. A fixed interval also lets relays
+[gather their appends](fuller-packets.md).
+
+**The default is 200 batches a second.** The guess was 100, for which the design's model gave 18 ms. It left out the wait for the third bucket or
+a cookie, the relay, and the timers of the stand-in and the load generator. 150 is a quarter cheaper than 200, and met 25 ms in two runs of three.
+
+The hedge of a quiet writer (200 ms) and the interval without carry (35 ms) were sized for S3 Standard. They now shrink with the buckets'
+measured latency, to as little as a quarter.
+
+## The targets
+
+Default flags, the same load, and one benchmark at a time on a quiet machine of 32 cores.
+
+| `bench steady --warm-up 4s --duration 10s --log-stores 3`, with | Target | Delivery p99, ms | p50 |
+|---|---|---|---|
+| `--sse-percent 100` | 25 | 20.5, 20.5, 20.7 | 14 |
+| `--sse-percent 0` | 25 | 24.4, 24.2, 24.8 | 14 |
+| `--log-bucket-fault down` | 37.5 | 30.4, 29.0, 29.3 | 21 |
+| `--log-bucket-fault slow` | 37.5 | 29.0, 31.2, 32.0 | 21 |
+| `--log-bucket-fault silent` | 37.5 | 30.7, 30.5, 31.2 | 21 |
+| `--log-bucket-fault empty` | 37.5 | 31.4, 30.5, 29.0 | 21 |
+| `--log-stores 1` instead | | 20.1, 19.6, 22.4 | 12 |
+| Ten times the load, on 4 threads | | 30.7, 32.2, 31.1 | 15 |
+
+Long-polls meet the target with little to spare. The 7 ms that a failed bucket adds at the median are the cookie's round trip.
+
+## Faults
+
+Every `chaos` scenario below peak load passes at its small size with `--log-stores 1` and with 3. On a machine with three times as many runnable
+threads as cores, `overload` once missed P3's 2 s with each. `bad-store` once tried to damage a slot whose deletion was still on its way, and now waits for that.
+`zone-loss` is new: a third of the nodes fall silent with a bucket that held one of two copies, which then comes back empty.
+
+The simulation gives half of its seeds log buckets, and `--log-stores N` gives them to all. Of 8,600 mixed seeds, 3,600 with three buckets and 1,500
+with one, none lost or reordered a record. Two failed for other reasons. In one, an idle shard was compacted for ever. In the other a shard was handed to
+a node that had lost power, and a tail waited 2.1 s for the failover, which the simulation does not excuse.
+
+**Open: the simulation at peak fails with three buckets.** With one, `--suite peak` and `--suite mass` pass. With three, 33 of 35 and 4 of 4 seeds fail,
+most because the load then takes over 80% of the simulated cores before any trouble. Those cores are a hundred times too slow, and the WAL's rate is not
+scaled down with them. A third of the batches left 20 and 2 failing, and three quarters of the load 12 and 2, so neither change was kept. In some of those
+seeds a saturated node was sealed as stalled. Whether real nodes at peak load do the same has not been measured.
