@@ -25,6 +25,8 @@ pub(super) const TAIL: Priority = Priority::fraction(7, 8).long_lived();
 pub(super) const MORE_REQUESTS: Priority = Priority::fraction(7, 8);
 /// Records that are read before their client is ready for them.
 pub(super) const READ_AHEAD: Priority = Priority::fraction(1, 2);
+/// The body of a 401, which only explains it.
+pub(super) const UNAUTHORIZED_BODY: Priority = Priority::fraction(1, 16);
 const SMALL_BODY: Priority = Priority::fraction(15, 16);
 const MEDIUM_BODY: Priority = Priority::fraction(7, 8);
 const LARGE_BODY: Priority = Priority::fraction(3, 4).bulky();

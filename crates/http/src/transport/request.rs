@@ -7,13 +7,13 @@ use freshet_admission::{Patience, cost};
 use futures::FutureExt;
 use http::header::RETRY_AFTER;
 use http::request::Parts;
-use http::{Request, Response};
+use http::{Request, Response, StatusCode};
 use hyper::body::Incoming;
 
 use super::body::MeteredBody;
 use super::executor::ResetHandle;
 use super::state::ConnectionState;
-use super::{RequestContext, Upload};
+use super::{RequestContext, Upload, priority};
 use crate::auth::{AuthResult, Authentication, ConnectionAuthCache};
 use crate::header::PREFER;
 use crate::response::ResponseBody;
@@ -74,7 +74,7 @@ pub(super) fn admit_and_handle<H: RequestHandler>(
     match RequestContext::admit(open, tenant, preference(&head), reset) {
         Ok(context) => H::handle(handler.clone(), context.clone(), auth, head, upload)
             .boxed()
-            .map(|response| response.map(|content| MeteredBody::new(content, context)))
+            .map(|response| meter(response, context))
             .left_future(),
         Err((open, retry_after_s)) => {
             let mut refusal = handler.get().refuse(&head).map(|()| MeteredBody::default());
@@ -84,6 +84,17 @@ pub(super) fn admit_and_handle<H: RequestHandler>(
             upload.discard().map(move |()| (refusal, open).0).boxed().right_future()
         }
     }
+}
+
+/// Charges the response's body to the request's tenant. A 401 goes without its body while too many
+/// of those lie unread: they cannot be refused, and would keep others waiting for evictions.
+fn meter(response: Response<ResponseBody>, context: Arc<RequestContext>) -> Response<MeteredBody> {
+    let responses = &context.admission().responses;
+    let lacks_room = response.status() == StatusCode::UNAUTHORIZED
+        && !responses.admits(context.requester().tenant, priority::UNAUTHORIZED_BODY);
+    response.map(|content| {
+        MeteredBody::new(if lacks_room { ResponseBody::default() } else { content }, context)
+    })
 }
 
 /// The patience that the client declares with `Prefer: wait=SECONDS` (RFC 7240), if it does.

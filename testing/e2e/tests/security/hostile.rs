@@ -119,6 +119,19 @@ async fn a_crowd_without_tokens_makes_way_for_a_newcomer_and_for_a_connection_op
 }
 
 #[tokio::test]
+async fn answers_to_a_flood_without_tokens_that_nobody_reads_lose_their_bodies() {
+    let node = Node::start(&format!("{AUTH} --memory {MEMORY_MIB}MiB")).await;
+    let deaf = http2(&node, 0).await;
+    let mut unread = Vec::new();
+    for _ in 0..1000 {
+        let mut sender = deaf.clone().ready().await.unwrap();
+        unread.push(sender.send_request(get("/v1/stream/s"), true).unwrap().0.await.unwrap());
+    }
+    assert!(unread.iter().all(|response| response.status() == 401));
+    assert_eq!([0, 999].map(|at| unread[at].body().is_end_stream()), [false, true]);
+}
+
+#[tokio::test]
 async fn tenants_that_fill_the_node_with_tails_keep_no_other_from_connecting_or_tailing() {
     let node = Node::start(&format!("{AUTH} --memory {MEMORY_MIB}MiB")).await;
     let token =
