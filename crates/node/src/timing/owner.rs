@@ -31,6 +31,10 @@ pub const BACKPRESSURE_AFTER_LAG: Duration = Duration::from_millis(500);
 /// How long backpressure lasts after the last such lag or refusal. If it ended while it was still
 /// refusing appends, the clients' whole backlog would enter the WAL before the lag could show.
 pub const BACKPRESSURE_HOLD: Duration = Duration::from_secs(2);
+/// How long a lagging WAL goes on refusing after it has had no room for a change. That covers the rest
+/// of a relay's window. If a cut made room in the midst of one, a stream's later change would be stored
+/// ahead of the refused one, which the relay could then not send again.
+pub const LAG_REFUSAL_HOLD: Duration = Duration::from_millis(5);
 /// The longest time between updates of the backpressure limit while a batch is in flight.
 pub const BACKPRESSURE_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 /// The WAL lag, or the time for which requests have queued without a break, above which a node

@@ -24,7 +24,7 @@ use crate::context::NodeContext;
 use crate::owner::responder::Responder;
 use crate::peer::cut_schedule::CutSchedule;
 use crate::table_hash::StreamKey;
-use crate::timing::owner::WAL_TARGET_LAG;
+use crate::timing::owner::{LAG_REFUSAL_HOLD, WAL_TARGET_LAG};
 use crate::wait::until;
 
 /// The bytes of entries at which a batch is full, and is cut ahead of its time. One request to S3
@@ -86,6 +86,8 @@ struct UnsentBatches {
     full: VecDeque<WalBatch>,
     open: WalBatch,
     clock: WalClock,
+    /// Until when the lag limit counts as reached, because it has refused a change.
+    refuses_until: Instant,
 }
 
 impl UnsentBatches {
@@ -311,12 +313,25 @@ impl OpenBatch<'_> {
         self.unsent.entry_bytes() - also_exempt >= self.wal.unsent_limit.load(Ordering::Relaxed)
     }
 
+    /// Whether the lag limit has been reached, now or within [`LAG_REFUSAL_HOLD`].
+    fn is_held_back_by_lag(&mut self) -> bool {
+        if self.wal.unsent_limit.load(Ordering::Relaxed) == usize::MAX {
+            return false;
+        }
+        let now = self.wal.host.now();
+        if self.has_reached_lag_limit() {
+            self.unsent.refuses_until = now + LAG_REFUSAL_HOLD;
+        }
+        now < self.unsent.refuses_until
+    }
+
     /// Whether this tenant's changes must be refused, because the store or the database is not
     /// keeping up. The tenants that have filled the WAL are refused first.
-    pub fn refuses(&self, tenant: Tenant) -> bool {
+    pub fn refuses(&mut self, tenant: Tenant) -> bool {
+        let is_held_back = self.is_held_back_by_lag();
         let WalBuffer { memory, soft_limit, .. } = self.wal;
         let bytes = || self.wal.uncheckpointed_bytes() + self.unsent.entry_bytes();
-        let is_over_soft_limit = || self.has_reached_lag_limit() || bytes() > *soft_limit;
+        let is_over_soft_limit = || is_held_back || bytes() > *soft_limit;
         self.is_dominated_by(tenant)
             || self.is_oversized()
             || self.unsent.full.len() >= MAX_FULL_BATCHES
