@@ -98,11 +98,15 @@ pub(crate) fn evict_for(
     };
     let may_evict = |candidate: &EvictionCandidate, tenant_bytes: usize| {
         let is_much_heavier = tenant_bytes > 2 * (demand.held_bytes + demand.wanted_bytes);
-        let bytes_per_request = || candidate.bytes / candidate.holder.open_requests().max(1);
+        let largest_worthy_tail = || match candidate.holder.open_requests() {
+            // An unused connection's next request may be on its way, and would be lost with it.
+            0 => candidate.bytes,
+            requests => candidate.bytes / requests * MAX_REQUESTS_ENDED_PER_TAIL,
+        };
         let is_worth_it = || {
             !demand.is_long_lived
                 || tenant_bytes > pool.limit() / HOG_DIVISOR
-                || bytes_per_request() * MAX_REQUESTS_ENDED_PER_TAIL >= demand.wanted_bytes
+                || demand.wanted_bytes <= largest_worthy_tail()
         };
         (is_stalled(candidate) || is_much_heavier) && is_worth_it()
     };

@@ -13,11 +13,13 @@ use parking_lot::Mutex;
 const POOL_BYTES: usize = 1_000_000;
 const TAIL_BYTES: usize = 10_000;
 const TAIL: Priority = Priority::fraction(7, 8).long_lived();
+const CONNECTION: Priority = Priority::fraction(15, 16);
 const BODY: Priority = Priority::fraction(3, 4);
 
 struct Held {
     memory: Mutex<MemoryPermit>,
     idle_since: Option<Instant>,
+    open_requests: usize,
 }
 
 impl Holder for Held {
@@ -28,6 +30,10 @@ impl Holder for Held {
 
     fn idle_since(&self) -> Option<Instant> {
         self.idle_since
+    }
+
+    fn open_requests(&self) -> usize {
+        self.open_requests
     }
 
     fn evict(&self) {
@@ -53,8 +59,9 @@ impl Node {
     ) -> Option<(Arc<Held>, Registration)> {
         let pool = &self.0.connections;
         let memory = pool.take(Tenant::from_hash(tenant), bytes, priority).await?.into();
-        let held =
-            Arc::new(Held { memory, idle_since: (priority != TAIL).then(|| self.0.host.now()) });
+        let idle_since = (priority != TAIL).then(|| self.0.host.now());
+        let open_requests = usize::from(priority != CONNECTION);
+        let held = Arc::new(Held { memory, idle_since, open_requests });
         let registration = pool.register(Arc::<Held>::downgrade(&held));
         Some((held, registration))
     }
@@ -108,6 +115,18 @@ async fn one_large_tail_displaces_many_small_ones_only_from_a_tenant_that_hogs_t
         assert_eq!(small.iter().any(|(tail, _)| tail.usage().1 == 0), is_admitted);
         assert!(node.hold(10, 3 * TAIL_BYTES, TAIL).await.is_some());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unused_connections_give_way_to_a_small_tail_but_not_to_a_large_one() {
+    let node = Node::new();
+    let mut connections = Vec::new();
+    for tenant in (1..=5).cycle().take(90) {
+        connections.push(node.hold(tenant, TAIL_BYTES, CONNECTION).await.unwrap());
+    }
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(node.hold(9, 2 * TAIL_BYTES, TAIL).await.is_none());
+    assert!(node.hold(9, TAIL_BYTES, TAIL).await.is_some());
 }
 
 #[tokio::test(start_paused = true)]
