@@ -144,6 +144,7 @@ impl NodeConfig {
     pub(crate) fn tiers(&self) -> Tiers {
         Tiers {
             fan_in: self.tuning.compaction_fan_in,
+            checkpoint_bytes: self.sizes().object_bytes as u64,
             lowest_bytes: self.tuning.lowest_tier_bytes,
             reclaim_within: self.reclaim_within,
         }

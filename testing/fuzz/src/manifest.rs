@@ -22,7 +22,8 @@ pub fn run(input: &[u8]) -> Option<()> {
     let manifest = Manifest::from_rows(range, &rows).ok().filter(|_| !rows.is_empty())?;
     let _ = (manifest.bytes(), manifest.forgotten());
 
-    let tiers = Tiers { fan_in: 2, lowest_bytes: 64, reclaim_within: Duration::from_secs(3) };
+    let reclaim_within = Duration::from_secs(3);
+    let tiers = Tiers { fan_in: 2, checkpoint_bytes: 1000, lowest_bytes: 64, reclaim_within };
     for first_idle in 0..=manifest.runs.len() {
         for DueCompaction { runs, .. } in tiers.due(&manifest, first_idle, Timestamp(1050)) {
             assert!(runs.start >= first_idle && !manifest.runs[runs].is_empty());

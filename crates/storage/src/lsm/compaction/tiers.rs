@@ -9,11 +9,15 @@ use crate::lsm::{Manifest, Run};
 
 /// A run that is over this many times the size of every newer one is of a higher tier.
 const TIER_RATIO: u64 = 3;
+/// Large checkpoints lower the fan-in to a third, but not below this.
+const LEAST_LOWERED_FAN_IN: usize = 6;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Tiers {
     /// This many runs of one tier are compacted.
     pub fan_in: usize,
+    /// A shard with more than this in checkpoints has a [lower fan-in](Self::fan_in_of).
+    pub checkpoint_bytes: u64,
     /// All runs below this size are of the lowest tier.
     pub lowest_bytes: u64,
     /// Deleted, trimmed and expired records must leave the bucket within this time.
@@ -72,12 +76,13 @@ impl Tiers {
     /// where a run is much larger than any newer one. Fixed bounds would not do: a compaction that
     /// moves records to stream objects may stay within them, and would then be repeated.
     fn full_tier(&self, manifest: &Manifest, first_idle: usize) -> Option<Range<usize>> {
+        let fan_in = self.fan_in_of(manifest, first_idle);
         let mut largest_newer = 0;
         let mut end = manifest.runs.len();
         for (at, run) in manifest.runs.iter().enumerate().skip(first_idle).rev() {
             let bytes = run.bytes_in(manifest.range);
             if bytes >= self.lowest_bytes && bytes > TIER_RATIO * largest_newer {
-                if end - (at + 1) >= self.fan_in {
+                if end - (at + 1) >= fan_in {
                     return Some(at + 1..end);
                 }
                 end = at + 1;
@@ -85,8 +90,17 @@ impl Tiers {
             largest_newer = largest_newer.max(bytes);
         }
         // After a backlog, the oldest go first: they are compacted a bounded number at a time.
-        (end - first_idle.min(end) >= self.fan_in)
-            .then(|| first_idle..end.min(first_idle + 4 * self.fan_in))
+        (end - first_idle.min(end) >= fan_in).then(|| first_idle..end.min(first_idle + 4 * fan_in))
+    }
+
+    /// The fan-in, which is lower while the shard's checkpoints are large. A compaction holds all
+    /// that its inputs have of one stream, and only in checkpoints can that be most of them.
+    fn fan_in_of(&self, manifest: &Manifest, first_idle: usize) -> usize {
+        let idle = manifest.runs.iter().skip(first_idle);
+        let checkpoints = idle.filter(|run| run.tables()[0].in_checkpoint);
+        let bytes: u64 = checkpoints.map(|run| run.bytes_in(manifest.range)).sum();
+        let lowered = (self.fan_in / 3).max(LEAST_LOWERED_FAN_IN).min(self.fan_in);
+        if bytes > self.checkpoint_bytes { lowered } else { self.fan_in }
     }
 }
 
@@ -108,6 +122,13 @@ mod tests {
     use super::*;
     use crate::lsm::{BlockRef, Table, TableSizes, TableWriter};
 
+    const TIERS: Tiers = Tiers {
+        fan_in: 20,
+        checkpoint_bytes: 100_000,
+        lowest_bytes: 1000,
+        reclaim_within: Duration::from_secs(60),
+    };
+
     fn manifest_of(sizes: impl IntoIterator<Item = u32>) -> Manifest {
         let writer = TableWriter::new(TableSizes::default());
         let table = writer.finish(HashRange::ALL, LogicalTime::default(), Timestamp(0)).1;
@@ -118,17 +139,29 @@ mod tests {
 
     #[test]
     fn an_output_that_is_smaller_than_its_inputs_still_leaves_their_tier() {
-        let tiers = Tiers { fan_in: 20, lowest_bytes: 1000, reclaim_within: Duration::MAX };
         let after_output = |count| manifest_of([8000].into_iter().chain(vec![1100; count]));
-        assert_eq!(tiers.full_tier(&after_output(19), 0), None);
-        assert_eq!(tiers.full_tier(&after_output(20), 0), Some(1..21));
+        assert_eq!(TIERS.full_tier(&after_output(19), 0), None);
+        assert_eq!(TIERS.full_tier(&after_output(20), 0), Some(1..21));
     }
 
     #[test]
     fn a_load_that_falls_slowly_stays_in_one_tier() {
-        let tiers = Tiers { fan_in: 20, lowest_bytes: 1000, reclaim_within: Duration::MAX };
         let falling = manifest_of((0..20).map(|halvings| 1 << (30 - halvings)));
-        assert_eq!(tiers.full_tier(&falling, 0), Some(0..20));
+        assert_eq!(TIERS.full_tier(&falling, 0), Some(0..20));
+    }
+
+    #[test]
+    fn large_checkpoints_are_compacted_fewer_at_a_time() {
+        let due = |bytes, count| {
+            let mut manifest = manifest_of(vec![bytes; count]);
+            for run in &mut manifest.runs {
+                *run = Run::new(vec![Table { in_checkpoint: true, ..run.tables()[0].clone() }]);
+            }
+            TIERS.full_tier(&manifest, 0)
+        };
+        assert_eq!(due(2000, 19), None);
+        assert_eq!(due(20_000, 6), Some(0..6));
+        assert_eq!(due(20_000, 100), Some(0..24));
     }
 
     #[test]
@@ -138,8 +171,7 @@ mod tests {
             TableWriter::new(TableSizes::default()).finish(range, LogicalTime::default(), start).1;
         let run = Run::new(vec![Table { obsoletes: Some(start), ..table }]);
         let manifest = Manifest { range, runs: vec![run; 3] };
-        let tiers =
-            Tiers { fan_in: 2, lowest_bytes: 1 << 20, reclaim_within: Duration::from_secs(60) };
+        let tiers = Tiers { fan_in: 2, lowest_bytes: 1 << 20, ..TIERS };
         let can_wait_after = |seconds| {
             let due = tiers.due(&manifest, 0, start + Duration::from_secs(seconds));
             Vec::from_iter(due.iter().map(|due| due.can_wait))
