@@ -87,6 +87,10 @@ test("a stream's life goes as the document says", async () => {
   await exchange(200, "GET /v1/streams?prefix=openapi/");
   await exchange(204, `DELETE ${stream}`);
   await exchange(410, `HEAD ${stream}`);
+  await exchange(200, "GET /v1/forks?stream=openapi/s");
+  await exchange(200, "GET /v1/forks?stream=openapi/s/fork");
+  await exchange(200, "POST /v1/erase?prefix=openapi/s");
+  await exchange(404, "GET /v1/forks?stream=openapi/s");
 });
 
 test("the batch calls go as the document says", async () => {

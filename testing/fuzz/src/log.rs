@@ -47,7 +47,7 @@ impl Object {
             Self::Header(header, rest) => {
                 let rest = [framed(&header), rest].concat();
                 let length = (frame::HEADER_BYTES + 12 + rest.len()) as u64;
-                [framed(&[&b"FWL5"[..], &length.to_le_bytes()].concat()), rest].concat()
+                [framed(&[&b"FWL6"[..], &length.to_le_bytes()].concat()), rest].concat()
             }
             Self::Batches(durable, batches) => {
                 let (mut sizes, mut frames) = (Vec::new(), Vec::new());

@@ -33,8 +33,8 @@ fn index(names: &[StreamName], directory: BlockRef) -> Vec<u8> {
     hashes.dedup();
     let BinaryFuse16 { descriptor: shape, fingerprints } = hashes.try_into().unwrap();
     let fingerprints: Vec<_> = fingerprints.iter().flat_map(|f| f.to_le_bytes()).collect();
-    let blocks = vec![("", directory)];
-    encoded(&(shape.seed, shape.segment_length, shape.segment_count_length, fingerprints, blocks))
+    let filter = (shape.seed, shape.segment_length, shape.segment_count_length, fingerprints);
+    encoded(&(filter, vec![("", directory)], vec![Timestamp(0)]))
 }
 
 impl Contents {

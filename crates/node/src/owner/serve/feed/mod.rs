@@ -69,6 +69,9 @@ impl FeedServer {
     /// Starts a poll, whose response is sent to `caller`.
     pub fn submit(self: &Arc<Self>, poll: FeedPoll, caller: &Caller) {
         let serial = poll.serial;
+        if poll.cursors.iter().any(|cursor| cursor.hashes.last < cursor.hashes.start) {
+            return caller.send(PeerResponse::Feed(serial, Err(Refusal::Unavailable)));
+        }
         let Some(mut memory) = self.waiting_memory.try_take(poll.tenant, poll_bytes(&poll), NORMAL)
         else {
             return caller.send(PeerResponse::Feed(serial, Err(NO_MEMORY)));
