@@ -34,6 +34,9 @@ None of the others was built. Two details of the stages came from looking for wa
 - The last stage waits for every WAL object that it first saw, and not only for those below the trim point, since a later object may
   carry an earlier batch.
 
+On three nodes with 200,000 streams, in a development build on a very busy machine, `freshet erase` deleted the 111,111 under one prefix in
+19 s, and `freshet cluster purge` then took 17 s. Those are single runs.
+
 While no purge runs, the cost is two tasks that wait for the map to change. Nothing was added to an append.
 
 **What is bad about it.** A purge is for the whole cluster, and rewrites every shard that has had any deletion. At the target's

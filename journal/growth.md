@@ -1,7 +1,7 @@
 # What grew with the bytes stored
 
 The target load adds 30 TB a month. Nothing that a node holds, loads before it serves, or asks of SQL in one statement should grow
-with that. Reading the code found four things that did, and a listing of 210,000 streams took 23 s after failovers.
+with that. Reading the code suggested four things that did, and a listing of 210,000 streams took 23 s after failovers.
 
 The figures are single runs of a development build, on a shared machine with a load of 50 to 110 on 32 cores. Those of `bench aged` are
 on a simulated clock, which that does not affect. "Before" is `fad2ceb` for real clusters, and `fa0633d` for `bench aged`.
@@ -37,8 +37,9 @@ either way. A writer at full size would have about 2,000. A test shows that a sh
 
 ## A stream's first chunk
 
-A read did not decode all of a stream's extents, as I had thought: they were in pages already. But it waited for 128 of them, of
-which most serve only the read-ahead, and that could be one more round of GETs. It now waits only for those that it returns.
+A read did not decode all of a stream's extents, as I had thought: they were in pages already, and it stops at 128. I made it wait only
+for the extents that it returns, to save a round of GETs where a directory block ends among them. No benchmark moved, and the test that
+I wrote for it passed without it too, so that change is removed again. The figures below were taken with it.
 
 ## A listing
 

@@ -19,9 +19,6 @@ pub(crate) struct ExtentQuery<'a> {
     pub since: Timestamp,
     /// The most extents to find, not counting those that are too old.
     pub limit: usize,
-    /// The bytes of records that the read returns. The extents beyond are only for read-ahead, and
-    /// are not worth waiting for.
-    pub bytes: usize,
 }
 
 /// A table's answer to an [`ExtentQuery`].
@@ -31,7 +28,7 @@ pub(crate) struct FoundExtents {
     pub extents: Vec<Extent>,
     /// The pages before this record were skipped: all their records are too early or too old.
     pub skipped_to: Seq,
-    /// The search stopped early, and the table may have more.
+    /// The limit was reached, and the table has more.
     pub truncated: bool,
 }
 
@@ -56,13 +53,6 @@ impl ExtentQuery<'_> {
 }
 
 impl FoundExtents {
-    /// Whether the read needs no further extent of this table.
-    fn suffice_for(&self, query: &ExtentQuery) -> bool {
-        let wanted = &self.extents[self.extents.partition_point(|it| it.latest < query.since)..];
-        wanted.len() >= query.limit
-            || wanted.iter().map(Extent::bytes).sum::<usize>() >= query.bytes
-    }
-
     /// Adds what a directory block has, and says whether to go on to the next.
     fn collect(
         &mut self,
@@ -122,13 +112,9 @@ impl RunReader {
                 return Ok(found);
             }
             rest = &rest[addresses.len()..];
-            let fetches = self.blocks(tenant, &addresses, StorePriority::Replay);
-            let must_wait = fetches.iter().any(|fetch| fetch.peek().is_none());
-            if must_wait && !found.extents.is_empty() && found.suffice_for(query) {
-                // The cache keeps the fetches going, for the next read.
-                return Ok(FoundExtents { truncated: true, ..found });
-            }
-            for block in try_join_all(fetches).await? {
+            for block in
+                try_join_all(self.blocks(tenant, &addresses, StorePriority::Replay)).await?
+            {
                 if found.collect(&block, query)?.is_break() {
                     return Ok(found);
                 }

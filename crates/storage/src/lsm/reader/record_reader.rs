@@ -172,7 +172,6 @@ impl<'a> RecordReader<'a> {
             records: self.records.clone(),
             since: self.since,
             limit: MOST_EXTENTS,
-            bytes: self.bytes,
         };
         let lookups = tables.iter().map(|table| run_reader.extents(self.tenant, table, &query));
         back_to(lookups, |found| self.begins_in(found)).await
