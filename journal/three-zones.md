@@ -113,4 +113,6 @@ a node that had lost power, and a tail waited 2.1 s for the failover, which the 
 **Open: the simulation at peak fails with three buckets.** With one, `--suite peak` and `--suite mass` pass. With three, 33 of 35 and 4 of 4 seeds fail,
 most because the load then takes over 80% of the simulated cores before any trouble. Those cores are a hundred times too slow, and the WAL's rate is not
 scaled down with them. A third of the batches left 20 and 2 failing, and three quarters of the load 12 and 2, so neither change was kept. In some of those
-seeds a saturated node was sealed as stalled. Whether real nodes at peak load do the same has not been measured.
+seeds a saturated node was sealed as stalled. Real nodes did not do that: the small `failure-at-peak`, `bursts`, `short-store`,
+`resize`, `noisy-neighbour` and `surge` pass with one bucket and with three, although on that busy machine `surge` missed its 2 s in one run of four
+with three (2.9 s). The full sizes, `many-nodes` and `database-failover` have not been run with log buckets.
