@@ -35,6 +35,57 @@ A group's state is a replicated state machine whose log is an ordinary stream: a
 from its last snapshot. A compare-and-swap on one record would make 256 workers conflict, and a table in SQL would put SQL on their path.
 Shares are ranges of hashes, which have nothing to do with shards, so a split or a failover changes no share.
 
+The first Rust worker waited for each commit, between two changes, so that it never worked on a stream that it had just given up.
+A commit takes as long as an append, a tenth of each second, and that was the whole of its lateness:
+
+| At 25,000 records/s on 3 nodes, with 4 workers | Feed's p99, ms | A tail's, through any node | Ratio |
+|---|---|---|---|
+| The worker waits for every commit | 207 | 162 | 1.28 |
+| **It commits as `busy` while it works, and waits only when told that its share is due to change** | 171 | 170 | 1.01 |
+
+## What was measured
+
+All figures are from release builds, one run each unless it says otherwise, on a machine of 32 cores that was shared, with a load
+average of 65 to 130. The store takes 30 to 150 ms. The workers check every record's bytes and order.
+
+| `freshet-lab bench feed` | Records/s read | Feed's p99, ms | Tail's | Nodes' CPU s for a million, alone and with all readers |
+|---|---|---|---|---|
+| `--nodes 3 --rate 25000 --streams 20000 --producers 2 --duration 20s -- --threads 2` | 24,997 | 171 | 170 | 23.3, 27.9 |
+| `--nodes 2 --rate 62500 --streams 50000 --producers 2 --workers 2 --away 15s --warm-up 35s --duration 15s -- --threads 4 --memory 2GiB` | 62,487 | 194 | 185 | 13.1, 14.3 |
+| `--nodes 4 --rate 250000 --streams 200000 --producers 8 --workers 8 --duration 20s -- --threads 4 --memory 2GiB` | 235,915 | 4,370 | 4,301 | 7.4, 8.3 |
+
+The second is a quarter of the target load on a quarter of its eight writers. Its workers stay away for the first 15 s, and have caught up
+from the runs 20 s later, with 490 records repeated. In the third the machine had no CPU left: the producers themselves got only 237,217
+records/s acknowledged, at a p99 of 4,256 ms, and the feed kept pace with them. The records come through batch calls.
+
+`bench feed-resume --idle-after 4s --memory 1GiB --streams N -- --threads 2` appends to 1,000 streams and deletes 500. It waits until each shard
+is one run, as after a day at worst, and replaces every node. No day passes: the cost depends on where compaction has put the changes.
+
+| Streams that exist | Resuming | With records | Every stream, from `start`, with records |
+|---|---|---|---|
+| 400,000 | 0.9 s, 606 GETs, 3.4 MB | 1.8 s, 1,148 GETs, 14 MB | 5.8 s |
+| 4,000,000 | 1.9 s, 1,396 GETs, 4.6 MB | 3.6 s, 2,367 GETs, 24 MB | 70 s, 209 MB |
+
+The GETs rise towards one for each changed stream, as those lie further apart, and can rise no further.
+
+**Unused,** a feed costs a time in each head row and directory block, and a comparison in each append. Between the commits before and
+after those were added, six alternating runs of `bench batched --nodes 1 --warm-up 3s --duration 15s -- --threads 2 --memory 1GiB` gave a median of
+110,000 records for each second of CPU before (101,500 to 116,100) and 111,400 after (102,400 to 119,300). That cannot show a few percent, so
+`bench aged --streams=400 --shrink=32 --months=1 --close-up-streams=0`, which is deterministic and mostly compaction, was run under Cachegrind:
+it took 1.7% more instructions. Its directories were 3.4% larger, its indexes 5%, and all that is stored 0.01%.
+
+**What is bad about it.** Each open feed makes each writer look at every name that it writes, so thousands of feeds would need an index of
+their prefixes. One reader scans about 60,000 cold streams a second, so a large backlog needs several workers.
+
+## Export
+
+`freshet export` is a reader of the feed that keeps its position in the directory. Reading the bucket directly would be faster, but
+would bypass tokens, and miss the WAL. It wrote a million records in 3.6 s and 119 MB of memory. Six exports during a
+stream of appends held 1,003,000 rows between them, each once, as PyArrow read them.
+
+The `parquet` crate without Arrow adds ten crates and 0.6 MB of its own code. Writing the format by hand would have saved that, and
+been our own Thrift encoder to keep right.
+
 ## What the simulation found
 
 Readers in the simulation resume from an earlier position than their last, alone or in groups, under every fault and with clocks
@@ -50,3 +101,6 @@ It found no missed change in the first version, but three ways never to catch up
 
 My first guess for the last was that a scan left out records from the future for as long as the runs kept growing. That was
 a real fault too, and is mended by `stops_at_until`, but it was not what those seeds had met.
+
+Of the first 500 seeds, 20 fail if a feed does not go back to where a later owner's clock began, and 117 if a change may have a time below its
+batch's floor. Both are in `testing/mutations.toml`.

@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use freshet_client::{
-    Client, CommitRequest, Config, FeedEvent, FeedStart, FeedWorker, Span, Start, StreamName,
+    Client, CommitRequest, Config, Expiry, FeedEvent, FeedStart, FeedWorker, Span, Start,
+    StreamName,
 };
 use freshet_load::Latencies;
 use futures::StreamExt;
@@ -19,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::batched::{self, BatchedOptions, Schedule};
 use super::figures::{Figures, figures};
+use super::storage::write;
 use super::target::Target;
 
 /// The time for the workers' shares to settle, before the load begins.
@@ -55,33 +57,35 @@ pub async fn run(target: &Target, options: FeedOptions) -> Result<Figures> {
     let FeedOptions { workers, tailed, away, load } = options;
     let alone = batched::run(target, Schedule::new(load)).await?;
 
-    let schedule = Schedule { start: Instant::now() + JOINING, ..Schedule::new(load) };
+    let mut schedule = Schedule::new(load);
+    let Schedule { shelf, first_stream, .. } = schedule;
     let streams = schedule.streams_per_producer() * load.producers;
-    ensure!(
-        schedule.due(schedule.first_stream, 1) < schedule.measured().start,
-        "warm up for longer"
-    );
-    let next = (0..streams).map(|_| AtomicU64::new(0)).collect();
-    let stop = CancellationToken::new();
-    let deliveries = Arc::new(Deliveries { schedule, next, repeated: 0.into(), stop });
     let connect = |direct| {
         let config = Config { token: target.tokens.first().cloned(), direct, ..Config::default() };
         Client::connect_with(&target.urls, config)
     };
-    let group = StreamName::new(&format!("groups/{}", schedule.first_stream))?;
+    let sample = |offset| {
+        (0..tailed).map(move |at| first_stream + (at * streams / tailed + offset) % streams)
+    };
+    let creates = sample(0).chain(sample(1)).map(|stream| shelf.create(stream, 0, Expiry::Never));
+    write(&connect(true).await?, creates).await?;
+    let group = StreamName::new(&format!("groups/{first_stream}"))?;
     let lease = Some((away + CATCH_UP_WITHIN).as_secs() as u32);
-    let mut working = JoinSet::new();
+    let mut members = Vec::new();
     for worker in 0..workers {
         let join = CommitRequest::join(group.clone(), String::new(), worker.to_string());
-        let worker = connect(false)
-            .await?
-            .feed_worker(CommitRequest { from: FeedStart::Now, lease, ..join }, true);
-        working.spawn(deliveries.clone().work(worker, away));
+        let join = CommitRequest { from: FeedStart::Now, lease, ..join };
+        members.push(connect(false).await?.feed_worker(join, true));
     }
-    let sample = |offset| {
-        (0..tailed)
-            .map(move |at| schedule.first_stream + (at * streams / tailed + offset) % streams)
-    };
+    // The first event is a position, so the group exists before any record does.
+    members[0].next().await?;
+
+    schedule.start = Instant::now() + JOINING;
+    let next = (0..streams).map(|_| AtomicU64::new(0)).collect();
+    let stop = CancellationToken::new();
+    let deliveries = Arc::new(Deliveries { schedule, next, repeated: 0.into(), stop });
+    let mut working =
+        JoinSet::from_iter(members.into_iter().map(|it| deliveries.clone().work(it, away)));
     let relayed = tokio::spawn(tail(connect(false).await?, schedule, sample(0).collect()));
     let direct = tokio::spawn(tail(connect(true).await?, schedule, sample(1).collect()));
     let followed = batched::run(target, schedule).await?;
@@ -150,10 +154,8 @@ impl Deliveries {
     }
 }
 
-/// Tails the streams from when they all exist until the load ends.
+/// Tails the streams until the load ends.
 async fn tail(client: Client, schedule: Schedule, streams: Vec<u64>) -> Result<Latencies> {
-    let all_created = schedule.due(schedule.first_stream, 1);
-    sleep_until(all_created + (schedule.measured().start - all_created) / 2).await;
     let chunks =
         client.tail(streams.into_iter().map(|it| (schedule.shelf.name(it), Start::Oldest)));
     // Records that were due just before the end count too.
@@ -161,7 +163,7 @@ async fn tail(client: Client, schedule: Schedule, streams: Vec<u64>) -> Result<L
         Box::pin(chunks.take_until(sleep_until(schedule.measured().end + JOINING / 2)));
     let mut latencies = Latencies::default();
     while let Some((name, chunk)) = chunks.next().await {
-        let chunk = chunk.with_context(|| format!("tailing {name}; warm up for longer"))?;
+        let chunk = chunk.with_context(|| format!("tailing {name}"))?;
         note_arrivals(
             &schedule,
             number_of(&name).context("a stream's name")?,
