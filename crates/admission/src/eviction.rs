@@ -16,6 +16,9 @@ use crate::{MemoryPool, Tenant};
 /// One new tail is not worth ending more requests than this, unless their tenant is a
 /// [hog](HOG_DIVISOR). Telephone networks, too, block a new call rather than drop those under way.
 const MAX_REQUESTS_ENDED_PER_TAIL: usize = 64;
+/// Nor is a tail that is larger than this worth closing a connection, which may carry appends or have
+/// a request on its way. A tail of one stream is smaller.
+const SMALL_TAIL_BYTES: usize = 16 << 10;
 /// A tenant is a hog if it holds more than the pool's size divided by this.
 const HOG_DIVISOR: usize = 4;
 
@@ -27,9 +30,9 @@ pub trait Holder: Send + Sync {
     /// When the holder began to wait for its client. `None` if it is in use, which a tail of a
     /// quiet stream is.
     fn idle_since(&self) -> Option<Instant>;
-    /// How many requests would fail if the holder were evicted.
-    fn open_requests(&self) -> usize {
-        1
+    /// Whether the holder is a whole connection, and not one of its requests.
+    fn is_connection(&self) -> bool {
+        false
     }
     /// Closes the holder, so that its memory comes free soon.
     fn evict(&self);
@@ -69,7 +72,7 @@ struct TenantUsage {
 /// A stalled holder is evicted if its tenant holds at least as much as the requesting tenant, which
 /// may be the same one. Any other holder is evicted only if its tenant holds over twice what the
 /// requesting tenant would, so that two tenants never evict each other back and forth. Neither kind
-/// is evicted for a tail that is [far larger](MAX_REQUESTS_ENDED_PER_TAIL) than its own requests.
+/// is evicted for a tail that is [far larger](MAX_REQUESTS_ENDED_PER_TAIL) than itself.
 pub(crate) fn evict_for(
     demand: &UnmetDemand,
     holders: impl Iterator<Item = (u64, Arc<dyn Holder>)>,
@@ -98,10 +101,9 @@ pub(crate) fn evict_for(
     };
     let may_evict = |candidate: &EvictionCandidate, tenant_bytes: usize| {
         let is_much_heavier = tenant_bytes > 2 * (demand.held_bytes + demand.wanted_bytes);
-        let largest_worthy_tail = || match candidate.holder.open_requests() {
-            // An unused connection's next request may be on its way, and would be lost with it.
-            0 => candidate.bytes,
-            requests => candidate.bytes / requests * MAX_REQUESTS_ENDED_PER_TAIL,
+        let largest_worthy_tail = || match candidate.holder.is_connection() {
+            true => SMALL_TAIL_BYTES,
+            false => candidate.bytes * MAX_REQUESTS_ENDED_PER_TAIL,
         };
         let is_worth_it = || {
             !demand.is_long_lived

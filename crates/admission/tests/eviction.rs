@@ -19,7 +19,7 @@ const BODY: Priority = Priority::fraction(3, 4);
 struct Held {
     memory: Mutex<MemoryPermit>,
     idle_since: Option<Instant>,
-    open_requests: usize,
+    is_connection: bool,
 }
 
 impl Holder for Held {
@@ -32,8 +32,8 @@ impl Holder for Held {
         self.idle_since
     }
 
-    fn open_requests(&self) -> usize {
-        self.open_requests
+    fn is_connection(&self) -> bool {
+        self.is_connection
     }
 
     fn evict(&self) {
@@ -60,8 +60,8 @@ impl Node {
         let pool = &self.0.connections;
         let memory = pool.take(Tenant::from_hash(tenant), bytes, priority).await?.into();
         let idle_since = (priority != TAIL).then(|| self.0.host.now());
-        let open_requests = usize::from(priority != CONNECTION);
-        let held = Arc::new(Held { memory, idle_since, open_requests });
+        let is_connection = priority == CONNECTION;
+        let held = Arc::new(Held { memory, idle_since, is_connection });
         let registration = pool.register(Arc::<Held>::downgrade(&held));
         Some((held, registration))
     }
@@ -118,7 +118,7 @@ async fn one_large_tail_displaces_many_small_ones_only_from_a_tenant_that_hogs_t
 }
 
 #[tokio::test(start_paused = true)]
-async fn unused_connections_give_way_to_a_small_tail_but_not_to_a_large_one() {
+async fn connections_give_way_to_a_small_tail_but_not_to_a_large_one() {
     let node = Node::new();
     let mut connections = Vec::new();
     for tenant in (1..=5).cycle().take(90) {

@@ -310,8 +310,8 @@ impl Holder for ConnectionState {
         if is_unused { Some(state.last_used) } else { state.write_blocked_since }
     }
 
-    fn open_requests(&self) -> usize {
-        self.state.lock().open_requests
+    fn is_connection(&self) -> bool {
+        true
     }
 
     fn evict(&self) {
