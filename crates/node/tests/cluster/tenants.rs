@@ -282,6 +282,18 @@ async fn a_tenant_leaves_room_for_carry_only_while_another_writes_too() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_large_append_gets_none_of_its_tenants_small_ones_refused() {
+    let mut rig = Rig::new();
+    rig.config = NodeConfig::default();
+    let node = rig.start(1).await.remove(0);
+    let own = || node.streams(impatient(Tenant::from_hash(1)));
+    own().call(name(0), Op::Create(Create::default())).await.unwrap();
+    quiet(&node).call(name(1), Op::Create(Create::default())).await.unwrap();
+    let appends = [1 << 20, 100, 100].map(|bytes| own().call(name(0), append_of(bytes)));
+    try_join_all(appends).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn deferred_ordered_calls_keep_their_order_around_another_tenants_append() {
     let mut rig = Rig::new();
     rig.config.memory_bytes = 16 << 20;

@@ -58,7 +58,7 @@ impl Sequencer {
         shard.meter.count_call(kind.record_bytes());
         let now = host.wall();
         let mut batch = self.wal.open_batch();
-        if kind.is_change() && batch.refuses(class.tenant) {
+        if kind.is_change() && batch.refuses(class.tenant, kind.record_bytes()) {
             responder.send_overloaded(Shortage::Log, host);
             return None;
         }

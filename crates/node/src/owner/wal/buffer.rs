@@ -45,6 +45,8 @@ const MIN_BATCHES_WHILE_LAGGING: usize = 3;
 const DOMINANT_TENANT_COST_LIMIT: usize = 1 << 20;
 /// A tenant is dominant if its changes cost over this many times those of all others together.
 const DOMINANCE_FACTOR: usize = 3;
+/// The size from which an append is a considerable part of that limit by itself.
+const LARGE_APPEND_BYTES: usize = DOMINANT_TENANT_COST_LIMIT / 16;
 /// What a create costs besides its records, in bytes. Its entry is small, but the new stream's head
 /// takes memory from other streams, and CPU time in the checkpoint.
 pub(crate) const CREATE_COST: usize = 3 << 10;
@@ -325,24 +327,28 @@ impl OpenBatch<'_> {
         now < self.unsent.refuses_until
     }
 
-    /// Whether this tenant's changes must be refused, because the store or the database is not
-    /// keeping up. The tenants that have filled the WAL are refused first.
-    pub fn refuses(&mut self, tenant: Tenant) -> bool {
+    /// Whether this tenant's change with `record_bytes` must be refused, because the store or the
+    /// database is not keeping up. The tenants that have filled the WAL are refused first.
+    pub fn refuses(&mut self, tenant: Tenant, record_bytes: usize) -> bool {
         let is_held_back = self.is_held_back_by_lag();
         let WalBuffer { memory, soft_limit, .. } = self.wal;
         let bytes = || self.wal.uncheckpointed_bytes() + self.unsent.entry_bytes();
         let is_over_soft_limit = || is_held_back || bytes() > *soft_limit;
-        self.is_dominated_by(tenant)
+        self.is_dominated_by(tenant, record_bytes)
             || self.is_oversized()
             || self.unsent.full.len() >= MAX_FULL_BATCHES
             || is_over_soft_limit() && (memory.is_heavy_user(tenant) || bytes() > memory.limit())
     }
 
-    /// Whether more of this tenant's changes would slow down those of other tenants.
-    fn is_dominated_by(&self, tenant: Tenant) -> bool {
-        let WalBuffer { memory, costs, .. } = self.wal;
+    /// Whether more of this tenant's changes would slow down those of other tenants. One large append
+    /// is not a flood, so the largest counts only against other large ones.
+    fn is_dominated_by(&self, tenant: Tenant, record_bytes: usize) -> bool {
+        let WalBuffer { memory, costs, largest_entry_in_flight, .. } = self.wal;
         let cost = costs.held_by(tenant);
-        cost >= DOMINANT_TENANT_COST_LIMIT
+        let largest = largest_entry_in_flight.load(Ordering::Relaxed);
+        let largest = largest.max(self.unsent.open.largest_entry_bytes);
+        let exempt = if record_bytes < LARGE_APPEND_BYTES { largest } else { 0 };
+        cost >= DOMINANT_TENANT_COST_LIMIT + exempt
             && cost > DOMINANCE_FACTOR * costs.used().saturating_sub(cost)
             && memory.is_shared()
     }
