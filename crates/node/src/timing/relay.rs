@@ -33,6 +33,9 @@ pub(crate) const PACER_ROUND: Duration = Duration::from_millis(20);
 pub(crate) const PACER_PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(100);
 /// A window that the owner takes longer than this to read is too large, and the next is halved.
 pub(crate) const PACER_SLOW_ROUND: Duration = Duration::from_millis(200);
+/// How long calls are still paced after a refusal or a slow round, although none is left over. It
+/// outlasts the owner's own backpressure, whose end the relay cannot see.
+pub(crate) const PACER_LINGER: Duration = Duration::from_secs(3);
 
 // Tails, listings and forks.
 

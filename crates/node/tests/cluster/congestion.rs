@@ -127,6 +127,30 @@ async fn appends_beyond_the_stores_bandwidth_wait_if_their_clients_do() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn pacing_ends_with_the_shortage_although_the_load_goes_on() {
+    let cluster = Cluster::start().await;
+    let host = &cluster.rig.host;
+    let median_latency = async |client| {
+        let outcome = cluster.load_from(client, Limits::default(), 4).await;
+        outcome.latencies[outcome.latencies.len() / 2]
+    };
+    let afterwards = async {
+        host.sleep(Duration::from_secs(3)).await;
+        *cluster.store.limits.lock() = Limits::default();
+        host.sleep(Duration::from_secs(8)).await;
+        // The calls of a client that gives up are never paced.
+        futures::join!(
+            median_latency(Requester::default()),
+            median_latency(impatient(Tenant::DEFAULT))
+        )
+    };
+    let (_, (paced, unpaced)) =
+        futures::join!(cluster.load_from(Requester::default(), bandwidth(0.8), 12), afterwards);
+    assert!(host.count(Event::Overloaded) > 0, "the log never lagged");
+    assert!(paced < unpaced + Duration::from_millis(7), "{paced:?} against {unpaced:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_burst_on_a_quiet_node_is_not_multiplied_until_it_jams_a_narrow_store() {
     const BURST_BYTES: usize = 1_000_000;
     let mut rig = Rig::new();

@@ -22,7 +22,7 @@ use super::pending::{Deferral, RelayedCall};
 use super::route::CallRoute;
 use crate::peer::wire::{Call, CallKey};
 use crate::relay::peers::PeerLink;
-use crate::timing::relay::{PACER_PAUSE_AFTER_REFUSAL, PACER_SLOW_ROUND};
+use crate::timing::relay::{PACER_LINGER, PACER_PAUSE_AFTER_REFUSAL, PACER_SLOW_ROUND};
 
 const INITIAL_WINDOW_BYTES: usize = 64 << 10;
 
@@ -52,6 +52,8 @@ struct PacedFlow {
     /// Whether the owner has refused a call since the last window was taken.
     was_refused: bool,
     paused_until: Instant,
+    /// From then on, the flow ends with the first window that takes all of its calls.
+    paced_until: Instant,
 }
 
 impl CallPacer {
@@ -148,6 +150,8 @@ impl PacedOwner {
         let was_slow = now - began > PACER_SLOW_ROUND;
         self.flows.retain(|_, flow| !flow.calls.is_empty());
         self.flows.values_mut().for_each(|flow| flow.take_window(now, was_slow, released));
+        // New calls join a flow while it exists, so under a steady load it never stays empty.
+        self.flows.retain(|_, flow| !flow.calls.is_empty() || now < flow.paced_until);
     }
 }
 
@@ -158,11 +162,15 @@ impl PacedFlow {
             window_bytes: INITIAL_WINDOW_BYTES,
             was_refused: false,
             paused_until: Instant::default(),
+            paced_until: Instant::default(),
         }
     }
 
     /// Sizes the next window by how the last one fared, and moves its calls to `released`.
     fn take_window(&mut self, now: Instant, was_slow: bool, released: &mut Vec<CallKey>) {
+        if was_slow || self.was_refused {
+            self.paced_until = now + PACER_LINGER;
+        }
         if std::mem::take(&mut self.was_refused) {
             // The doubling after the pause makes this half of the window that was refused.
             self.window_bytes /= 4;
