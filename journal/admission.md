@@ -12,8 +12,8 @@ tails stopped every new connection.
 
 ## What was chosen
 
-- **A client that waits is read more slowly.** Its backlog stays in its socket, where it costs the node nothing.
-- **A client that gives up is refused at once.** It says so with `Prefer: wait`, or shows it by cancelling.
+- **A client that waits is read more slowly.** Its backlog stays unparsed, where it costs the node next to nothing.
+- **A client that gives up is refused** after 1.5 s. It says so with `Prefer: wait`, or shows it by cancelling.
 - **A relay keeps the calls that an owner turns back,** and sends them a window at a time, as TCP would.
 - **A pool evicts** what its heaviest tenant has left idle.
 
@@ -33,7 +33,7 @@ One core, h2load, and from few to very many requests in flight. The worst goodpu
 | A socket waits behind its tenant's queued requests | 0.72 |
 | The same, with 32,768 streams | 0.81 |
 | The same, with 4,096 streams, and the pools and the pacer (`31b4f10`) | 0.88 |
-| Backlogged connections take turns (kept) | 0.94 and 0.92; 0.71 while the machine was also compiling |
+| Backlogged connections take turns | 0.94 and 0.92; 0.71 while the machine was also compiling |
 
 We had expected the limit on streams to be what matters, since the first trial needed it. It does nothing alone. The waiting
 in the socket does the work. The three trials were a few lines each, and were not committed.
@@ -41,8 +41,8 @@ in the socket does the work. The three trials were a few lines each, and were no
 ## Who is read next?
 
 With every socket waiting in one queue, each got 16 KiB for each round. A connection with a deep backlog then needed hundreds
-of rounds, and its streams starved while goodput looked fine. Now a backlogged connection is emptied in its turn, and only a few
-such connections are in the queue at once. `freshet-lab chaos bursts`, in the minute at twice the capacity:
+of rounds, and its streams starved while goodput looked fine. Next, a backlogged connection was emptied in its turn, and only a few
+such connections were in the queue at once. `freshet-lab chaos bursts`, in the minute at twice the capacity:
 
 | | `stock`: longest unavailable | `impatient`: accepted over capacity |
 |---|---|---|
@@ -51,7 +51,42 @@ such connections are in the queue at once. `freshet-lab chaos bursts`, in the mi
 | Turns, for all backlogged connections at once (two versions) | 20 to 25 s | 0.38 |
 | Turns for a few at a time; impatient clients are refused after 1 s | 42 s | 0.67 |
 | The same; after 0.5 s, and asked back in 2 s | | 0.87 |
-| Longer turns, and `Retry-After` grows with the delay (kept; three runs) | 17.8, 20.1, 22.7 s | 0.50, 0.56, 0.66 |
+| Longer turns, and `Retry-After` grows with the delay (three runs) | 17.8, 20.1, 22.7 s | 0.50, 0.56, 0.66 |
+
+## Oldest first, across connections
+
+The turns above had three faults. All work began on [one thread](benchmark-runs.md#the-highest-throughput-fell). A producer's appends
+overtook each other by a whole round, and after a 409 a stock producer waits for a second and a third round. And the node knew neither the age nor
+the size of what lay in a socket.
+
+Now an HTTP/2 connection's bytes are moved unparsed into a *receive queue*, with their times of arrival. The connection waits in the scheduler
+before each 16 KiB, and its requests do not wait again. We tried six orders in which to serve connections. Each figure is the longest that an ordinary
+stream was unavailable, in seconds, in one run of `freshet-lab chaos`. The machines lost 5 to 30% of their CPU to their host for minutes at a time, so only
+large differences mean anything. The trials were not committed.
+
+| Order | `bursts`: `stock` | `impatient` | The mix | `busy` | `nearly-full` |
+|---|---|---|---|---|---|
+| Turns for a few at a time (`fd92cb3`) | 24 | 7.8 | 64 | 5.6 | |
+| Oldest first, and nothing else | 23 | | | 6.8, 6.1 | 11.5 |
+| Half oldest first, half smallest backlog first | 30 | 78 | 60 | 7.0 | 20 |
+| Earliest deadline, up to 7.5 s later for a connection with many requests | 23 | 20 | 24 | 10 | 26 |
+| Separate queues for connections with under and over 600 requests outstanding | **1.6**, 9.6, 28 | 7.5, 8.2, 8.1 | 107, 62, 43, 29 | 7.3, 8.4 | 23 |
+| The same, by requests that are not parsed yet | 29, 25 | 13, 8.1 | 35, 63, 34 | 4.7, 4.2 | 10.8, 11.9 |
+| Six sevenths oldest first, one seventh smallest first (kept) | [See the end](#what-still-misses) | | | | |
+
+Separate queues, as in FQ-CoDel, were the only order under which the ordinary clients ever hardly noticed a burst. But that state is not stable.
+One hiccup moves an ordinary connection into the flood's queue, where it fills up and stays. And whatever passes makes the rest wait longer: once they
+wait over 8 s, overtaking appends get 409, and a stream needs three rounds. After a failover, where all clients are ordinary, it only lengthened the tail.
+Giving the oldest work a larger share once it was 6 s old made that worse, since it squeezed the ordinary clients into the flood's queue too.
+
+A client that gives up still has its connection emptied in one turn. Read strictly in order, all of its requests are too old at once.
+It is now refused after 1.5 s, and not 0.5: the queue after a failover lasts a second, and a refusal added 3 s to the outage.
+
+Three causes of refusals had nothing to do with the order:
+
+- **The 503s while reading back** were cold reads that had waited 3 s for memory for their blocks. They now wait 8 s, as everything else does.
+- **One record of 1 MB made its tenant dominant** in the WAL, so its small appends were refused for a batch's time, on a quiet node too.
+- **The pacer never let go.** A flow ended only if no call came in a whole round, so after one refusal a busy tenant was paced for good.
 
 ## A crowd at the door
 

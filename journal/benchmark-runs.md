@@ -29,16 +29,27 @@ baseline's range. The 1 to 10% that [the port](cost-of-the-port.md) saved in `st
 | 120,000 | 374, 451, 1,042 | 4.0, 4.0, 4.1 | **Stopped after 22 s, unfinished, all three times** | |
 
 Neither build had LTO. The baseline runs out of CPU, at 110,000 to 120,000 appends a second. `27dd1c3` does not: offered 100,000, it
-accepts about 60,000, with nearly half of its threads' time unused. So something holds appends back too early. **The cause has not been found.**
+accepts about 60,000, with nearly half of its threads' time unused. We first took that for appends being held back too early.
 The load generator's p99 lag was at most 13 ms.
 
 It is the same with LTO and the whole machine. With `--workers 12`, at 50,000 and 100,000, `4c988f6` gave 153 and 262 ms. `3c7b183` gave 161 and
 **5,050**, and then 165 and **5,198**.
 
-One more run, at `fd92cb3`, gives a lead. In the collapse one request thread was fully busy and the other three 40% so. The WAL lagged by
-only 76 ms and no memory pool was near its limit, but 56,000 appends had waited for their predecessors within the first seconds, and clients
-retried 181,000 that had overtaken another. So something reorders a producer's appends under load, and the retries keep that going.
-A profile of another run was flat. Admission was rebuilt after the baseline too, so that is a suspect as well.
+**The cause was the scheduler.** In the collapse one request thread was fully busy and the other three 40% so. One task refilled the
+permits and woke every waiter, and tokio runs a task on the thread that has woken it. So as soon as there was a queue, all new work
+began on one thread. Each request also waited by itself, so a producer's appends overtook each other: clients retried 181,000 of them
+within seconds, which kept the queue standing. Neither the port nor the renaming had a part in it.
+Now each thread refills, and a connection waits as a whole ([admission](admission.md#oldest-first-across-connections)).
+
+The same command on a virtual machine of 8 cores, with the two servers taking turns:
+
+| Appends/s offered | `4c988f6`: delivery p99, ms | CPU, µs an append | Now: delivery p99, ms | CPU, µs an append |
+|---|---|---|---|---|
+| 80,000 | 185, 166, 195 | 24 to 28 | 183, 176, 168 | 29 to 32 |
+| 100,000 | 179, 209, 194 | 22 to 28 | 204, 185, 180 | 27 to 28 |
+| 120,000 | 323, 220, 664 | 25 to 26 | 227, 204, 208 | 26 to 27 |
+
+Below its limit the newer server uses about a tenth more CPU. We have not looked into that.
 
 ### Warm replay
 

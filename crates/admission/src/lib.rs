@@ -27,9 +27,9 @@ pub use eviction::Holder;
 pub use executor::FairExecutor;
 pub use patience::Patience;
 pub use pool::{MemoryPermit, MemoryPool, Priority};
-pub use queue::{FairPermit, FairQueue, Flow, QueuePlace};
+pub use queue::{Claim, FairPermit, FairQueue, Flow};
 pub use rate_limiter::RateLimiter;
-pub use scheduler::{LongWork, Scheduler, cost};
+pub use scheduler::{Backlog, LongWork, Scheduler, cost};
 pub use tenant::{Tenant, TenantKey};
 pub use timing::MIN_RETRY_AFTER_S;
 

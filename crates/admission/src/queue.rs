@@ -1,10 +1,11 @@
 //! A semaphore whose waiters are served fairly by flow, and not in the order of their arrival.
 //!
-//! It is start-time fair queueing (Goyal, Vin and Cheng, 1996). Each flow's work is laid end to end
-//! on a virtual clock, whose unit is that of the costs, and the waiter with the earliest start goes
-//! next. A flow with nothing queued starts at the present, and so ahead of every backlog.
+//! It is start-time fair queueing (Goyal, Vin and Cheng, 1996). Each tenant's work is laid end to
+//! end on a virtual clock, whose unit is that of the costs, and the tenant with the earliest start goes
+//! next. One with nothing queued starts at the present, and so ahead of every backlog. A tenant's flows
+//! share its turns in the same way.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
@@ -13,17 +14,18 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::Tenant;
 
-/// One kind of work of one tenant. Flows get equal service, and each is served in order.
+/// One kind of work of one tenant. Tenants get equal service, which their flows share by weight.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Flow {
     pub tenant: Tenant,
     /// Tells apart the kinds of one tenant's work that must not wait behind each other.
     pub class: u8,
+    pub weight: u8,
 }
 
 impl From<Tenant> for Flow {
     fn from(tenant: Tenant) -> Self {
-        Self { tenant, class: 0 }
+        Self { tenant, class: 0, weight: 1 }
     }
 }
 
@@ -36,23 +38,116 @@ pub struct FairQueue {
     state: Mutex<FairQueueState>,
 }
 
-/// A waiter's start on the virtual clock, and a serial number that breaks ties.
+/// A waiter's rank within its flow, and a serial number that breaks ties.
 type Position = (u64, u64);
 
 #[derive(Debug, Default)]
 struct FairQueueState {
-    /// The virtual clock: the start of the waiter that was served last.
+    /// The virtual clock: the start of the tenant that was served last.
     clock: u64,
-    /// For each flow, the virtual time at which its queued work ends.
-    ends: BTreeMap<Flow, u64>,
-    waiters: BTreeMap<Position, FairWaiter>,
+    tenants: BTreeMap<Tenant, TenantQueue>,
+    /// The tenants that have waiters, by their starts.
+    waiting_tenants: BTreeSet<(u64, Tenant)>,
     serial: u64,
+}
+
+#[derive(Debug, Default)]
+struct TenantQueue {
+    /// The virtual time at which the tenant's next waiter starts.
+    start: u64,
+    /// The tenant's own virtual clock: the start of the flow that it served last.
+    clock: u64,
+    flows: BTreeMap<Flow, FlowQueue>,
+}
+
+#[derive(Debug, Default)]
+struct FlowQueue {
+    /// The time on its tenant's clock at which the flow's next waiter starts.
+    start: u64,
+    waiters: BTreeMap<Position, FairWaiter>,
+    /// The sum of the waiters' `remaining_cost`.
+    backlog: u64,
 }
 
 #[derive(Debug)]
 struct FairWaiter {
-    cost: u32,
+    claim: Claim,
     waker: Waker,
+}
+
+/// What one waiter asks of a [`FairQueue`].
+#[derive(Clone, Copy, Debug)]
+pub struct Claim {
+    pub flow: Flow,
+    /// Within a flow the lowest rank is served first, and equal ranks in the order of arrival.
+    pub rank: u64,
+    /// The permits that are wanted now.
+    pub cost: u32,
+    /// Those, and the permits that later parts of the same work will want.
+    pub remaining_cost: u64,
+}
+
+impl TenantQueue {
+    fn has_waiters(&self) -> bool {
+        self.flows.values().any(|flow| !flow.waiters.is_empty())
+    }
+
+    /// Removes the waiter that is to be served next, and charges its flow and the tenant.
+    fn take_next(&mut self) -> Option<FairWaiter> {
+        let waiting = self.flows.values_mut().filter(|flow| !flow.waiters.is_empty());
+        let queue = waiting.min_by_key(|flow| flow.start)?;
+        let (_, waiter) = queue.waiters.pop_first()?;
+        let Claim { flow, cost, remaining_cost, .. } = waiter.claim;
+        self.clock = queue.start;
+        self.start += u64::from(cost);
+        queue.start += u64::from(cost) * u64::from(u8::MAX) / u64::from(flow.weight);
+        queue.backlog -= remaining_cost;
+        Some(waiter)
+    }
+}
+
+impl FairQueueState {
+    /// Adds a waiter, and returns its serial number.
+    fn join(&mut self, claim: Claim, waker: Waker) -> u64 {
+        self.serial += 1;
+        let tenant = self.tenants.entry(claim.flow.tenant).or_default();
+        if !tenant.has_waiters() {
+            tenant.start = tenant.start.max(self.clock);
+            self.waiting_tenants.insert((tenant.start, claim.flow.tenant));
+        }
+        let flow = tenant.flows.entry(claim.flow).or_default();
+        flow.start = flow.start.max(tenant.clock);
+        flow.backlog += claim.remaining_cost;
+        flow.waiters.insert((claim.rank, self.serial), FairWaiter { claim, waker });
+        self.serial
+    }
+
+    fn waiter(&mut self, flow: Flow, position: Position) -> Option<&mut FairWaiter> {
+        self.tenants.get_mut(&flow.tenant)?.flows.get_mut(&flow)?.waiters.get_mut(&position)
+    }
+
+    /// Removes a waiter. Returns `None` if it has been served.
+    fn leave(&mut self, flow: Flow, position: Position) -> Option<FairWaiter> {
+        let tenant = self.tenants.get_mut(&flow.tenant)?;
+        let queue = tenant.flows.get_mut(&flow)?;
+        let waiter = queue.waiters.remove(&position)?;
+        queue.backlog -= waiter.claim.remaining_cost;
+        if !tenant.has_waiters() {
+            self.waiting_tenants.remove(&(tenant.start, flow.tenant));
+        }
+        Some(waiter)
+    }
+
+    fn take_next(&mut self) -> Option<FairWaiter> {
+        let (start, tenant) = self.waiting_tenants.pop_first()?;
+        self.clock = start;
+        let queue = self.tenants.get_mut(&tenant)?;
+        let waiter = queue.take_next();
+        if queue.has_waiters() {
+            self.waiting_tenants.insert((queue.start, tenant));
+        }
+        waiter
+    }
 }
 
 impl FairQueue {
@@ -68,40 +163,41 @@ impl FairQueue {
     /// released later.
     #[must_use]
     pub fn try_spend(&self, cost: u32) -> bool {
+        if cost == 0 {
+            // Every poll of a connection asks, and a write would move the cache line between cores.
+            return self.available() > 0;
+        }
         let spend = |available| (available > 0).then(|| available - i64::from(cost));
         self.available.try_update(Relaxed, Relaxed, spend).is_ok()
     }
 
-    /// Waits for `cost` permits, which are released when the result is dropped.
-    pub async fn acquire(&self, flow: Flow, cost: u32) -> FairPermit<'_> {
-        if self.try_spend(cost) {
-            return FairPermit { queue: self, cost };
-        }
-        self.reserve(flow, cost.into()).acquire(cost).await
+    /// Waits for `cost` permits, behind the flow's earlier waiters. They are released when the result
+    /// is dropped.
+    pub fn acquire(&self, flow: Flow, cost: u32) -> impl Future<Output = FairPermit<'_>> {
+        self.claim(Claim { flow, rank: 0, cost, remaining_cost: cost.into() })
     }
 
-    /// Takes a place in the queue for work of this total cost, which may then be done in parts.
-    pub fn reserve(&self, flow: Flow, cost: u64) -> QueuePlace<'_> {
-        let FairQueueState { clock, ends, .. } = &mut *self.state.lock();
-        let end = ends.entry(flow).or_default();
-        let start = (*end).max(*clock);
-        *end = start + cost;
-        QueuePlace { queue: self, start }
+    /// Like [`Self::acquire`], for a waiter that has a rank or is one part of longer work.
+    pub fn claim(&self, claim: Claim) -> impl Future<Output = FairPermit<'_>> + Unpin {
+        AcquirePermits { queue: self, claim, serial: None }
     }
 
-    /// The cost of the work that the flow has queued.
+    /// The cost of the flow's queued work, and of what its tenant's other flows get meanwhile.
     pub fn backlog(&self, flow: Flow) -> u64 {
         let state = self.state.lock();
-        state.ends.get(&flow).map_or(0, |end| end.saturating_sub(state.clock))
+        let Some(TenantQueue { flows, .. }) = state.tenants.get(&flow.tenant) else { return 0 };
+        let own = flows.get(&flow).map_or(0, |queue| queue.backlog);
+        let share = |other: &Flow| own * u64::from(other.weight) / u64::from(flow.weight);
+        flows.iter().map(|(other, queue)| queue.backlog.min(share(other))).sum()
     }
 
-    /// Sets the available permits to `permits`, for a queue whose permits are consumed and not
-    /// released. If some waiters are still left, returns how far the virtual clock has advanced,
-    /// which is the service that each flow has just had.
-    pub fn refill(&self, permits: u32) -> Option<u64> {
+    /// Forgives any overdraft and adds `permits`, up to `capacity`, for a queue whose permits are
+    /// consumed and not released. If some waiters are still left, returns how far the virtual clock
+    /// has advanced, which is the service that each tenant has just had.
+    pub fn refill(&self, permits: u32, capacity: u32) -> Option<u64> {
         let state = self.state.lock();
-        self.available.store(0, Relaxed);
-        self.serve(state, permits.into())
+        let unspent = self.available.swap(0, Relaxed).max(0);
+        self.serve(state, (unspent + i64::from(permits)).min(capacity.into()))
     }
 
     /// Returns permits that have been spent, for a holder that cannot borrow the queue.
@@ -114,36 +210,20 @@ impl FairQueue {
         let before = state.clock;
         let mut served = Vec::new();
         while permits > 0
-            && let Some(((start, _), waiter)) = state.waiters.pop_first()
+            && let Some(waiter) = state.take_next()
         {
-            state.clock = state.clock.max(start);
-            permits -= i64::from(waiter.cost);
+            permits -= i64::from(waiter.claim.cost);
             served.push(waiter.waker);
         }
-        let progress = (!state.waiters.is_empty()).then(|| state.clock - before);
+        let progress = (!state.waiting_tenants.is_empty()).then(|| state.clock - before);
         if permits > 0 {
             // No waiter is left, so past use is forgotten and all flows start level again.
-            state.ends.clear();
+            state.tenants.clear();
         }
         self.available.store(permits, Relaxed);
         drop(state);
         served.into_iter().for_each(Waker::wake);
         progress
-    }
-}
-
-/// A flow's place in the queue.
-pub struct QueuePlace<'a> {
-    queue: &'a FairQueue,
-    start: u64,
-}
-
-impl<'a> QueuePlace<'a> {
-    /// Waits for the permits for the next part of the work.
-    pub fn acquire(&mut self, cost: u32) -> impl Future<Output = FairPermit<'a>> + use<'a> {
-        let start = self.start;
-        self.start += u64::from(cost);
-        AcquirePermits { queue: self.queue, start, cost, serial: None }
     }
 }
 
@@ -170,8 +250,7 @@ impl Drop for FairPermit<'_> {
 /// A wait for permits. Dropping it leaves the queue, so work whose client has gone costs nothing.
 struct AcquirePermits<'a> {
     queue: &'a FairQueue,
-    start: u64,
-    cost: u32,
+    claim: Claim,
     /// Set once this future has joined the waiters. If it is no longer among them, it has been
     /// served.
     serial: Option<u64>,
@@ -182,21 +261,19 @@ impl<'a> Future for AcquirePermits<'a> {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<FairPermit<'a>> {
         let queue = self.queue;
-        let start = self.start;
-        let cost = self.cost;
-        let mut state = queue.state.lock();
+        let Claim { flow, rank, cost, .. } = self.claim;
         if let Some(serial) = self.serial {
-            if let Some(waiter) = state.waiters.get_mut(&(start, serial)) {
+            if let Some(waiter) = queue.state.lock().waiter(flow, (rank, serial)) {
                 waiter.waker.clone_from(context.waker());
                 return Poll::Pending;
             }
         } else if !queue.try_spend(cost) {
-            state.serial += 1;
-            let serial = *self.serial.insert(state.serial);
-            state
-                .waiters
-                .insert((start, serial), FairWaiter { cost, waker: context.waker().clone() });
-            return Poll::Pending;
+            let mut state = queue.state.lock();
+            // Permits may have been added before the lock was taken.
+            if !queue.try_spend(cost) {
+                self.serial = Some(state.join(self.claim, context.waker().clone()));
+                return Poll::Pending;
+            }
         }
         self.serial = None;
         Poll::Ready(FairPermit { queue, cost })
@@ -206,9 +283,9 @@ impl<'a> Future for AcquirePermits<'a> {
 impl Drop for AcquirePermits<'_> {
     fn drop(&mut self) {
         let Some(serial) = self.serial else { return };
-        let waiter = self.queue.state.lock().waiters.remove(&(self.start, serial));
+        let waiter = self.queue.state.lock().leave(self.claim.flow, (self.claim.rank, serial));
         if waiter.is_none() {
-            self.queue.release(self.cost);
+            self.queue.release(self.claim.cost);
         }
     }
 }
@@ -233,7 +310,7 @@ mod tests {
         };
         let mut waiting = FuturesUnordered::from_iter(waiters.iter().map(wait));
         assert!(waiting.next().now_or_never().is_none());
-        queue.refill(1);
+        queue.refill(1, 1);
         futures::executor::block_on(waiting.collect())
     }
 
@@ -246,6 +323,23 @@ mod tests {
     fn tenants_get_equal_cost_and_not_equally_many_requests() {
         let waiters = [(1, 3), (1, 3), (2, 1), (2, 1), (2, 1), (2, 1)];
         assert_eq!(order_of_service(&waiters), [1, 2, 2, 2, 1, 2]);
+    }
+
+    #[test]
+    fn a_tenants_flows_share_its_part_by_their_weights() {
+        let queue = FairQueue::new(0);
+        let heavy = Flow { class: 1, weight: 3, ..flow(1) };
+        let flows = [flow(1), heavy, flow(2)];
+        let wait = async |flow: Flow| {
+            drop(queue.acquire(flow, 12).await);
+            flow
+        };
+        let mut waiting = FuturesUnordered::from_iter(flows.repeat(100).into_iter().map(wait));
+        assert!(waiting.next().now_or_never().is_none());
+        queue.refill(1, 1);
+        let served: Vec<_> = futures::executor::block_on(waiting.take(80).collect());
+        let count = |flow| served.iter().filter(|it| **it == flow).count();
+        assert_eq!(flows.map(count), [10, 30, 40]);
     }
 
     #[test]

@@ -7,16 +7,16 @@
 //! [`FairQueue`]. There its delay can be predicted, and a request whose client has gone is dropped
 //! before it costs anything.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::{Host, Task, ThreadPool, yield_now};
+use freshet_host::{Host, Instant, Task, ThreadPool, yield_now};
+use futures::future::select;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 
 use crate::timing::SERVICE_RATE_WINDOW;
-use crate::{FairQueue, Flow, Patience, QueuePlace, Tenant};
+use crate::{Claim, FairQueue, Flow, Patience, Tenant};
 
 /// Estimates of CPU time in microseconds. Only their proportions need be right.
 pub mod cost {
@@ -41,42 +41,95 @@ pub mod cost {
     }
 
     /// Checking, copying, compressing and uploading a body of `bytes`, and later compacting it.
-    pub fn of_storing(bytes: usize) -> u32 {
+    pub const fn of_storing(bytes: usize) -> u32 {
         (bytes >> 6) as u32
     }
 }
 
-/// The cost of the work that each thread may begin in one round, before other tasks are polled.
+/// The cost of the work that a thread may begin in one round, before other tasks are polled.
 const QUANTUM: u32 = 1000;
+
+/// The backlog that a request over HTTP/1.1 counts as. It may be one of thousands from a client's pool,
+/// and those must not shut out the HTTP/2 connections that send little.
+const SINGLE_REQUEST_BACKLOG: usize = 64;
 
 /// Divides the CPU of the threads that serve requests between tenants.
 pub struct Scheduler {
     inner: Arc<SchedulerInner>,
-    /// For each flow, a limit on how many backlogged connections may be in the queue at once.
-    readers: Mutex<BTreeMap<Flow, Arc<Semaphore>>>,
-    threads: usize,
-    _refiller: Task<()>,
+    _refillers: Vec<Task<()>>,
 }
 
 struct SchedulerInner {
+    host: Host,
     queue: FairQueue,
-    /// The permits of one round, for all threads.
-    round: u32,
-    /// Wakes the task that refills the permits.
+    /// The most permits that are kept ready: a quantum for each thread.
+    capacity: u32,
+    /// Wakes a task that refills the permits.
     running_low: Notify,
     service: Mutex<ServiceRate>,
 }
 
-/// A moving average of how fast each flow is served while the queue has waiters: `cost` in `time`.
+/// The work that one connection has waiting for CPU.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Backlog {
+    /// When the oldest of it arrived.
+    pub since: Instant,
+    /// About how many requests it is.
+    pub requests: usize,
+}
+
+impl Backlog {
+    /// The backlog of a request that waits by itself.
+    pub fn single(since: Instant) -> Self {
+        Self { since, requests: SINGLE_REQUEST_BACKLOG }
+    }
+}
+
+/// The queues among which a tenant's CPU time is divided.
+#[derive(Clone, Copy)]
+enum Discipline {
+    /// First come, first served. That keeps the longest wait short, and a producer's appends in order
+    /// across its connections.
+    OldestFirst,
+    /// The same work by the size of its backlog, so that a connection that sends little passes its
+    /// tenant's flood. Work is served by whichever of the two queues reaches it first.
+    SmallestFirst,
+    /// Batch calls, which are so long that requests behind them would hardly move.
+    LongWork,
+}
+
+impl Discipline {
+    /// Clients that give up have flows of their own, or the backlog of those that wait would shut
+    /// them out.
+    fn flow(self, tenant: Tenant, patience: Patience) -> Flow {
+        let weight = match self {
+            Self::OldestFirst => 6,
+            // Whatever passes lengthens the longest wait.
+            Self::SmallestFirst => 1,
+            Self::LongWork => 4,
+        };
+        Flow { tenant, class: 2 * self as u8 + patience as u8, weight }
+    }
+}
+
+fn rank_by_age(since: Instant) -> u64 {
+    since.0.as_nanos() as u64
+}
+
+/// A moving average of how fast each tenant is served while the queue has waiters: `cost` in `time`.
 struct ServiceRate {
     cost: f32,
     time: Duration,
+    /// When the last round was recorded.
+    recorded_at: Instant,
     /// The time since the last round that left no waiter.
     saturated_for: Duration,
 }
 
 impl ServiceRate {
-    fn record(&mut self, cost: u64, time: Duration) {
+    /// Records a round. The rounds of several threads overlap, and their time counts once.
+    fn record(&mut self, cost: u64, begun: Instant, now: Instant) {
+        let time = now - begun.max(std::mem::replace(&mut self.recorded_at, now));
         // A longer round was a pause of the process, and says nothing of the next round.
         let time = time.min(SERVICE_RATE_WINDOW / 2);
         self.saturated_for += time;
@@ -91,44 +144,35 @@ impl ServiceRate {
     }
 }
 
-/// The flow for a tenant's requests. Clients that give up have a flow of their own, or the backlog
-/// of those that wait would shut them out.
-fn requests_of(tenant: Tenant, patience: Patience) -> Flow {
-    Flow { tenant, class: 2 * patience as u8 }
-}
-
-/// The flow for a tenant's batch calls, which are so long that requests behind them would hardly
-/// move.
-fn long_work_of(tenant: Tenant, patience: Patience) -> Flow {
-    Flow { tenant, class: 2 * patience as u8 + 1 }
-}
-
 impl Scheduler {
     pub(crate) fn new(host: &Host, threads: usize) -> Self {
-        let round = QUANTUM * threads as u32;
-        // Until there is a measurement, the estimates in `cost` are assumed to be exact.
-        let cost = (SERVICE_RATE_WINDOW * threads as u32).as_micros() as f32;
-        let service =
-            ServiceRate { cost, time: SERVICE_RATE_WINDOW, saturated_for: Duration::ZERO }.into();
-        let queue = FairQueue::new(round);
-        let running_low = Notify::new();
-        let inner = Arc::new(SchedulerInner { queue, round, running_low, service });
-        Self {
-            _refiller: host.spawn(ThreadPool::Requests, inner.clone().refill_forever(host.clone())),
-            inner,
-            readers: Mutex::default(),
-            threads,
-        }
+        let capacity = QUANTUM * threads as u32;
+        let service = ServiceRate {
+            // Until there is a measurement, the estimates in `cost` are assumed to be exact.
+            cost: (SERVICE_RATE_WINDOW * threads as u32).as_micros() as f32,
+            time: SERVICE_RATE_WINDOW,
+            recorded_at: Instant::default(),
+            saturated_for: Duration::ZERO,
+        };
+        let inner = Arc::new(SchedulerInner {
+            host: host.clone(),
+            queue: FairQueue::new(capacity),
+            capacity,
+            running_low: Notify::new(),
+            service: service.into(),
+        });
+        let refiller = |_| host.spawn(ThreadPool::Requests, inner.clone().refill_forever());
+        Self { _refillers: (0..threads).map(refiller).collect(), inner }
     }
 
-    /// The predicted time for which a new request would wait for CPU.
+    /// The predicted time for which a new request over HTTP/1.1 would wait for CPU.
     pub fn delay(&self, tenant: Tenant, patience: Patience) -> Duration {
-        self.inner.delay(requests_of(tenant, patience))
+        self.inner.delay(Discipline::OldestFirst.flow(tenant, patience))
     }
 
     /// The predicted time for which new [long work](Self::begin_long_work) would wait for CPU.
     pub fn delay_of_long_work(&self, tenant: Tenant, patience: Patience) -> Duration {
-        self.inner.delay(long_work_of(tenant, patience))
+        self.inner.delay(Discipline::LongWork.flow(tenant, patience))
     }
 
     /// For how long the queue has had waiters without a break.
@@ -136,35 +180,41 @@ impl Scheduler {
         self.inner.service.lock().saturated_for
     }
 
-    /// Waits until a request may use `cost` of CPU time.
+    /// Waits until a request that has just arrived may use `cost` of CPU time.
     pub async fn acquire_cpu(&self, tenant: Tenant, patience: Patience, cost: u32) {
-        self.inner.spend(requests_of(tenant, patience), cost).await;
+        let backlog = Backlog::single(self.inner.host.now());
+        self.acquire_cpu_for(tenant, patience, backlog, cost).await;
     }
 
-    /// Waits until a backlogged connection may be read again, and charges it `cost` for its earlier
-    /// reads.
-    ///
-    /// Only a few such connections of a tenant are in the queue at once, each behind the requests
-    /// that the tenant has queued. So the backlog stays in their sockets, where it costs nothing,
-    /// and the queue stays short for connections that send little.
-    pub async fn acquire_cpu_to_read(&self, tenant: Tenant, patience: Patience, cost: u32) {
-        let flow = requests_of(tenant, patience);
-        let readers_per_thread = match patience {
-            // Enough that the threads are not idle while a client refills its socket.
-            Patience::Waits => 4,
-            // Fewer, because every request that is read must be served before its client gives up.
-            Patience::GivesUp => 1,
+    /// Waits until a client with this backlog may use `cost` of CPU time.
+    pub async fn acquire_cpu_for(
+        &self,
+        tenant: Tenant,
+        patience: Patience,
+        backlog: Backlog,
+        cost: u32,
+    ) {
+        if self.try_acquire_cpu(cost) {
+            return;
+        }
+        let wait = |discipline: Discipline, rank| {
+            let flow = discipline.flow(tenant, patience);
+            self.inner.queue.claim(Claim { flow, rank, cost, remaining_cost: cost.into() })
         };
-        let fresh = || Arc::new(Semaphore::new(readers_per_thread * self.threads));
-        let readers = self.readers.lock().entry(flow).or_insert_with(fresh).clone();
-        let _place = readers.acquire().await;
-        self.inner.spend(flow, cost).await;
+        let by_age = wait(Discipline::OldestFirst, rank_by_age(backlog.since));
+        let by_size = wait(Discipline::SmallestFirst, backlog.requests as u64);
+        select(by_age, by_size).await.factor_first().0.spend();
+        self.inner.refill_if_low();
     }
 
     /// Takes `cost` of CPU time if that needs no wait, and returns whether it did.
     #[must_use]
     pub fn try_acquire_cpu(&self, cost: u32) -> bool {
-        self.inner.try_spend(cost)
+        let is_spent = self.inner.queue.try_spend(cost);
+        if is_spent {
+            self.inner.refill_if_low();
+        }
+        is_spent
     }
 
     /// Takes one place in the queue for long work, which is done in parts so that other tasks can run.
@@ -174,21 +224,24 @@ impl Scheduler {
         patience: Patience,
         total_cost: u32,
     ) -> LongWork<'_> {
-        let place = self.inner.queue.reserve(long_work_of(tenant, patience), total_cost.into());
-        LongWork { inner: &self.inner, place }
+        let flow = Discipline::LongWork.flow(tenant, patience);
+        let rank = rank_by_age(self.inner.host.now());
+        let claim = Claim { flow, rank, cost: 0, remaining_cost: total_cost.into() };
+        LongWork { inner: &self.inner, claim }
     }
 }
 
 /// A place in the scheduler's queue for work that is done in parts, such as a batch call.
 pub struct LongWork<'a> {
     inner: &'a SchedulerInner,
-    place: QueuePlace<'a>,
+    claim: Claim,
 }
 
 impl LongWork<'_> {
     /// Waits until the next part of the work may use `cost` of CPU time.
     pub async fn acquire_cpu(&mut self, cost: u32) {
-        self.place.acquire(cost).await.spend();
+        self.inner.queue.claim(Claim { cost, ..self.claim }).await.spend();
+        self.claim.remaining_cost = self.claim.remaining_cost.saturating_sub(cost.into());
         self.inner.refill_if_low();
     }
 }
@@ -202,23 +255,10 @@ impl SchedulerInner {
         self.service.lock().time_for(backlog)
     }
 
-    async fn spend(&self, flow: Flow, cost: u32) {
-        self.queue.acquire(flow, cost).await.spend();
-        self.refill_if_low();
-    }
-
-    fn try_spend(&self, cost: u32) -> bool {
-        let spent = self.queue.try_spend(cost);
-        if spent {
-            self.refill_if_low();
-        }
-        spent
-    }
-
     /// Whether to begin the next round. That is done when half of the permits are left, so that on
     /// a node with CPU to spare no request waits.
     fn is_low(&self) -> bool {
-        self.queue.available() < i64::from(self.round / 2)
+        self.queue.available() < i64::from(self.capacity / 2)
     }
 
     fn refill_if_low(&self) {
@@ -227,16 +267,19 @@ impl SchedulerInner {
         }
     }
 
-    /// Hands out a round of permits each time that the runtime has polled its other tasks.
-    async fn refill_forever(self: Arc<Self>, host: Host) {
+    /// Hands out a round of permits each time that this task's thread has polled its other tasks.
+    ///
+    /// There is such a task for each thread, because tokio runs a task on the thread that has woken
+    /// it. With one for all of them, a node that had a queue would begin all work on one thread.
+    async fn refill_forever(self: Arc<Self>) {
         loop {
             while !self.is_low() {
                 self.running_low.notified().await;
             }
-            let begun = host.now();
+            let begun = self.host.now();
             yield_now().await;
-            match self.queue.refill(self.round) {
-                Some(served) => self.service.lock().record(served, host.now() - begun),
+            match self.queue.refill(QUANTUM, self.capacity) {
+                Some(served) => self.service.lock().record(served, begun, self.host.now()),
                 None => self.service.lock().saturated_for = Duration::ZERO,
             }
         }

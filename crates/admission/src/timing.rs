@@ -6,9 +6,13 @@ use std::time::Duration;
 /// within which a request is promised an answer is left for making it durable.
 pub const PATIENT_MAX_WAIT: Duration = Duration::from_secs(8);
 
-/// How long the request of a client that gives up may queue. Such a client times out within a few
-/// seconds, and work that ends after its timeout is wasted.
+/// How long the request of a client that gives up may queue for memory. Such a client times out
+/// within a few seconds, and work that ends after its timeout is wasted.
 pub const IMPATIENT_MAX_WAIT: Duration = Duration::from_millis(500);
+
+/// The same for CPU. It outlasts the queue that follows a failover, where a refusal would add seconds
+/// to the outage.
+pub const IMPATIENT_MAX_CPU_WAIT: Duration = Duration::from_millis(1500);
 
 /// The least `Retry-After`, in seconds. Every refusal by a stream's owner gives this one.
 pub const MIN_RETRY_AFTER_S: u32 = 1;

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_admission::Patience::{self, GivesUp, Waits};
-use freshet_admission::{Admission, ClientMemory, Tenant};
+use freshet_admission::{Admission, Backlog, ClientMemory, Tenant};
 use freshet_host::{Host, RealMachine};
+use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, advance};
 use tokio_util::task::AbortOnDropHandle;
@@ -35,7 +36,7 @@ async fn offer(
     for round in 0..rounds {
         tokio::time::sleep_until(start + ROUND * round).await;
         for _ in 0..per_round {
-            if node.scheduler.delay(tenant, patience) > patience.longest_wait() {
+            if patience.refusal_for_cpu(node.scheduler.delay(tenant, patience)).is_some() {
                 outcome.refused += 1;
                 continue;
             }
@@ -65,7 +66,7 @@ fn start() -> (Arc<Admission>, AbortOnDropHandle<()>) {
 
 #[tokio::test(start_paused = true)]
 async fn a_burst_is_queued_for_most_of_its_clients_patience() {
-    for (patience, rounds, wait_ms) in [(GivesUp, 100, 350), (Waits, 1600, 5600)] {
+    for (patience, rounds, wait_ms) in [(GivesUp, 300, 1050), (Waits, 1600, 5600)] {
         let (node, _clock) = start();
         let burst = offer(&node, (1, patience), 50, rounds).await;
         assert_eq!(burst.refused, 0);
@@ -79,7 +80,7 @@ async fn lasting_overload_is_refused_at_once_and_only_to_the_tenant_that_brings_
     let (flood, trickle) =
         tokio::join!(offer(&node, (1, GivesUp), 30, 6000), offer(&node, (2, GivesUp), 1, 6000));
     assert!(flood.waits.len() > 9 * 6000, "only {} were served", flood.waits.len());
-    assert!(flood.waits.iter().all(|wait| *wait < GivesUp.longest_wait() * 5 / 4));
+    assert!(flood.waits.iter().all(|wait| *wait < Duration::from_millis(1500) * 5 / 4));
     assert_eq!(trickle.refused, 0);
     assert!(trickle.waits.iter().all(|wait| *wait <= 3 * ROUND));
 }
@@ -100,4 +101,22 @@ async fn requests_whose_clients_have_gone_take_no_cpu_from_those_behind_them() {
     let abandoned = tokio::time::timeout(10 * ROUND, offer(&node, (1, Waits), 10_000, 1)).await;
     assert!(abandoned.is_err());
     assert!(offer(&node, (1, Waits), 1, 1).await.waits[0] <= 3 * ROUND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_with_few_requests_passes_its_tenants_flood_which_goes_oldest_first() {
+    let (node, _clock) = start();
+    let wait = async |(since_ms, requests): (u64, usize)| {
+        let since = freshet_host::Instant(Duration::from_millis(since_ms));
+        let backlog = Backlog { since, requests };
+        node.scheduler.acquire_cpu_for(Tenant::DEFAULT, Waits, backlog, 10 * COST).await;
+        since_ms
+    };
+    assert!(node.scheduler.try_acquire_cpu(10 * COST));
+    let flood = (0..6).rev().map(|since_ms| (since_ms, 1000 + since_ms as usize));
+    let waiting = FuturesUnordered::from_iter(flood.chain([(99, 10)]).map(wait));
+    let mut order = waiting.collect::<Vec<_>>().await;
+    assert!(order[..2].contains(&99), "{order:?}");
+    order.retain(|&since_ms| since_ms != 99);
+    assert_eq!(order, [0, 1, 2, 3, 4, 5]);
 }

@@ -88,9 +88,9 @@ pub const PATIENT_FROM_S: u64 = 10;
 /// again.
 pub const IMPATIENT_FOR: Duration = Duration::from_secs(60);
 
-/// How long a backlogged HTTP/2 connection is read once the scheduler has chosen it. It leaves the
-/// client time to refill the socket from its own queue.
-pub const READ_BURST: Duration = Duration::from_millis(100);
+/// The least time between two reads of a socket whose connection waits for CPU. Requests that come
+/// within it are parsed together, and may be served in any order across connections.
+pub const RECEIVE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How long a new tail waits for memory. Only an eviction can free any for it, and an eviction
 /// takes less than this.

@@ -13,8 +13,9 @@ use crate::timing::relay::{CALL_DEADLINE, MIN_CALL_TIME};
 /// The priority of work that nobody waits for, such as expiring streams.
 pub(crate) const BACKGROUND: Priority = Priority::fraction(1, 14);
 /// The priority of a call that may wait long and then fail, such as an append that has arrived out of
-/// order. It must leave room for calls that will succeed.
-pub(crate) const SPECULATIVE: Priority = Priority::fraction(2, 7);
+/// order. It must leave room for calls that will succeed. It must also leave room in the relay's memory
+/// for requests, where each takes three times as much, or the missing append could not be read.
+pub(crate) const SPECULATIVE: Priority = Priority::fraction(1, 7);
 /// The priority of large calls and answers.
 pub(crate) const NORMAL: Priority = Priority::fraction(4, 7);
 /// Up to this size, a call or an answer gets memory before larger ones, so that long reads and

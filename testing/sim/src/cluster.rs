@@ -53,7 +53,7 @@ impl Server {
         let (host, scheduler) = (self.node.host(), &self.node.admission().scheduler);
         let Self { patience, .. } = self;
         let requester = Requester { tenant: Tenant::DEFAULT, patience, arrived: Some(host.now()) };
-        if scheduler.delay(requester.tenant, patience) > patience.longest_wait() {
+        if patience.refusal_for_cpu(scheduler.delay(requester.tenant, patience)).is_some() {
             host.detach(async { cpu::charge(cpu::cost::REFUSAL) });
             return Err(Refusal::Overloaded(Shortage::Cpu));
         }

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_admission::{
-    Admission, ClientPool, LongWork, MemoryPermit, Patience, Priority, Tenant,
+    Admission, Backlog, ClientPool, LongWork, MemoryPermit, Patience, Priority, Tenant, cost,
 };
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_node::Requester;
@@ -19,6 +19,7 @@ use super::evictable::Eviction;
 use super::executor::ResetHandle;
 use super::metering::RequestMeter;
 use super::priority::{self, SMALL_BODY_BYTES};
+use super::receive_queue::PIECE_BYTES;
 use super::state::{ConnectionState, OpenRequest};
 use crate::error::ApiError;
 use crate::tenancy::AccountConnection;
@@ -30,6 +31,8 @@ const REQUEST_BYTES: usize = 3 << 10;
 pub(super) const PREPAID_BYTES: usize = 1 << 10;
 /// The memory that a request is charged for each stream that it tails.
 const TAIL_BYTES: usize = 4 << 10;
+/// The most CPU time that a request over HTTP/2 may use before its connection has paid for it.
+const MAX_COST_ON_CREDIT: u32 = cost::REQUEST + cost::of_storing(PIECE_BYTES);
 
 pub(super) const NO_MEMORY: Refusal = Refusal::Overloaded(Shortage::Memory);
 
@@ -63,33 +66,32 @@ struct RequestMemory {
 }
 
 impl RequestContext {
-    /// Admits a request, unless its predicted wait for CPU is longer than its client's patience. In
-    /// that case it returns the request, with its `Retry-After` in seconds.
+    /// Admits a request, unless its client gives up and the wait for CPU is too long for it. In that
+    /// case it returns the request, with its `Retry-After` in seconds.
     pub(super) fn admit(
         open: OpenRequest,
         tenant: Tenant,
         declared: Option<Patience>,
         reset: impl FnOnce() -> Option<ResetHandle>,
     ) -> Result<Arc<Self>, (OpenRequest, u32)> {
-        let connection = &open.connection;
-        let is_alone = open.is_alone;
-        let patience = declared.unwrap_or(if is_alone { Patience::Waits } else { open.patience });
-        let delay = || connection.admission.scheduler.delay(tenant, patience);
-        let wait = match patience {
-            // A request that is alone on its connection always waits. Its client sends no more
-            // meanwhile, which is all the backpressure that there can be.
-            Patience::Waits if is_alone => Duration::ZERO,
-            Patience::Waits => delay(),
-            Patience::GivesUp => open.unread_for + delay(),
-        };
-        if wait > patience.longest_wait() {
-            return Err((open, patience.retry_after_s(wait)));
+        let shown = if open.is_alone { Patience::Waits } else { open.patience };
+        let patience = declared.unwrap_or(shown);
+        let reset = reset();
+        if patience == Patience::GivesUp {
+            // Over HTTP/2 the wait is over by now, and over HTTP/1.1 it is still to come.
+            let wait = match reset {
+                Some(_) => open.unread_for,
+                None => open.connection.admission.scheduler.delay(tenant, patience),
+            };
+            if let Some(retry_after_s) = patience.refusal_for_cpu(wait) {
+                return Err((open, retry_after_s));
+            }
         }
         let requester = Requester { tenant, patience, arrived: Some(open.connection.now()) };
         let context = Self {
             open,
             requester,
-            reset: reset(),
+            reset,
             memory: Mutex::default(),
             has_prepaid_chunk: false.into(),
             meter: OnceLock::new(),
@@ -155,8 +157,26 @@ impl RequestContext {
     }
 
     /// Waits until the tenant may use this much [CPU time](freshet_admission::cost).
-    pub fn acquire_cpu(&self, cost: u32) -> impl Future<Output = ()> {
-        self.admission().scheduler.acquire_cpu(self.requester.tenant, self.requester.patience, cost)
+    ///
+    /// Over HTTP/2 the connection waits instead, before its next read. So its requests begin in
+    /// their order, and while they are in the CPU's caches.
+    pub async fn acquire_cpu(&self, cost: u32) {
+        let debt = &self.connection().cpu_debt;
+        if self.is_multiplexed() && cost <= MAX_COST_ON_CREDIT {
+            debt.fetch_add(cost, Relaxed);
+            return;
+        }
+        // The request pays for its connection too, which would otherwise wait a second time.
+        let cost = cost + debt.swap(0, Relaxed);
+        let scheduler = &self.admission().scheduler;
+        if !scheduler.try_acquire_cpu(cost) {
+            let Requester { tenant, patience, arrived } = self.requester;
+            let parsed = arrived.unwrap_or_else(|| self.connection().now());
+            let since = freshet_host::Instant(parsed.0.saturating_sub(self.open.unread_for));
+            let backlog = Backlog::single(since);
+            // Boxed, so that a request that does not wait carries no room for it.
+            Box::pin(scheduler.acquire_cpu_for(tenant, patience, backlog, cost)).await;
+        }
     }
 
     /// Queues work that takes its CPU time in parts. Such work has a queue of its own, so the

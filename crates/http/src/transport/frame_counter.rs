@@ -14,8 +14,11 @@ use crate::timing::IMPATIENT_FOR;
 /// The first bytes that every HTTP/2 client sends.
 pub(super) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const HEADER_BYTES: usize = 9;
+const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
+/// The flag on the last frame of a request.
+const END_STREAM: u8 = 1;
 
 /// A client counts as one that gives up if it cancels more than one request in this many. A
 /// gateway's users close their tabs far less often than that.
@@ -27,6 +30,13 @@ const CANCELLATIONS: i64 = 8;
 /// the limit on open streams.
 const MAX_RAPID_RESETS: i64 = 5_000;
 
+/// How many requests begin in the bytes of one read, and how many end there.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RequestCounts {
+    pub begun: usize,
+    pub ended: usize,
+}
+
 #[derive(Default)]
 pub(super) struct FrameCounter {
     /// `None` until the first bytes have shown which protocol this is.
@@ -34,7 +44,6 @@ pub(super) struct FrameCounter {
     /// The part of the next frame's header that has been read.
     header: Vec<u8>,
     payload_left: usize,
-    new_requests: u32,
     /// A leaky bucket: each cancellation adds [`REQUESTS_PER_CANCELLATION`], and each request takes
     /// 1 away.
     cancellations: i64,
@@ -49,7 +58,8 @@ impl FrameCounter {
     }
 
     /// Counts the frames in the bytes of one read from the socket.
-    pub fn count(&mut self, mut bytes: &[u8]) {
+    pub fn count(&mut self, mut bytes: &[u8]) -> RequestCounts {
+        let mut counts = RequestCounts::default();
         let mut first_new_stream = u32::MAX;
         while !bytes.is_empty() && self.is_http2 != Some(false) {
             let skipped = self.payload_left.min(bytes.len());
@@ -59,24 +69,29 @@ impl FrameCounter {
             bytes = &bytes[skipped + wanted..];
             if let Ok(header) = self.header[..].try_into() {
                 self.header.clear();
-                self.count_frame(header, &mut first_new_stream);
+                self.count_frame(header, &mut first_new_stream, &mut counts);
             }
         }
+        counts
     }
 
-    fn count_frame(&mut self, header: [u8; HEADER_BYTES], first_new_stream: &mut u32) {
+    fn count_frame(
+        &mut self,
+        header: [u8; HEADER_BYTES],
+        first_new_stream: &mut u32,
+        counts: &mut RequestCounts,
+    ) {
         if self.is_http2.is_none() {
             self.is_http2 = Some(PREFACE.starts_with(&header));
             self.payload_left = PREFACE.len() - HEADER_BYTES;
             return;
         }
-        let [l1, l2, l3, kind, _flags, stream @ ..] = header;
+        let [l1, l2, l3, kind, flags, stream @ ..] = header;
         let stream = u32::from_be_bytes(stream);
         self.payload_left = u32::from_be_bytes([0, l1, l2, l3]) as usize;
         match kind {
             HEADERS => {
                 *first_new_stream = stream.min(*first_new_stream);
-                self.new_requests += 1;
                 self.cancellations -= 1;
                 self.rapid_resets = (self.rapid_resets - 1).max(0);
             }
@@ -86,11 +101,8 @@ impl FrameCounter {
             }
             _ => {}
         }
-    }
-
-    /// The number of requests that have begun since the last call.
-    pub fn take_new_requests(&mut self) -> u32 {
-        std::mem::take(&mut self.new_requests)
+        counts.begun += usize::from(kind == HEADERS);
+        counts.ended += usize::from(matches!(kind, HEADERS | DATA) && flags & END_STREAM != 0);
     }
 
     /// Records how long the connection has waited to be read. A client that cancels only after
@@ -139,7 +151,7 @@ mod tests {
         for stream in 1..=1000 {
             let cancels = stream % every == 0;
             let reset = if cancels { frame(RST_STREAM, stream) } else { Vec::new() };
-            [frame(HEADERS, stream), reset].concat().chunks(5).for_each(|it| counter.count(it));
+            [frame(HEADERS, stream), reset].concat().chunks(5).for_each(|it| _ = counter.count(it));
             patience = counter.patience(usize::from(cancels && are_tails), Instant::default);
         }
         assert!(!counter.is_rapid_reset_attack());

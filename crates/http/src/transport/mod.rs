@@ -17,6 +17,7 @@ mod http2;
 mod listener;
 mod metering;
 mod priority;
+mod receive_queue;
 mod request;
 mod socket;
 mod state;

@@ -27,6 +27,8 @@ pub(super) const MORE_REQUESTS: Priority = Priority::fraction(7, 8);
 pub(super) const READ_AHEAD: Priority = Priority::fraction(1, 2);
 /// The body of a 401, which only explains it.
 pub(super) const UNAUTHORIZED_BODY: Priority = Priority::fraction(1, 16);
+/// The unparsed bytes of a connection that waits for CPU, which could stay in its socket as well.
+pub(super) const RECEIVE_QUEUE: Priority = Priority::fraction(1, 2);
 const SMALL_BODY: Priority = Priority::fraction(15, 16);
 const MEDIUM_BODY: Priority = Priority::fraction(7, 8);
 const LARGE_BODY: Priority = Priority::fraction(3, 4).bulky();

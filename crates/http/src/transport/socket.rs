@@ -12,32 +12,24 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_admission::{Admission, Holder, Patience, Tenant, cost};
-use freshet_host::Instant;
+use freshet_admission::{Admission, Backlog, Holder, Patience, Tenant, cost};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::frame_counter::{FrameCounter, PREFACE};
 use super::priority::MORE_REQUESTS;
+use super::receive_queue::{PIECE_BYTES, ReceiveQueue};
 use super::state::ConnectionState;
-use crate::timing::READ_BURST;
 
-/// The bytes that are read in one poll of a connection. Without a limit, h2 would parse all that
-/// the socket has into uncounted memory before the first of those requests was admitted.
-const READ_PER_POLL_BYTES: usize = 16 << 10;
 /// The bytes that are read in one poll until a valid token has come. A connection pays for its
 /// reads afterwards, and an evicted one never does. So without this limit, each of a flood of new
 /// connections would get a thousand requests parsed for free.
 const ANONYMOUS_READ_BYTES: usize = 512;
-/// The most bytes in one [`ReadBurst`].
-const READ_BURST_BYTES: usize = 2 << 20;
-/// The bytes that are read in one poll during a [`ReadBurst`].
-const LARGE_READ_BYTES: usize = 256 << 10;
-/// A connection counts as backlogged if one poll has brought this many requests.
-const BACKLOGGED_REQUESTS: u32 = 32;
 /// The CPU time that a connection may owe before it has to wait in the scheduler's queue.
-const MAX_CPU_DEBT: u32 = cost::of_reading(READ_PER_POLL_BYTES);
+const MAX_CPU_DEBT: u32 = cost::of_reading(PIECE_BYTES);
+/// The largest backlog that a connection with little debt may begin to parse without waiting.
+const MAX_REQUESTS_ON_CREDIT: usize = 64;
 /// About the memory of the requests that one poll brings.
 const REQUESTS_PER_POLL_BYTES: usize = 256 << 10;
 /// hyper's buffers keep their initial size until the connection reads this much without writing.
@@ -53,26 +45,11 @@ pub(super) struct ThrottledSocket<S> {
     /// Bytes that have been read and accounted for already, with which the next read begins.
     unread: Bytes,
     frames: FrameCounter,
-    waiting: Option<ReadWait>,
-    patience: Patience,
-    burst: Option<ReadBurst>,
+    received: ReceiveQueue,
+    /// The connection's wait for CPU or memory, which gives the backlog that it began with.
+    waiting: Option<BoxFuture<'static, Backlog>>,
     read_since_write_bytes: usize,
     has_written: bool,
-}
-
-/// A connection's wait to be read. It gives the time waited, and a burst if the connection was
-/// backlogged.
-type ReadWait = BoxFuture<'static, (Duration, Option<ReadBurst>)>;
-
-/// A backlogged connection's permission to be read without waiting, for a limited time and number
-/// of bytes.
-///
-/// A burst is meant to empty the connection. Every request then waits for one round of bursts,
-/// however many others its connection brings, and few overtake each other. An empty socket does not
-/// end the burst, since most of the backlog may still be in the client.
-struct ReadBurst {
-    ends: Instant,
-    left_bytes: usize,
 }
 
 impl<S> ThrottledSocket<S> {
@@ -82,9 +59,8 @@ impl<S> ThrottledSocket<S> {
             connection,
             unread: Bytes::new(),
             frames: FrameCounter::default(),
+            received: ReceiveQueue::default(),
             waiting: None,
-            patience: Patience::Waits,
-            burst: None,
             read_since_write_bytes: 0,
             has_written: false,
         }
@@ -95,87 +71,8 @@ impl<S> ThrottledSocket<S> {
         self.unread = [bytes, &self.unread].concat().into();
     }
 
-    /// Resolves when the connection may be read. By now the requests of the last poll have joined
-    /// their queues, so it waits behind them.
-    fn poll_readable(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        let connection = &self.connection;
-        // During a burst, requests take memory without waiting for it. So the burst ends when
-        // memory runs short.
-        let has_memory =
-            || connection.admission.requests.memory().admits(connection.tenant(), MORE_REQUESTS);
-        self.burst.take_if(|burst| {
-            burst.left_bytes == 0 || connection.now() >= burst.ends || !has_memory()
-        });
-        if self.waiting.is_none() && self.burst.is_none() {
-            self.patience = self
-                .frames
-                .patience(connection.cancelled_tails.swap(0, Relaxed), || connection.now());
-            connection.begin_read(self.patience, Duration::ZERO);
-            self.waiting = self.begin_waiting(self.patience);
-        }
-        if let Some(waiting) = &mut self.waiting {
-            let (waited, burst) = ready!(waiting.poll_unpin(context));
-            self.waiting = None;
-            self.burst = burst;
-            self.frames.note_wait(waited);
-            self.connection.begin_read(self.patience, waited);
-        }
-        // Over HTTP/1.1, hyper itself reads no more of a body than its request has asked for.
-        if self.frames.is_http2() && self.connection.is_paused() {
-            Poll::Pending
-        } else {
-            Poll::Ready(())
-        }
-    }
-
-    /// Pays the connection's CPU debt. Returns a wait if the connection may not be read at once.
-    fn begin_waiting(&mut self, patience: Patience) -> Option<ReadWait> {
-        let connection = &self.connection;
-        let tenant = self.connection.tenant();
-        let is_multiplexed = self.frames.is_http2();
-        let is_backlogged =
-            is_multiplexed && self.frames.take_new_requests() >= BACKLOGGED_REQUESTS;
-        // An HTTP/1.1 connection has one request, which waits for its memory by itself.
-        let lacks_memory =
-            is_multiplexed && !connection.admission.requests.admits(tenant, MORE_REQUESTS);
-        let debt = connection.cpu_debt.swap(0, Relaxed);
-        if !is_backlogged && !lacks_memory {
-            if debt == 0 || connection.admission.scheduler.try_acquire_cpu(debt) {
-                return None;
-            } else if debt < MAX_CPU_DEBT {
-                connection.cpu_debt.fetch_add(debt, Relaxed);
-                return None;
-            }
-        }
-        let admission = connection.admission.clone();
-        let pause = connection.pause_reading();
-        let began = connection.now();
-        let waiting = async move {
-            let Admission { scheduler, requests, host, .. } = &*admission;
-            match is_backlogged {
-                true => scheduler.acquire_cpu_to_read(tenant, patience, debt).await,
-                false => scheduler.acquire_cpu(tenant, patience, debt).await,
-            }
-            if is_multiplexed {
-                requests.take_eventually(tenant, REQUESTS_PER_POLL_BYTES, MORE_REQUESTS).await;
-            }
-            drop(pause);
-            let now = host.now();
-            (
-                now - began,
-                is_backlogged
-                    .then_some(ReadBurst { ends: now + READ_BURST, left_bytes: READ_BURST_BYTES }),
-            )
-        };
-        Some(waiting.boxed())
-    }
-
     fn note_read(&mut self, bytes: &[u8]) {
-        self.burst
-            .iter_mut()
-            .for_each(|it| it.left_bytes = it.left_bytes.saturating_sub(bytes.len()));
         self.connection.end_silence();
-        self.frames.count(bytes);
         if self.frames.is_rapid_reset_attack() {
             tracing::debug!(
                 "closing a connection that resets its requests as soon as it sends them"
@@ -232,6 +129,123 @@ impl<S: AsyncRead + Unpin> ThrottledSocket<S> {
         Poll::Ready(Ok(()))
     }
 
+    /// Resolves when the connection has paid its CPU debt and may be read, with the time that it has
+    /// waited for that.
+    fn poll_readable(&mut self, context: &mut Context<'_>) -> Poll<Result<Duration>> {
+        if self.waiting.is_none() {
+            self.waiting = self.begin_waiting(context)?;
+        }
+        let mut waited = Duration::ZERO;
+        if let Some(waiting) = &mut self.waiting {
+            let Poll::Ready(backlog) = waiting.poll_unpin(context) else {
+                self.receive_meanwhile(context)?;
+                return Poll::Pending;
+            };
+            let now = self.connection.now();
+            waited = now - backlog.since;
+            if self.connection.patience() == Patience::GivesUp {
+                self.received.begin_turn(now);
+            }
+            self.waiting = None;
+        }
+        // Over HTTP/1.1, hyper itself reads no more of a body than its request has asked for.
+        if self.frames.is_http2() && self.connection.is_paused() {
+            Poll::Pending
+        } else {
+            Poll::Ready(Ok(waited))
+        }
+    }
+
+    /// Pays the connection's CPU debt. Returns a wait if the connection may not be read at once.
+    fn begin_waiting(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Result<Option<BoxFuture<'static, Backlog>>> {
+        let connection = &self.connection;
+        let tenant = connection.tenant();
+        let cancelled_tails = connection.cancelled_tails.swap(0, Relaxed);
+        let patience = self.frames.patience(cancelled_tails, || connection.now());
+        connection.set_patience(patience);
+        // An HTTP/1.1 connection has one request, which waits for its memory by itself.
+        let is_multiplexed = self.frames.is_http2();
+        let lacks_memory =
+            is_multiplexed && !connection.admission.requests.admits(tenant, MORE_REQUESTS);
+        let debt = connection.cpu_debt.swap(0, Relaxed);
+        if !lacks_memory && connection.admission.scheduler.try_acquire_cpu(debt) {
+            return Ok(None);
+        }
+        self.receive_meanwhile(context)?;
+        let connection = &self.connection;
+        let now = connection.now();
+        let backlog =
+            if is_multiplexed { self.received.backlog(now) } else { Backlog::single(now) };
+        if !lacks_memory && debt < MAX_CPU_DEBT && backlog.requests <= MAX_REQUESTS_ON_CREDIT {
+            connection.cpu_debt.fetch_add(debt, Relaxed);
+            return Ok(None);
+        }
+        let admission = connection.admission.clone();
+        let pause = connection.pause_reading();
+        let waiting = async move {
+            let Admission { scheduler, requests, .. } = &*admission;
+            scheduler.acquire_cpu_for(tenant, patience, backlog, debt).await;
+            if is_multiplexed {
+                requests.take_eventually(tenant, REQUESTS_PER_POLL_BYTES, MORE_REQUESTS).await;
+            }
+            drop(pause);
+            backlog
+        };
+        Ok(Some(waiting.boxed()))
+    }
+
+    /// Queues what arrives while an HTTP/2 connection with a valid token waits.
+    fn receive_meanwhile(&mut self, context: &mut Context<'_>) -> Result<()> {
+        if self.frames.is_http2()
+            && self.connection.tenant() != Tenant::UNAUTHENTICATED
+            && let Poll::Ready(error) = self.received.poll_fill(
+                &mut self.socket,
+                &mut self.frames,
+                &self.connection,
+                context,
+            )
+        {
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    /// Reads the oldest piece of the receive queue, and returns false if there is none. The piece is
+    /// all that this poll reads, so that younger ones do not pass other connections' requests.
+    fn read_queued_piece(&mut self, buffer: &mut ReadBuf<'_>) -> bool {
+        let Some(piece) = self.received.pop() else { return false };
+        self.note_wait(self.connection.now() - piece.arrived);
+        self.note_read(&piece.bytes);
+        self.note_buffered(piece.bytes.len());
+        self.connection.read_in_poll_bytes.store(PIECE_BYTES, Relaxed);
+        self.unread = piece.bytes;
+        self.read_unread(buffer);
+        true
+    }
+
+    /// Charges the connection if these bytes make hyper's buffers grow.
+    fn note_buffered(&mut self, bytes: usize) {
+        self.read_since_write_bytes += bytes;
+        if self.read_since_write_bytes > SMALL_BUFFER_BYTES {
+            self.connection.grow_buffers();
+        }
+    }
+
+    fn read_unread(&mut self, buffer: &mut ReadBuf<'_>) {
+        // Splitting off all of the bytes also lets go of their allocation.
+        let count = self.unread.len().min(buffer.remaining());
+        buffer.put_slice(&self.unread.split_to(count));
+    }
+
+    /// Records how long the bytes of the next read have waited.
+    fn note_wait(&mut self, waited: Duration) {
+        self.frames.note_wait(waited);
+        self.connection.set_unread_for(waited);
+    }
+
     /// Reads as much from the socket as admission control allows.
     fn poll_read_socket(
         &mut self,
@@ -239,13 +253,15 @@ impl<S: AsyncRead + Unpin> ThrottledSocket<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<Result<()>> {
         let is_anonymous = self.connection.tenant() == Tenant::UNAUTHENTICATED;
-        let most_bytes = match &self.burst {
-            _ if is_anonymous => ANONYMOUS_READ_BYTES,
-            Some(_) => LARGE_READ_BYTES,
-            None => READ_PER_POLL_BYTES,
-        };
+        let most_bytes = if is_anonymous { ANONYMOUS_READ_BYTES } else { PIECE_BYTES };
         match self.connection.read_in_poll_bytes.load(Relaxed) {
-            0 => ready!(self.poll_readable(context)),
+            0 => {
+                let waited = ready!(self.poll_readable(context))?;
+                if self.read_queued_piece(buffer) {
+                    return Poll::Ready(Ok(()));
+                }
+                self.note_wait(waited);
+            }
             bytes if bytes < most_bytes => {}
             _ => {
                 context.waker().wake_by_ref();
@@ -259,11 +275,9 @@ impl<S: AsyncRead + Unpin> ThrottledSocket<S> {
             ready!(poll_read_at_most(TRICKLE_BYTES, &mut self.socket, context, buffer))?;
         } else {
             ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-            self.read_since_write_bytes += buffer.filled().len() - before;
-            if self.read_since_write_bytes > SMALL_BUFFER_BYTES {
-                self.connection.grow_buffers();
-            }
+            self.note_buffered(buffer.filled().len() - before);
         }
+        self.frames.count(&buffer.filled()[before..]);
         self.note_read(&buffer.filled()[before..]);
         Poll::Ready(Ok(()))
     }
@@ -278,9 +292,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for ThrottledSocket<S> {
         if self.unread.is_empty() {
             return self.poll_read_socket(context, buffer);
         }
-        // Splitting off all of the bytes also lets go of their allocation.
-        let count = self.unread.len().min(buffer.remaining());
-        buffer.put_slice(&self.unread.split_to(count));
+        self.read_unread(buffer);
         Poll::Ready(Ok(()))
     }
 }

@@ -76,7 +76,7 @@ struct ConnectionInner {
     /// The tenant of the latest request, in whose queues the connection waits to be read.
     tenant: Tenant,
     patience: Patience,
-    /// How long the connection waited before its latest read.
+    /// How long the bytes of the latest read had waited.
     unread_for: Duration,
     /// When the connection was opened, or last had a request with a valid token.
     last_used: Instant,
@@ -151,11 +151,18 @@ impl ConnectionState {
             || !self.admission.connections.admits(self.usage().0, priority::CONNECTION)
     }
 
-    /// Sets the patience and the wait that the requests in the next read will inherit.
-    pub fn begin_read(&self, patience: Patience, unread_for: Duration) {
-        let mut state = self.state.lock();
-        state.patience = patience;
-        state.unread_for = unread_for;
+    pub fn patience(&self) -> Patience {
+        self.state.lock().patience
+    }
+
+    /// Sets the patience that the requests in the next read will inherit.
+    pub fn set_patience(&self, patience: Patience) {
+        self.state.lock().patience = patience;
+    }
+
+    /// Sets how long the requests in the next read have waited.
+    pub fn set_unread_for(&self, unread_for: Duration) {
+        self.state.lock().unread_for = unread_for;
     }
 
     /// Counts a request as open, whether or not it is admitted.
@@ -337,7 +344,7 @@ pub(super) struct OpenRequest {
     pub is_alone: bool,
     /// The patience that the client has shown on this connection.
     pub patience: Patience,
-    /// The longest that the request can have waited in the socket.
+    /// How long the request waited before it was parsed.
     pub unread_for: Duration,
 }
 

@@ -51,9 +51,11 @@ const _: () = assert!(WAL_HEDGE_AFTER.as_millis() < BACKPRESSURE_AFTER_LAG.as_mi
 // Serving calls.
 
 /// How long an out-of-order append waits for its predecessor. It outlasts the retry of a
-/// predecessor that the owner has refused. It does not outlast the longer `Retry-After` of a node that
-/// is far behind: such a node must not hold more appends, and the producer sends them again anyway.
+/// predecessor that the owner has refused.
 pub const REORDER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The most by which a node that is short of CPU lengthens that wait. The append is still answered
+/// before its call's deadline.
+pub(crate) const REORDER_MAX_EXTENSION: Duration = Duration::from_secs(6);
 /// How long an owner works on one list request. No relay waits longer for the answer.
 pub const LIST_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a feed's poll waits for a change. An idle owner renews its watermark this often.

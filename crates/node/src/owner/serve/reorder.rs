@@ -4,15 +4,16 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use freshet_admission::Admission;
 use freshet_core::stream::{Stamp, StreamHead};
 use freshet_core::{StreamId, StreamName};
-use freshet_host::{Host, Instant};
+use freshet_host::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::pending_call::PendingCall;
 use super::producer_cache::ProducerCache;
-use crate::timing::owner::REORDER_TIMEOUT;
+use crate::timing::owner::{REORDER_MAX_EXTENSION, REORDER_TIMEOUT};
 
 const MAX_APPENDS_PER_STREAM: usize = 4096;
 
@@ -100,15 +101,20 @@ impl ReorderDeadlines {
     }
 
     /// Waits for the next deadline to pass, and returns whose it was.
-    pub async fn next_timeout(&self, host: &Host) -> (StreamName, ReorderKey) {
+    ///
+    /// While work queues for this node's CPU, deadlines are later by as long as it has: the missing
+    /// append is then most likely in such a queue, and a refusal would only add a retry to it.
+    pub async fn next_timeout(&self, admission: &Admission) -> (StreamName, ReorderKey) {
+        let Admission { host, scheduler, .. } = admission;
         loop {
             let next = self.queue.lock().pop_front();
             let Some((deadline, name, key)) = next else {
                 self.added.notified().await;
                 continue;
             };
-            if deadline > host.now() {
-                host.sleep(deadline - host.now()).await;
+            let extended = || deadline + scheduler.saturated_for().min(REORDER_MAX_EXTENSION);
+            while extended() > host.now() {
+                host.sleep(extended() - host.now()).await;
             }
             return (name, key);
         }

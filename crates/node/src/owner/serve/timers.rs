@@ -15,7 +15,8 @@ use crate::timing::owner::PRESENCE_POLL_INTERVAL;
 pub(crate) async fn run_reorder_timeouts(server: Arc<StreamServer>) {
     let context = &server.context;
     loop {
-        let (name, append) = server.sequencer.reorder_deadlines.next_timeout(&context.host).await;
+        let (name, append) =
+            server.sequencer.reorder_deadlines.next_timeout(&context.admission).await;
         let hash = context.hash(&name);
         let stripe = &mut *server.streams.lock(hash);
         let stream = stripe.find(&name, context.hasher.key(&name, hash));

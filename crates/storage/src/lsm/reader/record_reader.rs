@@ -100,7 +100,7 @@ impl<'a> RecordReader<'a> {
         if addresses.iter().all(|address| run_reader.has_arrived(address)) {
             return Ok(None);
         }
-        let flow = Flow { tenant: self.tenant, class: is_long(extents).into() };
+        let flow = Flow { tenant: self.tenant, class: is_long(extents).into(), weight: 1 };
         let reservation = run_reader.read_memory.reserve(flow, addresses);
         match run_reader.bucket().host().timeout(timing::READ_MEMORY_WAIT, reservation).await {
             None => Err(ReadError::Unavailable("too many reads are waiting for it".to_owned())),

@@ -1,0 +1,193 @@
+//! The bytes that have come on an HTTP/2 connection while it waits for CPU, with their times of
+//! arrival.
+//!
+//! Left in the kernel they would cost even less, but the node would know neither their age nor their
+//! number. It needs both to serve requests in order across connections, and to refuse only those
+//! whose clients are about to give up. Unparsed, a request takes a tenth of its memory.
+
+use std::collections::VecDeque;
+use std::io::{Error, ErrorKind};
+use std::mem::MaybeUninit;
+use std::ops::RangeInclusive;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use freshet_admission::{Backlog, MemoryPermit};
+use freshet_host::Instant;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::io::{AsyncRead, ReadBuf};
+
+use super::frame_counter::{FrameCounter, RequestCounts};
+use super::priority;
+use super::state::ConnectionState;
+use crate::timing::RECEIVE_INTERVAL;
+
+/// The most bytes of a connection that are parsed in one poll. Without a limit, h2 would parse all
+/// that the socket has into uncounted memory before the first of those requests was admitted.
+pub(super) const PIECE_BYTES: usize = 16 << 10;
+/// The most bytes that one connection may have queued. Any more stay in its socket.
+const MAX_QUEUED_BYTES: usize = 2 << 20;
+/// While more requests than this lack their bodies, the next piece follows at once. Some clients send
+/// thousands of heads before the first body, and each of those takes memory until its body is parsed.
+const MAX_AWAITED_BODIES: usize = 64;
+
+#[derive(Default)]
+pub(super) struct ReceiveQueue {
+    pieces: VecDeque<ReceivedPiece>,
+    bytes: usize,
+    /// About how many requests the pieces have. One whose head and body are in different pieces counts twice.
+    requests: usize,
+    /// The requests whose heads have left the queue, and whose bodies have not.
+    awaited_bodies: usize,
+    /// The times of arrival of the pieces that share the place of the first of them.
+    turn: Option<RangeInclusive<Instant>>,
+    /// Ends when the socket may be read again.
+    pause: Option<BoxFuture<'static, ()>>,
+}
+
+pub(super) struct ReceivedPiece {
+    pub bytes: Bytes,
+    pub arrived: Instant,
+    requests: RequestCounts,
+    _memory: MemoryPermit,
+}
+
+impl ReceiveQueue {
+    /// The connection's backlog, which begins `now` if nothing is queued.
+    pub fn backlog(&self, now: Instant) -> Backlog {
+        let oldest = self.pieces.front().map_or(now, |piece| piece.arrived);
+        Backlog { since: self.place_of(oldest), requests: self.requests }
+    }
+
+    /// The time by which a piece is ranked: its arrival, or the start of its turn.
+    fn place_of(&self, arrived: Instant) -> Instant {
+        let turn = self.turn.as_ref().filter(|turn| turn.contains(&arrived));
+        turn.map_or(arrived, |turn| *turn.start())
+    }
+
+    /// Lets all that is queued by `now` follow the oldest piece without another wait for its place.
+    ///
+    /// This is for a client that gives up. Read strictly in order, its requests would all be too old
+    /// to accept, whereas the last ones of a turn are fresh.
+    pub fn begin_turn(&mut self, now: Instant) {
+        let Some(oldest) = self.pieces.front().map(|piece| piece.arrived) else { return };
+        if !self.turn.as_ref().is_some_and(|turn| turn.contains(&oldest)) {
+            self.turn = Some(oldest..=now);
+        }
+    }
+
+    pub fn pop(&mut self) -> Option<ReceivedPiece> {
+        let Some(piece) = self.pieces.pop_front() else {
+            *self = Self::default();
+            return None;
+        };
+        self.bytes -= piece.bytes.len();
+        let RequestCounts { begun, ended } = piece.requests;
+        self.requests -= begun.max(ended);
+        self.awaited_bodies = (self.awaited_bodies + begun).saturating_sub(ended);
+        if self.awaited_bodies > MAX_AWAITED_BODIES
+            && let Some(next) = self.pieces.front()
+        {
+            let start = self.place_of(piece.arrived);
+            let end = self.turn.as_ref().map_or(next.arrived, |turn| next.arrived.max(*turn.end()));
+            self.turn = Some(start..=end);
+        }
+        Some(piece)
+    }
+
+    /// Moves bytes from the socket to the queue, as far as there is memory. Resolves only if the
+    /// client has gone, whose queued requests then cost nothing.
+    pub fn poll_fill(
+        &mut self,
+        socket: &mut (impl AsyncRead + Unpin),
+        counter: &mut FrameCounter,
+        connection: &ConnectionState,
+        context: &mut Context<'_>,
+    ) -> Poll<Error> {
+        loop {
+            if let Some(pause) = &mut self.pause {
+                ready!(pause.poll_unpin(context));
+                self.pause = None;
+            }
+            let bytes_before = self.bytes;
+            match self.poll_read_pieces(socket, counter, connection, context) {
+                Poll::Ready(Err(error)) => return Poll::Ready(error),
+                Poll::Pending if self.bytes == bytes_before => return Poll::Pending,
+                _ => self.pause = Some(connection.admission.host.sleep(RECEIVE_INTERVAL)),
+            }
+        }
+    }
+
+    /// Reads until the socket is empty, or resolves when there is no room for more.
+    fn poll_read_pieces(
+        &mut self,
+        socket: &mut (impl AsyncRead + Unpin),
+        counter: &mut FrameCounter,
+        connection: &ConnectionState,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<(), Error>> {
+        let pool = &connection.admission.uploads;
+        let tenant = connection.tenant();
+        while self.bytes < MAX_QUEUED_BYTES && pool.admits(tenant, priority::RECEIVE_QUEUE) {
+            let mut space = [MaybeUninit::uninit(); PIECE_BYTES];
+            let mut buffer = ReadBuf::uninit(&mut space);
+            ready!(Pin::new(&mut *socket).poll_read(context, &mut buffer))?;
+            let bytes = Bytes::copy_from_slice(buffer.filled());
+            if bytes.is_empty() {
+                return Poll::Ready(Err(ErrorKind::UnexpectedEof.into()));
+            }
+            let requests = counter.count(&bytes);
+            self.bytes += bytes.len();
+            self.requests += requests.begun.max(requests.ended);
+            let _memory = pool.memory().charge(tenant, size_of::<ReceivedPiece>() + bytes.len());
+            let arrived = connection.now();
+            self.pieces.push_back(ReceivedPiece { bytes, arrived, requests, _memory });
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use freshet_admission::{MemoryPool, Tenant};
+
+    use super::*;
+
+    /// The places, in seconds, of pieces that arrive a second apart with these counts of requests.
+    fn places(counts: &[(usize, usize)], takes_turn: bool) -> Vec<u64> {
+        let at = |second| Instant(Duration::from_secs(second));
+        let mut queue = ReceiveQueue::default();
+        for (&(begun, ended), second) in counts.iter().zip(0..) {
+            queue.requests += begun.max(ended);
+            queue.pieces.push_back(ReceivedPiece {
+                bytes: Bytes::new(),
+                arrived: at(second),
+                requests: RequestCounts { begun, ended },
+                _memory: MemoryPool::new(0).charge(Tenant::DEFAULT, 0),
+            });
+        }
+        if takes_turn {
+            queue.begin_turn(at(2));
+        }
+        let next = || {
+            let place = queue.backlog(at(99)).since.0.as_secs();
+            queue.pop().map(|_| place)
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    #[test]
+    fn pieces_wait_by_their_own_age_unless_they_are_in_a_turn() {
+        assert_eq!(places(&[(50, 50); 4], false), [0, 1, 2, 3]);
+        assert_eq!(places(&[(50, 50); 4], true), [0, 0, 0, 3]);
+    }
+
+    #[test]
+    fn bodies_keep_the_place_of_the_many_heads_that_wait_for_them() {
+        assert_eq!(places(&[(900, 0), (0, 450), (0, 450), (9, 9)], false), [0, 0, 0, 3]);
+    }
+}
