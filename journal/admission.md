@@ -18,7 +18,7 @@ tails stopped every new connection.
 - **A pool evicts** what its heaviest tenant has left idle.
 
 The scheduler and the pools are in `crates/admission`, and the simulation runs the same scheduler. The lobby, both tables of
-refused streams, the retry schedule and the simulation's own gate are gone. It is **not fewer lines,** as it was meant to be:
+refused streams, the retry schedule and the simulation's own gate are gone. It is **not fewer lines,** as it was meant to be, and the [receive queue](#oldest-first-across-connections) has added 350 to these:
 `crates/admission/src` and `crates/http/src/transport` had 1,945 without their tests, and have about 2,950. Waiting needs
 eviction, and telling the kinds of client apart needs a count of HTTP/2 frames.
 
@@ -163,3 +163,35 @@ Each run had a machine of 8 cores to itself. No healthy node was sealed, and no 
 Three runs of the mix did not finish reading back in their 45 s, so not all of their records were checked. Six more were given 150 s, as a
 diagnosis. They read everything back right, in 38 to 71 s. Letting [cold reads share their memory](many-cold-reads.md) had been our best guess
 at the refusals, and did not end them. `resize` may have got worse: one run of each cannot tell.
+
+### With oldest first
+
+Each run had a virtual machine of 8 cores, which lost 1 to 8% of its CPU to its host on average, and up to 30% for a minute. The build had a few
+counters added. There was time for fewer than three runs of each. No healthy node was sealed, and no record that was read was wrong.
+
+| `freshet-lab chaos` | Each run | Target |
+|---|---|---|
+| `bursts --clients stock`: longest unavailable | **24 and 39 s** | 10 s |
+| The same: requests refused | 0 and **500** | none |
+| `bursts`, the mix: longest unavailable, of impatient clients | **32 and 64 s** | 10 s |
+| The same: stock requests refused | 0 and **127** | none |
+| `bursts --clients impatient`: longest unavailable | 8.0 and **57 s** | 10 s |
+| The same: accepted over capacity | 0.60 and **0.40** | 0.5 |
+| The same: offered over capacity, at 3x and 2x | **1.95 and 1.71; 1.73 and 1.53** | 2.7 and 1.8 |
+| `bursts --clients batching`; `overload` | pass | |
+| `failure-at-peak --variant busy` | **4.8 and 8.2 s** | 4 s |
+| `nearly-full`: longest unavailable | 6.0 and **10.4 s** | 10 s |
+| The same: latency back to normal, at worst | **12 s, and not at all** | 10 s |
+
+So the new order ended the [collapse below capacity](benchmark-runs.md#the-highest-throughput-fell), and helped `nearly-full`. It did not cure
+`bursts`, and with impatient clients its worse run is worse than any of the turns. Three runs of `bursts` did not read back in their 45 s.
+
+- **`stock` is Little's law.** The excess keeps 200,000 requests outstanding, and the ordinary clients some 60,000 more. At 50,000 a second
+  that is 5 s on average, and we measured 8 to 10 s on the slower of the two nodes. Past 8 s, overtaking appends get 409, and a stream needs
+  two or three such waits. The profile is flat: no function but `memmove` has over 3.3%.
+- **Latency cannot be normal 10 s after that minute,** unless the ordinary clients were spared. A stock stream has five appends in flight, so it
+  works off its own backlog at about 13 a second, and the busiest have a thousand.
+- **Impatient clients cannot offer three times the capacity.** The excess has one request for each of its streams, and a node learns that a client
+  gives up only after the first timeouts, 3 s into the 5. In the long burst, requests that have been cancelled fill the receive queues, for up to 15 s,
+  and must still be parsed, because HPACK has state.
+- **`busy`** has its shards adopted after 2.3 to 3 s. Loading 15,000 cold streams takes the survivors another second, which leaves nothing of the 4.
