@@ -32,7 +32,14 @@ year's shards have 6 runs where a real one has 26. So its latencies show what gr
 
 ## What the old policy did
 
-In the twelfth month it wrote 16 bytes for each one appended.
+| | Month 1 | Month 12 |
+|---|---|---|
+| Write amplification | 11.6 | **16.2** |
+| Requests | $718 | $794 |
+| In runs | 215 GB | 589 GB |
+| Manifest rows | 14,516 | 36,771 |
+| Runs of a shard | 13 | 13 |
+| A failover; a cold first chunk, p50 and p99 | 766; 214 and 322 ms | 800; 210 and 376 ms |
 
 Three things made up the excess:
 
@@ -74,7 +81,7 @@ from 18 it is two. Third months again:
 
 | Fan-in | A tier ends | Amplification | Requests | Runs of a shard |
 |---|---|---|---|---|
-| 6 | At fixed sizes | 8.20 | $963 | about 14 |
+| 6 | At fixed sizes | 8.20 | $963 | 13 |
 | 12 | At fixed sizes | 6.62 | $1,045 | about 19 |
 | 20 | At fixed sizes | 6.30 | $940 | |
 | 18 | At a run that is twice any newer one | 5.95 | $995 | |
@@ -88,10 +95,38 @@ its bytes to stream objects, so its output often stayed in the tier of its input
 
 **The price is twice as many runs.** A cold load reads a block of each run that knows the stream, a new owner loads each run's index,
 and a cold listing reads every run. Those GETs go in parallel, so the simulation shows no delay, but they cost a busy node CPU after a failover.
-Only the memory was kept level: a compaction's inputs now share their windows, by size.
+That cost has not been measured on a cluster at peak load.
+
+We thought that the memory was kept level, since a compaction's inputs now share their windows by size. But a compaction also holds all that
+its inputs have of one stream, and in a test a node of 256 MiB took 262 and 281 MiB, where it had taken 204 and 210. So a shard with more than a table's
+worth of checkpoints still has a fan-in of 6. The test then took 212, 223 and 231 MiB.
 
 The other way to reach 6 is to rewrite a shard every 16 hours and not every 8, with a fan-in of 12 and about 21 runs. That needs a
 separate scan for expired streams, since finding them and dropping them now take a rewrite each. It was not built.
+
+## The result
+
+![Each figure by month, with the old policy in grey](../docs/a-year-of-history.svg)
+
+| | Month 1 | Month 12 | All months | Goal for month 12 |
+|---|---|---|---|---|
+| Write amplification | 5.93 | **5.70** | 5.62 to 5.93 | 6 |
+| Requests | $874 | **$974** | $874 to $1,016 | $1,000 |
+| Stored, and the part in runs | 6.9 TB, 115 GB | 26.4 TB, 96 GB | | |
+| Manifest rows | 10,135 | 9,074 | | No growth |
+| A writer's filters and indexes | 17.9 MB | 19.7 MB | | No growth |
+| The longest that a record was dead | 9.0 h | 6.5 h | Up to 10.5 h | 24 h |
+| A failover, median | 805 ms | 835 ms | 800 to 878 ms | 1.25 times month 1 |
+| A cold first chunk, p50 | 251 ms | 236 ms | 220 to 260 ms | 1.25 times month 1 |
+| The same, p99 of 128 | 299 ms | 396 ms | 296 to 404 ms | That, and 447 ms |
+| The slowest of eight cold listing pages | 155 ms | 163 ms | Up to 396 ms | 447 ms |
+
+The first chunk's p99 is 1.32 times that of month 1. It is the second slowest of 128 reads, and was 296 ms in month 8, so we take that for noise.
+The median is about 30 ms above the old policy's, since a chunk now comes from more and smaller objects.
+
+The 5.70 are 3.32 for records in runs, 1.06 for directories, 1.24 for stream objects and 0.08 for markers. The directories are nearly all in
+the first two minutes, when a device's head is as large as its one record. Of the $974, stream objects take $720. Neither goal has much room, and
+both depend on the load: with more of its bytes from devices, both would be missed.
 
 ## Failed GETs
 

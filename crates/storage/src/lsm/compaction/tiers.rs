@@ -16,7 +16,7 @@ const LEAST_LOWERED_FAN_IN: usize = 6;
 pub struct Tiers {
     /// This many runs of one tier are compacted.
     pub fan_in: usize,
-    /// A shard with more than this in checkpoints has a [lower fan-in](Self::fan_in_of).
+    /// A shard with more than this in checkpoints has a lower fan-in.
     pub checkpoint_bytes: u64,
     /// All runs below this size are of the lowest tier.
     pub lowest_bytes: u64,
