@@ -128,6 +128,31 @@ The 5.70 are 3.32 for records in runs, 1.06 for directories, 1.24 for stream obj
 the first two minutes, when a device's head is as large as its one record. Of the $974, stream objects take $720. Neither goal has much room, and
 both depend on the load: with more of its bytes from devices, both would be missed.
 
+## The check against real nodes
+
+    freshet-lab bench aged-cluster --streams 72000 --months 1 --day 30s --latency uniform:2-10 -- --memory 2GiB --threads 3
+
+Three real nodes, PostgreSQL and the stand-in store took **52 GB** in streams of their full size. The records compress 3.3 times, and the bucket held
+12.7 GB. One node was killed. All 377 million records that were left were read back and checked, `freshet verify` was clean, and no dead record was
+older than 6 of the 24 compressed hours. The machine was shared, with a load of 40 to 120 on 32 cores, so a day took 37 s.
+
+These are first months without the close-up. All four ran before the newest cohort stayed behind in the runs:
+
+| | Amplification: runs | Stream objects | Their requests | Their number |
+|---|---|---|---|---|
+| `bench aged`, 4,000 streams | 1.86 | 1.15 | $525 | 68 million |
+| The same, 26,000 streams | 1.43 | 1.15 | $543 | 67 million |
+| Real, 26,000 streams, 19 GB, `--memory 1GiB` | 1.16 | 1.06 | $563 | 74 million |
+| Real, 72,000 streams, 52 GB | 1.30 | 1.06 | $586 | 72 million |
+
+So the reduction overstates the bytes, and **understates the requests for stream objects by 7 to 12%**, which is more than the room under $1,000.
+Shrunken objects compress worse. And with more streams an hour's checkpoint is so large that it writes conversations straight into objects, which saves a
+write and costs PUTs; the second row shows a part of that. Days that run late also buy more objects, since the nodes' clock goes on. This checks the reduction of sizes only:
+the real run has hourly checkpoints too, so nothing but the close-up has measured the tiers.
+
+The run of 26,000 streams was meant to last three months, with days of 20 s and a store of 30 to 150 ms. It failed in the second, when the machine's load passed 130:
+a record had been dead for 32 s, where `--reclaim-within` was 20 s. The sweeps of those minutes took ten times as long as usual, so we blame the load, but have not proved it.
+
 ## Failed GETs
 
 A compaction retries each GET for 60 s from its first failure, and its uploads for ever. A test takes the store away for 30 s
