@@ -46,17 +46,20 @@ A commit takes as long as an append, a tenth of each second, and that was the wh
 ## What was measured
 
 All figures are from release builds, one run each unless it says otherwise, on a machine of 32 cores that was shared, with a load
-average of 65 to 130. The store takes 30 to 150 ms. The workers check every record's bytes and order.
+average of 45 to 130. The store takes 30 to 150 ms. The workers check every record's bytes and order.
 
 | `freshet-lab bench feed` | Records/s read | Feed's p99, ms | Tail's | Nodes' CPU s for a million, alone and with all readers |
 |---|---|---|---|---|
 | `--nodes 3 --rate 25000 --streams 20000 --producers 2 --duration 20s -- --threads 2` | 24,997 | 171 | 170 | 23.3, 27.9 |
 | `--nodes 2 --rate 62500 --streams 50000 --producers 2 --workers 2 --away 15s --warm-up 35s --duration 15s -- --threads 4 --memory 2GiB` | 62,487 | 194 | 185 | 13.1, 14.3 |
 | `--nodes 4 --rate 250000 --streams 200000 --producers 8 --workers 8 --duration 20s -- --threads 4 --memory 2GiB` | 235,915 | 4,370 | 4,301 | 7.4, 8.3 |
+| The same, at a load average of about 45 | 249,646 | 670 | 633 | 13.6, 15.6 |
+| The same again | 249,800 | 1,490 | 1,446 | 16.6, 13.5 |
 
 The second is a quarter of the target load on a quarter of its eight writers. Its workers stay away for the first 15 s, and have caught up
 from the runs 20 s later, with 490 records repeated. In the third the machine had no CPU left: the producers themselves got only 237,217
-records/s acknowledged, at a p99 of 4,256 ms, and the feed kept pace with them. The records come through batch calls.
+records/s acknowledged, at a p99 of 4,256 ms, and the feed kept pace with them. In the last two it read the whole target load, and was
+as late as the acknowledgements were (678 and 1,508 ms). That load has not been run on quiet machines. The records come through batch calls.
 
 `bench feed-resume --idle-after 4s --memory 1GiB --streams N -- --threads 2` appends to 1,000 streams and deletes 500. It waits until each shard
 is one run, as after a day at worst, and replaces every node. No day passes: the cost depends on where compaction has put the changes.
