@@ -178,7 +178,10 @@ counters added. There was time for fewer than three runs of each. No healthy nod
 | `bursts --clients impatient`: longest unavailable | 8.0 and **57 s** | 10 s |
 | The same: accepted over capacity | 0.60 and **0.40** | 0.5 |
 | The same: offered over capacity, at 3x and 2x | **1.95 and 1.71; 1.73 and 1.53** | 2.7 and 1.8 |
-| `bursts --clients batching`; `overload` | pass | |
+| `bursts --clients batching`, twice; `overload`, once | pass | |
+| `failure-at-peak --variant third-lost` | 1.6 and 2.2 s | 4 s |
+| h2load on one core, worst goodput over best | 0.82, 0.86 and **0.61**; 0.76 at `fd92cb3` | 0.8 |
+| The same, with 128 connections of 2,000: refused a second | **130, 4,155 and 2,514**; none at `fd92cb3` | none |
 | `failure-at-peak --variant busy` | **4.8 and 8.2 s** | 4 s |
 | `nearly-full`: longest unavailable | 6.0 and **10.4 s** | 10 s |
 | The same: latency back to normal, at worst | **12 s, and not at all** | 10 s |
@@ -195,3 +198,6 @@ So the new order ended the [collapse below capacity](benchmark-runs.md#the-highe
   gives up only after the first timeouts, 3 s into the 5. In the long burst, requests that have been cancelled fill the receive queues, for up to 15 s,
   and must still be parsed, because HPACK has state.
 - **`busy`** has its shards adopted after 2.3 to 3 s. Loading 15,000 cold streams takes the survivors another second, which leaves nothing of the 4.
+- **h2load's refusals are new, and for memory.** It sends thousands of heads before its first body, and each request without a body takes 3 KiB of
+  the pool for uploads. The turns let few connections do that at once, and oldest first lets all. That is by reading, and may not be all of it: serving
+  such connections before all others, and making them wait while that pool is half full, did not end the refusals, and was not kept.
