@@ -72,6 +72,10 @@ streams a shard's directories are so small that they stay in memory, and nothing
 From month to month, failovers vary between 829 and 999 ms in both versions, and the first chunk's p99 between 278 and 411 ms.
 So only the listing has changed here.
 
+Both tables are from before compaction [began to merge 20 runs at a time](a-year-of-history.md), and that entry has the year since.
+`bench cold` then gave 148 and 185 ms for a cold page, 145 and 282 ms for a first chunk, and 922 and 1,144 ms for a failover. All pages
+took 4.7 s cold and 4.4 s warm, in the `sim` profile and at a load of about 100.
+
 ## What still grows
 
 - **With the tables:** an owner holds its shards' manifests, and writes them all into each progress marker. The coordinator's sweep
