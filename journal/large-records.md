@@ -70,6 +70,11 @@ A failover has 260 to 300 MB of WAL to recover. It takes 0.2 s to the seal, 0.55
 with 82 MB of checkpoints in flight, which is what the recovery's memory allows. The adoption takes 0.3 s, and the first small
 appends then wait 0.45 s behind the backlog of large ones.
 
+Later runs, on a machine of 8 cores that the store and the load shared, changed none of this. With `--cores 0` the small appends' p99 was 3.3, 5.3 and 10.3 times
+quiet, and a failover took 2.7, 3.0 and 2.9 s. In the first run their median was 226 ms, which is already over the target for the p99, and recovering 271 MB took 1.7 s.
+Ingest was 411 and 412 MB/s for 25 s, but that measured the stand-in store: half of all busy time went on clearing its new pages, its PUTs took up to
+a second, and the node used 1.4 of its four cores.
+
 **Not built:** separating values from the log, as WiscKey does. A large append would be uploaded first, and decided afterwards, with
 only a reference in the WAL. Batches would stay small enough to carry, which is the only way that we see to the target for small appends.
 It needs a new WAL format, a second kind of object for recovery, collection and rebuilding, and backpressure of its own.

@@ -152,6 +152,28 @@ nobody had a link, so they were sealed only after 5 s.
 What is left of the restart is its backlog. All logs were recovered 4 s after the start, and three quarters of the shards adopted after 5.
 Twenty writers then took until 20 s to work off the appends of the outage, at up to 615,000 a second.
 
+## The backlog after an outage
+
+The samples and logs of that run at `fd92cb3`, and of the [rebuild](rebuild.md#at-full-size) after it, pointed to five causes.
+
+| What they showed | Cause | Now |
+|---|---|---|
+| The Rust clients' backlog came back 5 to 9 s after the others'. | The outage had emptied their retry budget, which then allowed ten calls a second. | Only a retry after a refusal draws on it. |
+| After the loss of a zone, only their streams waited for over 6 s. | A call whose owner was silent tried any other node, and a third of those cost it 2 s more. | It tries a node that has just answered, and queued streams follow a change of owner. |
+| The last quarter of the shards was adopted 3 to 7 s late, by nodes that were loading 10,000 streams a second. | Each load was a task, and an adoption's every step waited behind them all. | Loads have [an executor of their own](noisy-neighbours.md#thousands-of-tasks). |
+| Twenty writers used 1.5 to 1.9 cores for 12 s, and sixty standbys 0.6. | A backlog clears only as fast as its writers have capacity to spare. | A failover spreads shards over four times the writers, not twice. |
+| After the rebuild, 80 nodes took 5 s to join, and six took all the shards. | PostgreSQL compiled our functions with LLVM at each call, since it takes new tables for large ones. And a backup coordinator that joined late took the first three owners for all that there had been. | The functions turn JIT off. The former writers are counted with the free shards too. |
+
+One machine of 8 cores cannot show the fourth, since its nodes share their cores. With
+`many-nodes --nodes 24 --idle-streams-per-node 100000`, the longest that a stream was unavailable, in seconds:
+
+| | `782f011`, one run | Now, the worst of three |
+|---|---|---|
+| `restart-all`, with its 2 s of downtime: batching; impatient; stock | 6.9; 7.2; 7.9 | 6.1; 6.9; 7.7 |
+| `zone-lost` | 4.8; 3.2; 3.1 | 3.4; 3.3; 3.4 |
+
+A stock client backs off for up to 5 s after a broken connection, which no server can shorten. These runs are too light to show what 80 machines gain.
+
 ## Open
 
 - A node counts as behind by its threads, its log and its cold loads. Clients that queue in admission do not count yet.

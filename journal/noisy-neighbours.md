@@ -78,10 +78,53 @@ A connection pays for a read afterwards, and one that is evicted never does. So 
 nothing. With 64 of those, the others' p99 was 9.1 and 6.6 times the quiet one, and 31 and 7 of their requests failed. Until a valid
 token has come, a read now takes 512 bytes (`transport/socket.rs`). The next two runs had 1.4 and 3.8, and no failure.
 
-## What still misses at full size
+Its 401s were never read, and could not be refused, so they overdrew the pool for responses. Everybody's answers then waited for the
+next eviction, which scanned 20,000 of them. A 401 now goes without its body once those hold a sixteenth of the pool. And a connection
+with many requests open and no valid token counts as stalled at once: in its first second, 32 of the bystander's had been evicted for it.
 
-- **Five subjects together** fail 10,000 to 17,000 of the others' requests, and no append is lost. By arithmetic, not by
-  measurement: tails may take 124 MB of a node of 1 GiB, which is 14 MB for each of nine tenants, and each ordinary tenant's 2,000 tails
-  take that much. So the ordinary ones are among the heaviest, and give way. At the small size nothing fails.
-- **Cold loads** make the others' p99 2.3 to 5.2 times the quiet one. We have not looked into why.
-- **Large appends and creates** miss in some runs, and **the crowd without tokens** in all, as above.
+## Five subjects together
+
+They failed 10,000 to 17,000 of the others' requests. Tails may take 124 MB of a node of 1 GiB, and each ordinary tenant's 2,000 tails
+take a ninth of that or more. So the ordinary tenants were the heaviest, and each huge tail of a new subject ended a thousand of theirs.
+
+- One new tail now ends at most 64 requests, unless their tenant holds over a quarter of the pool.
+- With the same exception, only a tail of a stream or two closes a connection. Before that rule, two runs still failed 2 and 3 requests.
+- Only tails of one stream count towards the half of the pool in which such tails go first. Huge tails had used it up.
+- A large body must fit whole, and leave a sixteenth of its pool. Five subjects' stalled uploads had filled that to its last byte.
+- A shard's measured load at most doubles in 10 s, so that a flood of 8 s at one stream does not get its neighbours moved.
+
+## Thousands of tasks
+
+Under a flood of cold loads the profile was flat, but a task that slept for 2 ms woke up to 250 ms late. Each load was a task.
+
+| Others' p99 over quiet, under `--variant cold-loads` | Runs |
+|---|---|
+| A task for each load | 2.3 to 5.2 |
+| Each waits for a second scheduler before every step (`dc6665e`) | 3.8, 2.1, 3.2 |
+| The same, and tokio looks at its global queue before each task, or each third | 3.0, 2.4; 2.3 |
+| **One task for each thread polls them, 64 at a time (kept, `admission/src/executor.rs`)** | 1.12, 1.09, and **3.0** on a machine that then loaded half as many a second |
+
+Timing every poll showed why the scheduler failed. Beyond 256 ready tasks tokio spills into a global queue, and `yield_now` returns
+after 61 polls, not behind that queue. So the scheduler made a hundred rounds while one task waited there, and gave each load its
+permit as it came out. We had guessed first at one long poll, and then at the interval of the global queue.
+
+## At full size
+
+    freshet-lab chaos noisy-neighbour --idle-streams-per-node 300000
+
+Three runs on machines of 8 cores, whose hosts withheld 1, 6 and 10% of the time. **No request of another tenant failed during a flood,**
+but each run missed the p99 of 1.25 times quiet somewhere. The floods that are not listed met it in all three.
+
+| Others' p99 over quiet | 1% withheld | 6% | 10% |
+|---|---|---|---|
+| Five subjects together | 1.11 | **1.54** | **1.35** |
+| Cold loads | **1.42** | 1.14 | 1.07 |
+| A crowd without tokens | 1.24 | 1.25 | 1.19 |
+| Three connections without a token | **1.31** | met | **1.43** |
+| Listings | met | met | **1.70** |
+| A storm of creates | met | met | **just over 1.25** |
+
+Of three runs just before the rule on closing connections, one met every target. In another, one of the bystander's listings got a 503,
+and we do not know why. A flood still takes every idle cycle of a node's one core, so any time that the host withholds comes out of everybody's.
+
+The read-back at the end got 0, 1,934 and **16,161** 503s, and passed by retrying. Letting a read wait 8 s for memory, and not 3, has not ended those.

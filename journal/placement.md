@@ -54,3 +54,23 @@ These are from `chaos failure-at-peak --variant busy` on four nodes, in the 15 s
 Since nodes push back instead of refusing, **half of a node's share, or 1/24,** [does better](failing-at-peak.md#with-the-mix-of-clients-and-backpressure).
 `resize` misses its target of 1.5, shrinking too (2.1). The next step is a shorter move: upload the last checkpoint while
 the log is flushed, and send the hot heads over the peer link.
+
+### What is left of `resize`
+
+Most of a later 28 was the lab's own: it asked all 80 nodes for their lists of shards until they agreed. It now asks one first.
+On 8 cores, `chaos resize --idle-streams-per-node 300000` then gave 2.6 to 4.8 while growing, and 2.4 to 2.7 while shrinking, in five runs.
+
+| A shard is closed for, ms | Median | p90 |
+|---|---|---|
+| The flush of the WAL | 85 | 135 |
+| The last checkpoint and its commit | 135 | 170 |
+| The new owner's reading of the map and the manifests | 15 | 70 |
+| Its marker, and then its look for a later claim | 200 | 270 |
+| In all | 440 | 545 |
+
+- **Shrinking cannot meet 1.5 with moves this long.** Nine tenths of the traffic moves within the 16 s of a drain. A request is late if over
+  150 ms of the move are left, which makes 1.6% of all. Uploading the checkpoint during the flush would leave 1.1%, so it was not built.
+- **Growing is short of CPU there.** The machine is 88% busy, starting 72 processes gives three seconds of 400 to 1,350 ms, and 80 nodes
+  at rest already have up to 1.3 times the quiet p99.
+- **Fetching directories again at the adoption did not help,** in case compactions had replaced them: 3.7 and 4.4, against 4.8 and 2.7 in the
+  run after it. Only 1.5% of the loads had needed a GET.

@@ -99,7 +99,8 @@ of 8 cores. Then every node was restarted. One run each:
 
 The first run chased the old writers, with a node's small budget of memory. Its cluster then began with three writers, and
 [prefetches](many-nodes-at-once.md#with-writers-and-standbys) starved them. In the second, six writers adopted the 128 shards where
-the code seems to want nine or more. We do not know why, and the one with the most was sealed.
+the code seems to want nine or more. The one with the most was sealed.
+[The cause](many-nodes-at-once.md#the-backlog-after-an-outage) was a backup coordinator that joined late.
 
 ## Left
 

@@ -109,6 +109,18 @@ requests, and the lab's impatient ones cancel after 3 s. Until then they queue i
 all of that is accepted. When we made them send `Prefer: wait=3`, the p99 was 0.98 s.
 We first blamed appends that wait 2 s for a refused predecessor. Refusing those made the p99 no better (2.0 s against 1.3, one run each).
 
+Five later runs gave 2.6 to 2.8 s. That target contradicts the rule that a client waits until it shows that it gives up. The store takes 0.55 of the load, so the
+delay passes 2 s just as the judged phase begins, 5 s in, and reaches the client's 3 s some 1.5 s later. Serving the newest first would meet it,
+by making patient clients wait their whole 8 s in every small burst, and was not built.
+
+**A patient append was refused in one run of ten** of `appends_beyond_the_stores_bandwidth_wait_if_their_clients_do`. The first packet
+of a relay's window woke the writer, whose cut made room for the second. So a stream's later append was stored ahead of a refused one,
+which could then not be sent again. The log now goes on refusing for 5 ms, and 0 runs of 300 failed.
+
+**`narrow` was once back to normal only after 12 s,** since carry took 11 s to grow back after its last cut. It now grows with the cube of the
+time, not the square: the first batch comes as late as before, and all four by 9 s. In seven runs on machines of 8 cores, latency was back after
+2 to 7 s, and the p99 while short was 1.59 to 1.87 times a bare PUT's. One run with the square beside them was back after 4 s.
+
 ## A burst on a quiet node
 
 `owner/wal/carry_budget.rs`. At 1 MB/s, one burst of 1 MB beside 20 small appends a second was an outage (finding 18 of

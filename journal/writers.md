@@ -60,7 +60,7 @@ more writers are needed. So ten seconds of backlog on over a third of the writer
 | The demand was read while shards split, when their halves have no load yet | A test's count stuck at 5 of 7. | Such samples are skipped. |
 | Writers were removed only if no half-second sample in two minutes needed them | On 80 machines samples ranged from 305,000 to 364,000 a second. 13 writers stayed for good, at $8,900. | Removal goes by the average. |
 | 16,000 requests a second for each thread | The target load is 317,000 requests, not 250,000: long-polls ask the owner too. Writers used 0.7 to 1.0 of their two cores. | 20,000 |
-| A failed writer's shards went to the other writers, which have links and only a few streams each to load | In the simulation of a lost zone, survivors took half as much again while twenty nodes stood idle. Requests were slow for up to 13 s. | They go to standbys, twice as many as there were writers. Of 12 seeds, none was slow after 6.6 s. |
+| A failed writer's shards went to the other writers, which have links and only a few streams each to load | In the simulation of a lost zone, survivors took half as much again while twenty nodes stood idle. Requests were slow for up to 13 s. | They go to standbys, twice as many as there were writers ([now four times](many-nodes-at-once.md#the-backlog-after-an-outage)). Of 12 seeds, none was slow after 6.6 s. |
 
 The simulation's writers take 160 requests a second. At 200, which is the real default scaled down as its cores are, they are
 saturated, and three seeds of ten had one stray request of over 2 s. Owning is a larger part of a request's cost there than on real nodes.
