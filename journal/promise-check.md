@@ -7,7 +7,7 @@ broken. It has found 23 faults in the server or its documents: [Findings](#findi
 The latest whole run, the 41st, broke no promise, but one drill's control had to be made heavier. No run has found a lost or wrong record: see [Runs](#runs).
 `--only` picks a stage, `--drill` some drills, `--judge` judges a saved record again, and `FRESHET_BIN` names a server that is already built.
 
-Eight stages run at once. In every cluster each of four nodes is behind proxies of its own, and the store
+Eleven stages run at once. In every cluster each of four nodes is behind proxies of its own, and the store
 takes 30-150 ms and fails 1% of PUTs. A cut holds its bytes, and delivers them late.
 
 - **Outages.** About 450 appends and 200 reads a second, and 108 tails (SSE, long-poll, `/v1/tail`). The node with
@@ -37,6 +37,14 @@ takes 30-150 ms and fails 1% of PUTs. A cut holds its bytes, and delivers them l
   runs 5 s later. Two nodes then start afresh, and clients use them beside two old ones. The first time, the old nodes just run on.
   The second time they are paused, and the rebuild goes over an old backup and is killed at three steps. The third time a node has
   just died, and the old nodes' last PUTs arrive once the new ones serve. Four more rebuilds, beside a working cluster, must do nothing.
+- **Feeds.** The churn's faults and splits for three minutes, with tokens and `--tenants`. Seven followers of the change feed hang up at any
+  line, sleep, or start late. Four workers of a group join, leave, vanish and outlast their leases, and exports are killed. Most streams are
+  written once, so that no later change can hide a missed one. Tokens with narrow rights try every kind of request, and others are revoked.
+- **Zones.** The same feeds, with the WAL in three log buckets. One bucket falls silent, resets connections or is emptied, while nodes are killed,
+  paused and cut off. A writer and its recoverer are made to share only one bucket. Backups and erasures run throughout. Last, the database
+  is lost together with every node and a log bucket, and rebuilt.
+- **Blackouts.** The same feeds, through 133 s without the database, in which one writer is killed and another paused. The second is killed as the database
+  returns. Then the database is dropped, every node dies within 28 s, and it is rebuilt.
 - **Drills.** Single nodes on SQLite and a directory, for what needs a special set-up or would ruin a cluster.
 
 Each check says how many cases it judged, and runs twice: on the record, and on a copy doctored to

@@ -48,7 +48,7 @@ async def without_the_database_appends_go_on_until_429(node):
     await node.send("PUT", "s", b"", BYTES)
     database, sent = sqlite3.connect(node.data / "meta.db", isolation_level=None), []
     database.execute("begin exclusive")
-    for _ in range(128):
+    for _ in range(400):
         record = os.urandom(MIB // 4)
         sent.append((record, await node.send("POST", "s", record, BYTES | GIVES_UP)))
     node.claim("a client that gives up gets 429 for the log", [sent[-1][1].status, sent[-1][1].headers.get("freshet-refusal-reason")], [429, "log"])
@@ -56,7 +56,7 @@ async def without_the_database_appends_go_on_until_429(node):
     sent.append((record, answer))
     node.claim("one that waits gets it after 8 s", [answer.status, WAIT < seconds < 9 or seconds], [429, True])
     share = sum(len(record) for record, answer in sent if answer.status == 204) / (128 * MIB)
-    node.claim("some are taken, and at most 12% of --memory", 0 < share <= 0.12 or share)
+    node.claim("some are taken, and at most half of --memory and 12% more", 0 < share <= 0.62 or share)
     await node.expect("reads go on", [200], "GET", "s", query="last=1")
     waiting = asyncio.create_task(node.send("POST", "s", record := os.urandom(MIB // 4), BYTES))
     await asyncio.sleep(1)

@@ -14,6 +14,7 @@ from rig.wire import BROKEN, call, fork_of, offset, path, producer_headers, serv
 
 FLAGS = ("--checkpoint-every=300ms", "--stream-object-size=32KiB")
 STREAMS, ROUNDS = 240, 10
+RUNS_FOR_A_COMPACTION = 24  # Only a compaction makes stream objects, and it merges 20 runs.
 HARMS = [("runs", harm) for harm in (flip_a_bit, flip_a_bit, flip_a_bit, flip_bits, cut_short, lose, lose, lose)]
 HARMS += [("streams", flip_a_bit), ("streams", lose)]
 
@@ -26,6 +27,9 @@ class Ledger:
         self.meanwhile = {}  # For each stream, the number and record of each append after the damage.
 
     async def write(self):
+        for _ in range(RUNS_FOR_A_COMPACTION):
+            await asyncio.gather(*(self.change(f"s/{n}", 20_000) for n in range(6)))
+            await asyncio.sleep(0.4)
         for round in range(ROUNDS):
             chosen = [n for n in range(STREAMS) if n < 6 or random.random() < 0.35]
             await asyncio.gather(*(self.change(f"s/{n}", 20_000 if n < 6 else 400) for n in chosen))

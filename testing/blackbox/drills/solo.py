@@ -11,7 +11,7 @@ from rig.command import BINARIES, freshet
 from rig.script import BYTES, CREATE, Script
 from rig.wire import call, offset, until
 
-ports = free_ports(8000)
+ports = free_ports(8000, 1000)
 started = []
 ON_S3 = ("--sql=sqlite:meta.db", "--store=s3://freshet")
 

@@ -21,9 +21,9 @@ HERE = Path(__file__).parent
 FLAGS = "--threads 2 --memory 1GiB --idle-after 5s --stream-object-size 32KiB".split()
 
 
-def free_ports(lowest):
+def free_ports(lowest, count=300):
     """Ports below the ephemeral range and below `freshet-lab`'s, so that nothing takes one while its node is down."""
-    for port in random.sample(range(lowest, lowest + 1000), 1000):
+    for port in random.sample(range(lowest, lowest + count), count):
         with socket.socket() as probe:
             if probe.connect_ex(("127.0.0.1", port)):
                 yield port

@@ -4,11 +4,16 @@ It opens the links whose names begin with its argument.
 A cut link holds its bytes and delivers them when it is mended, so writes also arrive very late.
 Cutting `store0` holds both directions, `store0>` only what is sent to it, and `store0<` only its answers.
 `bytes_per_s` limits what is sent to each link that it names.
+
+Once `buckets` is set, the links to the store read each request's bucket. `buckets` maps it to the bucket that really gets
+the request, so a new name empties it at one instant. Requests wait while their bucket is in `silent`, and have their
+connection reset while it is in `refusing`. Either list may name a bucket for one link alone, as `log-a@store0`.
 """
 
 import asyncio
 import json
 import os
+import re
 import socket
 import struct
 import sys
@@ -17,7 +22,7 @@ from functools import partial
 from time import monotonic as now
 
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
-state, busy_until = {"cut": [], "pids": [], "bytes_per_s": {}}, {}
+state, busy_until = {"cut": [], "pids": [], "bytes_per_s": {}, "buckets": {}, "silent": [], "refusing": []}, {}
 
 
 def inode(port, far_port):
@@ -63,6 +68,24 @@ async def pump(names, reader, writer, link=None):
     writer.close()
 
 
+async def pump_requests(names, reader, writer, link):
+    with suppress(OSError, EOFError):
+        while True:
+            head = await reader.readuntil(b"\r\n\r\n")
+            length = re.search(rb"(?i)\ncontent-length: *(\d+)", head)
+            body = await reader.readexactly(int(length[1]) if length else 0)
+            bucket = re.match(rb"\w+ /([^/? ]*)", head)[1].decode()
+            routes = {bucket, f"{bucket}@{link}"}
+            if routes.intersection(state["refusing"]):
+                break
+            while routes.intersection(state["silent"]) or names.intersection(state["cut"]):
+                await asyncio.sleep(0.02)
+            writer.write(head.replace(bucket.encode(), state["buckets"].get(bucket, bucket).encode(), 1) + body)
+            await writer.drain()
+    await mended(names)
+    writer.close()
+
+
 async def carry(name, port, target, reader, writer):
     names = {name}
     try:
@@ -74,7 +97,8 @@ async def carry(name, port, target, reader, writer):
     if name.startswith("peers"):
         names.add(f"peers{dialler(writer.get_extra_info('peername')[1], port)}")
     there, back = (names | {f"{name}{way}"} for way in "><")
-    await asyncio.gather(pump(there, reader, far_writer, name), pump(back, far_reader, writer))
+    forward = pump_requests if state["buckets"] and name.startswith("store") else pump
+    await asyncio.gather(forward(there, reader, far_writer, name), pump(back, far_reader, writer))
 
 
 async def main(kind):
