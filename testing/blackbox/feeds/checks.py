@@ -154,7 +154,10 @@ def a_stream_written_once(h):
 
 
 def withhold_a_deletion(h):
-    stream = middle([state for state in h.last_state if not state["found"] and any(t["stream"] == state["stream"] for t in h.transition)])["stream"]
+    """The last of all, so that no later change of its name tells of it."""
+    absent = {state["stream"] for state in h.last_state if not state["found"]}
+    latest = {transition["stream"]: transition["do"] for transition in h.transition}
+    stream = [t["stream"] for t in h.transition if t["stream"] in absent and latest[t["stream"]] == "delete"][-1]
     for page in h.page:
         page["changes"] = [change for change in page["changes"] if change["stream"] != stream or not change["deleted"]]
 

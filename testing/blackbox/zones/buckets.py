@@ -53,6 +53,7 @@ class BucketFaults(Upheaval):
         t0 = now()
         await asyncio.sleep(8)
         self.note("bucket_outage", t0=t0)
+        await self.claim_that_it_is_noticed("down")
         self.take_down()
 
     async def lose_a_zone(self, *_):
@@ -113,7 +114,15 @@ class BucketFaults(Upheaval):
         await frozen
         await asyncio.sleep(2)
         self.cluster.order(cut=[])
+        await self.claim_that_it_is_noticed("emptied")
         await self.restart_in_turn()
+
+    async def claim_that_it_is_noticed(self, how):
+        """It is also the control that the proxy's fault is real."""
+        async def is_noticed():
+            return 2 in [await self.cluster.working_log_buckets(node) for node in NODES]
+
+        self.claim(f"`working_log_buckets` shows a bucket that is {how}", await until(is_noticed, 10))
 
     async def restart_in_turn(self):
         """What the operator must do before another bucket may fail."""
