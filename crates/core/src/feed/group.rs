@@ -23,6 +23,21 @@ pub enum GroupRecord {
     },
 }
 
+impl GroupRecord {
+    /// Whether a node could have written this. A signature does not show that, since a client that may
+    /// see the cluster map can make one.
+    pub fn is_valid(&self) -> bool {
+        match self {
+            Self::Commit(commit) => commit.position.as_ref().is_none_or(FeedPosition::is_valid),
+            Self::Snapshot { group, .. } => {
+                group.position.is_valid()
+                    && group.position.hashes() == HashRange::ALL
+                    && group.workers() <= Group::MAX_WORKERS
+            }
+        }
+    }
+}
+
 impl Versioned for GroupRecord {
     /// The versions of a position count from 1, so that neither is taken for the other.
     const VERSION: u8 = 129;

@@ -1,15 +1,18 @@
 //! Following a prefix, wherever its changes happen to be: in the WAL, in runs, or between owners.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::cluster::Plan;
 use freshet_core::feed::{
-    Assignment, CommitRequest, FeedError, FeedQuery, FeedStart, StreamChange,
+    Assignment, CommitRequest, FeedError, FeedPosition, FeedQuery, FeedSigner, FeedStart,
+    GroupRecord, StreamChange, WorkerCommit,
 };
-use freshet_core::stream::{Create, Op};
-use freshet_core::{Seq, StreamName};
+use freshet_core::stream::{Append, ContentType, Create, Op};
+use freshet_core::{Bodies, Seq, StreamName, codec};
 use freshet_host::Event;
 use freshet_node::{Feed, Node};
 use futures::future::join_all;
@@ -311,4 +314,55 @@ async fn a_position_or_a_group_of_another_prefix_is_refused() {
         let join = CommitRequest::join(group, "others/".to_owned(), "second".to_owned());
         assert_eq!(streams.commit_feed(&join).await, Err(FeedError::NotThisGroup));
     }
+}
+
+/// Appends records to the group's stream, as any client may that may commit.
+async fn append_to_group(node: &Node, records: &[Vec<u8>]) {
+    let append = Append {
+        content_type: ContentType::new("application/vnd.freshet.feed-group").unwrap(),
+        bodies: Bodies::new(records).unwrap(),
+        ..Append::default()
+    };
+    node.call(StreamName::new("groups/1").unwrap(), Op::Append(append)).await.unwrap();
+}
+
+fn signed_commit(node: &Node, generation: u64, position: Option<FeedPosition>) -> Vec<u8> {
+    let commit = WorkerCommit {
+        worker: "first".to_owned(),
+        generation: Some(generation),
+        position,
+        lease_s: 10,
+        is_busy: false,
+        is_leaving: false,
+    };
+    FeedSigner { seed: node.seed(), prefix: PREFIX }.sign(&GroupRecord::Commit(commit))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forged_commit_whose_position_has_no_hashes_is_passed_over() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let joined = commit(node, "first", None).await;
+    let no_segments = codec::decode(&[0]).unwrap();
+    append_to_group(node, &[signed_commit(node, joined.generation, Some(no_segments))]).await;
+    assert_eq!(commit(node, "first", Some(&joined)).await, joined);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_is_stuffed_with_copies_of_a_commit_is_read_in_turns_and_in_counted_memory() {
+    const COPIES: usize = 50_000;
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let joined = commit(node, "first", None).await;
+    append_to_group(node, &vec![signed_commit(node, joined.generation, None); COPIES]).await;
+
+    let memory = node.admission().requests.memory();
+    let mut committing = pin!(commit(node, "first", Some(&joined)));
+    let mut pauses_with_memory = 0;
+    poll_fn(|context| {
+        pauses_with_memory += usize::from(memory.used() > COPIES * size_of::<WorkerCommit>());
+        committing.as_mut().poll(context)
+    })
+    .await;
+    assert!(pauses_with_memory > COPIES / 1000, "{pauses_with_memory}");
 }

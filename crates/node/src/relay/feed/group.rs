@@ -2,18 +2,19 @@
 
 use std::sync::Arc;
 
+use freshet_admission::{MemoryPermit, cost};
 use freshet_core::feed::{
     Assignment, CommitRequest, FeedError, FeedQuery, FeedSigner, Group, GroupRecord, WorkerCommit,
 };
 use freshet_core::stream::{
-    Answer, Append, ContentType, Create, Op, Outcome, Refusal, Settings, Start,
+    Answer, Append, Chunk, ContentType, Create, Op, Outcome, Refusal, Settings, Shortage, Start,
 };
 use freshet_core::timing::{DEFAULT_WORKER_LEASE_S, MAX_WORKER_LEASE_S};
-use freshet_core::{Bodies, HashRange, Seq, Timestamp};
+use freshet_core::{Bodies, HashRange, Seq, Span, Timestamp};
 
 use super::client::FeedClient;
 use super::reader::Feed;
-use crate::admission::Requester;
+use crate::admission::{NORMAL, Requester};
 use crate::peer::wire::CallKind;
 
 const MEDIA_TYPE: &str = "application/vnd.freshet.feed-group";
@@ -21,6 +22,11 @@ const MEDIA_TYPE: &str = "application/vnd.freshet.feed-group";
 const SNAPSHOT_EVERY: u64 = 64;
 /// The most of a group's stream that is read. Only something other than commits can make it longer.
 const MAX_STREAM_BYTES: usize = 8 << 20;
+/// The records that are checked or applied in one turn on the CPU. A group's stream has fewer, unless a
+/// client has appended to it directly.
+const RECORDS_PER_TURN: usize = 256;
+/// About how many times larger a record's position and names are when decoded.
+const DECODED_GROWTH: usize = 4;
 
 /// The stream of the group that `request` names.
 struct GroupStream<'a> {
@@ -144,6 +150,8 @@ impl GroupStream<'_> {
         let mut snapshot = None::<(Seq, Group)>;
         let mut from = Start::Oldest;
         let mut bytes = 0;
+        let mut records = 0;
+        let mut memory = Vec::new();
         let end = loop {
             let chunk = match self.call(Op::read(from)).await {
                 Ok(Answer::Read(chunk)) => chunk,
@@ -156,10 +164,12 @@ impl GroupStream<'_> {
                 Err(Refusal::NotFound) => return Err(Refusal::Unavailable.into()),
                 Err(refusal) => return Err(refusal.into()),
             };
+            memory.push(self.reserve_for(&chunk)?);
             for span in &chunk.spans {
                 bytes += span.bytes();
                 for (body, number) in span.bodies.iter().zip(span.first.0..) {
-                    match self.signer.verify(body) {
+                    self.take_turn(&mut records).await;
+                    match self.signer.verify(body).filter(GroupRecord::is_valid) {
                         Some(GroupRecord::Commit(commit)) => {
                             commits.push((Seq(number), span.timestamp, commit));
                         }
@@ -181,8 +191,28 @@ impl GroupStream<'_> {
         };
         let (start, mut group) = snapshot.ok_or(FeedError::NotThisGroup)?;
         for (_, time, commit) in commits.iter().filter(|(number, ..)| *number >= start) {
+            self.take_turn(&mut records).await;
             group.apply(commit, *time);
         }
         Ok((end, group))
+    }
+
+    /// Takes the memory for a chunk's records, once they are decoded.
+    fn reserve_for(&self, chunk: &Chunk) -> Result<MemoryPermit, Refusal> {
+        let records = (chunk.end() - chunk.start) as usize;
+        let bytes = records * size_of::<(Seq, Timestamp, WorkerCommit)>()
+            + DECODED_GROWTH * chunk.spans.iter().map(Span::bytes).sum::<usize>();
+        let memory = self.client.calls.memory().try_take(self.requester.tenant, bytes, NORMAL);
+        memory.ok_or(Refusal::Overloaded(Shortage::Memory))
+    }
+
+    /// Counts one more of the `records` that have been worked on, and waits for CPU after each turn.
+    async fn take_turn(&self, records: &mut usize) {
+        *records += 1;
+        if records.is_multiple_of(RECORDS_PER_TURN) {
+            let Requester { tenant, patience, .. } = self.requester;
+            let scheduler = &self.client.context.admission.scheduler;
+            scheduler.acquire_cpu(tenant, patience, cost::LISTING).await;
+        }
     }
 }
