@@ -29,6 +29,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Forks](forks.md): a source keeps a named reference for each fork, and drops it only on the word of the fork's owner.
 - [Erasure](erasure.md): soft-deleted streams are an erasure's only state, and a purge is confirmed by commits and listings, not by a clock.
 - [Listing and retention](listing.md): a listing reads the runs and the durable log, and there is no index of names.
+- [Subscriptions](subscriptions.md): each is one record that is replaced by compare-and-swap, and a task that follows the feed.
 - [A change feed](change-feed.md): a feed reads the runs and the WAL in memory, and its position is one epoch and one time.
 - [What grew with the bytes stored](growth.md): sweeps go a page at a time, a new owner waits only for recent filters, and a cold page of a listing is one round of GETs.
 - [TTLs and tails](ttl-and-tails.md): the owner logs that readers have come and gone, so a tailed stream does not expire.

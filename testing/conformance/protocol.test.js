@@ -9,4 +9,4 @@ if (!baseUrl) throw new Error("Set FRESHET_URL, or run scripts/conformance.");
 // Without keep-alive, the balancer sends each request to another node than the one before.
 setGlobalDispatcher(new Agent({ pipelining: 0 }));
 
-runConformanceTests({ baseUrl });
+runConformanceTests({ baseUrl, subscriptions: true });

@@ -1,8 +1,8 @@
-// Runs all of the suite's default tests, and insists on the number that pass.
+// Runs all of the suite's tests, and insists on the number that pass.
 
 import { defineConfig } from "vitest/config";
 
-const EXPECTED = 332;
+const EXPECTED = 338;
 
 // A filter or a new version of the suite that quietly dropped tests would otherwise look green.
 const headcount = {

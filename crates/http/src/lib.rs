@@ -9,7 +9,7 @@
 //!    append, start at `streams/append.rs`.
 //!
 //! `admin` is the other port, over the same `transport` and `auth`. `tenancy` keeps each subject's
-//! limits, revocations and usage.
+//! limits, revocations and usage. `subscriptions` wakes workers when streams have new records.
 
 mod admin;
 mod auth;
@@ -25,6 +25,7 @@ mod records;
 mod response;
 mod router;
 mod streams;
+mod subscriptions;
 mod tenancy;
 mod timing;
 mod transport;
@@ -37,5 +38,6 @@ pub use auth::{
 };
 pub use port::Port;
 pub use router::{serve, serve_one};
+pub use subscriptions::WebhookTargets;
 pub use tenancy::{SubjectLimits, Tenants, USAGE_STREAM, UsageRecord, record_usage_now};
 pub use transport::{ConnectionExecutor, coalesce_wakeups};

@@ -12,10 +12,14 @@ use http::header::{
 use http::request::Parts;
 use http::{Method, Response, StatusCode};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::auth::{Access, AuthResult, Authentication, Authenticator, ConnectionAuthCache};
 use crate::error::ApiError;
 use crate::response::{ResponseBody, ResponseBuilder};
+use crate::subscriptions::{
+    SubscriptionRequest, SubscriptionService, WebhookTargets, take_over_forever,
+};
 use crate::tenancy::Account;
 use crate::timing::PREFLIGHT_MAX_AGE_S;
 use crate::transport::{
@@ -24,7 +28,7 @@ use crate::transport::{
 use crate::{AllowedHosts, AllowedOrigins, Port, batch, openapi, streams, tenancy};
 
 /// Serves clients until `closing` is cancelled, and then until their requests are answered.
-pub async fn serve(port: Port, node: Node, closing: CancellationToken) {
+pub async fn serve(port: Port, node: Node, webhooks: WebhookTargets, closing: CancellationToken) {
     let Port { listener, tls, keyring, origins, hosts } = port;
     let cache_bytes = node.config().token_cache_bytes();
     let tenants = keyring.as_ref().and_then(|keyring| keyring.tenants());
@@ -32,8 +36,11 @@ pub async fn serve(port: Port, node: Node, closing: CancellationToken) {
         keyring.map(|it| Authenticator::new(it, node.tenant_key(), cache_bytes)),
     );
     let admission = node.admission().clone();
+    let subscriptions = SubscriptionService::new(node.clone(), webhooks, closing.clone());
+    let _takeover = AbortOnDropHandle::new(tokio::spawn(take_over_forever(subscriptions.clone())));
     let router = ClientRouter {
         node: node.clone(),
+        subscriptions,
         auth_cache,
         connection: CountedConnection::default(),
         origins,
@@ -51,7 +58,11 @@ pub async fn serve(port: Port, node: Node, closing: CancellationToken) {
 /// fuzzer uses it.
 pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
     let admission = node.admission().clone();
+    // No dispatcher is to run, so that no input can send a webhook.
+    let closed = CancellationToken::new();
+    closed.cancel();
     let router = ClientRouter {
+        subscriptions: SubscriptionService::new(node.clone(), WebhookTargets::Public, closed),
         node,
         auth_cache: ConnectionAuthCache::new(None),
         connection: CountedConnection::default(),
@@ -66,6 +77,7 @@ pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
 #[derive(Clone)]
 struct ClientRouter {
     node: Node,
+    subscriptions: Arc<SubscriptionService>,
     auth_cache: ConnectionAuthCache,
     connection: CountedConnection,
     origins: AllowedOrigins,
@@ -79,6 +91,7 @@ enum ParsedRequest {
     Batch(batch::BatchCall),
     List(streams::ListStreamsRequest),
     Erasure(streams::ErasureRequest),
+    Subscription(SubscriptionRequest),
     OpenApi,
     Preflight,
 }
@@ -96,6 +109,16 @@ impl ClientRouter {
         // authenticate.
         if head.method == Method::GET && head.uri.path() == openapi::PATH {
             return Ok((ParsedRequest::OpenApi, Access::EVERYTHING));
+        }
+        if let Some(route) = SubscriptionRequest::route_in(head.uri.path()) {
+            return SubscriptionRequest::parse(
+                route,
+                head,
+                access,
+                &self.subscriptions,
+                self.is_encrypted,
+            )
+            .map(|(parsed, access)| (ParsedRequest::Subscription(parsed), access));
         }
         let access = access?;
         Ok((route(head, &access, self.is_encrypted)?, access))
@@ -231,6 +254,10 @@ impl RequestHandler for ClientRouter {
                 }
                 Ok(ParsedRequest::Erasure(parsed)) => {
                     Box::pin(parsed.respond(upload, &access, node, &context)).await
+                }
+                Ok(ParsedRequest::Subscription(parsed)) => {
+                    let subscriptions = &router.get().subscriptions;
+                    Box::pin(parsed.respond(upload, &access, subscriptions, &context)).await
                 }
                 Ok(ParsedRequest::OpenApi) => Ok(openapi::respond()),
                 Ok(ParsedRequest::Preflight) => Ok(preflight()),

@@ -157,6 +157,37 @@ pub const TOKEN_STALE_AFTER: Duration = Duration::from_secs(600);
 /// for longer.
 pub const PREFLIGHT_MAX_AGE_S: &str = "86400";
 
+// Subscriptions.
+
+/// The protocol's bounds and default for `lease_ttl_ms`.
+pub const MIN_WAKE_LEASE: Duration = Duration::from_secs(1);
+pub const MAX_WAKE_LEASE: Duration = Duration::from_secs(600);
+pub const DEFAULT_WAKE_LEASE: Duration = Duration::from_secs(30);
+
+/// How much longer than `lease_ttl_ms` a lease lasts. A worker learns of its lease only once that is
+/// stored, and the node that ends the lease may have another clock.
+pub const WAKE_LEASE_GRACE: Duration = Duration::from_secs(1);
+
+/// The protocol's bounds for the exponential backoff after a wake could not be delivered.
+pub const MIN_WAKE_RETRY_PAUSE: Duration = Duration::from_secs(1);
+pub const MAX_WAKE_RETRY_PAUSE: Duration = Duration::from_secs(60);
+
+/// How long a webhook may take to answer, if its lease is shorter.
+pub const MIN_WEBHOOK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How often a subscription inspects the streams that it names and its pattern does not match.
+pub const EXPLICIT_STREAM_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The pause before a subscription reads its feed while a wake is open. Without it, the saves for busy
+/// streams could keep coming before the worker's.
+pub const FEED_PAUSE_DURING_WAKE: Duration = Duration::from_secs(1);
+
+/// How often a subscription without changes saves its position, which bounds what a takeover reads.
+pub const IDLE_SUBSCRIPTION_SAVE_INTERVAL: Duration = Duration::from_secs(300);
+
+/// How often the coordinator checks that each subscription has a dispatcher, if no node leaves.
+pub const TAKEOVER_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+
 // The console.
 
 /// How long the console's live tail waits for a record. The page's own timeout, in `api.js`, is

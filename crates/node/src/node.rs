@@ -168,10 +168,14 @@ impl Node {
     /// The key that maps subjects to tenants. It is derived from the cluster's secret, because a
     /// tenant travels with its calls to their owners, and so all nodes must agree.
     pub fn tenant_key(&self) -> TenantKey {
+        TenantKey(*self.derive_key("tenant key").first_chunk().expect("a key has 32 bytes"))
+    }
+
+    /// A secret key for one purpose, which is the same on all nodes of the cluster.
+    pub fn derive_key(&self, purpose: &str) -> [u8; 32] {
         let secret = self.supervisor.context.claims.pairing().peer_secret.map(u64::to_be_bytes);
         let mac = Hmac::<Sha256>::new_from_slice(secret.as_flattened()).expect("any key will do");
-        let derived = mac.chain_update(b"tenant key").finalize().into_bytes();
-        TenantKey(*derived.first_chunk().expect("a digest has 32 bytes"))
+        mac.chain_update(purpose).finalize().into_bytes().into()
     }
 
     pub fn host(&self) -> &Host {

@@ -133,6 +133,12 @@ impl Access {
         self.require(|rights| rights.allow(right, name), format_args!("{right} {name}"))
     }
 
+    /// Requires a right on the name of a subscription's stream. That takes no admin, unlike a change
+    /// of the stream itself.
+    pub fn may_use_subscription(&self, right: Right, name: &StreamName) -> Result<(), ApiError> {
+        self.require(|rights| rights.allow(right, name), format_args!("{right} {name}"))
+    }
+
     pub fn may_perform(&self, name: &StreamName, op: &Op) -> Result<(), ApiError> {
         self.may(Right::needed_for(op), name)
     }

@@ -78,9 +78,9 @@ impl CreateRequest {
     }
 }
 
-/// The stream's URL, for the `Location` header. It uses the host that the client asked for, which
+/// The request's URL, as for the `Location` header. It uses the host that the client asked for, which
 /// behind a load balancer is not this node's own.
-fn location(head: &Parts, is_encrypted: bool) -> Vec<u8> {
+pub fn location(head: &Parts, is_encrypted: bool) -> Vec<u8> {
     let header = |name| head.headers.get(name).map(HeaderValue::as_bytes);
     let path = head.uri.path().as_bytes();
     let authority = head.uri.authority().map(|authority| authority.as_str().as_bytes());

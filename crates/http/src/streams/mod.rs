@@ -26,6 +26,7 @@ use freshet_node::Node;
 use http::request::Parts;
 use http::{Method, StatusCode};
 
+pub use self::create::location;
 pub use self::erasure::ErasureRequest;
 pub use self::list::ListStreamsRequest;
 pub use self::path::name_in;

@@ -15,6 +15,7 @@ mod readers;
 mod rights;
 mod routes;
 mod secrets;
+mod subscriptions;
 mod tls;
 mod tokens;
 mod vault;

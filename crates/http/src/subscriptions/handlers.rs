@@ -1,0 +1,344 @@
+//! Carries out the requests for a subscription. Each change loads the state, changes it and saves it,
+//! and starts again if another change has come between.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use freshet_admission::cost;
+use freshet_core::StreamName;
+use freshet_core::feed::{FeedQuery, FeedStart};
+use freshet_core::stream::{Op, Refusal};
+use http::StatusCode;
+use http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::config::{
+    MAX_EXPLICIT_STREAMS, MAX_TEXT_BYTES, SubscriptionConfig, WakeDelivery, check_named_streams,
+};
+use super::dispatcher::{new_dispatcher_id, spawn_dispatcher};
+use super::service::{SubscriptionService, subscription_id};
+use super::state::{DispatcherId, MAX_LINKS, SubscriptionState};
+use super::store::{
+    LoadedState, MAX_SUBSCRIPTIONS, StateStream, inspect_tails, list_subscriptions,
+};
+use crate::auth::{Access, Right};
+use crate::error::ApiError;
+use crate::notation;
+use crate::response::ResponseBuilder;
+use crate::transport::RequestContext;
+
+/// How often a request tries to save before it is answered with 503.
+const MAX_ATTEMPTS: usize = 16;
+
+type HandlerResult = Result<ResponseBuilder, ApiError>;
+
+pub struct SubscriptionHandler<'a> {
+    pub service: &'a Arc<SubscriptionService>,
+    pub store: StateStream<'a>,
+    pub access: &'a Access,
+    pub context: &'a RequestContext,
+}
+
+#[derive(Deserialize)]
+pub struct LinkBody {
+    streams: BTreeSet<StreamName>,
+}
+
+#[derive(Deserialize)]
+pub struct ClaimBody {
+    worker: String,
+}
+
+/// The body of a callback, an ack or a release.
+#[derive(Deserialize)]
+pub struct WakeReport {
+    wake_id: String,
+    generation: u64,
+    #[serde(default)]
+    acks: Vec<AckedOffset>,
+    #[serde(default)]
+    done: bool,
+}
+
+#[derive(Deserialize)]
+struct AckedOffset {
+    stream: StreamName,
+    offset: String,
+}
+
+impl SubscriptionHandler<'_> {
+    pub async fn create(&self, config: SubscriptionConfig, root_url: String) -> HandlerResult {
+        config.validate()?;
+        check_explicit_count(config.streams.len())?;
+        config.authorize(self.access)?;
+        match &config.delivery {
+            WakeDelivery::PullWake { wake_stream } => {
+                self.access.may(Right::Append, wake_stream)?
+            }
+            WakeDelivery::Webhook { webhook } => {
+                if let Err(message) = self.service.webhooks.targets.check(&webhook.url) {
+                    let error = json!({ "code": "WEBHOOK_URL_REJECTED", "message": message });
+                    return Ok(json_response(StatusCode::BAD_REQUEST, &json!({ "error": error })));
+                }
+            }
+        }
+        let dispatcher = new_dispatcher_id(self.service)?;
+        if self.store.load().await?.is_none() {
+            let state = self.first_state(config.clone(), root_url, dispatcher).await?;
+            // In a task of its own, so that a client that goes away leaves no state without a dispatcher.
+            let service = self.service.clone();
+            let name = self.store.name.clone();
+            let creating = tokio::spawn(async move {
+                let store =
+                    StateStream { streams: service.node.streams(state.tenant), name: &name };
+                let is_created = store.create(&state).await;
+                spawn_dispatcher(&service, &name, &state, dispatcher);
+                is_created.map(|it| it.then_some(state))
+            });
+            if let Some(state) = creating.await.map_err(|_| Refusal::Unknown)?? {
+                return self.describe(StatusCode::CREATED, &state);
+            }
+        }
+        let state = self.load().await?.state;
+        if state.config != config {
+            return Ok(conflict(json!({ "code": "SUBSCRIPTION_ALREADY_EXISTS" })));
+        }
+        // This may be the retry of a creation that was stored only after its dispatcher had given up.
+        spawn_dispatcher(self.service, self.store.name, &state, new_dispatcher_id(self.service)?);
+        self.describe(StatusCode::OK, &state)
+    }
+
+    /// The state of a new subscription, with existing streams linked at their tails.
+    async fn first_state(
+        &self,
+        config: SubscriptionConfig,
+        root_url: String,
+        dispatcher: DispatcherId,
+    ) -> Result<SubscriptionState, ApiError> {
+        let streams = self.store.streams;
+        let host = self.service.node.host();
+        self.context.acquire_cpu(cost::LISTING).await;
+        if list_subscriptions(streams).await?.len() >= MAX_SUBSCRIPTIONS {
+            let advice =
+                format!("delete a subscription: a cluster has at most {MAX_SUBSCRIPTIONS}");
+            return Err(ApiError::conflict(advice));
+        }
+        let mut position = None;
+        let mut matching = Vec::new();
+        if let Some(pattern) = &config.pattern {
+            // The position is taken before the tails, so that no append falls between the two.
+            let query = FeedQuery { prefix: pattern.prefix().to_owned(), with_records: false };
+            let feed = streams.feed(query, FeedStart::Now).await;
+            position = Some(feed.map_err(|_| Refusal::Unavailable)?.position());
+            let listed = streams.list(pattern.prefix(), None, MAX_LINKS).await?.streams;
+            matching.extend(listed.into_iter().map(|it| it.name).filter(|it| config.matches(it)));
+        }
+        let explicit = inspect_tails(streams, config.streams.iter().cloned().collect()).await?;
+        let mut state = SubscriptionState {
+            incarnation: host.random(),
+            config,
+            created_at: host.wall(),
+            root_url,
+            tenant: self.context.requester().tenant,
+            dispatcher,
+            position,
+            links: Default::default(),
+            generation: 0,
+            wake: None,
+            failures: 0,
+            next_attempt_at: Default::default(),
+        };
+        explicit.iter().for_each(|seen| state.link_explicitly(seen));
+        for seen in inspect_tails(streams, matching).await? {
+            state.observe(&seen);
+        }
+        Ok(state)
+    }
+
+    pub async fn show(&self) -> HandlerResult {
+        self.describe(StatusCode::OK, &self.load().await?.state)
+    }
+
+    pub async fn delete(&self) -> HandlerResult {
+        match self.store.streams.call(self.store.name.clone(), Op::Delete).await {
+            Ok(_) | Err(Refusal::NotFound) => Ok(ResponseBuilder::new(StatusCode::NO_CONTENT)),
+            Err(refusal) => Err(refusal.into()),
+        }
+    }
+
+    pub async fn link(&self, LinkBody { streams: names }: LinkBody) -> HandlerResult {
+        check_explicit_count(names.len())?;
+        check_named_streams(names.iter())?;
+        names.iter().try_for_each(|name| self.access.may(Right::Read, name))?;
+        for _ in 0..MAX_ATTEMPTS {
+            let mut loaded = self.load().await?;
+            let tails = inspect_tails(self.store.streams, names.iter().cloned().collect()).await?;
+            for mut seen in tails {
+                // Records of a stream that the pattern matches may be pending, and still in the feed.
+                seen.stream.take_if(|_| loaded.state.config.matches(&seen.name));
+                loaded.state.link_explicitly(&seen);
+            }
+            check_explicit_count(loaded.state.explicit_streams().count())?;
+            if loaded.state.links.len() > MAX_LINKS + MAX_EXPLICIT_STREAMS {
+                return Err(ApiError::conflict("acknowledge the pending streams first"));
+            }
+            if self.store.save(&mut loaded).await? {
+                return Ok(ResponseBuilder::new(StatusCode::NO_CONTENT));
+            }
+        }
+        Err(Refusal::Unavailable.into())
+    }
+
+    pub async fn unlink(&self, name: &StreamName) -> HandlerResult {
+        for _ in 0..MAX_ATTEMPTS {
+            let mut loaded = self.load().await?;
+            loaded.state.unlink(name);
+            if self.store.save(&mut loaded).await? {
+                return Ok(ResponseBuilder::new(StatusCode::NO_CONTENT));
+            }
+        }
+        Err(Refusal::Unavailable.into())
+    }
+
+    pub async fn claim(&self, ClaimBody { worker }: ClaimBody) -> HandlerResult {
+        if !(1..=MAX_TEXT_BYTES).contains(&worker.len()) {
+            return Err(ApiError::bad_request("give a worker's name of 1 to 2,048 bytes"));
+        }
+        let host = self.service.node.host();
+        for _ in 0..MAX_ATTEMPTS {
+            let mut loaded = self.load().await?;
+            let state = &mut loaded.state;
+            if state.config.wake_stream().is_none() {
+                return Err(ApiError::bad_request("claim only subscriptions of type pull-wake"));
+            }
+            state.expire_lease(host.wall());
+            if let Some(holder) = state.wake.as_ref().and_then(|wake| wake.holder.as_ref()) {
+                return Ok(conflict(json!({
+                    "code": "ALREADY_CLAIMED",
+                    "current_holder": holder,
+                    "generation": state.generation,
+                })));
+            }
+            if state.first_pending().is_none() {
+                // The dispatcher may not yet have heard of an append that the worker knows of.
+                let names = state.links.keys().cloned().collect();
+                for seen in inspect_tails(self.store.streams, names).await? {
+                    state.observe(&seen);
+                }
+            }
+            match (state.first_pending(), &state.wake) {
+                (None, None) => return Ok(conflict(json!({ "code": "NO_PENDING_WORK" }))),
+                (_, None) => state.begin_wake(),
+                (_, Some(_)) => state.offer_tails(),
+            }
+            state.note_delivered();
+            state.renew_lease(host.wall());
+            state.wake.iter_mut().for_each(|wake| wake.holder = Some(worker.clone()));
+            if self.store.save(&mut loaded).await? {
+                let state = &loaded.state;
+                let claim = json!({
+                    "wake_id": state.wake_id(),
+                    "generation": state.generation,
+                    "token": self.service.keys().token(self.store.name, &state.wake_id()),
+                    "streams": state.offered_streams(),
+                    "lease_ttl_ms": state.config.lease_ttl_ms,
+                });
+                return Ok(json_response(StatusCode::OK, &claim));
+            }
+        }
+        Err(Refusal::Unavailable.into())
+    }
+
+    pub async fn acknowledge(&self, wake_id: &str, report: WakeReport) -> HandlerResult {
+        let Some(state) = self.apply_report(wake_id, &report).await? else {
+            return Ok(conflict(json!({ "code": "FENCED" })));
+        };
+        let next_wake = report.done && state.first_pending().is_some();
+        Ok(json_response(StatusCode::OK, &json!({ "ok": true, "next_wake": next_wake })))
+    }
+
+    pub async fn release(&self, wake_id: &str, report: WakeReport) -> HandlerResult {
+        let report = WakeReport { acks: Vec::new(), done: true, ..report };
+        match self.apply_report(wake_id, &report).await? {
+            Some(_) => Ok(ResponseBuilder::new(StatusCode::NO_CONTENT)),
+            None => Ok(conflict(json!({ "code": "FENCED" }))),
+        }
+    }
+
+    /// Returns the new state, or `None` if the report, or its token's `wake_id`, is of a wake that is over.
+    async fn apply_report(
+        &self,
+        wake_id: &str,
+        report: &WakeReport,
+    ) -> Result<Option<SubscriptionState>, ApiError> {
+        for _ in 0..MAX_ATTEMPTS {
+            let Some(mut loaded) = self.store.load().await? else { return Ok(None) };
+            let state = &mut loaded.state;
+            let now = self.service.node.host().wall();
+            state.expire_lease(now);
+            if !state.is_current_wake(wake_id)
+                || report.wake_id != wake_id
+                || report.generation != state.generation
+            {
+                return Ok(None);
+            }
+            for AckedOffset { stream, offset } in &report.acks {
+                state.acknowledge(stream, notation::offset("each ack", offset.as_bytes())?);
+            }
+            state.note_delivered();
+            state.renew_lease(now);
+            state.wake.take_if(|_| report.done);
+            if self.store.save(&mut loaded).await? {
+                return Ok(Some(loaded.state));
+            }
+        }
+        Err(Refusal::Unavailable.into())
+    }
+
+    /// Loads the state, for a token that may read all of the subscription's streams.
+    async fn load(&self) -> Result<LoadedState, ApiError> {
+        let loaded = self.store.load().await?;
+        let loaded = loaded.ok_or_else(|| ApiError::not_found("no subscription has this ID"))?;
+        loaded.state.config.authorize(self.access)?;
+        loaded.state.explicit_streams().try_for_each(|name| self.access.may(Right::Read, name))?;
+        Ok(loaded)
+    }
+
+    fn describe(&self, status: StatusCode, state: &SubscriptionState) -> HandlerResult {
+        let id = subscription_id(self.store.name);
+        let mut body = json!(state.config);
+        body["id"] = json!(id);
+        body["subscription_id"] = json!(id);
+        body["streams"] = state.links.iter().map(|(name, it)| it.to_json(name, it.tail)).collect();
+        body["wake_stream"] = json!(state.config.wake_stream());
+        body["created_at"] = json!(notation::write_time(state.created_at));
+        body["status"] = json!(if state.failures == 0 { "active" } else { "failed" });
+        if let Some(webhook) = body.get_mut("webhook") {
+            webhook["signing"] = json!({
+                "alg": "ed25519",
+                "kid": self.service.keys().key_id,
+                "jwks_url": format!("{}jwks.json", state.root_url),
+            });
+        }
+        Ok(json_response(status, &body))
+    }
+}
+
+fn conflict(error: Value) -> ResponseBuilder {
+    json_response(StatusCode::CONFLICT, &json!({ "error": error }))
+}
+
+fn json_response(status: StatusCode, body: &Value) -> ResponseBuilder {
+    let response = ResponseBuilder::new(status).static_header(CACHE_CONTROL, "no-store");
+    response.static_header(CONTENT_TYPE, "application/json").body(body.to_string())
+}
+
+fn check_explicit_count(streams: usize) -> Result<(), ApiError> {
+    if streams > MAX_EXPLICIT_STREAMS {
+        let advice =
+            format!("name at most {MAX_EXPLICIT_STREAMS} streams, and use a pattern for more");
+        return Err(ApiError::bad_request(advice));
+    }
+    Ok(())
+}

@@ -1,0 +1,215 @@
+//! A subscription's state, and the rules by which it changes. This file does no I/O.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_admission::Tenant;
+use freshet_core::{NodeEpoch, Seq, StreamId, StreamName, Timestamp};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::config::SubscriptionConfig;
+use crate::offset::Offset;
+use crate::timing::{MAX_WAKE_RETRY_PAUSE, MIN_WAKE_RETRY_PAUSE, WAKE_LEASE_GRACE};
+
+/// The most links in the state. A pattern may match any number of streams: a link with nothing
+/// pending makes room for another, since the feed says where a stream's new records begin.
+pub const MAX_LINKS: usize = 256;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct SubscriptionState {
+    /// A random number that tells this subscription from earlier ones with the same ID.
+    pub incarnation: u64,
+    pub config: SubscriptionConfig,
+    pub created_at: Timestamp,
+    /// The URL of `__ds/`, as the creator reached it.
+    pub root_url: String,
+    /// The creator's tenant, which is charged for the dispatcher's work.
+    pub tenant: Tenant,
+    pub dispatcher: DispatcherId,
+    /// The position in the pattern's feed before which every change is in `links`.
+    pub position: Option<String>,
+    pub links: BTreeMap<StreamName, StreamLink>,
+    /// The number of wakes so far, which is the fencing token.
+    pub generation: u64,
+    pub wake: Option<OpenWake>,
+    /// The deliveries that have failed in a row.
+    pub failures: u32,
+    pub next_attempt_at: Timestamp,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DispatcherId {
+    pub node: NodeEpoch,
+    pub nonce: u64,
+}
+
+/// A subscription's cursor in one stream.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct StreamLink {
+    /// `None` while no stream has the name, or the feed has yet to say where its new records begin.
+    pub stream: Option<StreamId>,
+    pub is_explicit: bool,
+    pub acked: Seq,
+    pub tail: Seq,
+    /// The tail that the current wake shows. Only a link that has one can be acknowledged, so that an
+    /// offset of a deleted stream cannot skip the records of the next one with its name.
+    pub offered: Option<Seq>,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct OpenWake {
+    pub is_delivered: bool,
+    /// The worker that has claimed a pull-wake.
+    pub holder: Option<String>,
+    pub lease_ends_at: Option<Timestamp>,
+}
+
+/// What a feed or an inspection has shown of a stream.
+pub struct TailObservation {
+    pub name: StreamName,
+    /// `None` if the stream does not exist.
+    pub stream: Option<StreamId>,
+    /// Where the cursor starts if the stream has no link yet.
+    pub first: Seq,
+    pub tail: Seq,
+}
+
+impl StreamLink {
+    pub fn is_pending(&self) -> bool {
+        self.tail > self.acked
+    }
+
+    pub fn to_json(&self, name: &StreamName, tail: Seq) -> Value {
+        let text = |seq| String::from_utf8_lossy(Offset::from(seq).as_bytes()).into_owned();
+        json!({
+            "path": name,
+            "link_type": if self.is_explicit { "explicit" } else { "glob" },
+            "acked_offset": text(self.acked),
+            "tail_offset": text(tail.max(self.acked)),
+            "has_pending": tail > self.acked,
+        })
+    }
+}
+
+impl SubscriptionState {
+    pub fn first_pending(&self) -> Option<&StreamName> {
+        self.links.iter().find(|(_, link)| link.is_pending()).map(|(name, _)| name)
+    }
+
+    pub fn explicit_streams(&self) -> impl Iterator<Item = &StreamName> {
+        self.links.iter().filter(|(_, link)| link.is_explicit).map(|(name, _)| name)
+    }
+
+    /// Brings a stream's link up to date. Returns false if the stream needs a link and there is no room.
+    pub fn observe(&mut self, seen: &TailObservation) -> bool {
+        let TailObservation { ref name, stream, first, tail } = *seen;
+        match self.links.get_mut(name) {
+            Some(link) if link.stream == stream => link.tail = link.tail.max(tail),
+            Some(link) if stream.is_some() || link.is_explicit => {
+                let is_explicit = link.is_explicit;
+                let acked = if link.stream.is_none() { link.acked.min(first) } else { Seq(0) };
+                *link = StreamLink { stream, is_explicit, acked, tail, offered: None };
+            }
+            _ if stream.is_none() => drop(self.links.remove(name)),
+            _ => {
+                if !self.make_room() {
+                    return false;
+                }
+                let link = StreamLink { stream, acked: first, tail, ..StreamLink::default() };
+                self.links.insert(name.clone(), link);
+            }
+        }
+        true
+    }
+
+    /// Links a stream at its tail, unless it is linked already. This needs no room, so that a backlog
+    /// cannot refuse it.
+    pub fn link_explicitly(&mut self, seen: &TailObservation) {
+        let TailObservation { ref name, stream, tail, .. } = *seen;
+        let at_tail = StreamLink { stream, acked: tail, tail, ..StreamLink::default() };
+        self.links.entry(name.clone()).or_insert(at_tail).is_explicit = true;
+    }
+
+    pub fn unlink(&mut self, name: &StreamName) {
+        match self.links.get_mut(name) {
+            Some(link) if self.config.matches(name) => link.is_explicit = false,
+            _ => drop(self.links.remove(name)),
+        }
+    }
+
+    fn make_room(&mut self) -> bool {
+        let excess = (self.links.len() + 1).saturating_sub(MAX_LINKS);
+        let idle = self.links.extract_if(.., |_, link| !link.is_explicit && !link.is_pending());
+        idle.take(excess).count() == excess
+    }
+
+    pub fn wake_id(&self) -> String {
+        format!("w_{:016x}_{}", self.incarnation, self.generation)
+    }
+
+    pub fn is_current_wake(&self, wake_id: &str) -> bool {
+        self.wake.is_some() && self.wake_id() == wake_id
+    }
+
+    /// Starts a new generation, which fences the worker of the last one.
+    pub fn begin_wake(&mut self) {
+        self.generation += 1;
+        self.wake = Some(OpenWake::default());
+        self.offer_tails();
+    }
+
+    pub fn offer_tails(&mut self) {
+        self.links.values_mut().for_each(|link| link.offered = Some(link.tail));
+    }
+
+    /// The `streams` of a webhook or a claim.
+    pub fn offered_streams(&self) -> Value {
+        self.links.iter().filter_map(|(name, it)| Some(it.to_json(name, it.offered?))).collect()
+    }
+
+    pub fn acknowledge(&mut self, name: &StreamName, offset: Seq) {
+        if let Some(link) = self.links.get_mut(name).filter(|link| link.offered.is_some()) {
+            link.acked = link.acked.max(offset);
+        }
+    }
+
+    pub fn acknowledge_all_offered(&mut self) {
+        for link in self.links.values_mut() {
+            link.acked = link.acked.max(link.offered.unwrap_or_default());
+        }
+    }
+
+    pub fn note_delivered(&mut self) {
+        self.failures = 0;
+        self.next_attempt_at = Timestamp::default();
+        self.wake.iter_mut().for_each(|wake| wake.is_delivered = true);
+    }
+
+    /// Ends a wake that could not be delivered, and puts the next one off. `random` is any number.
+    pub fn note_failure(&mut self, now: Timestamp, random: u64) {
+        let pause = MIN_WAKE_RETRY_PAUSE.saturating_mul(2u32.saturating_pow(self.failures));
+        let percent = 80 + (random % 41) as u32;
+        self.next_attempt_at = now + pause.min(MAX_WAKE_RETRY_PAUSE) * percent / 100;
+        self.failures = self.failures.saturating_add(1);
+        self.wake = None;
+    }
+
+    pub fn renew_lease(&mut self, now: Timestamp) {
+        let ends_at = now + self.config.lease() + WAKE_LEASE_GRACE;
+        self.wake.iter_mut().for_each(|wake| wake.lease_ends_at = Some(ends_at));
+    }
+
+    pub fn expire_lease(&mut self, now: Timestamp) {
+        self.wake.take_if(|wake| wake.lease_ends_at.is_some_and(|end| end <= now));
+    }
+
+    /// The time until a lease runs out or a wake is due, if either lies ahead.
+    pub fn next_deadline(&self, now: Timestamp) -> Option<Duration> {
+        let deadline = match &self.wake {
+            Some(wake) => wake.lease_ends_at,
+            None => self.first_pending().map(|_| self.next_attempt_at),
+        };
+        deadline.map(|it| it.since(now))
+    }
+}

@@ -1,0 +1,143 @@
+//! The stream that holds a subscription's state: each record is the whole state, and the last counts.
+
+use freshet_core::stream::{Answer, Append, ContentType, Create, Op, Refusal, Start};
+use freshet_core::{Bodies, Seq, StreamName};
+use freshet_node::Streams;
+use futures::future::try_join_all;
+
+use super::state::{SubscriptionState, TailObservation};
+
+/// A subscription's stream has this name, followed by its ID.
+pub const STATE_PREFIX: &str = "_freshet/subscriptions/";
+/// The most subscriptions in a cluster. One node may come to run all of their dispatchers.
+pub const MAX_SUBSCRIPTIONS: usize = 256;
+/// An empty stream that exists once any subscription has. Without it, a failover lists nothing.
+const IN_USE_MARKER: &str = "_freshet/subscriptions";
+/// The save whose record's number is a multiple of this also trims the older records.
+const TRIM_EVERY: u64 = 16;
+
+#[derive(Clone, Copy)]
+pub struct StateStream<'a> {
+    pub streams: Streams<'a>,
+    pub name: &'a StreamName,
+}
+
+/// A state that has been loaded, and may be changed and saved.
+pub struct LoadedState {
+    pub state: SubscriptionState,
+    /// The number of the record that replaces this state.
+    pub next: Seq,
+    record: Vec<u8>,
+}
+
+impl StateStream<'_> {
+    /// Returns false if the subscription exists.
+    pub async fn create(self, state: &SubscriptionState) -> Result<bool, Refusal> {
+        self.streams.call(in_use_marker(), Op::Create(Create::default())).await?;
+        let bodies = bodies(&encode(state));
+        let create = Create { settings: content_type(state).into(), bodies, closed: false };
+        match self.streams.call(self.name.clone(), Op::Create(create)).await {
+            Ok(_) => Ok(true),
+            Err(Refusal::Exists) => Ok(false),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    pub async fn load(self) -> Result<Option<LoadedState>, Refusal> {
+        let chunk = match self.streams.call(self.name.clone(), Op::read(Start::Last(1))).await {
+            Ok(Answer::Read(chunk)) => chunk,
+            Err(Refusal::NotFound | Refusal::Gone) => return Ok(None),
+            // Later saves have overtaken the read.
+            Ok(_) | Err(Refusal::Trimmed { .. }) => return Err(Refusal::Unavailable),
+            Err(refusal) => return Err(refusal),
+        };
+        let record = chunk.bodies().last().unwrap_or_default().to_vec();
+        let state = serde_json::from_slice(&record).map_err(|error| {
+            Refusal::Damaged(format!("delete {}, which is no subscription: {error}", self.name))
+        })?;
+        Ok(Some(LoadedState { state, next: chunk.end(), record }))
+    }
+
+    /// Stores the state if it has changed. Returns false if another change has come first.
+    pub async fn save(self, loaded: &mut LoadedState) -> Result<bool, Refusal> {
+        let record = encode(&loaded.state);
+        if record == loaded.record {
+            return Ok(true);
+        }
+        let number = loaded.next;
+        let append = Append {
+            content_type: content_type(&loaded.state),
+            bodies: bodies(&record),
+            if_next: Some(number),
+            ..Append::default()
+        };
+        match self.streams.call(self.name.clone(), Op::Append(append)).await {
+            Ok(_) => {}
+            Err(Refusal::NotNext { .. } | Refusal::NotFound | Refusal::WrongContentType { .. }) => {
+                return Ok(false);
+            }
+            Err(refusal) => return Err(refusal),
+        }
+        loaded.next = number + 1;
+        loaded.record = record;
+        if number.0.is_multiple_of(TRIM_EVERY) {
+            // If this fails, a later trim makes up for it.
+            let _ = self.streams.call(self.name.clone(), Op::Trim { before: number }).await;
+        }
+        Ok(true)
+    }
+}
+
+/// The names of all subscriptions' streams.
+pub async fn list_subscriptions(streams: Streams<'_>) -> Result<Vec<StreamName>, Refusal> {
+    let mut names = Vec::new();
+    match streams.call(in_use_marker(), Op::Inspect).await {
+        Err(Refusal::NotFound) => return Ok(names),
+        outcome => drop(outcome?),
+    }
+    let mut after = None;
+    loop {
+        let page = streams.list(STATE_PREFIX, after, MAX_SUBSCRIPTIONS).await?;
+        names.extend(page.streams.into_iter().map(|it| it.name));
+        after = page.next_after;
+        if after.is_none() {
+            return Ok(names);
+        }
+    }
+}
+
+/// Finds the tails of these streams. A new link to any of them starts at its tail.
+pub async fn inspect_tails(
+    streams: Streams<'_>,
+    names: Vec<StreamName>,
+) -> Result<Vec<TailObservation>, Refusal> {
+    let inspect = |name: StreamName| async move {
+        let (stream, tail) = match streams.call(name.clone(), Op::Inspect).await {
+            Ok(Answer::Found(info)) => (Some(info.id), info.next),
+            Ok(_) => return Err(Refusal::Unavailable),
+            Err(Refusal::NotFound | Refusal::Gone) => (None, Seq(0)),
+            Err(refusal) => return Err(refusal),
+        };
+        Ok(TailObservation { name, stream, first: tail, tail })
+    };
+    try_join_all(names.into_iter().map(inspect)).await
+}
+
+/// The type names the incarnation, so that a late save cannot land in a later subscription with the
+/// same ID and as many records (the ABA problem).
+fn content_type(state: &SubscriptionState) -> ContentType {
+    let text = format!("application/vnd.freshet.subscription.{:016x}+json", state.incarnation);
+    ContentType::new(&text).expect("the media type is valid")
+}
+
+fn in_use_marker() -> StreamName {
+    StreamName::new(IN_USE_MARKER).expect("it is a constant")
+}
+
+fn encode(state: &SubscriptionState) -> Vec<u8> {
+    serde_json::to_vec(state).expect("it is plain data")
+}
+
+fn bodies(record: &[u8]) -> Bodies {
+    Bodies::one(record).expect("the limits on links and texts keep a state under 1 MB")
+}
