@@ -159,3 +159,15 @@ fn a_cluster_that_is_often_silent_loses_no_record_to_a_copy_of_its_database() {
         plan.config.checkpoint_every = Duration::from_secs(4);
     });
 }
+
+#[test]
+fn an_idle_shard_with_forks_rests_long_enough_to_be_verified() {
+    holds(20, |plan| {
+        plan.forks_percent = 80;
+        plan.retention_percent = 20;
+        plan.streams = 20;
+        plan.store_ms = 75;
+        plan.config.reclaim_within = Duration::from_millis(300);
+        plan.config.tuning.sizes.object_bytes = 256;
+    });
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use freshet_core::cluster::{Command, Job};
-use freshet_core::{BatchNo, HashRange, LogicalTime};
+use freshet_core::{BatchNo, HashRange, LogicalTime, Timestamp};
 use freshet_storage::lsm::compaction::{DueCompaction, Tiers};
 use freshet_storage::lsm::{Run, Table};
 use futures::StreamExt;
@@ -96,8 +96,12 @@ impl Compactor {
             stagger.retain(|id| set.find(id).is_some());
             let spread = set.checkpoint_lag.max(context.config.checkpoint_every);
             let mut sleep = (self.tiers().reclaim_within / 24).min(COMPACTOR_MAX_SLEEP);
-            due.retain(|(shard, _)| {
-                let wait = stagger.start_of(shard.id(), spread, host) - host.now();
+            due.retain(|(shard, candidates)| {
+                let mut start = stagger.start_of(shard.id(), spread, host);
+                if is_fork_check(shard, candidates[0].1) {
+                    start = start.max(stagger.earliest_fork_check(shard.id()));
+                }
+                let wait = start - host.now();
                 if !wait.is_zero() {
                     sleep = sleep.min(wait);
                 }
@@ -123,17 +127,18 @@ impl Compactor {
                             runs,
                             strategy,
                         };
-                        running.push(async move { (reservation, epoch, job.run().await) });
+                        let begun = host.now();
+                        running.push(async move { (reservation, epoch, begun, job.run().await) });
                         break;
                     }
                 }
             }
             tokio::select! {
                 biased;
-                Some((reservation, epoch, result)) = running.next() => {
+                Some((reservation, epoch, begun, result)) = running.next() => {
                     let shard = reservation.range.start;
                     reserved.retain(|other| *other != reservation);
-                    stagger.note_compacted(shard, host.now());
+                    stagger.note_compacted(shard, begun, host.now());
                     match result {
                         CompactionResult::Done => {}
                         CompactionResult::Sound => shards.damage.lock().retain(|id, _| id != shard),
@@ -219,4 +224,13 @@ impl Compactor {
         let is_large = bytes > self.context.config.sizes().object_bytes as u64 / 8;
         RunReservation { range: shard.range(), through: inputs[inputs.len() - 1].rank(), is_large }
     }
+}
+
+/// Whether the shard is unchanged since its last compaction, and is due for the sake of a fork
+/// reference that keeps records. A table with such a reference [expires](Table::expires) at time zero.
+fn is_fork_check(shard: &OwnedShard, strategy: CompactionStrategy) -> bool {
+    let keeps_records_for_fork = |table: &Table| table.expires == Some(Timestamp(0));
+    matches!(strategy, CompactionStrategy::Tiered { .. })
+        && shard.purge_goal.is_none()
+        && matches!(&shard.manifest.runs[..], [run] if run.tables().iter().any(keeps_records_for_fork))
 }

@@ -10,9 +10,14 @@ use freshet_host::{Host, Instant};
 
 use crate::timing::owner::COMPACTION_MAX_STAGGER;
 
+/// A shard that is compacted only to check its forks again first rests for this many times as long
+/// as its last compaction took.
+const REST_BEFORE_FORK_CHECK: u32 = 9;
+
 #[derive(Default)]
 pub(super) struct Stagger {
     shards: BTreeMap<NameHash, StaggerState>,
+    earliest_fork_checks: BTreeMap<NameHash, Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -37,11 +42,19 @@ impl Stagger {
         start
     }
 
-    pub fn note_compacted(&mut self, shard: NameHash, now: Instant) {
+    /// When the shard may be compacted just to check its forks again. That falls due for as long as
+    /// the forks live, so a shard whose compaction outlasts the rewrite interval would never rest.
+    pub fn earliest_fork_check(&self, shard: NameHash) -> Instant {
+        self.earliest_fork_checks.get(&shard).copied().unwrap_or_default()
+    }
+
+    pub fn note_compacted(&mut self, shard: NameHash, begun: Instant, now: Instant) {
+        self.earliest_fork_checks.insert(shard, now + (now - begun) * REST_BEFORE_FORK_CHECK);
         self.shards.insert(shard, StaggerState::Resting(now));
     }
 
     pub fn retain(&mut self, keep: impl Fn(NameHash) -> bool) {
         self.shards.retain(|&shard, _| keep(shard));
+        self.earliest_fork_checks.retain(|&shard, _| keep(shard));
     }
 }
