@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use freshet_core::cluster::failure_detector::heartbeat_interval;
 use freshet_core::cluster::{ClusterMap, Heartbeats, NodeReport, ShardLoad};
+use freshet_core::timing::WAL_STUCK_TIMEOUT;
 use freshet_host::{Instant, ThreadPool};
 use parking_lot::Mutex;
 
@@ -81,13 +82,20 @@ impl Heartbeater {
             unreachable: self.relay.peers.unreachable(map),
             doubted: self.relay.peers.suspected(),
             stalled: self.owner.store_silence(),
-            log_lag: self.owner.wal.lag(),
+            log_lag: self.log_lag(),
             behind: self.last_behind.lock().is_some_and(|at| now - at < REPORT_BEHIND_FOR),
             durable: self.owner.wal.durable(),
             loads: self.loads.lock().clone(),
             ready_for: self.owner.adopter.ready_for(),
             failing,
         }
+    }
+
+    /// The WAL's lag. While the node is busy, the store's answers may be waiting for a thread. So a
+    /// busy node reports that its WAL lags, but never that it is stuck, which would get it sealed.
+    fn log_lag(&self) -> Duration {
+        let lag = self.owner.wal.lag();
+        if self.context.pause_detector.is_busy() { lag.min(WAL_STUCK_TIMEOUT) } else { lag }
     }
 
     /// Sends one heartbeat. If that fails, returns only once the database answers again.
