@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use freshet_storage::wal::{
     encode_batch, read_finished, write_slot,
 };
 use freshet_storage::{ListedObject, ObjectStoreBackend, Put, RetryingStore, Store, StoreError};
+use futures::FutureExt;
 
 const LOG: WalKeys = WalKeys { node: NodeEpoch(7), window: 4 };
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -211,4 +213,29 @@ async fn recoveries_may_differ_on_an_unacknowledged_batch_and_a_reader_finds_its
     let budget = RecoveryBudget::new(ROOMY);
     read_finished(&zones.view([100, 1, 1]), &budget, LOG, BatchNo(0)..BatchNo(1), take).await;
     assert_eq!(found, [BatchNo(0)].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn cookies_are_read_only_after_their_delay() {
+    let mut zones = Zones::new().await;
+    let mut time_to_land_ms = async |latencies_ms| {
+        let buckets = zones.view(latencies_ms).with_cookie_delay(Duration::from_millis(100));
+        let host = host();
+        let begun = host.now();
+        assert_eq!(write_slot(&buckets, LOG, &zones.cut(10)).await, Landing::Landed);
+        (host.now() - begun).as_millis()
+    };
+    assert_eq!(time_to_land_ms([10, 10, 80]).await, 80);
+    assert_eq!(time_to_land_ms([10, 10, DOWN]).await, 120);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_needs_no_turn_of_its_busy_caller_between_its_steps() {
+    let mut zones = Zones::new().await;
+    let buckets = zones.view([10, 10, DOWN]);
+    let object = zones.cut(10);
+    let mut write = pin!(write_slot(&buckets, LOG, &object));
+    assert_eq!(write.as_mut().now_or_never(), None);
+    host().sleep(Duration::from_millis(100)).await;
+    assert_eq!(write.now_or_never(), Some(Landing::Landed));
 }

@@ -75,6 +75,8 @@ impl WalBucket {
 pub struct WalBuckets {
     buckets: Arc<[WalBucket]>,
     recorded: LogBuckets,
+    /// How long a write waits, once a bucket has taken it, before it reads that bucket's cookie.
+    pub(super) cookie_delay: Duration,
 }
 
 impl WalBuckets {
@@ -84,7 +86,12 @@ impl WalBuckets {
     }
 
     pub(super) fn new(buckets: Arc<[WalBucket]>, recorded: LogBuckets) -> Self {
-        Self { buckets, recorded }
+        Self { buckets, recorded, cookie_delay: Duration::ZERO }
+    }
+
+    /// A handle whose writes read no cookie if all buckets answer within `cookie_delay` of the first.
+    pub fn with_cookie_delay(&self, cookie_delay: Duration) -> Self {
+        Self { cookie_delay, ..self.clone() }
     }
 
     /// What the WAL's node epoch has recorded.
@@ -101,7 +108,7 @@ impl WalBuckets {
         self.buckets[0].store.host()
     }
 
-    pub(super) fn count(&self) -> usize {
+    pub fn count(&self) -> usize {
         self.buckets.len()
     }
 

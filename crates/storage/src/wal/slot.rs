@@ -1,6 +1,6 @@
 //! Getting one object into its slot, and learning for certain whether it is there.
 
-use freshet_host::{Backoff, Event};
+use freshet_host::{Backoff, Event, ThreadPool};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
@@ -31,6 +31,17 @@ enum WriteStep {
 /// afterwards, or as soon as all have taken it: a recovery fences two of three, so the loss of one
 /// bucket leaves a fence for the object to meet.
 pub async fn write_slot(buckets: &WalBuckets, log: WalKeys, object: &SlotObject) -> Landing {
+    if buckets.count() == 1 {
+        return write_to_majority(buckets, log, object).await;
+    }
+    // Each of the steps would otherwise wait for a turn of the caller, whose threads may be busy.
+    let owned_buckets = buckets.clone();
+    let object = object.clone();
+    let write = async move { write_to_majority(&owned_buckets, log, &object).await };
+    buckets.host().spawn(ThreadPool::Store, write).await
+}
+
+async fn write_to_majority(buckets: &WalBuckets, log: WalKeys, object: &SlotObject) -> Landing {
     let write = |bucket: &WalBucket| {
         let (bucket, object) = (bucket.clone(), object.clone());
         async move {
@@ -50,7 +61,13 @@ pub async fn write_slot(buckets: &WalBuckets, log: WalKeys, object: &SlotObject)
             Some(WriteStep::Written(bucket, Landing::Landed)) => {
                 taken += 1;
                 if taken < buckets.count() {
-                    let check = async move { bucket.is_intact().await };
+                    let delay = buckets.cookie_delay;
+                    let check = async move {
+                        if !delay.is_zero() {
+                            bucket.store.host().sleep(delay).await;
+                        }
+                        bucket.is_intact().await
+                    };
                     steps.push(check.map(|is_intact| WriteStep::Checked { is_intact }).boxed());
                 }
             }

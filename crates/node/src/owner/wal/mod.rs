@@ -9,6 +9,7 @@ mod batch;
 mod buffer;
 mod carry_budget;
 mod clock;
+mod cpu_shortage;
 mod lag_limit;
 mod writer;
 
