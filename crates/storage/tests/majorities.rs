@@ -216,20 +216,6 @@ async fn recoveries_may_differ_on_an_unacknowledged_batch_and_a_reader_finds_its
 }
 
 #[tokio::test(start_paused = true)]
-async fn cookies_are_read_only_after_their_delay() {
-    let mut zones = Zones::new().await;
-    let mut time_to_land_ms = async |latencies_ms| {
-        let buckets = zones.view(latencies_ms).with_cookie_delay(Duration::from_millis(100));
-        let host = host();
-        let begun = host.now();
-        assert_eq!(write_slot(&buckets, LOG, &zones.cut(10)).await, Landing::Landed);
-        (host.now() - begun).as_millis()
-    };
-    assert_eq!(time_to_land_ms([10, 10, 80]).await, 80);
-    assert_eq!(time_to_land_ms([10, 10, DOWN]).await, 120);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_write_needs_no_turn_of_its_busy_caller_between_its_steps() {
     let mut zones = Zones::new().await;
     let buckets = zones.view([10, 10, DOWN]);

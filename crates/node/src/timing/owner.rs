@@ -17,14 +17,6 @@ pub const WAL_INTERVAL_WITHOUT_CARRY: Duration = Duration::from_millis(35);
 /// The interval between batches at the lowest `--log-puts-per-s`, which is 1. Tailing readers are
 /// promised their records within 2 s, which matters more than the store's bill.
 pub const WAL_MAX_INTERVAL: Duration = Duration::from_secs(1);
-/// A timer of the WAL's writer that fires later than this has waited for a thread. The runtime's
-/// own rounding makes a timer up to 2 ms late.
-pub const WAL_TIMER_LATE_AFTER: Duration = Duration::from_millis(3);
-/// How long a writer goes on saving CPU time after its timers were last often late. The saving
-/// itself makes them punctual, so without this the writer would go back and forth.
-pub const CPU_SHORTAGE_HOLD: Duration = Duration::from_secs(10);
-/// A shortage of CPU time lengthens the interval between batches to at most this.
-pub const WAL_MAX_INTERVAL_TO_SAVE_CPU: Duration = Duration::from_millis(100);
 /// How long a written WAL object adds its size to the carry budget. It is short, so that the budget
 /// follows the store's present bandwidth.
 pub const CARRY_CREDIT_LIFETIME: Duration = Duration::from_secs(1);

@@ -75,8 +75,6 @@ impl WalBucket {
 pub struct WalBuckets {
     buckets: Arc<[WalBucket]>,
     recorded: LogBuckets,
-    /// How long a write waits, once a bucket has taken it, before it reads that bucket's cookie.
-    pub(super) cookie_delay: Duration,
 }
 
 impl WalBuckets {
@@ -86,12 +84,7 @@ impl WalBuckets {
     }
 
     pub(super) fn new(buckets: Arc<[WalBucket]>, recorded: LogBuckets) -> Self {
-        Self { buckets, recorded, cookie_delay: Duration::ZERO }
-    }
-
-    /// A handle whose writes read no cookie if all buckets answer within `cookie_delay` of the first.
-    pub fn with_cookie_delay(&self, cookie_delay: Duration) -> Self {
-        Self { cookie_delay, ..self.clone() }
+        Self { buckets, recorded }
     }
 
     /// What the WAL's node epoch has recorded.
@@ -108,7 +101,7 @@ impl WalBuckets {
         self.buckets[0].store.host()
     }
 
-    pub fn count(&self) -> usize {
+    pub(super) fn count(&self) -> usize {
         self.buckets.len()
     }
 

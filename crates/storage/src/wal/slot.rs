@@ -61,13 +61,7 @@ async fn write_to_majority(buckets: &WalBuckets, log: WalKeys, object: &SlotObje
             Some(WriteStep::Written(bucket, Landing::Landed)) => {
                 taken += 1;
                 if taken < buckets.count() {
-                    let delay = buckets.cookie_delay;
-                    let check = async move {
-                        if !delay.is_zero() {
-                            bucket.store.host().sleep(delay).await;
-                        }
-                        bucket.is_intact().await
-                    };
+                    let check = async move { bucket.is_intact().await };
                     steps.push(check.map(|is_intact| WriteStep::Checked { is_intact }).boxed());
                 }
             }

@@ -9,7 +9,6 @@ mod batch;
 mod buffer;
 mod carry_budget;
 mod clock;
-mod cpu_shortage;
 mod lag_limit;
 mod writer;
 

@@ -17,22 +17,18 @@ use futures::stream::FuturesUnordered;
 use super::batch::WalBatch;
 use super::buffer::WalBuffer;
 use super::carry_budget::CarryBudget;
-use super::cpu_shortage::CpuShortage;
 use super::lag_limit::LagLimit;
 use crate::context::NodeContext;
 use crate::peer::cut_schedule::CutSchedule;
 use crate::table_hash::StreamKey;
 use crate::timing::owner::{
     BACKPRESSURE_UPDATE_INTERVAL, USUAL_STORE_BASELINE, WAL_HEDGE_AFTER,
-    WAL_INTERVAL_WITHOUT_CARRY, WAL_MAX_INTERVAL, WAL_MAX_INTERVAL_TO_SAVE_CPU, WAL_TARGET_LAG,
+    WAL_INTERVAL_WITHOUT_CARRY, WAL_MAX_INTERVAL, WAL_TARGET_LAG,
 };
 
 /// A writer that has cut this many batches without being idle is likely to keep to its schedule, and
 /// tells its relays of it.
 const STEADY_AFTER_CUTS: u32 = 32;
-/// A writer that saves CPU time cuts this many times fewer batches. By default, that is as many as
-/// it would cut for the main store.
-const SLOWDOWN_TO_SAVE_CPU: u32 = 4;
 
 /// Writes the WAL until it can take no more: it has been fenced, or its window is stuck.
 /// `on_durable` is called for each entry, in order, just before the entry is acknowledged.
@@ -57,7 +53,6 @@ pub(crate) async fn run_writer(
         last_rescue: now,
         lag_limit: LagLimit::default(),
         carry_budget: CarryBudget::default(),
-        cpu_shortage: CpuShortage::default(),
     };
     writer.run().await
 }
@@ -77,7 +72,6 @@ struct WalWriter<'a, F> {
     last_rescue: Instant,
     lag_limit: LagLimit,
     carry_budget: CarryBudget,
-    cpu_shortage: CpuShortage,
 }
 
 /// What the writer observes at the top of its loop.
@@ -91,8 +85,6 @@ struct WriterConditions {
     hedge_after: Duration,
     /// A batch is not durable although no PUT is in flight, as happens after a torn upload.
     is_stranded: bool,
-    /// The writer cuts fewer batches, carries none, and reads cookies only if a bucket is late.
-    saves_cpu: bool,
 }
 
 impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
@@ -108,7 +100,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             let cut_at = self.cut_due_at(&conditions);
             if cut_at.is_some_and(|due| due <= now) {
                 let object = self.cut(&conditions);
-                puts.push(put_object(self.context, self.wal, object, cookie_delay(&conditions)));
+                puts.push(put_object(self.context, self.wal, object));
                 // A full batch is cut ahead of the schedule, which then stands.
                 if self.schedule.next_cut <= now {
                     self.schedule_next_cut(&conditions);
@@ -138,12 +130,6 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
                     }
                 }
             }
-            // In a single bucket a batch costs too little to be worth saving.
-            if let Some(due) = wake_at.filter(|&due| due <= host.now())
-                && self.wal.buckets.count() > 1
-            {
-                self.cpu_shortage.note_timer(host.now(), due);
-            }
         }
     }
 
@@ -165,16 +151,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let queueing = capacity.queueing_delay.unwrap_or_default().max(min_queueing);
         let hedge_after = scale_to_store(WAL_HEDGE_AFTER, &capacity) + transfer + queueing * 2;
         let is_stranded = has_no_puts && !self.window.is_empty();
-        let saves_cpu = self.cpu_shortage.is_on(now);
-        WriterConditions {
-            now,
-            capacity,
-            lag,
-            has_backpressure,
-            hedge_after,
-            is_stranded,
-            saves_cpu,
-        }
+        WriterConditions { now, capacity, lag, has_backpressure, hedge_after, is_stranded }
     }
 
     /// When to cut the next batch, be it for new entries or as a hedge. `None` if there is no need,
@@ -212,8 +189,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         }
         // If batches are late in spite of carry, all PUTs are slow, and more bytes would add to
         // that.
-        let carry_helps =
-            !conditions.saves_cpu && (lag < WAL_HEDGE_AFTER || !capacity.is_backed_up);
+        let carry_helps = lag < WAL_HEDGE_AFTER || !capacity.is_backed_up;
         let carried_batches = if may_carry && carry_helps { capacity.carried_batches } else { 0 };
         self.window.limit_carry(carried_batches);
         let object = self.window.cut(encode_batch(&batch.entries), rescue);
@@ -228,12 +204,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
     }
 
     fn schedule_next_cut(&mut self, conditions: &WriterConditions) {
-        let configured = self.configured_interval();
-        let mut interval = configured.max(min_interval(&conditions.capacity));
-        if conditions.saves_cpu {
-            interval =
-                interval.max(WAL_MAX_INTERVAL_TO_SAVE_CPU.min(configured * SLOWDOWN_TO_SAVE_CPU));
-        }
+        let interval = self.configured_interval().max(min_interval(&conditions.capacity));
         self.schedule.interval = interval;
         // Timers fire late. Counting from when this cut was due keeps the rate all the same.
         let earliest = Instant(conditions.now.0.saturating_sub(interval / 4));
@@ -280,7 +251,6 @@ async fn put_object(
     context: &NodeContext,
     wal: &WalBuffer,
     object: SlotObject,
-    cookie_delay: Duration,
 ) -> (Option<Landing>, SlotObject) {
     let superfluous = async {
         loop {
@@ -290,18 +260,12 @@ async fn put_object(
             }
         }
     };
-    let buckets = wal.buckets.with_cookie_delay(cookie_delay);
     let landing = tokio::select! {
         biased;
-        landing = write_slot(&buckets, wal.keys, &object) => Some(landing),
+        landing = write_slot(&wal.buckets, wal.keys, &object) => Some(landing),
         () = superfluous => None,
     };
     (landing, object)
-}
-
-/// How long a write waits for the last log bucket before it reads the others' cookies instead.
-fn cookie_delay(conditions: &WriterConditions) -> Duration {
-    if conditions.saves_cpu { conditions.capacity.baseline * 2 } else { Duration::ZERO }
 }
 
 /// The shortest interval between batches that suits the store. A store that is the bottleneck gets
