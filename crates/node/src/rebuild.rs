@@ -118,6 +118,9 @@ pub async fn rebuild(
     let reached = markers.iter().map(|marker| marker.position.max(LogPosition(marker.node.0)));
     let position = reached.fold(old_end, LogPosition::max) + POSITION_MARGIN;
     let shards = roots.all().iter().map(free_shard).collect();
+    let mut map = ClusterMap::rebuilt(position, shards);
+    // Only the lost database knew whether a change feed was in use, so assume that one was.
+    map.keeps_tombstones_until = host.wall() + replayer.config.feed_retention;
     let rebuilt = Rebuilt {
         identity: ClusterIdentity { seed }.to_bytes(),
         pairing: Pairing {
@@ -126,7 +129,7 @@ pub async fn rebuild(
             peer_secret: std::array::from_fn(|_| host.random()),
         },
         position,
-        map: ClusterMap::rebuilt(position, shards).to_bytes(),
+        map: map.to_bytes(),
         tables,
     };
     report("Writing the database".to_owned());

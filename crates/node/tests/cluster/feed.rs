@@ -174,6 +174,24 @@ async fn a_feed_that_outstays_the_tombstones_is_warned_and_still_gets_the_rest()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_rebuild_makes_no_feed_miss_a_deletion() {
+    let mut rig = Rig::new();
+    rig.config.reclaim_within = Duration::from_secs(2);
+    let node = rig.start(1).await.remove(0);
+    create(&node, &name(0)).await;
+    let position = catch_up(&node, FeedStart::Start).await.position;
+    node.call(name(0), Op::Delete).await.unwrap();
+    drop(node);
+    lose_and_rebuild(&rig).await;
+
+    let node = &rig.start(1).await[0];
+    rig.host.sleep(Duration::from_secs(20)).await;
+    let resumed = catch_up(node, position).await;
+    assert_eq!(resumed.summary(), summary([(0, "deleted")]));
+    assert!(!resumed.has_forgotten_deletions);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_position_outlives_the_database() {
     let rig = Rig::new();
     let nodes = rig.start(2).await;
