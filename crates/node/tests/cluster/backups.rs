@@ -392,9 +392,11 @@ async fn a_prune_keeps_what_the_other_backups_need_and_no_race_with_a_backup_spo
     assert_eq!(vault.backups.list().await.unwrap(), [backups[2].clone(), last.clone()]);
 
     backup::prune(&vault.backups, |_, _| false).await.unwrap();
-    let (restored_rig, restored) = vault.restore(&last).await;
-    assert_eq!(read_all(&restored, &name(8)).await.unwrap(), ["new"]);
-    assert_eq!(vault.rig.keys("streams/").await, restored_rig.keys("streams/").await);
+    assert_eq!(read_all(&vault.restore(&last).await.1, &name(8)).await.unwrap(), ["new"]);
+    // No node runs on this copy, since its compactions would write stream objects of their own.
+    let untouched = rig.empty_beside();
+    vault.restore_into(&last, &untouched).await.unwrap();
+    assert_eq!(vault.rig.keys("streams/").await, untouched.keys("streams/").await);
 }
 
 #[tokio::test(start_paused = true)]
