@@ -165,8 +165,13 @@ fn an_idle_shard_with_forks_rests_long_enough_to_be_verified() {
     holds(20, |plan| {
         plan.forks_percent = 80;
         plan.retention_percent = 20;
-        plan.streams = 20;
+        plan.streams = 28;
+        plan.dabblers = 5;
+        plan.rest_ms = 100;
+        plan.record_words = 256;
+        plan.storm = Duration::from_secs(25);
         plan.store_ms = 75;
+        plan.config.stream_object_bytes = 0;
         plan.config.reclaim_within = Duration::from_millis(300);
         plan.config.tuning.sizes.object_bytes = 256;
     });
