@@ -14,7 +14,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [No LIST in a failover](marks-off-the-failover.md): progress markers are listed only when the database may have been restored.
 - [Recovering a long log](recovery-memory.md): recoveries share one memory budget, and replay a range of batches at a time.
 - [Liveness](liveness.md): silence only starts a probe, on a thread that serves no client, so a busy node is not sealed.
-- [Many nodes at once](many-nodes-at-once.md): each node takes only its share of the recoveries. A restart of all 80 still takes 19 s.
+- [Many nodes at once](many-nodes-at-once.md): each node takes only its share of the recoveries. A restart of all 80 still takes 20 s.
 - [Sending a change again](sending-again.md): a relay may repeat a change unless the stream's name has been deleted since.
 - [Writers follow the load](writers.md): only as many nodes own shards as the load needs, and the others stand by.
 - [Placement](placement.md): shards move and split by a pure function of the cluster map and the heartbeats.

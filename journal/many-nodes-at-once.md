@@ -174,7 +174,63 @@ One machine of 8 cores cannot show the fourth, since its nodes share their cores
 
 A stock client backs off for up to 5 s after a broken connection, which no server can shorten. These runs are too light to show what 80 machines gain.
 
+## On 80 machines again
+
+`ac2c1b5f`, without LTO, has all of those changes. It ran once, with the same sizes of machine, the same faults, and
+`--clients mix --warm-up 40s --duration 250s`. The hosts withheld 11% of the nodes' time, where they had withheld 4% from `fd92cb3`.
+They withheld 57% from one standby, and up to 28% from a generator. No generator is left out.
+
+| Longest unavailable, s | batching | impatient | stock | Target | The worst at `fd92cb3` |
+|---|---|---|---|---|---|
+| In the 78 s before any fault | 7.6 | **10.8** | 6.4 | P4's 10 | 4.1, in 21 s |
+| A writer loses power | 4.5 | 4.1 | 4.6 | | 5.1 |
+| Its shards are gathered again, from 16 s after the failover | 7.3 | 4.4 | 4.5 | | In the row above |
+| A zone of 27 is cut off | 7.1 | 8.0 | 6.4 | 10 | 9.8 |
+| Its shards are gathered again | 6.1 | 4.4 | 4.1 | 10 | 7.7 |
+| All 80 lose power | 27.0 | 26.7 | 28.5 | | 26.8 |
+| The same, counted from their start 8.5 s later | **19** | **18** | **20** | 15 | **19** |
+
+No healthy node was sealed, and all 72,705,633 records were read back right. Stock producers dropped 36,160 records on a refusal, all in the
+restart. At `fd92cb3` they had dropped 14,294.
+
+**The zone is within its target, and the restart is no faster.** From the nodes' start, all logs were recovered within 3 s, and the shards
+adopted between 4 and 7 s, by 36 writers. So adoptions no longer straggle, and the backlog had nearly twice the writers. It still took until
+20 s, at up to 744,000 appends a second. We had expected more writers to shorten it, and do not know what limited it: no profile was taken.
+After 11 s the coordinator took the backlog for demand, and raised the number of writers from 9 to 25. It moved shards from 14 s on, before the
+backlog had cleared, and made 157 splits within the minute. There were still 25 writers when the load ended.
+
+**The waits before any fault** differed by generator, from 1.2 s on two to 10.8 s on one. The hosts may be their cause, but that is not shown.
+The 7.3 s of a planned move was seen by all ten generators, within 0.5 s, so it is not one slow generator's.
+
+## Eight nodes at 65% of their CPU
+
+Eight machines of 8 cores, in three zones, took the whole target load with 40 million streams, at `ac2c1b5f` without LTO. All eight were writers.
+
+    freshet serve --threads 5 --zone ZONE ...
+    freshet-lab bench steady --urls ... --rate 250000 --tailers 300000 --streams 2000000 --zipf 0.6 --sizes mixed \
+      --clients mix --warm-up 40s --duration 440s
+
+That came a little short of 65%. Before the faults a node used 3.0 cores on average, which is 61% of its five threads, and the machines were 61% busy
+with the network's tunnel. Their processors differed: the nodes used from 2.1 to 3.9 cores. The hosts withheld 2%.
+
+One fault began every 45 s: a silent power loss for 15 s, a pause of 20 s, and a cut of 15 s from all other machines. The three ran three times
+in one load, and hit every node, the oldest in the second power loss.
+
+| Longest unavailable, s: batching; impatient; stock. The target is 5 | First | Second | Third |
+|---|---|---|---|
+| Power loss | **7.0; 7.7**; 4.9 | 4.2; 3.9; 3.8 | 4.3; 4.1; 4.0 |
+| Pause | **5.6**; 4.6; 4.4 | **7.5; 7.4**; 4.9 | 4.1; 4.7; 4.0 |
+| Cut | **5.2**; 4.6; **5.3** | **5.3**; 4.5; 3.9 | **5.9; 5.1; 5.1** |
+
+**Six of the nine faults miss the target.** No healthy node was sealed, no stock record was dropped, and all 120,024,157 records were read back right.
+Before the faults no stream was unavailable for over 0.6 s, and after a node's return none for over 3.0 s.
+
+- The failover is not what varies. Each node was sealed 2 s after its fault, and its shards were adopted 3 to 4 s after it. The rest, up to 4 s,
+  came after the adoption, while the survivors loaded streams and worked off the backlog.
+- From the first fault on, impatient clients were refused 4 to 15 times a second even between the faults. Before it they never were. We do not know why.
+- The read-back was answered 503 78,130 times, and succeeded on its retries.
+
 ## Open
 
 - A node counts as behind by its threads, its log and its cold loads. Clients that queue in admission do not count yet.
-- The run of eight nodes at 65% of their CPU has not been made.
+- A restart of all 80 takes 20 s, not 15, and a fault among eight busy nodes up to 7.7 s, not 5. Both need a profile of the backlog.

@@ -41,6 +41,25 @@ second, as 40 nodes sent 321. When 100 were killed at once, one writer among the
 
     freshet-lab bench scale --nodes 1000 --rate-per-node 2 --duration 16s -- --writer-load 320
 
+## With the mix of clients
+
+The clients above wait for ever and retry at once. These are the quiet parts of [two later runs](many-nodes-at-once.md#on-80-machines-again)
+of the same load with `--clients mix`, at `ac2c1b5f` without LTO. So they do not compare with the table above. Each began within 80 s of the
+creation of the idle streams.
+
+| | 80 nodes of 4 cores, 78 s | 8 nodes of 8 cores, 35 s | 80 nodes at `908b7f6` with LTO, 17 s | Target |
+|---|---|---|---|---|
+| Writers | 9 | 8 | 9 | |
+| Requests a month | $5,962 | $5,629 | $6,068 | $7,000 |
+| Delivery p50 and p99, ms | 171; 967 | 131; 232 | 159; 643 | |
+| That p99 over a bare PUT's, which is of the whole run | **4.8** | **1.50** | **3.7** | 1.25 |
+| CPU-seconds per million appends | **162** | 97 | **165** | 137 on 80 nodes |
+| The part of the nodes' time that the hosts withheld | 11% | 2% | 4% | |
+
+On 80 nodes the writers take 44 of the 162 CPU-seconds, and the standbys 119. The p99 is no passing peak: the median second's was 872 ms.
+The writers' machines were only 29% idle, and a bare PUT's p99 was 202 ms, where it was 154 beside the eight nodes. So busy hosts are a part of it,
+and we cannot tell how large a part. But no run on 80 nodes with the mix has come near the target.
+
 ## What a writer is
 
 **Nothing marks a writer but its shards.** We first sketched a set of writers in the cluster map, with a command to change it. But
