@@ -110,9 +110,47 @@ The simulation gives half of its seeds log buckets, and `--log-stores N` gives t
 with one, none lost or reordered a record. Two failed for other reasons. In one, an idle shard was compacted for ever. In the other a shard was handed to
 a node that had lost power, and a tail waited 2.1 s for the failover, which the simulation does not excuse.
 
-**Open: the simulation at peak fails with three buckets.** With one, `--suite peak` and `--suite mass` pass. With three, 33 of 35 and 4 of 4 seeds fail,
-most because the load then takes over 80% of the simulated cores before any trouble. Those cores are a hundred times too slow, and the WAL's rate is not
-scaled down with them. A third of the batches left 20 and 2 failing, and three quarters of the load 12 and 2, so neither change was kept. In some of those
-seeds a saturated node was sealed as stalled. Real nodes did not do that: the small `failure-at-peak`, `bursts`, `short-store`,
-`resize`, `noisy-neighbour` and `surge` pass with one bucket and with three, although on that busy machine `surge` missed its 2 s in one run of four
-with three (2.9 s). The full sizes, `many-nodes` and `database-failover` have not been run with log buckets.
+The idle shard had a fork that kept records, so it was due for a rewrite at each third of `--reclaim-within`. That was under a second in the two seeds that
+showed it again, and shorter than the compaction. So `freshet verify` never found the shard's objects still there. Such a shard now rests nine times as long as its
+last compaction took. Without the rest, 3 of the regression test's 20 seeds fail. The tail's wait did not come back in 12,000 more seeds, and nothing was changed for it.
+Half of those ran after the changes below, 2,000 each with no log bucket, one and three. One failed, and is open: with three buckets and clocks an hour apart,
+a feed did not catch up in 600 s (seed 40013 at `cb0d015c`).
+
+Two scenarios at full size, once each, with `freshet-lab chaos --log-stores 3` in the `dev` profile, on 16 cores of a shared machine:
+
+| Scenario | Result | Operations checked | Failed | Longest unavailability | Worst second's p99 of untouched streams |
+|---|---|---|---|---|---|
+| `zone-loss` | Passed | 286,919 | 0 | 2.44 s | 2,345 ms, as the zone fell silent. The cause was not looked for. |
+| `kill`, of a node with 531,250 streams | Passed | 235,561 | 0 | 0.85 s | 189 ms |
+
+The small `failure-at-peak`, `bursts`, `short-store`, `resize`, `noisy-neighbour` and `surge` pass with one bucket and with three, although on a busy machine `surge`
+missed its 2 s in one run of four with three (2.9 s). The other full sizes, `many-nodes` and `database-failover` have not been run with log buckets.
+
+## Open: the simulation at peak fails with three buckets
+
+| Failing seeds | No log bucket | One | Three | Three, saving CPU time (removed) |
+|---|---|---|---|---|
+| `--suite peak` | 0 of 70; 3 of 140 a few commits earlier | 3 of 70 | 69 of 70 | 9 of 70 |
+| `--suite mass` | 2 of 8 | Not run again | 3 of 4 | 5 of 8 |
+
+In 66 of those 69, the load takes over 80% of the simulated cores before any trouble, which the suite rejects. The guess was that 200 batches a second were to blame, but
+these suites cut 50. The cost is that of three copies of every request and every carried byte, and of two cookies. The simulation overstates it, since its log buckets are as slow
+as the main store, so that more is carried, and share that store's bandwidth. But real writers also take a third more CPU time with three buckets. The suites were not changed.
+
+**A busy node was sealed as stalled,** which was the system's fault. Its WAL's objects were in all three buckets, but the writer had a turn only every 1.5 s, and the
+lag passed 6 s. The steps of a write now run on the store's threads, which was not enough, since those are short of time too. So a busy node now never reports its WAL as stuck.
+No seed has sealed a healthy node since, neither with the saving below nor without it, but without it few get as far as the trouble. The price is that a node whose WAL
+is really stuck is not sealed for that while its tasks wait 200 ms for a turn.
+
+**Saving CPU time was built, and removed.** Once a quarter of its timers were over 3 ms late, a writer cut a quarter of the batches for 10 s, carried none, and read cookies
+only if a bucket was late. Each of the nine seeds that still failed recovered too slowly. Thresholds of 2 and 4 ms left 1 to 6 of 35 failing, and so did saving all the time.
+Real nodes, in the `dev` profile on a shared machine, had this delivery p99 in ms:
+
+| `bench steady --warm-up 4s --duration 10s --log-stores 3` | With the saving | Without |
+|---|---|---|
+| The usual load | 22.2, 22.2, in which it never began; 61 with twice as many runnable threads as cores | 23.1 |
+| The same, with `--sse-percent 0` | 25.5, in which it never began | Not run |
+| Ten times the load, on 4 threads | 45, in which two of three writers began it; 12,337, in which all did, unexplained | 32.7 |
+
+A late timer does not tell a node that is out of CPU time from one that serves a burst, or whose host is busy. The simulated cores are a hundred times too slow, so a
+threshold that suits them is within a real node's noise. The next thing to try is the measured utilisation of the threads, or a lower `--writer-load` with three buckets.
