@@ -3,8 +3,8 @@
 The other checks were written with the server in view. `scripts/promise-check` was written from the
 README, `docs/`, `--help` and the protocol alone, in Python's standard library, with curl and its libnghttp2 for HTTP/2,
 OpenSSL for signatures, and the AWS CLI for the restore drill. It takes about seven minutes after the build, and exits with 1 if anything is
-broken. It has found 23 faults in the server or its documents: [Findings](#findings) says what became of each.
-The latest whole run, the 41st, broke no promise, but one drill's control had to be made heavier. No run has found a lost or wrong record: see [Runs](#runs).
+broken. It has found 25 faults in the server or its documents: [Findings](#findings) says what became of each.
+The latest whole run, the 48th, failed 2 of 366 checks: one for finding 24, which has since been fixed, and one for a 429 that came 0.1 s late. No run has found a lost or wrong record: see [Runs](#runs).
 `--only` picks a stage, `--drill` some drills, `--judge` judges a saved record again, and `FRESHET_BIN` names a server that is already built.
 
 Eleven stages run at once. In every cluster each of four nodes is behind proxies of its own, and the store
@@ -100,6 +100,12 @@ of 96 forks, 99 of 100 creates and 85 of 100 appends. A write that is deleted be
 | 41 | `d89f76e`, a release build without LTO, as are the next two; the first seven stages | 4-16 | No promise, but **a drill's control failed**: see below. The other 227 checks hold. |
 | 42 | `d89f76e`; only the new rebuilds, during run 41 | 4-13 | **The check itself failed**: it left 4 of 360 families undecided. Judged again with a better search, all 31 checks hold. |
 | 43 | `d89f76e`; the rebuilds, four new drills, and the drill that failed in run 41 | 2-5 | **Nothing**, in 36 checks |
+| 44 | `ca07aed5`, a release build without LTO, as are all that follow; the three new stages and the drills | 35-55 | Finding 24, three mistakes of the new checks, and two drills that the documents had outdated |
+| 45 | `ca07aed5`; the new stages, the churn and those two drills | 60-72 | No promise, but **the check itself failed**: it missed a forgery |
+| 46 | `ab7ad7b2`; the drills, crowds, floods and copies | 35-45 | Finding 24, in its new drill |
+| 47 | `f364b2da`, on 11 of the cores; the eight older stages at once, and then the three new ones | 12-57 | Finding 24, and **a drill's control failed**. The other 364 checks hold. |
+| 48 | `cb0d015c`, in the same way | 2-36 | Finding 24, and **a 429 that came after 9.1 s**, where the drill allows 9. The other 364 checks hold. |
+| 49 | `c71a5985`, with the fix for finding 24; only the three drills of rebuilds | | **Nothing**, in 3 checks |
 
 Runs 1 to 8 had only the outages. Run 2 added the reads of still streams, run 3 the steward's death, and run 9
 the orders. No bound or workload of that stage was ever loosened.
@@ -135,7 +141,18 @@ So they never woke, and the stage now demands that they do. Their clients left u
 ran out of its budget among the subsets of those. It now tries the orders with the fewest unknown changes first, under the same model and
 budget. That finds an order for every family of run 42, and the 54 checks of run 41's churn still hold and catch their forgeries.
 Run 42's two kills of a rebuild both came while it was claiming the bucket, so run 43 kills it by what it prints.
-No run has had all eight stages at once yet.
+
+**Runs 44 to 49.** In run 44 the new checks took a repeated close or create for a change that a feed must report, took `{}` for other headers than
+null, and expected a prompt answer to a batch that also named a dead owner's stream while the database was down. Two drills were changed with the
+documents. Without the database, a node may now take 62% of `--memory` in appends, not 12%. And the salvage's set-up writes 24 more checkpoints, since it
+had no stream object to damage once compactions waited for 20 runs. Run 45's forgery withheld a deletion that a later change of the name told anyway. It now
+withholds the last, and the record was judged again.
+
+In run 47, a client that should cancel over 100 of its 200 appends cancelled fewer, so that control failed. The node refused it with 429 all the same, as
+promised. The drill was not changed. Run 48 was made because subscriptions and changes to the WAL's writer had landed meanwhile.
+That control held in it, but a client that waited without the database got its 429 after 9.1 s. The documents say 8 s, and the drill allows one more. That claim had
+held in runs 45 to 47, and the cause was not sought. No whole run has been made since the fix for finding 24.
+No run has had all eleven stages at once.
 
 **The check's own mistakes.** In runs 1 and 2 it created its TTL streams just as the first node was killed, so
 some never existed. Run 2 recorded that; for run 1's single 404 it is inferred. An earlier start formed no cluster,
@@ -328,6 +345,15 @@ That run found one more. Batch calls had got a queue of their own, which admissi
 23. **A client that gives up is not refused for want of processors.** Of 1,060 calls at once on one connection, with `Prefer: wait=9` or after
     cancellations, none got 429, and the last waited 3 s, against the documents' half a second. The drill held up to run 38.
 
+Run 44 and its preparation found two more. Neither lost a record. Finding 24 was closed in the server by `8e5a886c`, and its drill holds in run 49. **Finding 25 is open.**
+
+24. **A rebuild makes the change feed forget deletions.** A follower that resumed from a position 49 s old got `deletions_forgotten`, and never heard of a
+    stream that had been deleted 3 s before the database was lost. The documents promise 7 days, and that a rebuild leaves deletions as they were. The
+    follower is warned, so nothing is missed silently. In a cluster it showed in one of eight rebuilds under feeds. `--drill a_feed_remembers` shows it every
+    time, by a purge before the first feed after the rebuild, and a restart in place of the rebuild is its control.
+25. **`freshet backup` does not give up on a store that answers 400.** With a bucket name that the store calls invalid, it was still retrying after ten minutes,
+    so a scheduled backup would neither succeed nor fail. The documents promise nothing here, and no check covers it.
+
 ## Each promise
 
 The counts are the cases of run 24, summed over the stages. *O* is the outages, *C* the churn, and *D* a drill. A script is an exchange without faults.
@@ -459,6 +485,25 @@ The counts are the cases of run 24, summed over the stages. *O* is the outages, 
 | `check-store` fails a store that overwrites, leaves no key, and is safe beside a cluster | D: with a sound store as the control | Holds |
 | An HTTP/1.1 connection can be used again after SSE. HTTP promises this, and the documents make no exception. | D: three responses on one connection, each followed by a read | Holds |
 
+### Promised since `d89f76e`
+
+*E* is the feeds, *Z* the zones and *B* the blackouts. All three have tokens, and are held to the same promises of safety. The counts are of run 47.
+
+| Promise | How it is checked | Found |
+|---|---|---|
+| P1, P2 and P5 hold while one log bucket is down or emptied, and nodes die | Z: 19 faults, among them a paused writer that wakes to a bucket without its fence, and a rebuild | Holds |
+| Appends go on without one log bucket, and a zone is replaced within 10 s without its own | Z; `working_log_buckets` shows the fault | Holds |
+| Appends and reads go on for minutes without the database | B: 24,593 requests to live owners, and none is refused; nothing is lost when the owners then die | Holds |
+| A feed misses no change | E, Z, B: at each `up_to_date`, it has sent all that was acknowledged before the request; at the end, every stored record and each name's latest state | Holds, 67,979 appends and 22,451 other changes, counted for each follower |
+| A feed's records are in order, without gaps, and are the stored ones | E, Z, B: for followers, the group as a whole, and exports | Holds, 76,541 changes |
+| A feed remembers deletions for `--feed-retention` | E, Z, B, D | Finding 24; its drill now holds |
+| A stream is with one worker at a time | E, Z, B: no two workers whose commits confirm their shares for the same moment had the same stream | Holds, 477 pairs |
+| Records keep their headers | E, Z, B: in batch reads, numbered records, forks, feeds, exports and restores | Holds |
+| A backup has all that was acknowledged before its time, and nothing sent after its window | Z: after a prune, four are restored as clusters, which remember producers, and one by `--prefix`. Each restore is first killed, unless it ends sooner. | Holds, 56,951 appends |
+| An erasure deletes forks too, and a purge leaves no byte | Z: 79 erasures in faults. After a purge in calm all four buckets are searched, and the records that were not erased are the control. | Holds, 237 records |
+| Narrow rights | E: ten grants against 19 kinds of request; what is forbidden has no effect; producer IDs are a subject's own; `_freshet/` needs `--admin` | Holds, 1,117 |
+| Revocation and suspension | E: the node that revoked never takes the token again, nor does any after all were killed; its tail and feed get no later record | Holds, 1,874 and 42 |
+
 ### Not checked
 
 - **They need what the check does not have:** real S3, its policies and its credentials, a small disk for the 507, Docker and Kubernetes, a
@@ -484,6 +529,11 @@ The counts are the cases of run 24, summed over the stages. *O* is the outages, 
   added and removed with the load or a backlog; `cross_zone_bytes_total` and the writers' metrics; the other rules of `check-store` on a store that
   breaks them; the test of conditional writes every 10 s; `password_file`; Google Cloud Storage and Azure; the memory of an SSE reader; checkpoints in
   parallel parts; and the new exceptions to the promised times: clusters of over 500 nodes, a peer link that dies silently, and the 1.5 s after a slow upload.
+- **Of the promises since `d89f76e`, these were left out:** subscriptions and webhooks; identity providers, `--max-token-lifetime`, tenants' limits and usage, and how soon
+  a revocation reaches other nodes; the TypeScript and Python clients; S3 Express itself, the default rate of PUTs to log buckets (Z uses 30 a second), one log bucket,
+  two that fail, turning them on or off, and copies of a cluster that has them; an outage of the database that outlasts 64 checkpoints; feeds of forks, of trimmed or
+  expired streams, and with clocks that differ; a feed's position in a restored cluster; Parquet; the limits of headers, and headers in `/v1/tail`; forks, deletions and settings
+  in backups, `--overwrite`, `--recheck`, `backup verify`, and a prune beside a backup; a purge during faults, and `kept` in an erasure; `bytes` and `changed_ms`.
 
 The forgeries show that the checks can fail, not that this load would provoke every bug. `d7a51e1` fixed a listing that
 failed on a source that had just expired, which runs 9 to 13 had missed because they listed no such stream.
