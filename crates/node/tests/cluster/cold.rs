@@ -1,13 +1,16 @@
 //! Streams that have to be fetched from the runs.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::stream::{Op, Refusal, Shortage, Start};
 use freshet_core::{Seq, StreamName};
 use freshet_host::Event;
+use freshet_node::Node;
 use futures::future::join_all;
 
+use crate::faults::Faults;
 use crate::rig::{Rig, append, create, impatient, name, read_all, stamped};
 
 #[tokio::test(start_paused = true)]
@@ -70,19 +73,29 @@ async fn records_that_keep_being_read_stay_in_memory_through_a_compaction() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_read_of_cached_records_does_not_queue_behind_reads_that_wait_for_the_store() {
-    let mut rig = Rig::new();
+/// Starts a node with little memory on 40 streams that each hold `record`. It has loaded their heads,
+/// but none of their records.
+async fn start_small_node_with_cold_records(
+    rig: &mut Rig,
+    record: &str,
+) -> (Node, Arc<Faults>, Vec<StreamName>) {
     let first = rig.start(1).await.remove(0);
     let names: Vec<_> = (0..40).map(name).collect();
-    let record = "long".repeat(10_000);
     join_all(names.iter().map(|name| create(&first, name))).await;
-    join_all(names.iter().map(|name| append(&first, name, 0, &record))).await;
+    join_all(names.iter().map(|name| append(&first, name, 0, record))).await;
     first.leave().await;
 
     rig.config.memory_bytes = 16 << 20;
     let (node, faults) = rig.start_faulty().await;
     join_all(names.iter().map(|name| node.call(name.clone(), Op::Inspect))).await;
+    (node, faults, names)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_of_cached_records_does_not_queue_behind_reads_that_wait_for_the_store() {
+    let mut rig = Rig::new();
+    let record = "long".repeat(10_000);
+    let (node, faults, names) = start_small_node_with_cold_records(&mut rig, &record).await;
     let (cached, cold) = names.split_first().unwrap();
     read_all(&node, cached).await.unwrap();
 
@@ -97,16 +110,8 @@ async fn a_read_of_cached_records_does_not_queue_behind_reads_that_wait_for_the_
 #[tokio::test(start_paused = true)]
 async fn reads_that_queue_for_memory_for_seconds_are_not_refused() {
     let mut rig = Rig::new();
-    let first = rig.start(1).await.remove(0);
-    let names: Vec<_> = (0..40).map(name).collect();
     let record = "long".repeat(10_000);
-    join_all(names.iter().map(|name| create(&first, name))).await;
-    join_all(names.iter().map(|name| append(&first, name, 0, &record))).await;
-    first.leave().await;
-
-    rig.config.memory_bytes = 16 << 20;
-    let (node, faults) = rig.start_faulty().await;
-    join_all(names.iter().map(|name| node.call(name.clone(), Op::Inspect))).await;
+    let (node, faults, names) = start_small_node_with_cold_records(&mut rig, &record).await;
     let store_down = faults.hold("get ");
     let reads = join_all(names.iter().map(|name| node.call(name.clone(), Op::read(Start::Oldest))));
     rig.host.sleep(Duration::from_secs(4)).await;
