@@ -107,3 +107,11 @@ a real fault too, and is mended by `stops_at_until`, but it was not what those s
 
 Of the first 500 seeds, 20 fail if a feed does not go back to where a later owner's clock began, and 117 if a change may have a time below its
 batch's floor. Both are in `testing/mutations.toml`.
+
+## Deletions after a rebuild
+
+Compactions keep tombstones only while the cluster map says that a feed is in use, and `freshet rebuild` writes a new map. The
+[independent check](promise-check.md) found the result in one rebuild of two: a feed that resumed from a position 49 s old was told
+`deletions_forgotten`, where the documents promise 7 days. A rebuilt map now assumes that a feed is in use. The price is that a cluster without
+feeds keeps the names of deleted streams for those 7 days. Recording the fact in progress markers would avoid that, at the cost of a change
+of format, and was not built.
