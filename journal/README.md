@@ -118,3 +118,34 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [The promise check](promise-check.md): a suite written from the documents alone holds real clusters to them.
 - [The load generator](load-generator.md): a record's bytes are a function of its stream and number, so all are checked without a history.
 - [The lab's processes](lab-processes.md): the kernel ends the lab's children with it, and ports are claimed by name.
+
+## Bugs
+
+One entry for each: how it showed, its cause, the fix, its cost, and the test that shows it.
+
+### Clocks, ownership and copies
+
+
+### The WAL and its recovery
+
+
+### Backups, restores and rebuilds
+
+
+### Links and memory
+
+
+### Tokens and subscriptions
+
+
+### Reads, tails and feeds; salvage and purges
+
+
+### Clients
+
+
+### Handoffs and load
+
+
+### Tests
+
