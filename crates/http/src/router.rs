@@ -263,6 +263,8 @@ impl RequestHandler for ClientRouter {
                 Ok(ParsedRequest::Preflight) => Ok(preflight()),
                 Err(error) => Err(upload.refuse(error).await),
             };
+            // A read may have waited for an owner, and found records that are newer than its token's end.
+            let response = if is_read { access.check_unexpired().and(response) } else { response };
             let response = response.unwrap_or_else(ResponseBuilder::from);
             stopwatch.stop(response.status().as_u16());
             // Over HTTP/2, hyper would send an error's body even for a HEAD, which clients take for

@@ -214,8 +214,8 @@ impl Access {
         Err(ApiError::new(StatusCode::FORBIDDEN, format_args!("use a token that may {what}")))
     }
 
-    /// Fails if the token is no longer valid. Call it once a request's body has arrived, which may
-    /// be long after the token was first checked.
+    /// Fails if the token is no longer valid. Call it after a request's last wait, for its body, its
+    /// limits, memory or CPU, since any of those may end long after the token was first checked.
     pub fn check_unexpired(&self) -> Result<(), ApiError> {
         self.0.as_ref().map_or(Ok(()), |presented| presented.time_left().map(drop))
     }
@@ -230,6 +230,18 @@ impl Access {
                 Some(invalidated) => invalidated.await,
                 None => std::future::pending().await,
             }
+        }
+    }
+
+    /// Runs `wait`, and gives up on it as soon as the token is no longer valid.
+    pub async fn while_valid<T>(
+        &self,
+        wait: impl Future<Output = Result<T, ApiError>>,
+    ) -> Result<T, ApiError> {
+        tokio::select! {
+            biased;
+            outcome = wait => self.check_unexpired().and(outcome),
+            error = self.invalidated() => Err(error),
         }
     }
 

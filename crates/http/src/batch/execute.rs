@@ -10,6 +10,8 @@ use futures::FutureExt;
 use futures::future::join_all;
 
 use super::encoding::BatchEncoding;
+use crate::auth::Access;
+use crate::error::ApiError;
 use crate::transport::{EvictableMemory, RequestContext};
 
 /// The number of items that are submitted before other requests get the thread.
@@ -22,12 +24,13 @@ pub enum SubmittedCall<F> {
 }
 
 /// Submits the items in order, as the scheduler allows. Fails, before submitting any, if the wait
-/// for CPU would be too long.
+/// for CPU would be too long. If the token ends partway, the remaining items are left out.
 pub async fn submit(
     items: Vec<Item>,
+    access: &Access,
     node: &Node,
     context: &RequestContext,
-) -> Result<Vec<SubmittedCall<impl Future<Output = Outcome> + use<>>>, Refusal> {
+) -> Result<Vec<SubmittedCall<impl Future<Output = Outcome> + use<>>>, ApiError> {
     let cost_of = |items: &[Item]| -> u32 {
         items.iter().map(|item| cost::BATCH_ITEM + cost::of_storing(item.op.bytes())).sum()
     };
@@ -38,6 +41,11 @@ pub async fn submit(
     while items.len() > 0 {
         let count = items.len().min(ITEMS_PER_YIELD);
         work.acquire_cpu(cost_of(&items.as_slice()[..count])).await;
+        match access.check_unexpired() {
+            Ok(()) => {}
+            Err(error) if calls.is_empty() => return Err(error),
+            Err(_) => break,
+        }
         calls.extend(items.by_ref().take(count).map(|Item { name, op }| match op {
             Op::Read(_) => SubmittedCall::Read(ordered.call(name, op)),
             _ => SubmittedCall::Other(ordered.call(name, op)),
@@ -79,4 +87,11 @@ pub async fn collect(
         });
     }
     (outcomes, memory)
+}
+
+/// Refuses the reads of a batch whose token has ended while they waited, since their records may be
+/// newer than that. The changes have happened, so the client is still told of them.
+pub fn withhold_records(outcomes: &mut [Outcome]) {
+    let reads = outcomes.iter_mut().filter(|outcome| matches!(outcome, Ok(Answer::Read(_))));
+    reads.for_each(|read| *read = Err(Refusal::Unavailable));
 }

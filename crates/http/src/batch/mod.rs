@@ -21,7 +21,7 @@ use http::{Method, StatusCode};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::encoding::{BatchEncoding, RESULT_BYTES};
-use self::execute::{collect, submit};
+use self::execute::{collect, submit, withhold_records};
 use crate::auth::{Access, Right};
 use crate::compression::ContentCoding;
 use crate::error::ApiError;
@@ -112,11 +112,17 @@ impl BatchCall {
                 })?;
                 items.iter_mut().for_each(|item| access.confine_producer(&item.name, &mut item.op));
                 let has_reads = items.iter().any(|item| matches!(item.op, Op::Read(_)));
-                context.pay_for_items(items.len(), has_reads).await?;
-                let _for_results = context.reserve_response(items.len() * RESULT_BYTES).await?;
-                let calls = submit(items, node, context).await?;
+                let count = items.len();
+                access.while_valid(context.pay_for_items(count, has_reads, &mut memory)).await?;
+                let _for_results = context.reserve_response(count * RESULT_BYTES).await?;
+                let calls = submit(items, access, node, context).await?;
                 drop(memory);
-                let (outcomes, _for_records) = collect(calls, encoding, context).await;
+                let (mut outcomes, _for_records) = collect(calls, encoding, context).await;
+                if access.check_unexpired().is_err() {
+                    withhold_records(&mut outcomes);
+                }
+                // The token ended before the last items were submitted.
+                outcomes.resize(count, Err(Refusal::Unavailable));
                 freshet_metrics::count_batch(&outcomes);
                 let results = encoding.results(&outcomes).into();
                 drop(outcomes);
@@ -127,7 +133,9 @@ impl BatchCall {
             Self::Tail(encoding) => {
                 let follows = encoding.follows(&body)?;
                 check_each(&follows, |follow| access.may(Right::Read, &follow.name))?;
-                context.pay_for_items(follows.len(), false).await?;
+                access
+                    .while_valid(context.pay_for_items(follows.len(), false, &mut memory))
+                    .await?;
                 context.reserve_tails(follows.len()).await?;
                 context.acquire_cpu(cost::BATCH_ITEM * follows.len() as u32).await;
                 let frames = tail::frames(follows, encoding, node, context);
@@ -147,6 +155,7 @@ impl BatchCall {
                 access.may(Right::Read, &request.group)?;
                 access.may(Right::Write, &request.group)?;
                 context.acquire_cpu(cost::LISTING).await;
+                access.check_unexpired()?;
                 let assignment = node.streams(context.requester()).commit_feed(&request).await?;
                 let assignment = serde_json::to_vec(&assignment).expect("it is plain data");
                 response(json::MEDIA_TYPE).body(assignment)

@@ -58,6 +58,7 @@ impl ErasureRequest {
         context: &RequestContext,
     ) -> Result<ResponseBuilder, ApiError> {
         upload.ignore(cost::LISTING, context).await;
+        access.check_unexpired()?;
         let streams = node.streams(context.requester());
         let may_delete = |fork: &StreamName| access.may(Right::Delete, fork).is_ok();
         match self {

@@ -107,6 +107,7 @@ impl StreamRequest {
         };
         let status = if op.is_change() { StatusCode::NO_CONTENT } else { StatusCode::OK };
         upload.ignore(cost::REQUEST, context).await;
+        access.check_unexpired()?;
         match node.streams(context.requester()).call(self.name, op).await? {
             Answer::Found(info) => Ok(describe::describe(status, &info)),
             Answer::Deleted => Ok(ResponseBuilder::new(status)),

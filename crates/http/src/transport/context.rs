@@ -1,6 +1,7 @@
 //! The context of an admitted request, through which it takes CPU and memory on its tenant's
 //! account.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -10,6 +11,8 @@ use freshet_admission::{
 };
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_node::Requester;
+use futures::FutureExt;
+use futures::future::{AbortHandle, Abortable, Aborted};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::WaitForCancellationFuture;
@@ -151,9 +154,33 @@ impl RequestContext {
     }
 
     /// Waits until the account's limits let the items of a batch call begin, if there is an account.
-    pub async fn pay_for_items(&self, items: usize, has_reads: bool) -> Result<(), ApiError> {
+    ///
+    /// The pool for requests evicts nothing, and a client can make this wait as long as it likes. So
+    /// meanwhile the items' `memory` counts as a stalled upload, which is refused when that pool is full.
+    pub async fn pay_for_items(
+        &self,
+        items: usize,
+        has_reads: bool,
+        memory: &mut Option<MemoryPermit>,
+    ) -> Result<(), ApiError> {
         let Some(meter) = self.meter.get() else { return Ok(()) };
-        meter.pay_for_items(items, has_reads).await
+        let mut paying = pin!(meter.pay_for_items(items, has_reads));
+        if let Some(paid) = paying.as_mut().now_or_never() {
+            return paid;
+        }
+        let Admission { uploads, requests, .. } = self.admission();
+        let tenant = self.requester.tenant;
+        let bytes = memory.take().map_or(0, |it| it.bytes());
+        let (evict, evicted) = AbortHandle::new_pair();
+        let charge = uploads.charge(tenant, bytes + self.own_bytes());
+        let eviction = Eviction::RefuseUpload(evict);
+        let waiting = EvictableMemory::new(uploads, charge, self.connection().clone(), eviction);
+        waiting.begin_transfer();
+        self.stop_counting_as_request();
+        Abortable::new(paying, evicted).await.map_err(|Aborted| NO_MEMORY)??;
+        self.count_as_request();
+        *memory = Some(requests.memory().charge(tenant, bytes));
+        Ok(())
     }
 
     /// Waits until the tenant may use this much [CPU time](freshet_admission::cost).

@@ -19,3 +19,4 @@ mod subscriptions;
 mod tls;
 mod tokens;
 mod vault;
+mod waits;
