@@ -16,6 +16,7 @@ use freshet_host::{Host, ThreadPool};
 use freshet_meta::{BucketClaim, Database, Incarnation, Pairing, Rebuilt, TableRow, Wanted};
 use freshet_storage::keys::WalKeys;
 use freshet_storage::lsm::checkpoint::Checkpoint;
+use freshet_storage::lsm::{LostWalEnd, RunReader};
 use freshet_storage::markers::{MarkerBody, ProgressMarker, Root, Roots};
 use freshet_storage::wal::{
     BatchRange, LogStores, RecoveryBudget, SealedLog, StoreOpener, WalRecovery, audit,
@@ -235,15 +236,20 @@ impl Replayer {
             let written = written.expect("a node marks a shard before it logs entries for it");
             tables.extend(written.iter().map(|it| it.table.row(it.table.hashes.start)));
         }
-        let gap = match recovery.outcome() {
-            Ok(end) => audit(&buckets, &FinishedLog { node, window, log_buckets, end }).await,
-            Err(gap) => Some(gap.reason),
+        let (end, gap) = match recovery.outcome() {
+            Ok(end) => {
+                (end, audit(&buckets, &FinishedLog { node, window, log_buckets, end }).await)
+            }
+            Err(gap) => (gap.from, Some(gap.reason)),
         };
-        match gap {
-            Some(gap) if !consent.accept_loss => return Err(RebuildError::Gap(gap)),
-            Some(gap) => tracing::warn!(%node, gap, "going on without the rest of this log"),
-            None => {}
+        let Some(gap) = gap else { return Ok(tables) };
+        if !consent.accept_loss {
+            return Err(RebuildError::Gap(gap));
         }
+        tracing::warn!(%node, gap, "going on without the rest of this log");
+        let run_reader = &RunReader::new(bucket.clone(), config.cache_sizes());
+        let lost = LostWalEnd { run_reader, lease: &lease, seed, sizes: config.sizes(), from: end };
+        tables.extend(lost.write_runs(&shards, &tables).await?);
         Ok(tables)
     }
 }

@@ -7,8 +7,10 @@ use freshet_core::cluster::{Shard, WalGap};
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::Entry;
 use freshet_host::ThreadPool;
-use freshet_meta::TableRow;
+use freshet_meta::{TableRow, Wanted};
 use freshet_storage::ObjectIdLease;
+use freshet_storage::keys::WalKeys;
+use freshet_storage::lsm::LostWalEnd;
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::wal::{BatchRange, SealedLog, WalBuckets, WalRecovery};
 use futures::future::join;
@@ -37,6 +39,8 @@ pub(crate) struct WalReplay {
     /// as the WAL's end. This must be read from the map before the WAL is read, or the replay could
     /// miss objects that were restored just before the operator gave them up.
     pub may_end_at: Option<BatchNo>,
+    /// The end that an earlier recovery has fixed. A gap from there on has lost nothing.
+    pub known_end: Option<BatchNo>,
     /// Whether an earlier attempt found a gap, so that this one probably will too.
     pub had_gap: bool,
 }
@@ -61,11 +65,14 @@ impl WalReplay {
         context: &Arc<NodeContext>,
         scope: ReplayScope,
     ) -> Result<(Vec<TableRow>, BatchNo), WalGap> {
-        let replay = checkpoint_in_ranges(context, self, scope);
+        let replay = checkpoint_in_ranges(context, self, scope.clone());
         match context.bucket_check.check_during(replay).await {
             Ok((tables, Ok(end))) => Ok((tables, end)),
-            Ok((tables, Err(gap))) if self.may_end_at.is_some_and(|end| end <= gap.from) => {
+            Ok((tables, Err(gap))) if self.known_end.is_some_and(|end| end <= gap.from) => {
                 Ok((tables, gap.from))
+            }
+            Ok((tables, Err(gap))) if self.may_end_at.is_some_and(|end| end <= gap.from) => {
+                Ok(self.cut_short(context, scope, tables, gap.from).await)
             }
             Ok((_, Err(gap))) => {
                 context.claims.check_not_deposed().await;
@@ -77,6 +84,39 @@ impl WalReplay {
                 std::future::pending().await
             }
         }
+    }
+
+    /// Ends the WAL at an accepted gap. Adds a run for each shard to the replayed `tables`, so that no
+    /// lost record's number is given out again.
+    async fn cut_short(
+        &self,
+        context: &NodeContext,
+        scope: ReplayScope,
+        mut tables: Vec<TableRow>,
+        gap: BatchNo,
+    ) -> (Vec<TableRow>, BatchNo) {
+        let WalKeys { node, window } = self.sealed.log;
+        let shards = match scope {
+            ReplayScope::All(shards) => shards,
+            ReplayScope::Only(shard) => [shard].into(),
+            // Only a replay that meets the gap adds those runs. So the end is put beyond it, by more
+            // than the window that a deferred replay may miss.
+            ReplayScope::Nothing => return (tables, gap + u64::from(window) + 1),
+        };
+        let wanted = Wanted::Shards(node, shards.iter().map(Shard::id).collect());
+        let mut all_tables = context.metadata.snapshot(&wanted).await.tables;
+        // Another node's recovery may have been committed meanwhile. This one then counts for nothing.
+        all_tables.extend(tables.iter().cloned());
+        let lost = LostWalEnd {
+            run_reader: &context.run_reader,
+            lease: &self.lease,
+            seed: context.identity.seed,
+            sizes: context.config.sizes(),
+            from: gap,
+        };
+        let runs = context.bucket_check.check_during(lost.write_runs(&shards, &all_tables)).await;
+        tables.extend(context.fatal.unwrap_or_stop(runs).await);
+        (tables, gap)
     }
 }
 

@@ -16,6 +16,10 @@ pub const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 pub const LONGEST_STORE_REQUEST: Duration = Duration::from_secs(600);
 /// How long a read that somebody waits for is retried, from its first failure.
 pub const READ_PATIENCE: Duration = Duration::from_secs(5);
+/// How long an adoption waits for a filter whose object keeps failing. Most streams may not need it.
+pub const FAILING_FILTER_PATIENCE: Duration = Duration::from_secs(1);
+/// How often a salvage or an adoption looks whether an object that it waits for keeps failing.
+pub const FAILING_OBJECT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a background read is retried. It is longer because a compaction that gives up wastes
 /// all that it has done.
 pub const BACKGROUND_READ_PATIENCE: Duration = Duration::from_secs(60);

@@ -91,7 +91,7 @@ async def a_lost_log_batch_stops_its_shards_until_resumed(node):
         node.claim(f"{says}: verify fails", (await node.command("verify")).code, 1)
         node.claim(f"{says}: resume succeeds", (await node.command("cluster", "resume", 1)).code, 0)
         node.claim(f"{says}: the stream goes on from the last sound batch", (await node.replay("s"))[0] == b"".join(records[:4]))
-        await node.expect(f"{says}: it reuses numbers", [204, 4], "POST", "s", b"x", BYTES, show=["freshet-first-seq"])
+        await node.expect(f"{says}: it reuses no number", [204, 4 + 2**40], "POST", "s", b"x", BYTES, show=["freshet-first-seq"])
         node.kill()
 
 

@@ -11,6 +11,10 @@ use super::{
 };
 use crate::{LogicalTime, Seq, StreamEpoch, StreamId, Timestamp};
 
+/// How many sequence numbers a stream skips if its length is unknown. At a million records a
+/// second, what was lost would have to span twelve days to hold more.
+const SKIPPED_NUMBERS: u64 = 1 << 40;
+
 /// A stream's state, or a *delta* to it: the effect of some consecutive entries under one name.
 ///
 /// Each run stores only the delta of its own entries, so a checkpoint's cost depends on what
@@ -162,6 +166,14 @@ impl StreamHead {
         }
     }
 
+    /// The delta that stands in for whatever changes to this stream have been lost. It skips every
+    /// number that they may have given out, and counts as a use, since they may have held one.
+    pub fn after_lost_changes(&self, now: Timestamp) -> Self {
+        let has_ended = self.closed || self.is_deleted();
+        let next = if has_ended { Seq(0) } else { self.next.max(self.first) + SKIPPED_NUMBERS };
+        Self { id: self.id, next, touched: self.touched.max(now), ..Self::default() }
+    }
+
     /// Whether this delta replaces all earlier ones, because it has a creation or a deletion.
     pub fn is_fresh_start(&self) -> bool {
         self.origin != Origin::Earlier
@@ -269,7 +281,18 @@ impl StreamHead {
     }
 
     pub(super) fn trim_due(&self) -> Option<Timestamp> {
-        self.cohorts.due().filter(|_| self.first < self.next && !self.is_soft_deleted())
+        // A salvage that loses the creation loses the retention, but not the later deltas' cohorts.
+        let keeps_all = self.stored_settings().is_some_and(|it| it.retention.is_none());
+        let has_records = self.first < self.next && !self.is_soft_deleted();
+        self.cohorts.due().filter(|_| has_records && !keeps_all)
+    }
+
+    /// Makes up for a lost delta between this one and `later`, which has a write. The lost one may
+    /// have begun a cohort that later records joined, and those must not be trimmed with older ones.
+    pub fn replace_lost_cohorts(&mut self, later: &Self) {
+        if let Some(retention) = self.stored_settings().and_then(|it| it.retention) {
+            self.cohorts.replace_lost(self.next, &later.cohorts, later.touched, retention);
+        }
     }
 }
 

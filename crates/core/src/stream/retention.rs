@@ -59,6 +59,21 @@ impl Cohorts {
         self.0.extend(newer.0);
     }
 
+    /// Begins a cohort at `first`, in place of any that a lost delta began. `later` are the cohorts
+    /// of a delta that follows the lost one, and `time` is that delta's last write.
+    pub(super) fn replace_lost(
+        &mut self,
+        first: Seq,
+        later: &Self,
+        time: Timestamp,
+        retention: Retention,
+    ) {
+        match later.due() {
+            Some(due) => self.0.push(Cohort { first, due }),
+            None => self.open(first, time, retention),
+        }
+    }
+
     /// Drops the cohorts that end at or before `first`. The latest has no end yet, and so stays.
     pub(super) fn trim(&mut self, first: Seq) {
         let begun = self.0.iter().take_while(|cohort| cohort.first <= first).count();

@@ -90,6 +90,7 @@ async fn replay_wal(
         buckets: context.log_stores.buckets(&map.members[&node].log_buckets),
         lease: ObjectIdAllocator::on_behalf_of(node, context.host.random()).lease(),
         may_end_at: map.jobs().accepted_end(job),
+        known_end: None,
         had_gap: map.jobs().unaccepted_gap(job).is_some(),
     };
     // Earlier attempts have crashed or hung, so each new owner will replay its own shard instead.

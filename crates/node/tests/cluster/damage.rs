@@ -1,5 +1,6 @@
 //! A damaged run or stream object: compaction goes on around it, and its loss can be accepted.
 
+mod lifetimes;
 mod unreadable;
 
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use freshet_core::cluster::{Command, Damage, Plan, Shard};
 use freshet_core::codec::Versioned;
 use freshet_core::stream::fork::Fork;
-use freshet_core::stream::{Answer, Append, Op, Refusal, Start};
+use freshet_core::stream::{Answer, Append, Op, Refusal};
 use freshet_core::{Bodies, LogPosition, Seq, StreamName};
 use freshet_meta::{Database, Wanted};
 use freshet_node::Node;
@@ -15,7 +16,7 @@ use freshet_storage::Put;
 use freshet_storage::lsm::{Manifest, Table, TableSizes};
 use futures::future::join_all;
 
-use crate::rig::{Rig, create, name, read_all, soon};
+use crate::rig::{Rig, SKIPPED, create, history, name, read_all, soon};
 
 /// One node, and streams that are all in one shard, in the order of their names.
 struct Scene {
@@ -162,25 +163,8 @@ impl Scene {
         objects.windows(body.len()).any(|bytes| bytes == body.as_bytes())
     }
 
-    /// The stream's records, with a note wherever a reader is told of a loss.
     async fn history(&self, stream: usize) -> Vec<String> {
-        let (mut history, mut from) = (Vec::new(), Start::Oldest);
-        loop {
-            match self.node.call(self.names[stream].clone(), Op::read(from)).await {
-                Ok(Answer::Read(chunk)) => {
-                    history.extend(chunk.bodies().map(|it| String::from_utf8_lossy(it).into()));
-                    if chunk.is_up_to_date() {
-                        return history;
-                    }
-                    from = Start::At(chunk.end());
-                }
-                Err(Refusal::Lost { first, next }) => {
-                    history.push(format!("{} lost", next - first));
-                    from = Start::At(next);
-                }
-                other => panic!("{other:?}"),
-            }
-        }
+        history(&self.node, &self.names[stream]).await
     }
 }
 
@@ -258,8 +242,7 @@ async fn a_stream_whose_last_rows_are_lost_reuses_no_sequence_number() {
     let scene = scene.damage(&last, Block::FirstRow).await;
     scene.accept_loss().await;
     assert!(scene.append(1, "next").await > Seq(3));
-    let skipped = format!("{} lost", 1u64 << 40);
-    assert_eq!(scene.history(1).await, ["old-1", "middle-1", "new-1", &skipped, "next"]);
+    assert_eq!(scene.history(1).await, ["old-1", "middle-1", "new-1", SKIPPED, "next"]);
     // The filter shows that this one had no row in the lost block.
     assert_eq!(scene.append(2, "next").await, Seq(3));
 }
@@ -310,9 +293,8 @@ async fn damage_that_arrives_during_a_salvage_costs_no_new_append() {
         scene.append(1, "next").await;
         scene.until_sound().await;
 
-        let skipped = format!("{} lost", 1u64 << 40);
         let history = scene.restart().await.history(1).await;
-        assert_eq!(history, ["old-1", "middle-1", "new-1", &skipped, "next"]);
+        assert_eq!(history, ["old-1", "middle-1", "new-1", SKIPPED, "next"]);
     }
 }
 
@@ -361,9 +343,8 @@ async fn no_head_in_memory_outlives_a_salvage_that_changes_it() {
     scene.until_sound().await;
 
     scene.append(1, "next").await;
-    let skipped = format!("{} lost", 1u64 << 40);
     let history = scene.restart().await.history(1).await;
-    assert_eq!(history, ["old-1", "middle-1", "new-1", &skipped, "next"]);
+    assert_eq!(history, ["old-1", "middle-1", "new-1", SKIPPED, "next"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -431,6 +412,22 @@ async fn a_fork_is_told_of_the_lost_last_records_of_a_source_that_has_been_delet
     let scene = scene.damage(&last, Block::FirstRow).await;
     scene.accept_loss().await;
     assert_eq!(scene.history(1).await, ["old-0", "1 lost", "own-1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_source_whose_only_fork_ref_is_lost_frees_its_name() {
+    let scene = Scene::new(|config| config.tuning.compaction_fan_in = 12).await;
+    create(&scene.node, &scene.names[0]).await;
+    scene.add_run(&[0], "old").await;
+    scene.fork(1, 0).await;
+    let fork_ref = scene.add_run(&[1], "own").await;
+    scene.delete(0).await;
+    scene.newest_table().await;
+    let scene = scene.damage(&fork_ref, Block::FirstRow).await;
+    scene.accept_loss().await;
+    create(&scene.node, &scene.names[0]).await;
+    assert_eq!(scene.history(1).await, ["1 lost", "own-1"]);
+    assert!(!scene.is_stored("old-0").await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -18,7 +18,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::faults::{Faults, Hold};
-use crate::rig::{Rig, append, create, name, read_all, soon};
+use crate::rig::{Rig, SKIPPED, append, create, history, name, read_all, soon};
 use crate::short_store::ShortStore;
 
 /// The poison does not compress, so it can be seen in the objects that hold it.
@@ -283,7 +283,7 @@ async fn a_shard_whose_deferred_log_is_lost_is_served_once_the_loss_is_accepted(
 
     node.propose(Command::Resume(dead)).await.unwrap();
     cluster.supervise_until(|_| !node.map().has_stopped(dead)).await;
-    assert_eq!(read_all(&node, &name(0)).await.unwrap(), [""; 0]);
+    assert_eq!(history(&node, &name(0)).await, [SKIPPED]);
     cluster.supervise_until(|_| !node.map().kept_logs().contains(&dead)).await;
 }
 

@@ -15,7 +15,8 @@ use freshet_storage::{Put, RetryingStore, StoreError};
 
 use crate::faults::Faults;
 use crate::rig::{
-    Rig, append, create, is_behind, name, name_at, owns, plan_shard, read_all, stamped,
+    Rig, SKIPPED, append, create, history, is_behind, name, name_at, owns, plan_shard, read_all,
+    stamped,
 };
 
 const REPLACE: RebuildConsent = RebuildConsent { replace: true, accept_loss: false };
@@ -216,7 +217,7 @@ async fn a_gap_in_a_wal_stops_the_rebuild_unless_its_loss_is_accepted() {
 
     assert!(matches!(try_rebuild(&rig, REPLACE).await, Err(RebuildError::Gap(_))));
     try_rebuild(&rig, RebuildConsent { accept_loss: true, ..REPLACE }).await.unwrap();
-    assert_eq!(read_all(&rig.start(1).await[0], &name(0)).await.unwrap(), ["x", "x"]);
+    assert_eq!(history(&rig.start(1).await[0], &name(0)).await, ["x", "x", SKIPPED]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -259,6 +259,30 @@ pub async fn read_all(node: &Node, name: &StreamName) -> Result<Vec<String>, Ref
     }
 }
 
+/// The note in a [`history`] for the numbers that a stream skips when its length is unknown.
+pub const SKIPPED: &str = "1099511627776 lost";
+
+/// The stream's records, with a note wherever a reader is told of a loss.
+pub async fn history(node: &Node, name: &StreamName) -> Vec<String> {
+    let (mut history, mut from) = (Vec::new(), Start::Oldest);
+    loop {
+        match node.call(name.clone(), Op::read(from)).await {
+            Ok(Answer::Read(chunk)) => {
+                history.extend(chunk.bodies().map(|it| String::from_utf8_lossy(it).into()));
+                if chunk.is_up_to_date() {
+                    return history;
+                }
+                from = Start::At(chunk.end());
+            }
+            Err(Refusal::Lost { first, next }) => {
+                history.push(format!("{} lost", next - first));
+                from = Start::At(next);
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
 /// A client that gives up, and so is refused where another would be made to wait.
 pub fn impatient(tenant: Tenant) -> Requester {
     Requester { patience: Patience::GivesUp, ..tenant.into() }

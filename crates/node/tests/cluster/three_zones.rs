@@ -9,7 +9,7 @@ use freshet_node::{Node, adopt_copy};
 
 use crate::log_stores::ZONES;
 use crate::rebuild::lose_and_rebuild;
-use crate::rig::{Rig, append, create, name_at, read_all, soon};
+use crate::rig::{Rig, SKIPPED, append, create, history, name_at, read_all, soon};
 
 const FAST: Duration = Duration::from_millis(5);
 
@@ -141,8 +141,11 @@ async fn the_loss_of_a_majority_stops_shards_until_an_operator_accepts_it() {
 
         nodes[0].propose(Command::Resume(dead)).await.unwrap();
         rig.until("a recovery", async || !nodes[0].map().members.contains_key(&dead)).await;
-        let expected = if kept { Ok(vec!["first".to_owned()]) } else { Err(Refusal::NotFound) };
-        assert_eq!(read_all(&nodes[0], &name).await, expected);
+        if kept {
+            assert_eq!(history(&nodes[0], &name).await, ["first", SKIPPED]);
+        } else {
+            assert_eq!(read_all(&nodes[0], &name).await, Err(Refusal::NotFound));
+        }
     }
 }
 

@@ -5,15 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_core::NodeEpoch;
 use freshet_core::cluster::{Command, JobEvent};
 use freshet_core::stream::Refusal;
+use freshet_core::stream::fork::Fork;
+use freshet_core::{NodeEpoch, Seq};
 use freshet_node::Node;
 use freshet_storage::{Put, StoreError};
 use futures::future::join_all;
 
 use crate::faults::Faults;
-use crate::rig::{Rig, append, create, name, name_at, read_all, stamped};
+use crate::rig::{Rig, SKIPPED, append, create, history, name, name_at, owns, read_all, stamped};
 
 /// Long enough for several sweeps, and for retries to have backed off as far as they do.
 const A_LONG_TIME: Duration = Duration::from_secs(200);
@@ -103,7 +104,7 @@ impl DeadLog {
         self.rig
             .until("the end of the stop", async || !new_owner.map().has_stopped(self.node))
             .await;
-        read_all(new_owner, &name(0)).await.unwrap()
+        history(new_owner, &name(0)).await
     }
 
     async fn until_collected(&self) {
@@ -161,8 +162,53 @@ async fn a_resume_keeps_what_has_been_restored_and_only_then_lets_the_rest_be_co
 
     log.restore(2..3).await;
     new_owner.propose(Command::Resume(log.node)).await.unwrap();
-    assert_eq!(log.read_once_served(&new_owner).await, bodies(2));
+    assert_eq!(log.read_once_served(&new_owner).await, ["0", "1", SKIPPED]);
     log.until_collected().await;
+}
+
+/// The streams are in every shard, in the WAL and in runs. One has a fork on a node that stays healthy.
+#[tokio::test(start_paused = true)]
+async fn a_resume_gives_no_lost_records_number_to_another_record() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(20);
+    let mut nodes = rig.start(2).await;
+    let (doomed, survivor) = (nodes.pop().unwrap(), nodes.pop().unwrap());
+    let names = Vec::from_iter((0..200).map(name).filter(|it| owns(&doomed, it)));
+    let (fork, source) = (name_at(&survivor), &names[0]);
+    let begin = async |name| {
+        create(&survivor, name).await;
+        append(&survivor, name, 0, "kept").await;
+    };
+    let (in_runs, in_wal) = names.split_at(names.len() / 2);
+    join_all(in_runs.iter().map(begin)).await;
+    rig.until_trimmed().await;
+    join_all(in_wal.iter().map(begin)).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+
+    let dead = doomed.epoch().unwrap();
+    let folder = format!("log/{dead}-32/");
+    let kept = rig.keys(&folder).await;
+    join_all(names.iter().map(|name| append(&survivor, name, 1, "lost"))).await;
+    survivor.fork(fork.clone(), Fork::of(source.clone())).await.unwrap();
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let mut lost = rig.keys(&folder).await;
+    lost.retain(|key| !kept.contains(key));
+    rig.store.delete(&lost).await.unwrap();
+    drop(doomed);
+    rig.until("the stop", async || survivor.map().has_stopped(dead)).await;
+    survivor.propose(Command::Resume(dead)).await.unwrap();
+    rig.until("the end of the stop", async || !survivor.map().has_stopped(dead)).await;
+
+    for name in &names {
+        assert!(append(&survivor, name, 1, "new").await.records.unwrap().start > Seq(1));
+    }
+    drop(survivor);
+    let node = &rig.start(1).await[0];
+    for name in &names {
+        assert_eq!(history(node, name).await, ["kept", SKIPPED, "new"]);
+    }
+    assert_eq!(history(node, &fork).await, ["kept", "1 lost"]);
+    assert_eq!(rig.verify().await.problems, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -237,7 +283,7 @@ async fn the_loss_of_an_object_that_the_store_refuses_to_give_can_be_accepted() 
     faults.fail_reads(&log.objects[3].0, StoreError::Denied("403".to_owned()));
     let new_owner = log.start_until_stopped(faults).await;
     new_owner.propose(Command::Resume(log.node)).await.unwrap();
-    assert_eq!(log.read_once_served(&new_owner).await, bodies(2));
+    assert_eq!(log.read_once_served(&new_owner).await, ["0", "1", SKIPPED]);
 }
 
 #[tokio::test(start_paused = true)]

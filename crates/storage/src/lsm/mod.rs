@@ -15,12 +15,14 @@
 
 pub mod checkpoint;
 pub mod compaction;
+mod lost_wal;
 mod manifest;
 mod reader;
 mod scan;
 mod stream_object;
 mod table;
 
+pub use lost_wal::LostWalEnd;
 pub use manifest::{Manifest, Run};
 pub use reader::{
     CacheSizes, ChangePage, ChangeQuery, ListQuery, ListScan, RecordReader, RunReader,

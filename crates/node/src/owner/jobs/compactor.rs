@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use freshet_core::cluster::{Command, Job};
-use freshet_core::{BatchNo, HashRange, LogicalTime, Timestamp};
+use freshet_core::{BatchNo, HashRange, LogicalTime, StreamEpoch, Timestamp};
 use freshet_storage::lsm::compaction::{DueCompaction, Tiers};
 use freshet_storage::lsm::{Run, Table};
 use futures::StreamExt;
@@ -37,17 +37,22 @@ pub(crate) struct Compactor {
 #[derive(Clone, Copy, PartialEq)]
 struct RunReservation {
     range: HashRange,
+    /// Once the shard is in a later epoch, the compaction cannot commit, and holds nothing.
+    epoch: StreamEpoch,
     through: LogicalTime,
     is_large: bool,
+    is_salvage: bool,
 }
 
 impl RunReservation {
     /// Whether there is room for this compaction. Shards that were last rewritten together fall due
     /// together. While there is time they go one by one, which keeps the node's memory level.
+    /// Clients' changes are waiting for a salvage, so it queues only behind other salvages.
     fn fits_beside(&self, running: &[Self], can_wait: bool) -> bool {
-        let large = running.iter().filter(|other| other.is_large).count();
+        let rivals = running.iter().filter(|other| other.is_salvage || !self.is_salvage);
+        let large = rivals.clone().filter(|other| other.is_large).count();
         let max_large = if can_wait { 1 } else { PARALLEL_LARGE_COMPACTIONS };
-        running.len() < PARALLEL_COMPACTIONS && (!self.is_large || large < max_large)
+        rivals.count() < PARALLEL_COMPACTIONS && (!self.is_large || large < max_large)
     }
 }
 
@@ -97,6 +102,10 @@ impl Compactor {
             let spread = set.checkpoint_lag.max(context.config.checkpoint_every);
             let mut sleep = (self.tiers().reclaim_within / 24).min(COMPACTOR_MAX_SLEEP);
             due.retain(|(shard, candidates)| {
+                // Clients' changes are waiting for a salvage, so it starts at once.
+                if candidates[0].1 == CompactionStrategy::Salvage {
+                    return true;
+                }
                 let mut start = stagger.start_of(shard.id(), spread, host);
                 if is_fork_check(shard, candidates[0].1) {
                     start = start.max(stagger.earliest_fork_check(shard.id()));
@@ -116,7 +125,6 @@ impl Compactor {
                     if reservation.fits_beside(&reserved, can_wait) {
                         reserved.push(reservation);
                         let shard = shard.clone();
-                        let epoch = shard.epoch;
                         let job = CompactionJob {
                             context,
                             committer,
@@ -128,15 +136,16 @@ impl Compactor {
                             strategy,
                         };
                         let begun = host.now();
-                        running.push(async move { (reservation, epoch, begun, job.run().await) });
+                        running.push(async move { (reservation, begun, job.run().await) });
                         break;
                     }
                 }
             }
             tokio::select! {
                 biased;
-                Some((reservation, epoch, begun, result)) = running.next() => {
+                Some((reservation, begun, result)) = running.next() => {
                     let shard = reservation.range.start;
+                    let epoch = reservation.epoch;
                     reserved.retain(|other| *other != reservation);
                     stagger.note_compacted(shard, begun, host.now());
                     match result {
@@ -173,7 +182,8 @@ impl Compactor {
         // Whatever has crashed nodes was written before this owner's stream epoch.
         let epoch_start = LogicalTime { epoch: owned.epoch, batch: BatchNo(0) };
         let suspended = map.jobs().has_suspended_compaction(owned.id()).then_some(epoch_start);
-        let reserved = reserved.iter().filter(|it| it.range == owned.range());
+        let reserved =
+            reserved.iter().filter(|it| it.range == owned.range() && it.epoch == owned.epoch);
         let busy = reserved.map(|it| it.through).chain(suspended).max();
         let shard = map.shard_of(owned.id());
         let strategy = self.shards.damage.lock().strategy(shard, owned.epoch, context.host.now());
@@ -222,7 +232,13 @@ impl Compactor {
         let compacted = inputs.iter().flat_map(Run::tables).filter(|table| !table.in_checkpoint);
         let bytes: u64 = compacted.map(Table::bytes).sum();
         let is_large = bytes > self.context.config.sizes().object_bytes as u64 / 8;
-        RunReservation { range: shard.range(), through: inputs[inputs.len() - 1].rank(), is_large }
+        RunReservation {
+            range: shard.range(),
+            epoch: shard.epoch,
+            through: inputs[inputs.len() - 1].rank(),
+            is_large,
+            is_salvage: shard.is_read_only,
+        }
     }
 }
 

@@ -44,7 +44,8 @@ pub(super) async fn replay_deferred(
         },
         buckets: context.log_stores.buckets(&wal.log_buckets),
         lease: lease.clone(),
-        may_end_at: map.jobs().accepted_end(job).or(Some(wal.end)),
+        may_end_at: map.jobs().accepted_end(job),
+        known_end: Some(wal.end),
         had_gap: map.jobs().unaccepted_gap(job).is_some(),
     };
     let scope = ReplayScope::Only(Shard { epoch: wal.epoch, ..shard.clone() });

@@ -11,7 +11,7 @@ use futures::future::join_all;
 
 use super::Scene;
 use crate::faults::Faults;
-use crate::rig::{create, name, read_all};
+use crate::rig::{append, create, name, read_all};
 
 fn denied() -> StoreError {
     StoreError::Denied("403 InvalidObjectState".to_owned())
@@ -142,12 +142,10 @@ async fn a_salvage_that_cannot_tell_whether_an_object_is_lost_names_it_and_ends_
     let error = StoreError::Failed("500 InternalError".to_owned());
     let (scene, faults) = scene.restart_failing(&key, error).await;
     scene.node.propose(Command::AcceptLoss(scene.shard().id())).await.unwrap();
-    scene.rig.until("a report", async || scene.is_failing(&key, "500 InternalError")).await;
-    assert!(scene.shard().loss_accepted_in().is_some());
-
     scene
         .until_reported(&format!("its salvage has failed: the store does not answer: {key}"))
         .await;
+    scene.rig.until("a report", async || scene.is_failing(&key, "500 InternalError")).await;
     assert_eq!(scene.append(1, "next").await, Seq(2));
     faults.mend_reads();
     scene.until_sound().await;
@@ -174,7 +172,28 @@ async fn a_stream_object_stays_reported_while_reads_of_it_fail() {
     scene.until_sound().await;
 }
 
-/// Sixteen salvages take a minute each, six at a time.
+/// The object has a table of each of sixteen shards, whose salvages run six at a time.
+#[tokio::test(start_paused = true)]
+async fn salvages_that_wait_for_one_failing_object_refuse_no_append_to_a_sound_stream() {
+    let scene = Scene::new(|config| config.reclaim_within = Duration::from_secs(86_400)).await;
+    let names = Vec::from_iter((0..400).map(name));
+    let (old, sound) = names.split_at(200);
+    join_all(old.iter().map(|it| create(&scene.node, it))).await;
+    let key = scene.newest_table().await.object_key();
+    join_all(sound.iter().map(|it| create(&scene.node, it))).await;
+    scene.newest_table().await;
+    let (scene, _) = scene.restart_failing(&key, StoreError::Failed("500".to_owned())).await;
+    for shard in scene.node.map().shards() {
+        scene.node.propose(Command::AcceptLoss(shard.id())).await.unwrap();
+    }
+    for counter in 0..30 {
+        join_all(sound.iter().map(|it| append(&scene.node, it, counter, "more"))).await;
+        scene.rig.host.sleep(Duration::from_millis(500)).await;
+    }
+    assert!(scene.node.map().shards().iter().all(|shard| shard.loss_accepted_in().is_none()));
+}
+
+/// Sixteen salvages run six at a time.
 #[tokio::test(start_paused = true)]
 async fn no_salvage_is_starved_by_the_retries_of_those_that_have_failed() {
     let scene = Scene::new(|config| config.reclaim_within = Duration::from_secs(86_400)).await;

@@ -5,31 +5,32 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::pin::pin;
 
-use freshet_core::stream::{Origin, Settings};
+use freshet_core::stream::{Origin, Settings, StreamHead};
 use freshet_core::{LogicalTime, Seq, Timestamp};
+use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::output::Output;
 use super::{Compaction, CompactionOutput};
-use crate::ReadError;
-use crate::lsm::{Extent, LostRowEffects, RecordSource, Scan, ScannedStream};
+use crate::lsm::{Extent, LostRowEffects, RecordSource, Run, Scan, ScannedStream, Table};
+use crate::{ReadError, keys, timing};
 
-/// How many sequence numbers a stream skips if its length is unknown. At a million records a
-/// second, one run would have to span twelve days to hold more.
-const SKIPPED_NUMBERS: u64 = 1 << 40;
 const PARALLEL_CHECKS: usize = 16;
 
 impl Compaction {
     /// The inputs must begin with the shard's oldest run. Every stream object is read as well.
     /// `report` is told of each loss, in words.
     pub async fn salvage(&self, report: impl Fn(String)) -> Result<CompactionOutput, ReadError> {
-        let mut scan = Scan::salvage(&self.run_reader, self.seed, self.range, &self.inputs).await?;
         let (mut output, end) = (Output::new(self), self.inputs[self.inputs.len() - 1].rank());
         let now = self.run_reader.bucket().host().wall();
         output.forget_until(end);
-        let added = async {
+        let add_all = async {
+            let mut scan =
+                Scan::salvage(&self.run_reader, self.seed, self.range, &self.inputs).await?;
             while let Some(mut stream) = scan.next().await? {
+                complete_unreferenced_deletion(&mut stream, end);
                 if !matches!(stream.head.origin, Origin::Deleted { .. }) {
                     let mut losses = repair_head(&mut stream, scan.doubt(), end, now);
                     self.drop_unreadable(&mut stream).await?;
@@ -42,8 +43,27 @@ impl Compaction {
             scan.skipped().for_each(|rows| report(format!("lost {rows}")));
             Ok(())
         };
-        let added = added.await;
+        let added = match select(pin!(add_all), pin!(self.until_an_input_keeps_failing())).await {
+            Either::Left((added, _)) => added,
+            Either::Right((error, _)) => Err(error),
+        };
         output.finish(added).await
+    }
+
+    /// Returns once the store has failed one of the shard's objects for as long as a client's read
+    /// is retried. Such an object may be sound, so it is not given up. The salvage is, since the
+    /// shard takes no changes meanwhile.
+    async fn until_an_input_keeps_failing(&self) -> ReadError {
+        let tables = self.inputs.iter().flat_map(Run::tables);
+        let run_objects = BTreeSet::from_iter(tables.map(Table::object_key));
+        let is_input = |key: &str| {
+            run_objects.contains(key)
+                || keys::parse_stream_hash(key).is_some_and(|hash| self.range.contains(hash))
+        };
+        let bucket = self.run_reader.bucket();
+        ReadError::Unavailable(
+            bucket.until_one_keeps_failing(is_input, timing::READ_PATIENCE).await,
+        )
     }
 
     async fn drop_unreadable(&self, stream: &mut ScannedStream) -> Result<(), ReadError> {
@@ -66,6 +86,18 @@ impl Compaction {
     }
 }
 
+/// Turns a soft-deleted stream into a tombstone if its fork references are all lost. Only the drop of
+/// the last reference would do that otherwise, and a fork without a reference can read nothing of it.
+fn complete_unreferenced_deletion(stream: &mut ScannedStream, end: LogicalTime) {
+    if stream.head.is_soft_deleted() && stream.head.fork_refs().next().is_none() {
+        let StreamHead { id, touched, changed, .. } = stream.head;
+        let origin = Origin::Deleted { cleared: end };
+        stream.superseded.extend(stream.object_keys());
+        stream.sources.clear();
+        stream.head = StreamHead { id, origin, touched, changed, ..StreamHead::default() };
+    }
+}
+
 /// Makes up for what lost rows did to the head, and says what could not be known.
 fn repair_head(
     stream: &mut ScannedStream,
@@ -81,9 +113,8 @@ fn repair_head(
     // A fork shows how long its source was, even if the source's last writes are lost.
     head.next =
         head.fork_refs().map(|(_, fork_ref)| fork_ref.records.end).fold(head.next, Seq::max);
-    if doubt.may_be_longer && !head.closed && !head.is_soft_deleted() {
-        head.next = head.next.max(head.first) + SKIPPED_NUMBERS;
-        head.touched = head.touched.max(now);
+    if doubt.may_be_longer {
+        head.absorb(head.after_lost_changes(now));
     }
     if doubt.may_be_deleted && !head.is_soft_deleted() {
         losses.push("is kept, but may have been deleted".to_owned());

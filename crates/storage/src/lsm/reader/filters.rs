@@ -1,19 +1,22 @@
 //! Loading a shard's filters and indexes ahead of use, so that creating a stream needs no GET.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_admission::Tenant;
 use freshet_host::ThreadPool;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::{join_all, select};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 
 use super::RunReader;
 use crate::StorePriority;
 use crate::lsm::{Index, Manifest, Table};
 use crate::store::retrying::Requesters;
+use crate::timing;
 
 /// A directory up to this size takes no longer to fetch than its index alone.
 const SMALL_DIRECTORY_BYTES: u64 = 256 << 10;
@@ -24,7 +27,7 @@ const PARALLEL_FILTERS: usize = 128;
 impl RunReader {
     /// Starts loading the filters of the checkpoints in these manifests, whose number follows the
     /// load and not the bytes stored. An adoption waits for them, so they go ahead of the cold streams
-    /// of the shards that came before.
+    /// of the shards that came before. It stops waiting if the store keeps failing one of them.
     pub fn load_recent_filters(
         &self,
         manifests: &[Arc<Manifest>],
@@ -35,7 +38,15 @@ impl RunReader {
             self.index_with(Tenant::DEFAULT, table, StorePriority::Recovery)
         };
         let recent = tables.filter(|table| table.in_checkpoint && self.has_room_for_index(table));
-        join_all(recent.map(load)).map(drop)
+        let (loads, keys): (Vec<_>, BTreeSet<_>) =
+            recent.map(|table| (load(table), table.object_key())).unzip();
+        let bucket = self.bucket.clone();
+        async move {
+            let is_awaited = |key: &str| keys.contains(key);
+            let failure =
+                bucket.until_one_keeps_failing(is_awaited, timing::FAILING_FILTER_PATIENCE);
+            select(join_all(loads), pin!(failure)).await;
+        }
     }
 
     /// Loads the filters of the compacted runs, newest first, as far as they fit.

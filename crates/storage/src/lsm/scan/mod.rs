@@ -10,7 +10,7 @@ use std::sync::Arc;
 use freshet_admission::Tenant;
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::{ProducerId, ProducerState, StreamHead};
-use freshet_core::{HashRange, HashSeed, NameHash, StreamId, StreamName};
+use freshet_core::{HashRange, HashSeed, NameHash, Seq, StreamId, StreamName};
 use futures::future::try_join_all;
 
 pub(crate) use self::lost_rows::LostRowEffects;
@@ -93,6 +93,16 @@ impl<'a> Scan<'a> {
         Self::open_with(run_reader, seed, range, runs, true, Some(LostRows::default())).await
     }
 
+    /// The same without records.
+    pub async fn surviving_heads(
+        run_reader: &'a RunReader,
+        seed: HashSeed,
+        range: HashRange,
+        runs: &'a [Run],
+    ) -> Result<Self, ReadError> {
+        Self::open_with(run_reader, seed, range, runs, false, Some(LostRows::default())).await
+    }
+
     async fn open_with(
         run_reader: &'a RunReader,
         seed: HashSeed,
@@ -145,6 +155,12 @@ impl<'a> Scan<'a> {
                 }
                 continue;
             };
+            if let Some(sum) = &mut sum
+                && self.doubt.may_be_longer
+                && stream.head.next > Seq(0)
+            {
+                sum.head.replace_lost_cohorts(&stream.head);
+            }
             let follows_lost_row = self.doubt.note_row(&stream.head);
             match &mut sum {
                 // The lost row must have deleted the older stream, and created this one.

@@ -1,6 +1,7 @@
 //! The requests that keep failing, so that an operator can be told what a node is waiting for.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use freshet_core::cluster::FailingRequest;
 use freshet_host::Instant;
@@ -59,6 +60,23 @@ impl FailingKeys {
             lasted: now - failures.first,
         };
         overdue.take(MOST_REPORTED).map(describe).collect()
+    }
+
+    /// Describes a wanted key that has failed for `patience`, the last time after `since`, and was
+    /// not denied.
+    pub fn still_failing(
+        &self,
+        is_wanted: impl Fn(&str) -> bool,
+        patience: Duration,
+        since: Instant,
+    ) -> Option<String> {
+        let (key, failures) = self.0.iter().find(|(key, failures)| {
+            failures.last > since
+                && failures.last - failures.first >= patience
+                && !matches!(failures.error, StoreError::Denied(_))
+                && is_wanted(key)
+        })?;
+        Some(format!("{key}: {}", failures.error))
     }
 
     pub fn longest_failing(&mut self, prefix: &str, now: Instant) -> Option<String> {

@@ -101,6 +101,22 @@ impl RetryingStore {
         self.failing.lock().longest_failing(prefix, self.host.now())
     }
 
+    /// Returns, with its key and its error, once a wanted object fails again and has by then been
+    /// failing for `patience`. Denials do not count, since they soon show whether it is unreadable.
+    pub(crate) async fn until_one_keeps_failing(
+        &self,
+        is_wanted: impl Fn(&str) -> bool,
+        patience: Duration,
+    ) -> String {
+        let begun = self.host.now();
+        loop {
+            self.host.sleep(timing::FAILING_OBJECT_POLL_INTERVAL).await;
+            if let Some(failure) = self.failing.lock().still_failing(&is_wanted, patience, begun) {
+                return failure;
+            }
+        }
+    }
+
     /// Runs `call`, and keeps [`Self::stalled`] up to date. If `prompt`, a healthy store answers
     /// the call quickly, so the wait counts as silence from the start. Otherwise only a failure
     /// does.

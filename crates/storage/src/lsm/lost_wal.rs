@@ -1,0 +1,113 @@
+//! The run that stands in for the end of a WAL, once an operator has accepted its loss.
+//!
+//! Nothing tells which streams the lost batches wrote to, or how much. So the run has a row for
+//! every stream of the shard, which skips numbers as a salvage does, and marks them as lost.
+
+use std::slice;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_core::cluster::Shard;
+use freshet_core::codec::DecodeError;
+use freshet_core::{BatchNo, HashSeed, LogicalTime};
+use freshet_host::Backoff;
+use freshet_meta::TableRow;
+use futures::future::try_join_all;
+
+use super::{
+    Extent, Index, Manifest, RunReader, Scan, ScannedStream, Table, TableSizes, TableWriter,
+};
+use crate::{ObjectIdLease, ReadError, keys};
+
+/// The most shards that are scanned at once. Each holds up to a table in memory.
+const PARALLEL_SHARDS: usize = 2;
+
+/// The batches at the end of a WAL that have been given up.
+pub struct LostWalEnd<'a> {
+    pub run_reader: &'a RunReader,
+    pub lease: &'a Arc<ObjectIdLease>,
+    pub seed: HashSeed,
+    pub sizes: TableSizes,
+    /// The first lost batch.
+    pub from: BatchNo,
+}
+
+impl LostWalEnd<'_> {
+    /// Writes a run for each of the WAL's `shards`, and returns the rows to commit. `tables` are all
+    /// of the shards' tables, with those that the rest of the WAL was replayed into.
+    pub async fn write_runs(
+        &self,
+        shards: &[Shard],
+        tables: &[TableRow],
+    ) -> Result<Vec<TableRow>, DecodeError> {
+        let mut rows = Vec::new();
+        for shards in shards.chunks(PARALLEL_SHARDS) {
+            let runs = try_join_all(shards.iter().map(|shard| self.write_run(shard, tables)));
+            rows.extend(runs.await?.into_iter().flatten());
+        }
+        Ok(rows)
+    }
+
+    /// Outlasts any outage of the store.
+    async fn write_run(
+        &self,
+        shard: &Shard,
+        tables: &[TableRow],
+    ) -> Result<Vec<TableRow>, DecodeError> {
+        let manifest = Manifest::from_rows(shard.range, tables)?;
+        // The run comes after all others, and before the next owner's epoch.
+        let gap = LogicalTime { epoch: shard.epoch, batch: self.from };
+        let last = manifest.runs.last().map_or(gap, |run| run.rank().max(gap));
+        let rank = LogicalTime { batch: last.batch + 1, ..last };
+        let mut backoff = Backoff::new(self.run_reader.bucket().host(), "a scan of a shard's runs");
+        loop {
+            match self.try_to_write_run(&manifest, rank).await {
+                Ok(run) => return Ok(run.iter().map(|table| table.row(shard.id())).collect()),
+                Err(error) => backoff.wait(error).await,
+            }
+        }
+    }
+
+    async fn try_to_write_run(
+        &self,
+        manifest: &Manifest,
+        rank: LogicalTime,
+    ) -> Result<Vec<Table>, ReadError> {
+        let Self { run_reader, seed, sizes, .. } = *self;
+        let now = run_reader.bucket().host().wall();
+        // Damaged runs must not keep the shard stopped, since only its next owner can salvage them.
+        let mut scan =
+            Scan::surviving_heads(run_reader, seed, manifest.range, &manifest.runs).await?;
+        let mut writer = TableWriter::new(sizes);
+        let mut tables = Vec::new();
+        while let Some(ScannedStream { name, hash, mut head, .. }) = scan.next().await? {
+            if head.is_deleted() {
+                continue;
+            }
+            // If the damaged run is restored, it may turn out to have records beyond `head.next`.
+            if scan.doubt().may_be_longer {
+                head.absorb(head.after_lost_changes(now));
+            }
+            let delta = head.after_lost_changes(now);
+            if head.next < delta.next {
+                writer.records.refer(Extent::lost(head.next..delta.next, delta.touched));
+            }
+            writer.end_stream(name.as_str(), hash, &delta);
+            if writer.is_full() {
+                let full = std::mem::replace(&mut writer, TableWriter::new(sizes));
+                tables.push(self.upload(full.finish(manifest.range, rank, now)).await);
+            }
+        }
+        if !writer.is_empty() {
+            tables.push(self.upload(writer.finish(manifest.range, rank, now)).await);
+        }
+        Ok(tables)
+    }
+
+    async fn upload(&self, (bytes, table, _): (Vec<u8>, Table, Index)) -> Table {
+        let object = Bytes::from(bytes.into_boxed_slice());
+        let bucket = self.run_reader.bucket();
+        let object = bucket.upload(self.lease, keys::run_object, slice::from_ref(&object)).await;
+        Table { object, ..table }
+    }
+}

@@ -1,0 +1,21 @@
+# Bug 8: `cluster resume` gave lost records' numbers to others
+
+**How it showed.** A reader had records 0 to 20, the WAL with 1 to 20 was lost, and an operator accepted that. The next appends got 1 to 30, and the reader
+went on at 21 without a sign. A fork on a healthy node showed the source's new records as its own history. `rebuild --accept-loss` did the same.
+
+**The cause.** Accepting the loss only let the WAL end early.
+
+**The fix.** A replay that ends at an accepted gap scans the heads of its shards, and adds one run in which every open stream skips 2^40 numbers that are
+marked as lost. That run is committed with the replay. It is made of rows that a salvage writes too, so no format changed, and backups, splits and feeds need
+no new case.
+
+| Not built | Why |
+|---|---|
+| A mark in the manifest, applied when a head is loaded | A head does not say whether it has been skipped yet, and compaction would mix rows from both sides of the mark. |
+| A salvage after each resume | It rewrites every record, gives up damaged runs that nobody has accepted, and may itself be given up. |
+
+**The test** is `a_resume_gives_no_lost_records_number_to_another_record`. Five older tests expected a stream to end cleanly after an accepted loss. They now
+expect the same records, and then the skipped numbers.
+
+**The cost.** Every reader of those shards meets one 410, even on streams that lost nothing. The shards stay stopped while their directories are read, which was
+not measured on a large shard. If a run is damaged too, a stream with no sound row skips nothing, and one with some answers 500 at its old end until the shard is salvaged.
