@@ -144,6 +144,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 8](bug-08-resume-reuses-numbers.md): after the accepted loss of a WAL, every stream of its shards skips the numbers that may have been given out.
 - [Bug 9](bug-09-salvage-and-retention.md): a salvage repairs cohorts and last uses, always towards keeping.
 - [Bug 66](bug-66-salvage-holds-sound-streams.md): a salvage ends within seconds of an object that keeps failing, and frees a deleted source without references.
+- [Bug 78](bug-78-own-streams-after-a-salvage.md): the readers of the cluster's own streams step over lost records.
 
 ### Clients
 

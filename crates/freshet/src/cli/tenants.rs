@@ -128,7 +128,19 @@ pub async fn usage(flags: UsageFlags) -> Result<()> {
     let stream = flags.connection.open().await?.stream(USAGE_STREAM)?;
     let mut chunks = stream.replay(flags.since.map_or(Start::Oldest, Start::Time));
     let mut totals = BTreeMap::<String, UsageRecord>::new();
-    'period: while let Some(chunk) = chunks.try_next().await.map_err(explain)? {
+    'period: loop {
+        let chunk = match chunks.try_next().await {
+            Ok(Some(chunk)) => chunk,
+            Ok(None) => break,
+            Err(Error::Refused(Refusal::Lost { next, .. })) => {
+                eprintln!(
+                    "warning: {USAGE_STREAM} may have lost records, so the sums may be too low"
+                );
+                chunks = stream.replay(Start::At(next));
+                continue;
+            }
+            Err(error) => return Err(explain(error)),
+        };
         for span in &chunk.spans {
             if flags.until.is_some_and(|until| span.timestamp >= until) {
                 break 'period;

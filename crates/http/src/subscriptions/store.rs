@@ -1,6 +1,6 @@
 //! The stream that holds a subscription's state: each record is the whole state, and the last counts.
 
-use freshet_core::stream::{Answer, Append, ContentType, Create, Op, Refusal, Start};
+use freshet_core::stream::{Answer, Append, ContentType, Create, Info, Op, Refusal, Start};
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_node::Streams;
 use futures::future::try_join_all;
@@ -28,6 +28,7 @@ pub struct LoadedState {
     /// The number of the record that replaces this state.
     pub next: Seq,
     record: Vec<u8>,
+    content_type: ContentType,
 }
 
 impl StateStream<'_> {
@@ -44,18 +45,39 @@ impl StateStream<'_> {
     }
 
     pub async fn load(self) -> Result<Option<LoadedState>, Refusal> {
-        let chunk = match self.streams.call(self.name.clone(), Op::read(Start::Last(1))).await {
-            Ok(Answer::Read(chunk)) => chunk,
+        let (record, info) = match self.last_record().await {
+            Ok(found) => found,
             Err(Refusal::NotFound | Refusal::Gone) => return Ok(None),
             // Later saves have overtaken the read.
-            Ok(_) | Err(Refusal::Trimmed { .. }) => return Err(Refusal::Unavailable),
+            Err(Refusal::Trimmed { .. }) => return Err(Refusal::Unavailable),
             Err(refusal) => return Err(refusal),
         };
-        let record = chunk.bodies().last().unwrap_or_default().to_vec();
         let state = serde_json::from_slice(&record).map_err(|error| {
             Refusal::Damaged(format!("delete {}, which is no subscription: {error}", self.name))
         })?;
-        Ok(Some(LoadedState { state, next: chunk.end(), record }))
+        let content_type = info.settings.content_type;
+        Ok(Some(LoadedState { state, next: info.next, record, content_type }))
+    }
+
+    /// The last record that is not lost, and the state of the stream when that was read.
+    async fn last_record(self) -> Result<(Vec<u8>, Info), Refusal> {
+        let mut from = Start::Last(1);
+        let mut record = Vec::new();
+        loop {
+            from = match self.streams.call(self.name.clone(), Op::read(from)).await {
+                Ok(Answer::Read(chunk)) => {
+                    record = chunk.bodies().last().map_or(record, <[u8]>::to_vec);
+                    if chunk.is_up_to_date() {
+                        return Ok((record, chunk.info));
+                    }
+                    Start::At(chunk.end())
+                }
+                Ok(_) => return Err(Refusal::Unavailable),
+                Err(Refusal::Lost { .. }) if from == Start::Last(1) => Start::Oldest,
+                Err(Refusal::Lost { next, .. }) => Start::At(next),
+                Err(refusal) => return Err(refusal),
+            };
+        }
     }
 
     /// Stores the state if it has changed. Returns false if another change has come first.
@@ -66,7 +88,7 @@ impl StateStream<'_> {
         }
         let number = loaded.next;
         let append = Append {
-            content_type: content_type(&loaded.state),
+            content_type: loaded.content_type.clone(),
             bodies: bodies(&record),
             if_next: Some(number),
             ..Append::default()

@@ -28,16 +28,27 @@ impl SystemStream {
     }
 
     pub async fn call(self, node: &Node, op: Op) -> Outcome {
-        node.call(self.stream_name(), op).await
+        match (node.call(self.stream_name(), op.clone()).await, op) {
+            // A salvage that loses the stream's creation gives it another type.
+            (Err(Refusal::WrongContentType { expected }), Op::Append(append)) => {
+                let append = Append { content_type: expected, ..append };
+                node.call(self.stream_name(), Op::Append(append)).await
+            }
+            (outcome, _) => outcome,
+        }
     }
 
     /// Creates the stream if need be, and begins a tail of it.
-    pub async fn tail(self, node: &Node, from: Start) -> Result<Tail, Refusal> {
+    pub async fn tail(self, node: &Node, from: Start) -> Result<SystemTail, Refusal> {
         let retention = self.retention();
         let settings =
             Settings { content_type: ContentType::JSON, expiry: Expiry::Never, retention };
-        self.call(node, Op::Create(Create { settings, ..Create::default() })).await?;
-        Ok(node.tail(self.stream_name(), from))
+        match self.call(node, Op::Create(Create { settings, ..Create::default() })).await {
+            Ok(_) | Err(Refusal::Exists) => {}
+            Err(refusal) => return Err(refusal),
+        }
+        let tail = node.tail(self.stream_name(), from);
+        Ok(SystemTail { stream: self, node: node.clone(), tail })
     }
 
     /// The values in a chunk. A record that an operator has put there by mistake is passed over.
@@ -52,5 +63,27 @@ impl SystemStream {
 
     fn retention(self) -> Option<Retention> {
         self.retention_s.map(|seconds| Retention::from_secs(seconds).expect("it is a constant"))
+    }
+}
+
+/// A tail that steps over records whose loss an operator has accepted.
+pub(super) struct SystemTail {
+    stream: SystemStream,
+    node: Node,
+    tail: Tail,
+}
+
+impl SystemTail {
+    pub async fn next(&mut self) -> Result<Chunk, Refusal> {
+        loop {
+            match self.tail.next().await {
+                Err(Refusal::Lost { first, next }) => {
+                    let stream = self.stream.name;
+                    tracing::warn!(stream, %first, %next, "going on past records that may be lost");
+                    self.tail = self.node.tail(self.stream.stream_name(), Start::At(next));
+                }
+                outcome => return outcome,
+            }
+        }
     }
 }

@@ -14,6 +14,7 @@ mod oidc;
 mod readers;
 mod rights;
 mod routes;
+mod salvage;
 mod secrets;
 mod subscriptions;
 mod tls;

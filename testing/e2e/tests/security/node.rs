@@ -6,6 +6,7 @@ use std::process::ExitStatus;
 use std::time::Duration;
 
 use reqwest::{Client, ClientBuilder, RequestBuilder};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
@@ -40,7 +41,24 @@ impl Node {
 
     pub fn spawn_with(flags: &str, logging: &str, variables: &[(&str, &str)]) -> Self {
         let host = rand::random_range(0x7f01_0000..0x7fff_0000u32).into();
-        let vault = Vault::for_host(host);
+        Self::spawn_in(Vault::for_host(host), host, flags, logging, variables)
+    }
+
+    /// Stops the node, which then writes a checkpoint, and starts another on its data.
+    pub async fn restart(mut self, flags: &str) -> Self {
+        let pid = Pid::from_raw(self.child.id().unwrap().cast_signed()).unwrap();
+        kill_process(pid, Signal::TERM).unwrap();
+        assert!(self.exit().await.success());
+        Self::spawn_in(self.vault, self.host, flags, "info", &[]).ready().await
+    }
+
+    fn spawn_in(
+        vault: Vault,
+        host: Ipv4Addr,
+        flags: &str,
+        logging: &str,
+        variables: &[(&str, &str)],
+    ) -> Self {
         let child = Command::from(vault.command(&format!("serve --threads 2 {flags}")))
             .env("FRESHET_LISTEN", format!("{host}:{CLIENTS}"))
             .env("FRESHET_ADMIN_LISTEN", format!("{host}:{ADMIN}"))

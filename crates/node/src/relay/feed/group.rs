@@ -132,7 +132,15 @@ impl GroupStream<'_> {
     async fn append(&self, record: &GroupRecord) -> Result<Seq, FeedError> {
         let bodies = self.bodies(record)?;
         let append = Append { content_type: content_type(), bodies, ..Append::default() };
-        match self.call(Op::Append(append)).await {
+        let mut outcome = self.call(Op::Append(append.clone())).await;
+        // A salvage that loses the stream's creation gives it the default type. Its signed snapshot
+        // still shows that it is this group's.
+        let content_type = ContentType::default();
+        if outcome == Err(Refusal::WrongContentType { expected: content_type.clone() }) {
+            self.read().await?;
+            outcome = self.call(Op::Append(Append { content_type, ..append })).await;
+        }
+        match outcome {
             Ok(Answer::Appended(ack)) => Ok(ack.records.ok_or(Refusal::Unavailable)?.start),
             Ok(_) => unreachable!("an append is answered with its acknowledgement"),
             Err(Refusal::WrongContentType { .. } | Refusal::Closed { .. } | Refusal::Gone) => {
@@ -159,6 +167,11 @@ impl GroupStream<'_> {
                 // A later snapshot has been written, which makes up for the trimmed records.
                 Err(Refusal::Trimmed { .. }) => {
                     from = Start::Oldest;
+                    continue;
+                }
+                // Without those commits the position is older, so changes are only given again.
+                Err(Refusal::Lost { next, .. }) => {
+                    from = Start::At(next);
                     continue;
                 }
                 Err(Refusal::NotFound) => return Err(Refusal::Unavailable.into()),

@@ -1,0 +1,17 @@
+# Bug 78: a salvage stopped the readers of the cluster's own streams
+
+**How it showed.** After `accept-loss` on the shard of `_freshet/tenants`, no node with `--tenants` that started ever became ready. Feed groups,
+subscriptions and `freshet usage` failed for good in the same way, although none of their records was lost.
+
+**The cause.** A salvage makes every stream that may have been longer skip numbers, which read as lost. All four readers stopped there.
+The accepted loss of a WAL [now does that too](bug-08-resume-reuses-numbers.md). And a stream that loses its creation gets the default
+content type, so it refused its own writer's appends.
+
+**The fix.** Each reader goes on from the end of the gap. A node and `freshet usage` warn of it. A subscription takes its last state that is not lost.
+The writers use the type that the stream has, and a group does so only if the stream holds a snapshot with its signature.
+
+**The tests** are in `testing/e2e/tests/security/salvage.rs`. Before the fix, the node never became ready in either.
+
+**The cost.** What the lost part held is undone: a revocation, a suspension or a commit. The warning says so only in general, so check
+`freshet tenant ls` after such a salvage. A subscription whose every record is lost must be put again. So must one subscription if the empty stream
+`_freshet/subscriptions` is lost, since a failover looks for none without it.
