@@ -125,6 +125,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ### Clocks, ownership and copies
 
+- [Bug 1](bug-01-wrong-clocks.md): a node with a wrong clock deleted streams.
+- [Bug 2](bug-02-stale-reads.md): a former primary, or a restored database, confirmed a replaced owner.
 
 ### The WAL and its recovery
 

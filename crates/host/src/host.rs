@@ -10,24 +10,49 @@ use futures::future::{BoxFuture, Either, select};
 
 use crate::{Event, Instant, Machine, Task, ThreadPool};
 
+/// The value of `Host::wall_origin` until it is set.
+const UNSET: u64 = u64::MAX;
+
 /// One node's handle on its [`Machine`], with the node's [`Event`] counters. Cheap to clone.
 #[derive(Clone)]
 pub struct Host {
     machine: Arc<dyn Machine>,
     counts: Arc<[AtomicU64; Event::ALL.len()]>,
+    /// The cluster's time of day when the machine's uptime was zero, as a [`Timestamp`].
+    wall_origin: Arc<AtomicU64>,
 }
 
 impl Host {
     pub fn new(machine: impl Machine) -> Self {
         let counts = Arc::new([const { AtomicU64::new(0) }; _]);
-        Self { machine: Arc::new(machine), counts }
+        Self { machine: Arc::new(machine), counts, wall_origin: Arc::new(UNSET.into()) }
     }
 
     pub fn now(&self) -> Instant {
         self.machine.now()
     }
 
+    /// The cluster's time of day, which runs with the machine's uptime once it has been
+    /// [set](Self::set_wall_origin). Until then it is the machine's own.
     pub fn wall(&self) -> Timestamp {
+        match self.wall_origin.load(Relaxed) {
+            UNSET => self.machine.wall(),
+            origin => Timestamp(origin) + self.machine.uptime(),
+        }
+    }
+
+    /// Sets the cluster's time of day, by saying what it was when the machine's uptime was zero.
+    pub fn set_wall_origin(&self, origin: Timestamp) {
+        self.wall_origin.store(origin.0, Relaxed);
+    }
+
+    /// See [`Machine::uptime`].
+    pub fn uptime(&self) -> Duration {
+        self.machine.uptime()
+    }
+
+    /// The time of day by the machine's own clock, which may be wrong.
+    pub fn machine_wall(&self) -> Timestamp {
         self.machine.wall()
     }
 

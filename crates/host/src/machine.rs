@@ -9,7 +9,11 @@ use futures::future::BoxFuture;
 /// A source of time, threads and randomness.
 pub trait Machine: Send + Sync + 'static {
     fn now(&self) -> Instant;
-    /// The time of day. It may jump either way.
+    /// Like [`now`](Self::now), but it also counts the time for which the machine was suspended.
+    fn uptime(&self) -> Duration {
+        self.now().0
+    }
+    /// The time of day by this machine's own clock. It may be wrong, and may jump either way.
     fn wall(&self) -> Timestamp;
     /// The wait begins with this call, not with the first poll.
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;

@@ -106,6 +106,15 @@ impl Machine for RealMachine {
         Instant(self.started.elapsed())
     }
 
+    #[cfg(target_os = "linux")]
+    fn uptime(&self) -> Duration {
+        if self.wall_start.is_some() {
+            return self.started.elapsed();
+        }
+        let since_boot = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+        since_boot.try_into().expect("the machine has booted")
+    }
+
     fn wall(&self) -> Timestamp {
         self.wall_start.map_or_else(time_of_day, |start| start + self.started.elapsed())
     }

@@ -6,7 +6,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_core::{Generation, LogPosition, NodeEpoch};
+use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 
 use crate::rows::*;
 use crate::{Answered, Pairing};
@@ -35,7 +35,8 @@ pub trait Database: Send + Sync + 'static {
     async fn replace(&self, rebuilt: &Rebuilt) -> Answered<()>;
 
     /// The commands after `after`. If some of them have been dropped, the map's snapshot and the
-    /// commands after that.
+    /// commands after that. A primary that its synchronous standby has replaced gives no answer, so
+    /// a node may take an answer without news for proof that it has not been sealed.
     async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp>;
 
     /// Stores a snapshot of the cluster map, and drops old commands. Does nothing if there is a
@@ -83,6 +84,9 @@ pub trait Database: Send + Sync + 'static {
 
     /// Replaces the node's heartbeat, unless its epoch is finished. The write need not be durable.
     async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()>;
+
+    /// The time of day by the database's clock, rounded down. It needs no schema.
+    async fn time(&self) -> Answered<Timestamp>;
 
     /// The latest heartbeat of every unfinished epoch.
     async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>>;

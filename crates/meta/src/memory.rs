@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::cluster::Fingerprint;
-use freshet_core::{Generation, LogPosition, NodeEpoch};
+use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 use parking_lot::Mutex;
 
 use crate::rows::*;
@@ -46,7 +46,7 @@ struct StoredEpoch {
 }
 
 impl MemoryDatabase {
-    /// `clock` gives the time since any fixed moment. Heartbeats age by it.
+    /// `clock` gives the time since the Unix epoch. Heartbeats age by it.
     pub fn new(clock: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
         Self { clock: Box::new(clock), state: Mutex::default() }
     }
@@ -147,8 +147,9 @@ impl Database for MemoryDatabase {
         };
         let commands = state.commands.iter().skip((after - state.dropped) as usize);
         let commands = commands.map(|(command, _)| command.clone()).collect();
-        let (fingerprint, generation) = (state.fingerprint, state.pairing.claim.generation);
-        Ok(CatchUp { end: state.end(), fingerprint, generation, snapshot, commands })
+        let MemoryRows { incarnation, fingerprint, .. } = *state;
+        let generation = state.pairing.claim.generation;
+        Ok(CatchUp { incarnation, end: state.end(), fingerprint, generation, snapshot, commands })
     }
 
     async fn save_snapshot(&self, snapshot: MapSnapshot) -> Answered<()> {
@@ -261,6 +262,10 @@ impl Database for MemoryDatabase {
             (epoch.heartbeat_at, epoch.report) = (now, report);
         }
         Ok(())
+    }
+
+    async fn time(&self) -> Answered<Timestamp> {
+        Ok(Timestamp(0) + (self.clock)())
     }
 
     async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>> {

@@ -22,6 +22,7 @@ pub enum WriteOutcome {
 /// What a node needs to bring its cluster map up to date.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CatchUp {
+    pub incarnation: Incarnation,
     /// The position of the last command in the log.
     pub end: LogPosition,
     /// The fingerprint of the command log up to `end`.

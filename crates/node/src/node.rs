@@ -280,7 +280,7 @@ impl Node {
             let is_empty = |map: &ClusterMap| map.shards_of(node).next().is_none();
             // A node with traffic waits its turn behind the other nodes that are draining.
             if owner.shards.loads().iter().any(|load| load.ops_per_s > 0)
-                && let Some(map) = context.map_watcher.current().await
+                && let Some((map, _)) = context.map_watcher.current().await
             {
                 let queue = DRAIN_SPREAD.mul_f64(placement::draining_ahead_of(&map, node));
                 context.host.timeout(queue, context.map_watcher.wait_for(is_empty)).await;

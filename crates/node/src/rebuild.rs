@@ -121,7 +121,8 @@ pub async fn rebuild(
     let shards = roots.all().iter().map(free_shard).collect();
     let mut map = ClusterMap::rebuilt(position, shards);
     // Only the lost database knew whether a change feed was in use, so assume that one was.
-    map.keeps_tombstones_until = host.wall() + replayer.config.feed_retention;
+    let now = retry_until_answered(&host, || database.time()).await;
+    map.keeps_tombstones_until = now + replayer.config.feed_retention;
     let rebuilt = Rebuilt {
         identity: ClusterIdentity { seed }.to_bytes(),
         pairing: Pairing {

@@ -15,6 +15,7 @@ use crate::context::NodeContext;
 use crate::control::{Controller, recover};
 use crate::fatal::Fatal;
 use crate::listener::listen_forever;
+use crate::metadata::ClusterClock;
 use crate::owner::Owner;
 use crate::relay::Relay;
 use crate::timing::control::{LEAVE_TIMEOUT, PROBATION};
@@ -132,6 +133,12 @@ impl Supervisor {
     async fn serve_epoch(&self, probation: Duration) -> NodeEpoch {
         let context = &self.context;
         let host = &context.host;
+        let ((), (_, map)) = futures::join!(
+            context.bucket_check.check(),
+            context.claims.trusted_snapshot(&Wanted::Epochs)
+        );
+        let clock = ClusterClock::set(host.clone(), context.metadata.clone(), &map).await;
+        let _clock = host.spawn(ThreadPool::Requests, clock.run_forever());
         let (epoch, log_buckets) = self.join().await;
         let owner = Owner::new(context.clone(), epoch, &log_buckets);
         let controller = Controller::new(context.clone(), self.relay.clone(), owner.clone());
@@ -169,14 +176,10 @@ impl Supervisor {
         }
     }
 
-    /// Checks the bucket and the database, and begins a new epoch. Returns it with its log buckets.
+    /// Begins a new epoch, and returns it with its log buckets.
     async fn join(&self) -> (NodeEpoch, LogBuckets) {
         let context = &self.context;
         let config = &context.config;
-        futures::join!(
-            context.bucket_check.check(),
-            context.claims.trusted_snapshot(&Wanted::Epochs)
-        );
         let log_buckets = context.log_stores.prepare(&config.log_stores, &context.map()).await;
         let member = Member {
             url: config.url.clone(),

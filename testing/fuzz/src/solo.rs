@@ -45,7 +45,9 @@ impl Solo {
         let (host, (peers, incoming)) =
             (Host::new(RealMachine::on_current_runtime()), mpsc::channel(1));
         let clock = host.clone();
-        let database = Arc::new(MemoryDatabase::new(move || clock.now().0));
+        let database = Arc::new(MemoryDatabase::new(move || {
+            clock.machine_wall().since(freshet_core::Timestamp(0))
+        }));
         let (network, store) =
             (Arc::new(Listener(incoming.into())), Arc::new(ObjectStoreBackend::in_memory()));
         let open_log_store = Arc::new(|_: &str| Arc::new(ObjectStoreBackend::in_memory()) as _);

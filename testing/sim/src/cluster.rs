@@ -71,7 +71,7 @@ impl Cluster {
     pub fn new(plan: Plan) -> Arc<Self> {
         let weather = Arc::<Weather>::default();
         let internet = Internet::new(weather.clone(), plan.network_ms, plan.socket_bytes);
-        let audit = Audit::new(MemoryDatabase::new(executor::now));
+        let audit = Audit::new(MemoryDatabase::new(Machine::true_time));
         let cores =
             if matches!(plan.plot, Plot::Peak(_) | Plot::Mass(_)) { plan.machines } else { 0 };
         let cores = (0..cores).map(|_| Core::new()).collect();

@@ -13,7 +13,7 @@ use crate::clients::Stream;
 use crate::cluster::Cluster;
 use crate::plan::Plot;
 use crate::tally::{self, Fault};
-use crate::world::executor::{self, sleep};
+use crate::world::executor::sleep;
 use crate::world::{Audit, Machine, dice};
 
 const COPY_NAME: &str = "copy";
@@ -32,7 +32,7 @@ fn copy_of_pair(cluster: &Cluster) -> Option<Arc<Audit>> {
 }
 
 fn copy_of(cluster: &Cluster) -> Arc<Audit> {
-    let copy = Audit::new(MemoryDatabase::new(executor::now));
+    let copy = Audit::new(MemoryDatabase::new(Machine::true_time));
     copy.memory.restore(cluster.audit.memory.backup());
     restart_database(&copy);
     *copy.objects.lock() = cluster.audit.objects.lock().clone();

@@ -52,20 +52,14 @@ fn loss_shows(objects: &BTreeMap<String, Bytes>, key: &str) -> bool {
     )
 }
 
-/// A database that has gone back in time.
-pub struct Restored {
-    pub at: Duration,
-    /// What it held before.
-    pub latest: MemoryBackup,
-}
-
-pub fn restore(cluster: &Cluster, backup: MemoryBackup) -> Restored {
+/// Takes the database back to `backup`, and returns what it held before.
+pub fn restore(cluster: &Cluster, backup: MemoryBackup) -> MemoryBackup {
     tracing::info!(target: "nemesis", "the database is restored");
     tally::count(Fault::DatabaseRestored);
     cluster.audit.suspend();
     let latest = cluster.audit.memory.backup();
     cluster.audit.memory.restore(backup);
-    Restored { at: executor::now(), latest }
+    latest
 }
 
 /// Loses the database for good, and runs `freshet rebuild` until one run gets to its end. The old nodes

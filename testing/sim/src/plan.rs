@@ -226,6 +226,12 @@ impl Plan {
         self.machines
     }
 
+    /// The most that a node's time of day may be wrong by. It comes from the database, so however
+    /// wrong the machine's clock is, it is off by no more than a call to the database may take.
+    pub fn clock_error(&self) -> Duration {
+        self.skew.min(Duration::from_secs(8))
+    }
+
     pub fn config(&self, machine: usize) -> NodeConfig {
         let mut config = self.config.clone();
         config.zone = format!("zone {}", machine % 3);

@@ -176,3 +176,20 @@ fn an_idle_shard_with_forks_rests_long_enough_to_be_verified() {
         plan.config.tuning.sizes.object_bytes = 256;
     });
 }
+
+#[test]
+fn clocks_that_are_a_day_wrong_expire_nothing_early() {
+    holds(60, |plan| {
+        (plan.blows, plan.blow_every_ms) = (vec![ClockJump, Crash, FrozenPause], 800);
+        (plan.skew, plan.retention_percent, plan.streams) = (Duration::from_secs(86_400), 50, 20);
+    });
+}
+
+#[test]
+fn a_database_that_has_forgotten_a_seal_confirms_no_read() {
+    holds(200, |plan| {
+        (plan.plot, plan.storm) = (Plot::RestoreWhileUp, Duration::from_secs(12));
+        (plan.blows, plan.blow_every_ms) = (vec![Pause, CutFromDatabase, CutFromPeers], 800);
+        (plan.dabblers, plan.rest_ms) = (4, 100);
+    });
+}

@@ -2,6 +2,7 @@
 //! more time than anyone can wait.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_host::Host;
 use freshet_meta::Database;
@@ -20,6 +21,11 @@ const SOCKET_BYTES: usize = 1 << 20;
 pub fn run<T: Send + 'static>(seed: u64, main: impl Future<Output = T> + Send + 'static) -> T {
     dice::seed(seed);
     executor::run(main)
+}
+
+/// The time since the Unix epoch, for a database's clock.
+pub fn true_time() -> Duration {
+    Machine::true_time()
 }
 
 /// The machines on one network.

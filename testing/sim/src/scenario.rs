@@ -10,7 +10,6 @@ use futures::future::{join, join_all};
 use crate::calm::Calm;
 use crate::clients::{Clients, FeedReader, Stream, Workload};
 use crate::cluster::Cluster;
-use crate::disaster::Restored;
 use crate::plan::{Plan, Plot};
 use crate::world::executor::{self, Process, sleep};
 use crate::world::{dice, trace};
@@ -24,7 +23,7 @@ pub async fn play(plan: Plan) -> Verdict {
     let plan = &cluster.plan;
     tracing::info!("{plan:#?}");
     let workload = Arc::new(Workload {
-        clients: Clients::new(plan.skew, plan.record_words),
+        clients: Clients::new(plan.clock_error(), plan.record_words),
         cluster: cluster.clone(),
         streams: Stream::draw_all(plan),
         rest_ms: plan.rest_ms,
@@ -90,16 +89,13 @@ async fn live(workload: &Arc<Workload>) -> Result<Option<Calm>, String> {
     workload.over.store(true, Relaxed);
     let _ = clients.await;
     let feed_readers = Vec::from_iter(feed_readers.await.into_iter().flatten());
-    if let Some(Restored { at, latest }) = restored {
+    if let Some(latest) = restored {
         // Nodes that have not stopped with an error must serve.
         demands::read_back(workload)
             .await
             .or_else(|error| cluster.fatal().map(drop).ok_or(error))?;
-        // A database that has forgotten a seal tells a former owner that it still is one, and
-        // nothing short of a write for every read could show that up. The records must survive.
         disaster::shut_down(cluster).await;
         cluster.excuse_fatal();
-        workload.clients.transcript.lock().doubt_confirmations(at);
         disaster::start_or_fall_back(cluster, latest).await;
     }
 
@@ -126,8 +122,8 @@ async fn live(workload: &Arc<Workload>) -> Result<Option<Calm>, String> {
     Ok(calm)
 }
 
-/// Says so if the database was restored under running nodes.
-async fn suffer(workload: &Arc<Workload>) -> Result<Option<Restored>, String> {
+/// If the database was restored under running nodes, returns what it held before.
+async fn suffer(workload: &Arc<Workload>) -> Result<Option<MemoryBackup>, String> {
     let (cluster, plan) = (&workload.cluster, &workload.cluster.plan);
     let sometime = || sleep(plan.storm / 100 * dice::below(50) as u32);
     let backup = async {
@@ -186,7 +182,7 @@ async fn suffer(workload: &Arc<Workload>) -> Result<Option<Restored>, String> {
             let ((), backup) = join(nemesis::storm(cluster), backup).await;
             cluster.weather.end_mishaps();
             disaster::shut_down(cluster).await;
-            disaster::start_or_fall_back(cluster, disaster::restore(cluster, backup).latest).await;
+            disaster::start_or_fall_back(cluster, disaster::restore(cluster, backup)).await;
         }
     }
     Ok(None)

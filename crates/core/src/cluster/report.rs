@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::Versioned;
 use crate::timing::{STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT};
-use crate::{BatchNo, NameHash, NodeEpoch};
+use crate::{BatchNo, NameHash, NodeEpoch, Timestamp};
 
 /// The payload of a heartbeat: the node's health for the failure detector, and its load for the
 /// balancer.
@@ -35,6 +35,8 @@ pub struct NodeReport {
     /// Store requests that keep failing. They are shown to operators, and no decision rests on
     /// them.
     pub failing: Vec<FailingRequest>,
+    /// The cluster's time of day when the node made the report, as the node knew it.
+    pub time: Timestamp,
 }
 
 impl NodeReport {
@@ -46,7 +48,7 @@ impl NodeReport {
 }
 
 impl Versioned for NodeReport {
-    const VERSION: u8 = 6;
+    const VERSION: u8 = 7;
 }
 
 /// The traffic and the size of one shard, as its owner measures them.

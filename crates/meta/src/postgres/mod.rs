@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::cluster::Fingerprint;
 use freshet_core::codec::Versioned;
-use freshet_core::{Generation, LogPosition, NodeEpoch};
+use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 use tokio_postgres::Row;
 use tokio_postgres::types::{FromSql, Type};
 
@@ -118,10 +118,13 @@ impl Database for Postgres {
     }
 
     async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp> {
-        let sql = "select * from freshet.catch_up($1)";
+        // The function waits for the standby only if it has news, but "no news" can be as stale.
+        let sql = "select *, freshet.incarnation(), freshet.make_durable()
+            from freshet.catch_up($1)";
         let rows = self.urgent.read(sql, &[(&count(after.0), Type::INT8)]).await?;
         let row = rows.first().ok_or_else(malformed)?;
         Ok(CatchUp {
+            incarnation: Incarnation(get::<i64>(row, 5)?.cast_unsigned()),
             end: LogPosition(get::<i64>(row, 0)?.cast_unsigned()),
             fingerprint: Fingerprint(get::<i32>(row, 1)?.cast_unsigned()),
             generation: Generation(get::<i64>(row, 4)?.cast_unsigned()),
@@ -218,6 +221,12 @@ impl Database for Postgres {
     async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
         let sql = call("beat", &[&node, &report]);
         self.control.write(&sql).await.map(drop)
+    }
+
+    async fn time(&self) -> Answered<Timestamp> {
+        let sql = "select floor(extract(epoch from clock_timestamp()) * 1000)::bigint";
+        let rows = self.bulk.read(sql, &[]).await?;
+        Ok(Timestamp(get::<i64>(rows.first().ok_or_else(malformed)?, 0)?.cast_unsigned()))
     }
 
     async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>> {

@@ -22,7 +22,6 @@ begin
     select last, fingerprint, generation into strict _end, _fingerprint, _generation
     from freshet.log, freshet.pairing;
     _commands := '{}';
-    -- Most calls find no news, and those write nothing.
     if _end = _after then perform freshet.require_primary(); else perform freshet.make_durable(); end if;
     if _end <= _after then return; end if;
 

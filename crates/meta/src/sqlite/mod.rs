@@ -10,7 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::codec::Versioned;
-use freshet_core::{Generation, LogPosition, NodeEpoch};
+use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 use rusqlite::Connection;
 
 use self::rows::{add_tables, append, bytes, change, epochs, log_end, now_us, position};
@@ -101,10 +101,13 @@ impl Database for Sqlite {
     }
 
     async fn catch_up(&self, mut after: LogPosition) -> Answered<CatchUp> {
+        let file_id = self.file_id;
         let work = move |sql: &_| {
             let (end, fingerprint) = (log_end(sql)?, fingerprint(sql)?);
             let generation = generation(sql)?;
-            let mut catch_up = CatchUp { end, fingerprint, generation, ..CatchUp::default() };
+            let incarnation = incarnation(sql, file_id)?;
+            let mut catch_up =
+                CatchUp { incarnation, end, fingerprint, generation, ..CatchUp::default() };
             if after < end {
                 let query = "select at, map from snapshot, cluster where ? < dropped";
                 let read = |row: &rusqlite::Row| Ok((position(row)?, bytes(row, 1)?));
@@ -252,6 +255,10 @@ impl Database for Sqlite {
         let heartbeat = "update epochs set beat_at_us = ?, report = ? where node = ?";
         let work = move |sql: &_| change(sql, heartbeat, (now_us(), &report[..], count(node.0)));
         self.writer.run(TransactionKind::Unsynced, work).await.map(drop)
+    }
+
+    async fn time(&self) -> Answered<Timestamp> {
+        Ok(Timestamp(now_us().cast_unsigned() / 1000))
     }
 
     async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>> {

@@ -88,6 +88,7 @@ impl Heartbeater {
             loads: self.loads.lock().clone(),
             ready_for: self.owner.adopter.ready_for(),
             failing,
+            time: self.context.host.wall(),
         }
     }
 

@@ -2,7 +2,7 @@
 //! the original.
 //!
 //! A copy has the original's contents, so those prove nothing. Instead the database records the
-//! bucket's name, and the bucket is granted to one [`Incarnation`](freshet_meta::Incarnation) of the
+//! bucket's name, and the bucket is granted to one [`Incarnation`] of the
 //! database at a time, by a [chain of claims](freshet_storage::claim). For a new incarnation a node
 //!
 //! 1. creates the next claim in the bucket,
@@ -17,7 +17,7 @@ use std::sync::Arc;
 use freshet_core::cluster::ClusterMap;
 use freshet_core::{Generation, NodeEpoch};
 use freshet_host::{Event, Host};
-use freshet_meta::{BucketClaim, MetadataSnapshot, Pairing, Wanted};
+use freshet_meta::{BucketClaim, Incarnation, MetadataSnapshot, Pairing, Wanted};
 use freshet_storage::claim::{self, LastClaim};
 use freshet_storage::markers::ProgressMarker;
 use freshet_storage::{RetryingStore, keys};
@@ -80,6 +80,12 @@ impl BucketClaims {
 
     pub fn pairing(&self) -> Pairing {
         self.pairing.lock().clone()
+    }
+
+    /// Whether `incarnation` of the database has the last claim that this node knows of. Any other
+    /// may have been restored from a backup, and has not been checked against the bucket.
+    pub fn is_granted_to(&self, incarnation: Incarnation) -> bool {
+        self.pairing.lock().claim.incarnation == incarnation
     }
 
     fn remember(&self, pairing: &Pairing) {

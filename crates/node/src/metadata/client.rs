@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_core::cluster::{ClusterMap, Command, Heartbeat, Heartbeats, Member, NodeReport};
 use freshet_core::codec::Versioned;
-use freshet_core::{Generation, LogPosition, NodeEpoch};
+use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 use freshet_host::{Event, Host, Instant, ThreadPool};
 use freshet_meta::{
     Answered, Commit, Database, EpochRow, MapSnapshot, MetadataSnapshot, Pairing, TableRow, Wanted,
@@ -194,6 +194,11 @@ impl MetadataClient {
         .await?;
         *self.heartbeat_unanswered_since.lock() = None;
         Ok(())
+    }
+
+    /// The time of day by the database's clock, at some moment during the call. It has no timeout.
+    pub async fn time(&self) -> Answered<Timestamp> {
+        self.database.time().await
     }
 
     /// Reads every node's latest heartbeat. The query shares a connection with this node's own

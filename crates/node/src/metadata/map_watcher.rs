@@ -9,7 +9,7 @@ use freshet_core::cluster::{ClusterMap, Command, Fingerprint};
 use freshet_core::codec::Versioned;
 use freshet_core::{Generation, LogPosition};
 use freshet_host::{Event, Host, Instant, watch};
-use freshet_meta::{CatchUp, Database, MetadataSnapshot};
+use freshet_meta::{CatchUp, Database, Incarnation, MetadataSnapshot};
 use tokio::sync::Notify;
 
 use super::retry::retry_until_answered;
@@ -36,6 +36,8 @@ pub(crate) struct MapWatcher {
 struct MapQueries {
     last_begun: u64,
     last_answered: u64,
+    /// The incarnation of the database that gave the last answer.
+    answered_by: Incarnation,
     /// A position that the command log is known to have reached, though the map may not have.
     known_end: LogPosition,
     /// When the first query since the last answer was sent.
@@ -112,15 +114,16 @@ impl MapWatcher {
         since.map_or(Duration::ZERO, |since| self.host.now() - since)
     }
 
-    /// The map as of a query that begins after this call, which makes it a linearizable read.
-    /// `None` means that the database is slow.
-    pub async fn current(&self) -> Option<Arc<ClusterMap>> {
+    /// The map as of a query that begins after this call, which makes it a linearizable read,
+    /// and the incarnation of the database that answered. `None` means that the database is slow.
+    pub async fn current(&self) -> Option<(Arc<ClusterMap>, Incarnation)> {
         let timeout = (SLOW_MAP_QUERY + self.query_interval()).checked_sub(self.silence())?;
         let next = self.queries.borrow().last_begun + 1;
         self.refresh_soon();
-        let answered =
-            until(&self.queries, |queries| (queries.last_answered >= next).then_some(()));
-        self.host.timeout(timeout, answered).await.map(|()| self.map())
+        let answered = until(&self.queries, |queries| {
+            (queries.last_answered >= next).then_some(queries.answered_by)
+        });
+        self.host.timeout(timeout, answered).await.map(|incarnation| (self.map(), incarnation))
     }
 
     /// Replaces the map with one that may have come from a peer, provided that it is newer and
@@ -178,12 +181,13 @@ impl MapWatcher {
                 queries.unanswered_since.get_or_insert(self.host.now());
             });
             let answer = self.database.catch_up(map.position).await?;
-            Ok((number, self.apply(&map, known_end, answer)))
+            Ok((number, answer.incarnation, self.apply(&map, known_end, answer)))
         };
-        let (number, applied) = retry_until_answered(&self.host, query).await;
+        let (number, incarnation, applied) = retry_until_answered(&self.host, query).await;
         self.fatal.unwrap_or_stop(applied).await;
         self.queries.send_modify(|queries| {
             queries.last_answered = number;
+            queries.answered_by = incarnation;
             queries.unanswered_since = None;
         });
     }
@@ -199,7 +203,7 @@ impl MapWatcher {
         known_end: LogPosition,
         answer: CatchUp,
     ) -> Result<(), Fatal> {
-        let CatchUp { end, fingerprint, generation, snapshot, commands } = answer;
+        let CatchUp { end, fingerprint, generation, snapshot, commands, .. } = answer;
         self.generation.send_if_modified(|own| std::mem::replace(own, generation) != generation);
         if end < known_end {
             return Err(Fatal::behind(format!("its log ends at {end}, not {known_end}")));

@@ -3,6 +3,7 @@
 //!
 //! - [`MapWatcher`] follows the command log and keeps the node's copy of the cluster map.
 //! - [`MetadataClient`] makes every other call to the database.
+//! - [`ClusterClock`] takes the time of day from the database.
 //! - [`RollbackCheck`] detects a database that was restored from an old backup.
 //! - [`BucketClaims`] detects a copy of the database or of the bucket.
 //! - [`BucketCheck`] detects a bucket that was emptied or swapped under a running node.
@@ -10,6 +11,7 @@
 mod bucket_check;
 mod claims;
 mod client;
+mod clock;
 mod identity;
 mod map_watcher;
 mod retry;
@@ -18,6 +20,7 @@ mod rollback_check;
 pub(crate) use bucket_check::BucketCheck;
 pub(crate) use claims::{BucketClaims, Claimant};
 pub(crate) use client::MetadataClient;
+pub(crate) use clock::ClusterClock;
 pub(crate) use identity::{ClusterIdentity, IfEmpty};
 pub(crate) use map_watcher::MapWatcher;
 pub(crate) use retry::retry_until_answered;

@@ -41,6 +41,16 @@ pub const fn idle_map_query_interval(query_interval: Duration) -> Duration {
     longer(query_interval.saturating_mul(10), Duration::from_millis(250))
 }
 
+// The cluster's time of day.
+
+/// How often a node reads the database's clock.
+pub const CLOCK_READ_INTERVAL: Duration = Duration::from_secs(1);
+/// Clocks that differ by no more than this agree. A node that is frozen for longer, clocks and all,
+/// is sealed, and sets its time afresh when it joins again.
+pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
+/// The most that a time loses by being rounded down to a timestamp.
+pub const TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(1);
+
 // Checks that the database and the bucket belong together.
 
 /// How often the oldest nodes look for a rival claim on the bucket.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_core::{Generation, LogPosition, NodeEpoch};
+use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 use freshet_host::{Host, RealMachine};
 use freshet_meta::{
     Answered, CatchUp, Commit, Database, EpochRow, HeartbeatRow, MapSnapshot, MemoryDatabase,
@@ -247,6 +247,10 @@ impl Database for Faults {
 
     async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
         self.pass("sql heartbeat", self.database.write_heartbeat(node, report)).await
+    }
+
+    async fn time(&self) -> Answered<Timestamp> {
+        self.pass("sql time", self.database.time()).await
     }
 
     async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>> {

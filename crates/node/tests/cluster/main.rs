@@ -3,6 +3,7 @@
 
 mod answers;
 mod backups;
+mod clocks;
 mod cold;
 mod congestion;
 mod copies;

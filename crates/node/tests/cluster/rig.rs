@@ -10,7 +10,7 @@ use freshet_admission::{Patience, Tenant};
 use freshet_core::cluster::{Command, Plan};
 use freshet_core::codec::Versioned;
 use freshet_core::stream::{Ack, Answer, Append, Create, Op, ProducerId, Refusal, Stamp, Start};
-use freshet_core::{Bodies, LogPosition, NodeEpoch, StreamName};
+use freshet_core::{Bodies, LogPosition, NodeEpoch, StreamName, Timestamp};
 use freshet_host::{Connection, Host, Network, RealMachine};
 use freshet_meta::{Database, Incarnation, MemoryDatabase};
 use freshet_node::{
@@ -192,7 +192,9 @@ impl Rig {
 
 fn new_database(host: &Host) -> Arc<MemoryDatabase> {
     let clock = host.clone();
-    let database = MemoryDatabase::new(move || clock.now().0);
+    let origin =
+        host.wall().since(Timestamp(0)) - Duration::from_millis(host.now().0.as_millis() as u64);
+    let database = MemoryDatabase::new(move || origin + clock.now().0);
     database.restart_as(Incarnation(host.random() / 2));
     Arc::new(database)
 }

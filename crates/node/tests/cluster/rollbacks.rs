@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use freshet_core::cluster::{Command, Plan};
 use freshet_core::codec::Versioned;
+use freshet_core::stream::Refusal;
 use freshet_core::{LogPosition, NodeEpoch, ObjectId};
 use freshet_host::Event;
 use freshet_meta::{Database, MemoryBackup, Wanted};
@@ -12,7 +13,7 @@ use freshet_node::{Fatal, Node};
 use freshet_storage::{Put, keys};
 
 use crate::faults::Faults;
-use crate::rig::{Rig, append, create, is_behind, name, name_at, plan_shard, soon};
+use crate::rig::{Rig, append, create, is_behind, name, name_at, plan_shard, read_all, soon};
 
 async fn is_refused(rig: &Rig, backup: MemoryBackup) -> bool {
     rig.database.restore(backup);
@@ -190,4 +191,27 @@ async fn nothing_is_deleted_on_a_marker_that_lands_after_a_restore() {
     drop(marker);
     assert!(is_behind(soon(owner.stopped()).await));
     assert_eq!(rig.keys("log/").await, slots);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_owner_gives_no_stale_read_though_the_database_has_forgotten_its_seal() {
+    let rig = Rig::new();
+    let (old, faults) = rig.start_faulty().await;
+    create(&old, &name(0)).await;
+    append(&old, &name(0), 0, "old").await;
+    rig.until_trimmed().await;
+    let database_cut = faults.hold("sql");
+    let _store_cut = (faults.hold("get"), faults.hold("put"), faults.hold("list"));
+    let _peers_cut = rig.intercept(&old, "hidden");
+    let backup = rig.database.backup();
+
+    rig.seal(old.epoch().unwrap()).await;
+    let new = rig.try_start().await.unwrap();
+    let _old_cut = rig.intercept(&new, "hidden too");
+    append(&new, &name(0), 1, "new").await;
+    drop(new);
+    rig.database.restore(backup);
+    drop(database_cut);
+    rig.host.sleep(Duration::from_secs(1)).await;
+    assert_eq!(read_all(&old, &name(0)).await, Err(Refusal::Unavailable));
 }

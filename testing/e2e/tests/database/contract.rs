@@ -20,11 +20,13 @@ fn fingerprint(log: impl IntoIterator<Item = impl ToString>) -> Fingerprint {
 
 pub async fn catching_up_gives_the_commands_or_a_snapshot_and_the_rest(rig: &Rig) -> Result<()> {
     let db = rig.node().await?;
-    assert_eq!(db.catch_up(START).await?, CatchUp::default());
+    let incarnation = db.metadata_snapshot(&Wanted::Epochs).await?.incarnation;
+    assert_eq!(db.catch_up(START).await?, CatchUp { incarnation, ..CatchUp::default() });
     for n in 1..=6 {
         assert_eq!(db.propose(LogPosition(n - 1), bytes(n)).await?, done(n));
     }
     let news = |snapshot: Option<&str>, from: u64| CatchUp {
+        incarnation,
         generation: Generation(0),
         end: LogPosition(6),
         fingerprint: fingerprint(1..=6),
@@ -232,10 +234,11 @@ pub async fn a_rebuild_replaces_everything_but_never_a_longer_log(rig: &Rig) -> 
     assert_eq!(db.propose(START, bytes("next")).await?, done(101));
 
     db.replace(&Rebuilt { tables: Vec::new(), ..rebuilt.clone() }).await?;
-    let MetadataSnapshot { pairing, epochs, tables, .. } =
+    let MetadataSnapshot { incarnation, pairing, epochs, tables, .. } =
         db.metadata_snapshot(&Wanted::Everything).await?;
     assert_eq!((pairing, epochs, tables), (rebuilt.pairing, Vec::new(), rebuilt.tables));
     let news = CatchUp {
+        incarnation,
         end: LogPosition(101),
         fingerprint: fingerprint(["next"]),
         generation: Generation(7),

@@ -165,6 +165,18 @@ async fn a_former_primary_that_comes_back_is_unavailable_and_left_for_its_succes
 }
 
 #[tokio::test]
+async fn a_primary_that_its_standby_has_replaced_tells_no_owner_that_there_is_no_news() -> Result<()>
+{
+    let pair = Pair::start(false).await?;
+    let former = open(&pair.primary.url()).await?;
+    let seen = retry(|| former.catch_up(START)).await?.end;
+    pair.standby.promote().await?;
+    open(&pair.standby.url()).await?.seal(seen, pair.node, bytes("seal")).await?;
+    assert_eq!(attempt(former.catch_up(seen)).await, None);
+    Ok(())
+}
+
+#[tokio::test]
 async fn attempts_that_are_given_up_while_the_standby_is_down_do_not_pile_up() -> Result<()> {
     let check = async |pgbouncer| {
         let mut pair = Pair::start(pgbouncer).await?;

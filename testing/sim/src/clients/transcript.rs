@@ -110,32 +110,6 @@ impl Transcript {
         Machine::ORIGIN + self.skew + executor::now()
     }
 
-    /// Takes back the answers since `since` that wrote nothing to the log, and so rested on the
-    /// database's word that their node was still the owner. Records may then be of any age, but
-    /// must still be the right ones.
-    pub fn doubt_confirmations(&mut self, since: Duration) {
-        for feed in &mut self.feeds {
-            feed.catch_ups.retain(|catch_up| catch_up.end < micros(since));
-        }
-        for operation in &mut self.operations {
-            let is_doubted = operation.end >= micros(since);
-            // A tail's deliveries are kept in order by their starts, so those all move together.
-            let is_tail = operation.is_tail();
-            operation.reply = match operation.reply {
-                Reply::Records { .. } if is_doubted || is_tail => {
-                    operation.start = 0;
-                    continue;
-                }
-                _ if !is_doubted => continue,
-                Reply::Found(_) | Reply::Appended { duplicate: true, .. } => Reply::Unknown,
-                Reply::NotFound | Reply::Gone | Reply::Conflict(_) | Reply::ProducerGap { .. } => {
-                    Reply::Rejected
-                }
-                _ => continue,
-            };
-        }
-    }
-
     pub fn request(&self, op: &Op) -> Request {
         match op {
             Op::Create(create) => Request::Create {

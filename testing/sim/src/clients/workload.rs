@@ -55,7 +55,7 @@ impl Workload {
     async fn call(&self, stream: &Stream, op: Op) -> Outcome {
         let call = async |clients: Clients, server, name| clients.call(&server, &name, op).await;
         let slowest_clock =
-            Timestamp(Machine::ORIGIN.0 - self.cluster.plan.skew.as_millis() as u64);
+            Timestamp(Machine::ORIGIN.0 - self.cluster.plan.clock_error().as_millis() as u64);
         let asked = slowest_clock + executor::now();
         let outcome = self.send(stream, call).await;
         if let Ok(Answer::Read(chunk)) = &outcome {

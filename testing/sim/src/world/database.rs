@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_core::{Generation, LogPosition, NodeEpoch};
+use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 use freshet_meta::{
     Answered, CatchUp, Commit, Database, EpochRow, HeartbeatRow, MapSnapshot, MemoryDatabase,
     MetadataSnapshot, Pairing, Rebuilt, TableRow, Unavailable, Wanted, WriteOutcome,
@@ -127,6 +127,10 @@ impl Database for Sql {
 
     async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
         self.call(async move |memory| memory.write_heartbeat(node, report).await).await
+    }
+
+    async fn time(&self) -> Answered<Timestamp> {
+        self.call(async move |memory| memory.time().await).await
     }
 
     async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>> {

@@ -27,6 +27,11 @@ impl Machine {
     /// The true time of day when a seed begins.
     pub const ORIGIN: Timestamp = Timestamp(1_800_000_000_000);
 
+    /// The true time since the Unix epoch, which is what the database's clock shows.
+    pub fn true_time() -> Duration {
+        Self::ORIGIN.since(Timestamp(0)) + executor::now()
+    }
+
     pub fn new(name: String, sloth: u64) -> Self {
         let origin = Arc::new(Self::ORIGIN.0.into());
         Self { process: Process::new(name), sloth, origin, scheduler: None }
@@ -47,6 +52,10 @@ impl Machine {
 impl freshet_host::Machine for Machine {
     fn now(&self) -> Instant {
         Instant(self.process.clock())
+    }
+
+    fn uptime(&self) -> Duration {
+        executor::now()
     }
 
     fn wall(&self) -> Timestamp {

@@ -96,12 +96,12 @@ impl ReadBarrier {
             let answers = std::mem::take(&mut *self.answers.lock());
             answers.iter().for_each(|(responder, _)| self.hurry_if_large(responder));
             match self.context.map_watcher.current().await {
-                Some(map) if map.is_live(self.epoch) => {
+                Some((map, _)) if !map.is_live(self.epoch) => return,
+                Some((_, incarnation)) if self.context.claims.is_granted_to(incarnation) => {
                     answers.into_iter().for_each(|(responder, outcome)| responder.send(outcome));
                 }
-                Some(_) => return,
-                // The database is slow, so a WAL batch serves as the check.
-                None => {
+                // The database is slow, or may have forgotten a seal. A WAL batch serves as the check.
+                _ => {
                     self.context.host.note(Event::ReadBarrierPassedByBatch);
                     let mut batch = self.wal.open_batch();
                     for (responder, outcome) in answers {

@@ -45,7 +45,7 @@ impl SimulatedCluster {
         let shards_in_use = reduction.shards as usize;
         let mut machines = Machines::default();
         let store = Arc::<CountingStore>::default();
-        let database = Arc::new(MemoryDatabase::new(sandbox::now));
+        let database = Arc::new(MemoryDatabase::new(sandbox::true_time));
         let writer = machines.start(store.clone(), database.clone(), config.clone()).await?;
         let cluster = Self {
             machines,

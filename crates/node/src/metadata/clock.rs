@@ -1,0 +1,164 @@
+//! Keeps [`Host::wall`] at the cluster's time of day, so that a node's own clock decides nothing.
+//!
+//! Streams expire by one node's time, from deadlines that another has set, so all nodes need the same
+//! time. They take it from the database, by Cristian's algorithm, and let it run with their uptime
+//! between two readings. The database's clock can jump too, so a jump is followed only if the node's
+//! own clock has made it as well.
+//!
+//! Clocks are compared by their *origins*: the time that each would have shown when this machine's
+//! uptime was zero. An origin stays the same for as long as its clock neither jumps nor drifts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_core::Timestamp;
+use freshet_core::cluster::ClusterMap;
+use freshet_host::Host;
+use freshet_meta::{Answered, Unavailable};
+
+use super::client::MetadataClient;
+use super::retry::retry_until_answered;
+use crate::timing::control::{
+    CLOCK_READ_INTERVAL, CLOCK_TOLERANCE, LONGEST_DATABASE_TIMEOUT, TIMESTAMP_RESOLUTION,
+};
+
+/// Two sound clocks drift apart by at most one part in this many.
+const DRIFT_DIVISOR: u32 = 1000;
+
+pub(crate) struct ClusterClock {
+    host: Host,
+    metadata: Arc<MetadataClient>,
+    /// The origin of the cluster's time.
+    origin: Timestamp,
+    /// The origin of the machine's own clock when `origin` was last set.
+    own_origin: Timestamp,
+    /// The machine's uptime then.
+    set_at: Duration,
+    /// How far `origin` may be off because readings take time: the round trip of the quickest.
+    error: Duration,
+}
+
+/// One reading of the database's clock, as the bounds that it puts on that clock's origin.
+#[derive(Clone, Copy)]
+struct ClockReading {
+    earliest: Timestamp,
+    latest: Timestamp,
+}
+
+impl ClusterClock {
+    /// Sets the time for a node that is about to join. It is the database's, unless running nodes
+    /// confirm the time that this node has: they have then refused a jump of the database's clock.
+    ///
+    /// A node that joins again starts afresh too, since it may have been frozen with all its clocks.
+    pub async fn set(host: Host, metadata: Arc<MetadataClient>, map: &ClusterMap) -> Self {
+        let reading = retry_until_answered(&host, || ClockReading::take(&host, &metadata)).await;
+        let origin = origin_of(host.wall(), host.uptime());
+        let mut clock = Self {
+            origin,
+            own_origin: own_origin(&host),
+            set_at: host.uptime(),
+            error: reading.round_trip(),
+            host,
+            metadata,
+        };
+        let off_by = reading.distance_to(origin);
+        if off_by <= CLOCK_TOLERANCE {
+            clock.follow(reading);
+        } else if clock.is_confirmed_by_peers(map, reading).await {
+            tracing::warn!(
+                ?off_by,
+                "the database's clock is wrong; keeping the running nodes' time"
+            );
+            clock.host.set_wall_origin(origin);
+        } else {
+            tracing::warn!(?off_by, "this node's clock differs from the database's, which counts");
+            clock.follow(reading);
+        }
+        clock
+    }
+
+    /// Corrects the time for drift, and for the jumps that both clocks make.
+    pub async fn run_forever(mut self) -> ! {
+        let mut was_refused = false;
+        loop {
+            self.host.sleep(CLOCK_READ_INTERVAL).await;
+            let take = || ClockReading::take(&self.host, &self.metadata);
+            let reading = retry_until_answered(&self.host, take).await;
+            let is_refused = !self.is_credible(reading);
+            if !is_refused {
+                self.follow(reading);
+            } else if !was_refused {
+                let by = reading.distance_to(self.origin);
+                tracing::warn!(?by, "the database's clock has jumped; keeping the time as it was");
+            }
+            was_refused = is_refused;
+        }
+    }
+
+    /// Whether the database's clock has run steadily, or has jumped as far as the machine's own.
+    fn is_credible(&self, reading: ClockReading) -> bool {
+        let drift = self.host.uptime().saturating_sub(self.set_at) / DRIFT_DIVISOR;
+        let after_own_jump =
+            Timestamp((self.origin.0 + own_origin(&self.host).0).saturating_sub(self.own_origin.0));
+        let distance = reading.distance_to(self.origin).min(reading.distance_to(after_own_jump));
+        distance <= CLOCK_TOLERANCE + self.error + drift
+    }
+
+    /// Changes the time as little as the reading demands, so that a slow reading spoils no quick one.
+    fn follow(&mut self, reading: ClockReading) {
+        self.origin = self.origin.clamp(reading.earliest, reading.latest);
+        self.own_origin = own_origin(&self.host);
+        self.set_at = self.host.uptime();
+        self.error = self.error.min(reading.round_trip());
+        self.host.set_wall_origin(self.origin);
+    }
+
+    /// Whether a running node has this node's time, and none has the database's.
+    async fn is_confirmed_by_peers(&self, map: &ClusterMap, reading: ClockReading) -> bool {
+        let heartbeats = retry_until_answered(&self.host, || self.metadata.read_heartbeats()).await;
+        let uptime = self.host.uptime();
+        let origins: Vec<_> = heartbeats
+            .iter()
+            .filter(|&(&node, heartbeat)| map.is_live(node) && heartbeat.age <= CLOCK_TOLERANCE)
+            .map(|(_, heartbeat)| origin_of(heartbeat.report.time + heartbeat.age, uptime))
+            .collect();
+        let is_shared = |clock: ClockReading| {
+            origins.iter().any(|&origin| clock.distance_to(origin) <= CLOCK_TOLERANCE)
+        };
+        is_shared(ClockReading { earliest: self.origin, latest: self.origin })
+            && !is_shared(reading)
+    }
+}
+
+impl ClockReading {
+    async fn take(host: &Host, metadata: &MetadataClient) -> Answered<Self> {
+        let sent = host.uptime();
+        let time = metadata.time().await?;
+        let reading = Self {
+            earliest: origin_of(time, host.uptime()),
+            latest: origin_of(time, sent) + TIMESTAMP_RESOLUTION,
+        };
+        // The call's timeout does not catch a node that was paused while the answer came.
+        if reading.round_trip() > LONGEST_DATABASE_TIMEOUT {
+            return Err(Unavailable("its time took too long to arrive".to_owned()));
+        }
+        Ok(reading)
+    }
+
+    fn round_trip(self) -> Duration {
+        self.latest.since(self.earliest)
+    }
+
+    fn distance_to(self, origin: Timestamp) -> Duration {
+        self.earliest.since(origin).max(origin.since(self.latest))
+    }
+}
+
+/// The origin of a clock that showed `time` at `uptime`.
+fn origin_of(time: Timestamp, uptime: Duration) -> Timestamp {
+    Timestamp(time.0.saturating_sub(uptime.as_millis() as u64))
+}
+
+fn own_origin(host: &Host) -> Timestamp {
+    origin_of(host.machine_wall(), host.uptime())
+}

@@ -1,0 +1,191 @@
+//! Clocks that are wrong, jump or stand still, on a node or on the database's server.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::Duration;
+
+use freshet_core::stream::{Create, Expiry, Op, Retention, Settings};
+use freshet_core::{StreamName, Timestamp};
+use freshet_host::{Host, Instant, Machine, ThreadPool};
+use freshet_meta::MemoryDatabase;
+use freshet_node::Node;
+use futures::future::BoxFuture;
+
+use crate::rig::{Rig, append, name, owns, read_all};
+
+const DAY_MS: i64 = 86_400_000;
+const HALF_A_DAY_S: u64 = 43_200;
+
+/// By how many milliseconds a clock is ahead.
+#[derive(Clone, Default)]
+struct Skew(Arc<AtomicI64>);
+
+impl Skew {
+    fn set(&self, millis: i64) {
+        self.0.store(millis, Relaxed);
+    }
+
+    fn apply(&self, millis: u64) -> u64 {
+        millis.strict_add_signed(self.0.load(Relaxed))
+    }
+}
+
+/// A machine whose clocks a test can set.
+#[derive(Clone)]
+struct Skewed {
+    sound: Host,
+    wall: Skew,
+    uptime: Skew,
+}
+
+impl Skewed {
+    fn by(millis: i64, rig: &Rig) -> Self {
+        let skewed =
+            Self { sound: rig.host.clone(), wall: Skew::default(), uptime: Skew::default() };
+        skewed.wall.set(millis);
+        skewed.uptime.set(DAY_MS);
+        skewed
+    }
+
+    /// Leaves its clocks as they are after a day for which the whole machine was frozen.
+    fn lose_a_day(&self) {
+        self.wall.set(-DAY_MS);
+        self.uptime.set(0);
+    }
+
+    async fn start(&self, rig: &mut Rig) -> Node {
+        let shared = std::mem::replace(&mut rig.host, Host::new(self.clone()));
+        let node = rig.start(1).await.remove(0);
+        rig.host = shared;
+        node
+    }
+}
+
+impl Machine for Skewed {
+    fn now(&self) -> Instant {
+        self.sound.now()
+    }
+
+    fn uptime(&self) -> Duration {
+        Duration::from_millis(self.uptime.apply(self.sound.uptime().as_millis() as u64))
+    }
+
+    fn wall(&self) -> Timestamp {
+        Timestamp(self.wall.apply(self.sound.machine_wall().0))
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.sound.sleep(duration)
+    }
+
+    fn spawn(&self, pool: ThreadPool, task: BoxFuture<'static, ()>) {
+        self.sound.detach_on(pool, task);
+    }
+
+    fn random(&self) -> u64 {
+        self.sound.random()
+    }
+}
+
+/// A rig whose database has a clock that the test can set.
+fn rig_with_database_clock() -> (Rig, Skew) {
+    let (mut rig, skew) = (Rig::new(), Skew::default());
+    let (host, own) = (rig.host.clone(), skew.clone());
+    let clock = move || Duration::from_millis(own.apply(host.machine_wall().0));
+    rig.database = Arc::new(MemoryDatabase::new(clock));
+    (rig, skew)
+}
+
+/// Writes a record to streams of which half have a TTL of half a day, and half such a retention.
+async fn write_streams(node: &Node) -> Vec<StreamName> {
+    let names: Vec<_> = (0..40).map(name).collect();
+    let kinds = [
+        Settings { expiry: Expiry::Idle { seconds: HALF_A_DAY_S }, ..Settings::default() },
+        Settings { retention: Retention::from_secs(HALF_A_DAY_S).ok(), ..Settings::default() },
+    ];
+    for (name, settings) in names.iter().zip(kinds.iter().cycle().cloned()) {
+        node.call(name.clone(), Op::Create(Create { settings, ..Create::default() }))
+            .await
+            .unwrap();
+        append(node, name, 0, "precious").await;
+    }
+    names
+}
+
+async fn assert_are_kept(node: &Node, names: &[StreamName]) {
+    for name in names {
+        assert_eq!(read_all(node, name).await, Ok(vec!["precious".to_owned()]), "{name}");
+    }
+}
+
+/// Whether the node's time of day is within a second of `skew` milliseconds ahead of the truth.
+fn is_ahead_by(rig: &Rig, node: &Node, skew: i64) -> bool {
+    node.host().wall().0.abs_diff(rig.host.machine_wall().0.strict_add_signed(skew)) < 1000
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_clock_is_ahead_expires_nothing_early() {
+    let mut rig = Rig::new();
+    let sound = rig.start(1).await.remove(0);
+    let names = write_streams(&sound).await;
+    let fast = Skewed::by(DAY_MS, &rig).start(&mut rig).await;
+    assert!(names.iter().any(|name| owns(&fast, name)));
+    assert_are_kept(&sound, &names).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_clock_is_behind_sets_no_early_deadlines() {
+    let mut rig = Rig::new();
+    let slow = Skewed::by(-DAY_MS, &rig).start(&mut rig).await;
+    let names = write_streams(&slow).await;
+    drop(slow);
+    assert_are_kept(&rig.start(1).await[0], &names).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_jump_of_a_nodes_own_clock_expires_nothing() {
+    let mut rig = Rig::new();
+    let machine = Skewed::by(0, &rig);
+    let node = machine.start(&mut rig).await;
+    let names = write_streams(&node).await;
+    machine.wall.set(DAY_MS);
+    rig.host.sleep(Duration::from_secs(10)).await;
+    assert_are_kept(&node, &names).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_jump_of_the_databases_clock_expires_nothing_even_on_a_node_that_starts_afterwards() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    let first = Skewed::by(0, &rig).start(&mut rig).await;
+    let names = write_streams(&first).await;
+    database_clock.set(DAY_MS);
+    rig.host.sleep(Duration::from_secs(10)).await;
+    assert_are_kept(&first, &names).await;
+
+    let second = Skewed::by(0, &rig).start(&mut rig).await;
+    drop(first);
+    assert_are_kept(&second, &names).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_jump_that_the_node_and_the_database_both_make_is_followed() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    let machine = Skewed::by(0, &rig);
+    let node = machine.start(&mut rig).await;
+    database_clock.set(DAY_MS);
+    rig.host.sleep(Duration::from_secs(10)).await;
+    machine.wall.set(DAY_MS);
+    rig.until("the new time", async || is_ahead_by(&rig, &node, DAY_MS)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_frozen_with_its_clocks_has_the_right_time_when_it_joins_again() {
+    let mut rig = Rig::new();
+    let machine = Skewed::by(0, &rig);
+    let node = machine.start(&mut rig).await;
+    let frozen = node.epoch();
+    machine.lose_a_day();
+    rig.seal(frozen.unwrap()).await;
+    rig.until("a new epoch", async || node.epoch() > frozen).await;
+    assert!(is_ahead_by(&rig, &node, 0));
+}
