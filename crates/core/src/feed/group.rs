@@ -86,7 +86,8 @@ impl Group {
     /// The worker's generation and the saved position of its share, if it is a member.
     pub fn assignment(&self, worker: &str) -> Option<(u64, Option<FeedPosition>)> {
         let member = self.workers.get(worker)?;
-        Some((member.generation, member.share.map(|share| self.position.part(share))))
+        let position = member.share.map(|share| self.position.part(share).shortened());
+        Some((member.generation, position))
     }
 
     /// Whether the worker's share would change at a commit that is not busy.

@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::Versioned;
 use crate::timing::FEED_JOIN_WITHIN;
-use crate::{HashRange, Seq, StreamEpoch, StreamId, Timestamp};
+use crate::{HashRange, Seq, StreamEpoch, StreamId, StreamName, Timestamp};
 
 /// The most segments in the position of one feed.
 const MAX_SEGMENTS: usize = 16;
+/// The longest key at which a scan goes on. A row's key is a name, and at most two IDs after it.
+const MAX_SCAN_KEY_BYTES: usize = 2 * StreamName::MAX_BYTES;
 
 /// Stands for the changes that were made in a stream epoch up to `epoch`, with a time before `time`.
 ///
@@ -161,12 +163,25 @@ impl FeedPosition {
         self.0 = [part(before), newer.0.clone(), part(after)].concat();
     }
 
+    /// The position, or a summary of it if it has too many segments to be given to a client.
+    pub(super) fn shortened(self) -> Self {
+        if self.0.len() <= MAX_SEGMENTS { self } else { Self::summarize(self.0) }
+    }
+
+    /// Whether a node could have given this to a client. Each poll copies the position's parts, so its
+    /// size must not be the client's choice.
+    pub(super) fn is_valid_from_client(&self) -> bool {
+        self.0.len() <= MAX_SEGMENTS && self.is_valid()
+    }
+
     pub(super) fn is_valid(&self) -> bool {
+        let mut scans = self.0.iter().filter_map(|segment| segment.progress.scan.as_ref());
         let follows =
             |a: &Segment, b: &Segment| a.hashes.last.0.checked_add(1) == Some(b.hashes.start.0);
         !self.0.is_empty()
             && self.0.is_sorted_by(follows)
             && self.0.iter().all(|segment| segment.hashes.start <= segment.hashes.last)
+            && scans.all(|scan| scan.next.key.len() <= MAX_SCAN_KEY_BYTES)
     }
 }
 
@@ -212,6 +227,21 @@ mod tests {
         assert_eq!(SIGNER.read_position(&text), Some(FeedPosition::start()));
         assert_eq!(FeedSigner { prefix: "orders", ..SIGNER }.read_position(&text), None);
         assert_eq!(FeedSigner { seed: HashSeed(8), ..SIGNER }.read_position(&text), None);
+    }
+
+    #[test]
+    fn a_position_that_is_larger_than_any_node_makes_is_refused_whatever_its_signature() {
+        let is_read =
+            |parts| SIGNER.read_position(&SIGNER.write_position(&FeedPosition(parts))).is_some();
+        let with_key = |bytes| {
+            let next = ScanPoint { key: "k".repeat(bytes), record: None };
+            let scan = CatchUpScan { until: Watermark::default(), stops_at_until: true, next };
+            let mut parts = segments(&[(0, 0)]);
+            parts[0].progress.scan = Some(scan.into());
+            parts
+        };
+        assert!(is_read(with_key(StreamName::MAX_BYTES)) && !is_read(with_key(700_000)));
+        assert!(is_read(segments(&[(0, 0); 16])) && !is_read(segments(&[(0, 0); 17])));
     }
 
     proptest! {

@@ -33,7 +33,8 @@ impl FeedSigner<'_> {
     }
 
     pub fn read_position(self, text: &str) -> Option<FeedPosition> {
-        self.verify(&BASE64_URL_SAFE_NO_PAD.decode(text).ok()?).filter(FeedPosition::is_valid)
+        let signed = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+        self.verify(&signed).filter(FeedPosition::is_valid_from_client)
     }
 
     fn signature(self, bytes: &[u8]) -> [u8; SIGNATURE_BYTES] {
