@@ -140,6 +140,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 ### Tokens and subscriptions
 
 - [Bug 30: a batch that waited outlived its token, and kept others out](bug-30-waiting-batches.md)
+- [Bug 37: a webhook could run an admin command](bug-37-loopback-webhooks.md)
 
 ### Reads, tails and feeds; salvage and purges
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use freshet_host::{Host, Network, RealMachine, ThreadPool};
-use freshet_http::{AdminServer, WebhookTargets};
+use freshet_http::AdminServer;
 use freshet_node::{Environment, Node, NodeConfig};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -58,11 +58,7 @@ async fn run_node(flags: ServeFlags) -> anyhow::Result<()> {
         () = stop.next() => return Ok(()),
     };
     let closing = CancellationToken::new();
-    let addresses = [flags.listen, flags.admin_listen, flags.peer_listen];
-    let webhooks = match addresses.iter().all(|it| it.ip().to_canonical().is_loopback()) {
-        true => WebhookTargets::PublicAndLoopback,
-        false => WebhookTargets::Public,
-    };
+    let webhooks = flags.security.webhook_targets();
     let server =
         tokio::spawn(freshet_http::serve(clients, node.clone(), webhooks, closing.clone()));
     admin.joined(node.clone());

@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::{ArgGroup, Args, ValueEnum};
 use freshet_host::{Network, Tcp};
-use freshet_http::{AllowedHosts, AllowedOrigins, Keyring, Port};
+use freshet_http::{AllowedHosts, AllowedOrigins, Keyring, Port, WebhookTargets};
 use freshet_node::NodeConfig;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpListener;
@@ -40,6 +40,10 @@ pub struct SecurityFlags {
     /// Listen beyond loopback without --auth-keys. Whoever reaches a port can do anything
     #[arg(long, env = "FRESHET_ALLOW_ANONYMOUS")]
     allow_anonymous: bool,
+    /// Let subscriptions send webhooks to `http://localhost`, for development. Whoever may create one
+    /// can then make this node post to any port on its machine
+    #[arg(long, env = "FRESHET_ALLOW_LOOPBACK_WEBHOOKS")]
+    allow_loopback_webhooks: bool,
     /// The web pages that may call the API: `*`, `loopback`, `none`, or origins with commas between
     /// them [default: `*` with --auth-keys, and otherwise `loopback`]
     #[arg(long, env = "FRESHET_ALLOW_ORIGINS", value_name = "ORIGINS")]
@@ -80,6 +84,13 @@ pub enum PortKind {
 }
 
 impl SecurityFlags {
+    pub fn webhook_targets(&self) -> WebhookTargets {
+        match self.allow_loopback_webhooks {
+            true => WebhookTargets::PublicAndLoopback,
+            false => WebhookTargets::Public,
+        }
+    }
+
     /// Refuses a listener beyond loopback that has no authentication. The peer port needs no such
     /// check, since peers always prove that they know the cluster's secret.
     pub fn check_exposure(&self, flag: &str, address: SocketAddr) -> anyhow::Result<()> {

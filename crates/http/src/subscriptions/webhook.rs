@@ -57,7 +57,7 @@ impl WebhookTargets {
             "http" if is_loopback && self == Self::PublicAndLoopback => Ok(url),
             "https" if !is_loopback && address.is_none_or(is_public) => Ok(url),
             _ => Err("give the webhook an https:// URL with a public address; \
-                      http://localhost works only while the node listens on loopback alone"),
+                      http://localhost works only on nodes with --allow-loopback-webhooks"),
         }
     }
 }

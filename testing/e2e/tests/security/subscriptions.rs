@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::expect::Expect;
-use crate::node::{PATIENCE, eventually};
+use crate::node::{ADMIN, Node, PATIENCE, eventually};
 use crate::vault::Vault;
 
 const SUBSCRIPTION: &str = "stream/__ds/subscriptions/a%2Fbilling";
@@ -26,8 +26,8 @@ struct Api {
 
 impl Api {
     async fn start(vault: &Vault, nodes: usize) -> (Cluster, Self) {
-        let node_flags =
-            vec![format!("--auth-keys={}", vault.path("auth-keys.json")), "--threads=2".into()];
+        let keys = format!("--auth-keys={}", vault.path("auth-keys.json"));
+        let node_flags = vec![keys, "--threads=2".into(), "--allow-loopback-webhooks".into()];
         let options = ClusterOptions { nodes, node_flags, ..ClusterOptions::default() };
         let cluster = Cluster::start(options).await.unwrap();
         let urls = cluster.state().urls();
@@ -171,4 +171,12 @@ async fn a_claim_needs_rights_and_its_token_is_fenced_once_its_lease_has_run_out
     let renewed = claim().await;
     assert_eq!(renewed["generation"], abandoned["generation"]);
     ack(&renewed, abandoned_token).expect(409).await;
+}
+
+#[tokio::test]
+async fn a_node_that_listens_only_on_loopback_sends_no_webhook_there_unless_it_is_told_to() {
+    let node = Node::start("").await;
+    let url = format!("http://localhost:{ADMIN}/purge");
+    let config = json!({"type": "webhook", "pattern": "a/*", "webhook": {"url": url}});
+    node.ask(&format!("PUT /v1/{SUBSCRIPTION} {config}")).expect(400).await;
 }
