@@ -10,7 +10,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use freshet_admission::Tenant;
 use freshet_core::StreamName;
-use freshet_core::stream::{Append, Op, ProducerId};
+use freshet_core::stream::{Append, Expiry, Op, ProducerId, Retention, Settings};
 use futures::future::OptionFuture;
 use http::header::{CACHE_CONTROL, VARY};
 use http::{HeaderValue, Response, StatusCode};
@@ -140,7 +140,39 @@ impl Access {
     }
 
     pub fn may_perform(&self, name: &StreamName, op: &Op) -> Result<(), ApiError> {
-        self.may(Right::needed_for(op), name)
+        self.may(Right::needed_for(op), name)?;
+        match op {
+            Op::Create(create) => self.may_create_with(name, &create.settings),
+            Op::Append(append) | Op::Import(append) => self.may_create_by(name, append),
+            _ => Ok(()),
+        }
+    }
+
+    /// Requires the rights for the settings of a new stream.
+    pub fn may_create_with(&self, name: &StreamName, settings: &Settings) -> Result<(), ApiError> {
+        self.may_limit_life(name, settings.expiry, settings.retention)
+    }
+
+    /// Requires the rights for the settings of the stream that an append may create.
+    pub fn may_create_by(&self, name: &StreamName, append: &Append) -> Result<(), ApiError> {
+        append
+            .or_create
+            .map_or(Ok(()), |expiry| self.may_limit_life(name, expiry, append.retention))
+    }
+
+    /// An expiry deletes a stream and a retention trims it, with all that other writers have appended.
+    /// So each needs that right.
+    pub fn may_limit_life(
+        &self,
+        name: &StreamName,
+        expiry: Expiry,
+        retention: Option<Retention>,
+    ) -> Result<(), ApiError> {
+        let may_expire =
+            |it: &Permissions| expiry == Expiry::Never || it.allow(Right::Delete, name);
+        self.require(may_expire, format_args!("delete {name}, to give it an expiry or a TTL"))?;
+        let may_trim = |it: &Permissions| retention.is_none() || it.allow(Right::Trim, name);
+        self.require(may_trim, format_args!("trim {name}, to give it a retention"))
     }
 
     /// Moves the op's producer into a namespace of the token's subject, unless the token has the whole

@@ -23,7 +23,11 @@ pub struct AppendRequest {
 }
 
 impl AppendRequest {
-    pub fn parse(fields: &WriteHeaders) -> Result<Self, ApiError> {
+    pub fn parse(
+        name: &StreamName,
+        fields: &WriteHeaders,
+        access: &Access,
+    ) -> Result<Self, ApiError> {
         if fields.fork != [None; 3] {
             return Err(ApiError::bad_request("fork a stream with PUT"));
         }
@@ -32,19 +36,19 @@ impl AppendRequest {
             Some(Err(error)) if or_create.is_some() || !fields.closes() => return Err(error),
             content_type => content_type.and_then(Result::ok),
         };
-        Ok(Self {
-            has_content_type: content_type.is_some(),
-            append: Append {
-                content_type: content_type.unwrap_or_default(),
-                bodies: Default::default(),
-                stamp: fields.stamp()?,
-                writer_seq: fields.writer_seq()?,
-                if_next: fields.if_next()?,
-                or_create,
-                retention: fields.retention()?,
-                close: fields.closes(),
-            },
-        })
+        let has_content_type = content_type.is_some();
+        let append = Append {
+            content_type: content_type.unwrap_or_default(),
+            bodies: Default::default(),
+            stamp: fields.stamp()?,
+            writer_seq: fields.writer_seq()?,
+            if_next: fields.if_next()?,
+            or_create,
+            retention: fields.retention()?,
+            close: fields.closes(),
+        };
+        access.may_create_by(name, &append)?;
+        Ok(Self { append, has_content_type })
     }
 
     /// Reads the body, appends its records, and responds once they are durable.

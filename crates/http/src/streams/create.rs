@@ -27,11 +27,17 @@ pub struct CreateRequest {
 }
 
 impl CreateRequest {
-    pub fn parse(head: &Parts, access: &Access, is_encrypted: bool) -> Result<Self, ApiError> {
+    pub fn parse(
+        name: &StreamName,
+        head: &Parts,
+        access: &Access,
+        is_encrypted: bool,
+    ) -> Result<Self, ApiError> {
         let fields = WriteHeaders::of(&head.headers)?;
         let content_type = fields.content_type().transpose()?.unwrap_or_default();
         let settings =
             Settings { content_type, expiry: fields.expiry()?, retention: fields.retention()? };
+        access.may_create_with(name, &settings)?;
         Ok(Self {
             settings,
             closed: fields.closes(),
@@ -54,7 +60,7 @@ impl CreateRequest {
         let body = receive(upload, access, context).await?;
         let outcome = match fork {
             // Boxed, so that no other request's future has to make room for it.
-            Some(fork) => Box::pin(fork::create(name, fork, body, streams, node)).await?,
+            Some(fork) => Box::pin(fork::create(name, fork, body, access, streams, node)).await?,
             None => {
                 let bodies =
                     records::split(&body, &settings.content_type, node.config().max_record_bytes)?;

@@ -46,28 +46,35 @@ pub async fn create(
     name: StreamName,
     mut fork: Box<Fork>,
     body: ReceivedBody,
+    access: &Access,
     streams: Streams<'_>,
     node: &Node,
 ) -> Result<Outcome, ApiError> {
-    if !body.is_empty() {
-        // A body without a `Content-Type` is split into records by the source's type.
-        let content_type = match fork.content_type.take() {
-            Some(content_type) => content_type,
-            None => match inspect_source(&name, &fork.source, streams).await {
-                Ok(Answer::Found(info)) => info.settings.content_type,
-                Ok(_) => return Err(ApiError::unexpected_answer()),
-                Err(refusal) => return Ok(Err(refusal)),
-            },
+    let may_inherit_anything =
+        [Right::Delete, Right::Trim].into_iter().all(|right| access.may(right, &name).is_ok());
+    // A body without a `Content-Type` is split into records by the source's type.
+    let needs_type = !body.is_empty() && fork.content_type.is_none();
+    if needs_type || !may_inherit_anything {
+        let source = match inspect_source(&name, &fork.source, streams).await {
+            Ok(Answer::Found(info)) => info.settings,
+            Ok(_) => return Err(ApiError::unexpected_answer()),
+            Err(refusal) => return Ok(Err(refusal)),
         };
-        fork.bodies = records::split(&body, &content_type, node.config().max_record_bytes)?;
-        fork.content_type = Some(content_type);
+        access.may_create_with(&name, &source)?;
+        if needs_type {
+            fork.content_type = Some(source.content_type.clone());
+        }
+        fork.source_settings = Some(source);
+    }
+    if let Some(content_type) = fork.content_type.as_ref().filter(|_| !body.is_empty()) {
+        fork.bodies = records::split(&body, content_type, node.config().max_record_bytes)?;
     }
     drop(body);
     Ok(streams.fork(name, *fork).await)
 }
 
-/// Inspects the source, to learn its content type. A retried request may find the source deleted
-/// since the first attempt. The fork is then inspected instead, since it has the same type.
+/// Inspects the source, to learn its settings. A retried request may find the source deleted
+/// since the first attempt. The fork is then inspected instead, since it has inherited them.
 async fn inspect_source(fork: &StreamName, source: &StreamName, streams: Streams<'_>) -> Outcome {
     match streams.call(source.clone(), Op::Inspect).await {
         Err(Refusal::Gone) => match streams.call(fork.clone(), Op::Inspect).await {

@@ -66,13 +66,17 @@ impl StreamRequest {
         let name = StreamName::new(&notation::unescape(name)?).map_err(ApiError::bad_request)?;
         access.may(right_needed_for(head), &name)?;
         let operation = match head.method {
-            Method::POST => StreamOperation::Append(append::AppendRequest::parse(
-                &WriteHeaders::of(&head.headers)?,
-            )?),
-            Method::GET => StreamOperation::Read(read::ReadRequest::parse(head)?),
-            Method::PUT => {
-                StreamOperation::Create(create::CreateRequest::parse(head, access, is_encrypted)?)
+            Method::POST => {
+                let fields = WriteHeaders::of(&head.headers)?;
+                StreamOperation::Append(append::AppendRequest::parse(&name, &fields, access)?)
             }
+            Method::GET => StreamOperation::Read(read::ReadRequest::parse(head)?),
+            Method::PUT => StreamOperation::Create(create::CreateRequest::parse(
+                &name,
+                head,
+                access,
+                is_encrypted,
+            )?),
             Method::HEAD => StreamOperation::Inspect,
             Method::DELETE => match head.uri.query() {
                 Some(query) => StreamOperation::Trim { before: query::trim_point(query)? },

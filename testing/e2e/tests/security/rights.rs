@@ -89,3 +89,34 @@ async fn a_token_ends_at_the_cap_on_lifetimes_whatever_it_says() {
         node.ask("HEAD /v1/stream/s").bearer_auth(sign(issued, expires)).expect(status).await;
     }
 }
+
+#[tokio::test]
+async fn an_expiry_needs_the_right_to_delete_and_a_retention_the_right_to_trim_even_if_inherited() {
+    let node = Node::start(AUTH).await;
+    let owner = node.vault.token("--write *");
+    let limits = [
+        ("delete", "trim", ("stream-ttl", "60"), json!({"ttl": 60})),
+        ("trim", "delete", ("freshet-retention", "60"), json!({"retention": 60})),
+    ];
+    for (needed, other, (key, value), settings) in limits {
+        let source = format!("/v1/stream/sources/{needed}");
+        node.ask(&format!("PUT {source}")).header(key, value).bearer_auth(&owner).expect(201).await;
+        for right in [other, needed] {
+            let token = node.vault.token(&format!("--read * --append * --fork * --{right} *"));
+            let mut create = settings.clone();
+            create["stream"] = json!(format!("{needed}/batch"));
+            let post = node.ask(&format!("POST /v1/stream/{needed}/post 1"));
+            for request in [
+                node.ask(&format!("PUT /v1/stream/{needed}/put")).header(key, value),
+                post.header("freshet-create", "true").header(key, value),
+                node.ask(&format!("PUT /v1/stream/{needed}/fork"))
+                    .header("stream-forked-from", &source),
+                node.ask(&format!("POST /v1/batch {}", json!([{"create": create}]))),
+            ] {
+                let status = status_of(request.bearer_auth(&token)).await;
+                let expected = if right == needed { 200..300 } else { 403..404 };
+                assert!(expected.contains(&status), "{key} with --{right} gave {status}");
+            }
+        }
+    }
+}

@@ -1,7 +1,7 @@
 //! A client's request for a fork.
 
 use super::links::Lineage;
-use crate::stream::{ContentType, Expiry, Info, Retention};
+use crate::stream::{ContentType, Expiry, Info, Retention, Settings};
 use crate::{Bodies, Seq, StreamName};
 
 /// A request to create a fork. Settings that it leaves out are inherited from the source.
@@ -19,6 +19,8 @@ pub struct Fork {
     /// The fork's first records of its own.
     pub bodies: Bodies,
     pub closed: bool,
+    /// The settings that the source must have, if the right to inherit them has been checked.
+    pub source_settings: Option<Settings>,
 }
 
 impl Fork {
@@ -40,6 +42,7 @@ impl Fork {
             retention: None,
             bodies: Bodies::default(),
             closed: false,
+            source_settings: None,
         }
     }
 

@@ -102,6 +102,9 @@ impl ForkCreator {
         if fork.content_type.as_ref().is_some_and(|own| *own != settings.content_type) {
             return Err(Refusal::WrongContentType { expected: settings.content_type });
         }
+        if fork.source_settings.as_ref().is_some_and(|checked| *checked != settings) {
+            return Err(Refusal::Unavailable);
+        }
         settings.expiry = fork.expiry.unwrap_or(settings.expiry);
         settings.retention = fork.retention.or(settings.retention);
         let (point, partial_record) = self.find_fork_point(requester, fork, &source).await?;
