@@ -85,6 +85,9 @@ pub struct UsageFlags {
 
 pub async fn tenant(TenantFlags { command, format, admin }: TenantFlags) -> Result<()> {
     let admin = AdminClient::new(admin)?;
+    let post = async |subject: &str, action: &str| {
+        admin.change_settings(Method::POST, &["tenants", subject, action], "").await
+    };
     match command {
         TenantCommand::Ls => {
             let subjects: BTreeMap<String, Value> =
@@ -102,13 +105,13 @@ pub async fn tenant(TenantFlags { command, format, admin }: TenantFlags) -> Resu
             let limits =
                 SubjectLimits { operations_per_s, bytes_in_per_s, bytes_out_per_s, connections };
             let path = ["tenants", &flags.subject, "limits"];
-            admin.call(Method::PUT, &path, &json!(limits).to_string()).await.map(drop)
+            admin.change_settings(Method::PUT, &path, &json!(limits).to_string()).await
         }
-        TenantCommand::Revoke { subject } => admin.post(&["tenants", &subject, "revoke"]).await,
-        TenantCommand::Suspend { subject } => admin.post(&["tenants", &subject, "suspend"]).await,
-        TenantCommand::Resume { subject } => admin.post(&["tenants", &subject, "resume"]).await,
+        TenantCommand::Revoke { subject } => post(&subject, "revoke").await,
+        TenantCommand::Suspend { subject } => post(&subject, "suspend").await,
+        TenantCommand::Resume { subject } => post(&subject, "resume").await,
         TenantCommand::Forget { subject } => {
-            admin.call(Method::DELETE, &["tenants", &subject], "").await.map(drop)
+            admin.change_settings(Method::DELETE, &["tenants", &subject], "").await
         }
     }
 }

@@ -46,6 +46,7 @@ impl AdminServer {
             .route("/pin/{shard}/{node_epoch}", post(commands::pin))
             .route("/unpin/{shard}", post(commands::unpin))
             .route("/tenants", get(tenants::list))
+            .route("/tenants-position", get(tenants::position))
             .route("/tenants/{subject}", delete(tenants::forget))
             .route("/tenants/{subject}/limits", put(tenants::limit))
             .route("/tenants/{subject}/revoke", post(tenants::revoke))

@@ -1,17 +1,33 @@
 //! The admin port's routes for the subjects' settings. A change holds for the whole cluster.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Bytes;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
+use freshet_core::Seq;
 use http::StatusCode;
+use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use super::state::AdminState;
 use crate::error::ApiError;
-use crate::tenancy::{DEFAULT_SUBJECT, SettingsChange, change_settings};
+use crate::tenancy::{DEFAULT_SUBJECT, SettingsChange, change_settings, settings_position};
+
+/// The query of a change.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeCondition {
+    /// The change gets 412 unless the settings are still at this [`position`].
+    position: Option<Seq>,
+}
+
+/// `GET /tenants-position`: a number that rises with each change of any subject's settings.
+pub async fn position(State(admin): State<AdminState>) -> Result<Json<Seq>, ApiError> {
+    admin.tenants()?;
+    settings_position(admin.node()?).await.map(Json)
+}
 
 /// `GET /tenants`: the settings of every subject that has any.
 pub async fn list(State(admin): State<AdminState>) -> Result<Json<Value>, ApiError> {
@@ -22,24 +38,26 @@ pub async fn list(State(admin): State<AdminState>) -> Result<Json<Value>, ApiErr
 pub async fn limit(
     State(admin): State<AdminState>,
     Path(subject): Path<String>,
+    Query(condition): Query<ChangeCondition>,
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
     let limits = Some(serde_json::from_slice(&body).map_err(ApiError::bad_request)?);
-    change(&admin, SettingsChange { subject, limits, ..SettingsChange::default() }).await
+    change(&admin, condition, SettingsChange { subject, limits, ..SettingsChange::default() }).await
 }
 
 /// `POST /tenants/{subject}/revoke`: ends every token that the subject has been issued so far.
 pub async fn revoke(
     State(admin): State<AdminState>,
     Path(subject): Path<String>,
+    Query(condition): Query<ChangeCondition>,
 ) -> Result<StatusCode, ApiError> {
     // Tokens state whole seconds. So all of this second's are revoked, and the answer waits for the
     // next, in which the caller can issue one that is valid.
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let now = Duration::from_millis(admin.node()?.host().wall().0);
     let next_second = now.as_secs() + 1;
     let second_is_over = sleep(Duration::from_secs(next_second) - now);
     let revocation = SettingsChange { revoked_before: Some(next_second), ..change_of(subject)? };
-    let status = change(&admin, revocation).await?;
+    let status = change(&admin, condition, revocation).await?;
     second_is_over.await;
     Ok(status)
 }
@@ -48,24 +66,28 @@ pub async fn revoke(
 pub async fn suspend(
     State(admin): State<AdminState>,
     Path(subject): Path<String>,
+    Query(condition): Query<ChangeCondition>,
 ) -> Result<StatusCode, ApiError> {
-    change(&admin, SettingsChange { suspended: Some(true), ..change_of(subject)? }).await
+    change(&admin, condition, SettingsChange { suspended: Some(true), ..change_of(subject)? }).await
 }
 
 /// `POST /tenants/{subject}/resume`: ends a suspension.
 pub async fn resume(
     State(admin): State<AdminState>,
     Path(subject): Path<String>,
+    Query(condition): Query<ChangeCondition>,
 ) -> Result<StatusCode, ApiError> {
-    change(&admin, SettingsChange { suspended: Some(false), ..change_of(subject)? }).await
+    change(&admin, condition, SettingsChange { suspended: Some(false), ..change_of(subject)? })
+        .await
 }
 
 /// `DELETE /tenants/{subject}`: forgets the subject's limits, revocation and suspension.
 pub async fn forget(
     State(admin): State<AdminState>,
     Path(subject): Path<String>,
+    Query(condition): Query<ChangeCondition>,
 ) -> Result<StatusCode, ApiError> {
-    change(&admin, SettingsChange::to(&subject, Default::default())).await
+    change(&admin, condition, SettingsChange::to(&subject, Default::default())).await
 }
 
 /// An empty change of one real subject.
@@ -76,7 +98,11 @@ fn change_of(subject: String) -> Result<SettingsChange, ApiError> {
     Ok(SettingsChange { subject, ..SettingsChange::default() })
 }
 
-async fn change(admin: &AdminState, change: SettingsChange) -> Result<StatusCode, ApiError> {
-    change_settings(admin.tenants()?, admin.node()?, change).await?;
+async fn change(
+    admin: &AdminState,
+    condition: ChangeCondition,
+    change: SettingsChange,
+) -> Result<StatusCode, ApiError> {
+    change_settings(admin.tenants()?, admin.node()?, change, condition.position).await?;
     Ok(StatusCode::NO_CONTENT)
 }

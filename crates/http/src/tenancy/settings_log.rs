@@ -50,11 +50,21 @@ async fn follow(tenants: &Tenants, node: &Node) -> Result<Infallible, Refusal> {
     }
 }
 
-/// Stores a change, and returns once it is in force on this node.
+/// The number that the next change will get.
+pub async fn settings_position(node: &Node) -> Result<Seq, ApiError> {
+    match SETTINGS_LOG.call(node, Op::Inspect).await? {
+        Answer::Found(log) => Ok(log.next),
+        _ => Err(ApiError::unexpected_answer()),
+    }
+}
+
+/// Stores a change, and returns once it is in force on this node. With a [position](settings_position),
+/// the change is stored only if no other has been since, so a copy that arrives late undoes nothing.
 pub async fn change_settings(
     tenants: &Tenants,
     node: &Node,
     change: SettingsChange,
+    position: Option<Seq>,
 ) -> Result<(), ApiError> {
     if change.subject.len() > MAX_SUBJECT_BYTES {
         let advice = format!("name a subject of at most {MAX_SUBJECT_BYTES} bytes");
@@ -66,7 +76,8 @@ pub async fn change_settings(
         let advice = format!("{MAX_SUBJECTS} subjects have settings; `freshet tenant forget` some");
         return Err(ApiError::conflict(advice));
     }
-    let end = append(node, SETTINGS_LOG.append_of(&[change])).await?;
+    let end =
+        append(node, Append { if_next: position, ..SETTINGS_LOG.append_of(&[change]) }).await?;
     let is_applied = timeout(APPLY_SETTINGS_TIMEOUT, tenants.has_applied(end)).await;
     is_applied.map_err(|_| ApiError::unavailable("the change is stored, but not yet in force"))?;
     if let Err(refusal) = compact_if_due(tenants, node).await {

@@ -6,12 +6,15 @@ use freshet_client::{Client, Config, ContentType, Item, Op, ProducerConfig, Star
 use freshet_harness::{Cluster, ClusterOptions, EVERY_NODE_A_WRITER};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
+use http::{Method, StatusCode, Uri};
 use reqwest::RequestBuilder;
 use serde_json::{Value, json};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::expect::{Expect, header};
-use crate::node::{AUTH, CLIENTS, Node, PATIENCE, eventually, status_of};
+use crate::node::{ADMIN, AUTH, CLIENTS, Node, PATIENCE, eventually, status_of};
 use crate::vault::{ALL_RIGHTS, Vault};
 
 /// Three nodes with `--tenants`, and a stream `s`.
@@ -241,4 +244,31 @@ async fn usage_is_counted_once_on_every_node_when_its_streams_owner_is_killed() 
     landlord.cluster.terminate(staying).await.unwrap();
     landlord.cluster.restart(staying).await.unwrap();
     assert_eq!(usage("").parse::<Value>().unwrap()["operations"], 4);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_command_that_a_frozen_node_carries_out_late_undoes_no_later_one() {
+    let node = Node::start(&format!("{AUTH} --tenants")).await;
+    let operator = node.vault.token(ALL_RIGHTS);
+    // It stands for a node that keeps each request, and does not answer.
+    let (keep, mut kept) = mpsc::unbounded_channel();
+    let frozen = axum::Router::new().fallback(async move |method: Method, uri: Uri| {
+        keep.send(format!("{method} {uri}")).unwrap();
+        StatusCode::SERVICE_UNAVAILABLE
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let admins =
+        format!("http://{},http://{}", listener.local_addr().unwrap(), node.address(ADMIN));
+    tokio::spawn(axum::serve(listener, frozen).into_future());
+    let run =
+        |line| node.vault.freshet(&format!("tenant {line} --admin {admins} --token {operator}"));
+
+    run("resume mallory");
+    let late = Vec::from_iter(std::iter::from_fn(|| kept.try_recv().ok()));
+    run("suspend mallory");
+    for request in late {
+        node.admin(&request).bearer_auth(&operator).send().await.unwrap();
+    }
+    let mallory = node.vault.token("--write s --subject mallory");
+    node.ask("PUT /v1/stream/s").bearer_auth(mallory).expect(401).await;
 }

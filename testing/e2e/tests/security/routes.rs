@@ -65,6 +65,7 @@ const ADMIN_ROUTES: &[Route] = &[
     ("POST /pin/0000000000000000/7", "--admin", 409),
     ("POST /unpin/0000000000000000", "--admin", 204),
     ("GET /tenants", "--admin", 409),
+    ("GET /tenants-position", "--admin", 409),
     ("PUT /tenants/a/limits {}", "--admin", 409),
     ("POST /tenants/a/revoke", "--admin", 409),
     ("POST /tenants/a/suspend", "--admin", 409),

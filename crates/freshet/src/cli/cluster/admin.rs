@@ -91,21 +91,44 @@ impl AdminClient {
         }
     }
 
-    /// Tries each node in turn, which is safe since every admin call is idempotent.
+    /// Changes a subject's settings. A node that does not answer may still carry its request out later,
+    /// so each request holds only for the position that the settings had before it was sent.
+    pub async fn change_settings(&self, method: Method, path: &[&str], body: &str) -> Result<()> {
+        loop {
+            let query = format!("position={}", self.get(&["tenants-position"]).await?);
+            match self.ask_any(method.clone(), path, Some(&query), body).await? {
+                (status, _) if status.is_success() => return Ok(()),
+                (StatusCode::PRECONDITION_FAILED, _) => {}
+                (status, why) => return Err(CommandFailure::rejected(status.as_u16(), &why).into()),
+            }
+        }
+    }
+
     pub async fn call(&self, method: Method, path: &[&str], body: &str) -> Result<String> {
+        match self.ask_any(method, path, None, body).await? {
+            (status, body) if status.is_success() => Ok(body),
+            (status, why) => Err(CommandFailure::rejected(status.as_u16(), &why).into()),
+        }
+    }
+
+    /// Tries each node in turn, which is safe since every admin call is idempotent.
+    async fn ask_any(
+        &self,
+        method: Method,
+        path: &[&str],
+        query: Option<&str>,
+        body: &str,
+    ) -> Result<(StatusCode, String)> {
         let mut errors = Vec::new();
         for base in &self.flags.admin {
-            match self.ask(base, method.clone(), path, body).await {
-                Ok((status, body)) if status.is_success() => return Ok(body),
+            match self.ask(base, method.clone(), path, query, body).await {
                 Ok((StatusCode::SERVICE_UNAVAILABLE, why)) => {
                     errors.push(format!("{base}: {}", why.trim()));
                 }
                 Ok((StatusCode::NOT_FOUND, _)) if method == Method::GET => {
                     return Err(FailureCode::Other.because(WRONG_PORT).into());
                 }
-                Ok((status, why)) => {
-                    return Err(CommandFailure::rejected(status.as_u16(), &why).into());
-                }
+                Ok(answer) => return Ok(answer),
                 Err(error) => errors.push(match explain_tls(error.as_ref()) {
                     Some(why) => format!("{base}: {why}"),
                     None => format!("{base}: {}", error.root_cause()),
@@ -120,9 +143,11 @@ impl AdminClient {
         base: &str,
         method: Method,
         path: &[&str],
+        query: Option<&str>,
         body: &str,
     ) -> Result<(StatusCode, String)> {
         let mut url = Url::parse(base)?;
+        url.set_query(query);
         url.path_segments_mut().ok().context("it is no URL")?.pop_if_empty().extend(path);
         let response = self.http.request(method, url).body(body.to_owned()).send().await?;
         Ok((response.status(), response.text().await?))
