@@ -150,6 +150,9 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 9](bug-09-salvage-and-retention.md): a salvage repairs cohorts and last uses, always towards keeping.
 - [Bug 66](bug-66-salvage-holds-sound-streams.md): a salvage ends within seconds of an object that keeps failing, and frees a deleted source without references.
 - [Bug 78](bug-78-own-streams-after-a-salvage.md): the readers of the cluster's own streams step over lost records.
+- [Bug 3: a batch tail opened its streams late](bug-03-batch-tail-opens-late.md): every stream is subscribed to at once, and only the reading of records takes turns.
+- [Bug 4: a long-poll skipped a record](bug-04-long-poll-skips-a-record.md): a live read keeps one tail while it waits for memory.
+- [Bug 10: a batch's read overtook its changes](bug-10-batch-read-out-of-order.md): a read of a stream that the batch changes is ordered as a change is.
 
 ### Clients
 

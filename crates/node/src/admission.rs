@@ -51,6 +51,9 @@ pub struct TrafficClass {
     /// Whether the call has been refused before, or is from a tail that is behind and is owed its
     /// records within 2 s. Memory that comes free goes to such calls before new ones.
     pub is_urgent: bool,
+    /// Whether the call is one of a client's [ordered calls](crate::OrderedCalls). If it is a read,
+    /// it must show every change that was decided before it, and none that was decided after it.
+    pub is_ordered: bool,
 }
 
 impl TrafficClass {

@@ -1,8 +1,10 @@
 //! Runs the items of `POST /v1/batch`: submits them to the node in order, and collects the outcomes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_admission::cost;
+use freshet_core::StreamName;
 use freshet_core::batch::Item;
 use freshet_core::stream::{Answer, Op, Outcome, Refusal, Shortage};
 use freshet_node::Node;
@@ -35,7 +37,9 @@ pub async fn submit(
         items.iter().map(|item| cost::BATCH_ITEM + cost::of_storing(item.op.bytes())).sum()
     };
     let mut work = context.begin_long_work(cost_of(&items))?;
-    let ordered = node.streams(context.requester()).ordered_calls();
+    let streams = node.streams(context.requester());
+    let ordered = streams.ordered_calls();
+    let only_read = streams_only_read(&items);
     let mut calls = Vec::with_capacity(items.len());
     let mut items = items.into_iter();
     while items.len() > 0 {
@@ -46,12 +50,27 @@ pub async fn submit(
             Err(error) if calls.is_empty() => return Err(error),
             Err(_) => break,
         }
-        calls.extend(items.by_ref().take(count).map(|Item { name, op }| match op {
-            Op::Read(_) => SubmittedCall::Read(ordered.call(name, op)),
-            _ => SubmittedCall::Other(ordered.call(name, op)),
+        calls.extend(items.by_ref().take(count).map(|Item { name, op }| {
+            let is_read = matches!(op, Op::Read(_));
+            let call = match only_read.contains(&name) {
+                true => streams.call(name, op).left_future(),
+                false => ordered.call(name, op).right_future(),
+            };
+            if is_read { SubmittedCall::Read(call) } else { SubmittedCall::Other(call) }
         }));
     }
     Ok(calls)
+}
+
+/// The streams that the items read or inspect, and do not change. Their reads need no place in the
+/// order, and so do not wait for other clients' appends to become durable.
+fn streams_only_read(items: &[Item]) -> BTreeSet<StreamName> {
+    let reads = items.iter().filter(|item| !item.op.is_change());
+    let mut names = BTreeSet::from_iter(reads.map(|item| item.name.clone()));
+    for change in items.iter().filter(|item| item.op.is_change()) {
+        names.remove(&change.name);
+    }
+    names
 }
 
 /// Waits for the calls. Returns their outcomes in order, and the memory that accounts for the

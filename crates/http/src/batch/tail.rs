@@ -27,7 +27,7 @@ pub fn frames(
     context: &Arc<RequestContext>,
 ) -> BoxStream<'static, Bytes> {
     let group = TailGroup::new(node.clone(), context.clone());
-    let tailer = |(index, follow)| StreamTailer::new(index, follow, group.clone()).next().boxed();
+    let tailer = |(index, follow)| StreamTailer::start(index, follow, group.clone()).boxed();
     let tailers = FuturesUnordered::from_iter(follows.into_iter().enumerate().map(tailer));
     let response = TailResponse { tailers, encoding, group };
     stream::unfold(response, TailResponse::next_frame).boxed()

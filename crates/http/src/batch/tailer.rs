@@ -3,12 +3,15 @@
 //! hyper stops polling a response whose client has stalled, so a chunk that arrived for it would
 //! sit in memory uncounted. Each read therefore runs in a task of its own, which either charges the
 //! chunk to the tenant, or drops it and reads it again when there is memory.
+//!
+//! Only the reading of records takes turns. Every stream is subscribed to at once, so that none
+//! expires or moves its start meanwhile, and no turn is spent on waiting for records or an owner.
 
 use std::sync::Arc;
 
 use freshet_core::batch::Follow;
 use freshet_core::stream::{Chunk, Refusal};
-use freshet_host::ThreadPool;
+use freshet_host::{Task, ThreadPool};
 use freshet_node::{Node, Tail};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -42,8 +45,7 @@ pub struct StreamTailer {
     /// The stream's position in the request.
     pub index: usize,
     pub follow: Follow,
-    /// `None` until the first read.
-    tail: Option<Tail>,
+    tail: Tail,
     /// The permits that the next read waits for. It is 0 if the stream was up to date, as it is
     /// when it must be read again after a handoff.
     permits: usize,
@@ -53,32 +55,66 @@ pub struct StreamTailer {
 }
 
 impl StreamTailer {
-    pub fn new(index: usize, follow: Follow, group: Arc<TailGroup>) -> Self {
-        Self { index, follow, tail: None, permits: 1, room: None, group }
+    /// Subscribes to the stream, and reads its first chunk. That begins without the task being polled.
+    pub fn start(index: usize, follow: Follow, group: Arc<TailGroup>) -> Task<TailerResult> {
+        let host = group.node.host().clone();
+        // The request may have waited long for its tenant's limits, so its arrival sets no deadline.
+        let streams = group.node.streams(group.context.requester().tenant);
+        let tail = streams.tail(follow.name.clone(), follow.from);
+        let mut tailer = Self { index, follow, tail, permits: 1, room: None, group };
+        host.spawn(ThreadPool::Requests, async move {
+            let chunk = tailer.locate_and_read().await;
+            (tailer, chunk)
+        })
     }
 
     /// Waits for the stream's next chunk.
     pub async fn next(mut self) -> TailerResult {
         self.room = None;
-        if let Some(tail) = &mut self.tail
-            && let Some(chunk) = tail.next_pushed().await
-        {
+        if let Some(chunk) = self.tail.next_pushed().await {
             return (self, Ok(chunk));
         }
-        let reading = self.group.node.host().clone().spawn(ThreadPool::Requests, self.read());
-        reading.await
+        let host = self.group.node.host().clone();
+        let read = async move {
+            let chunk = match self.read().await.transpose() {
+                Some(chunk) => chunk,
+                None => self.locate_and_read().await,
+            };
+            (self, chunk)
+        };
+        host.spawn(ThreadPool::Requests, read).await
     }
 
     /// Makes the next read begin where `chunk` ends, after the chunk has been truncated.
     pub fn resume_after(&mut self, chunk: &Chunk) {
-        let rest = Chunk { info: chunk.info.clone(), start: chunk.end(), spans: Vec::new() };
-        self.tail.as_mut().expect("the chunk came from it").rewind(rest);
+        self.tail.rewind(chunk.end());
     }
 
-    /// Reads a chunk, and takes permits and memory for it. It retries under overload, because
-    /// failing would make the client reconnect with all of its streams.
-    async fn read(mut self) -> TailerResult {
-        let TailGroup { node, context, permits } = &*self.group;
+    /// Waits for the stream's owner, without a permit, and then reads a chunk. It retries under
+    /// overload, because failing would make the client reconnect with all of its streams.
+    async fn locate_and_read(&mut self) -> Result<Chunk, Refusal> {
+        loop {
+            match self.tail.locate().await {
+                Ok(Some(empty)) => {
+                    self.permits = 0;
+                    // A frame for which there is no memory would end the response.
+                    self.group.context.read_ahead(records::size(&empty)).await;
+                    return Ok(empty);
+                }
+                Ok(None) => {}
+                Err(Refusal::Overloaded(_)) => continue,
+                Err(refusal) => return Err(refusal),
+            }
+            if let Some(chunk) = self.read().await? {
+                return Ok(chunk);
+            }
+        }
+    }
+
+    /// Reads a chunk, and takes permits and memory for it. Gives `None` if it would have to keep
+    /// its permits while it waits for the stream's owner.
+    async fn read(&mut self) -> Result<Option<Chunk>, Refusal> {
+        let TailGroup { context, permits, .. } = &*self.group;
         let mut awaited_room = None;
         loop {
             let mut taken = permits
@@ -86,15 +122,11 @@ impl StreamTailer {
                 .acquire_many_owned(self.permits as u32)
                 .await
                 .expect("never closed");
-            // A stream's turn can come long after the request's arrival, so that sets no deadline.
-            let streams = node.streams(context.requester().tenant);
-            let open = || streams.tail(self.follow.name.clone(), self.follow.from);
-            let tail = self.tail.get_or_insert_with(open);
-            let chunk = match tail.next().await {
-                Ok(chunk) => chunk,
-                Err(Refusal::Overloaded(_)) => continue,
-                Err(refusal) => return (self, Err(refusal)),
+            let chunk = match self.permits {
+                0 => Some(self.tail.next().await?),
+                _ => self.tail.try_read().await?,
             };
+            let Some(chunk) = chunk else { return Ok(None) };
             let bytes = records::size(&chunk);
             let needed =
                 bytes.saturating_sub(SMALL_BODY_BYTES).div_ceil(BYTES_PER_PERMIT).min(READ_PERMITS);
@@ -109,10 +141,10 @@ impl StreamTailer {
                 taken.merge(more);
                 self.room = Some(Box::new((taken, room)));
                 self.permits = if chunk.is_up_to_date() { 0 } else { self.permits.max(1) };
-                return (self, Ok(chunk));
+                return Ok(Some(chunk));
             }
-            tail.rewind(chunk);
-            drop(taken);
+            self.tail.rewind(chunk.start);
+            drop((chunk, taken));
             awaited_room = Some(context.read_ahead(bytes).await);
         }
     }

@@ -67,56 +67,54 @@ impl ReadRequest {
         if self.query.live.is_some() {
             context.reserve_tails(1).await?;
         }
-        loop {
-            let response = self.read(name.clone(), access, node, context).await;
-            if response.is_ok() || !context.wait_for_room().await {
-                return response;
+        let streams = node.streams(context.requester());
+        let Some(mode) = self.query.live else {
+            loop {
+                let response = match streams.call(name.clone(), Op::read(self.query.from)).await? {
+                    Answer::Read(chunk) => self.render(chunk, node.host(), context).await,
+                    _ => Err(ApiError::unexpected_answer()),
+                };
+                if response.is_ok() || !context.wait_for_room().await {
+                    return response;
+                }
+            }
+        };
+        // A live read has one tail throughout, so that a start such as `now` is resolved only once.
+        let tail = streams.tail(name, self.query.from);
+        let ReadQuery { format, cursor, .. } = self.query;
+        match mode {
+            LiveMode::LongPoll => self.respond_to_poll(tail, access, node.host(), context).await,
+            LiveMode::Sse => {
+                sse::respond(tail, self.resumes, format, cursor, access, node.host(), context).await
             }
         }
     }
 
-    async fn read(
+    async fn respond_to_poll(
         &self,
-        name: StreamName,
+        mut tail: Tail,
         access: &Access,
-        node: &Node,
-        context: &Arc<RequestContext>,
+        host: &Host,
+        context: &RequestContext,
     ) -> Result<ResponseBuilder, ApiError> {
-        let ReadQuery { from, live, format, cursor } = self.query;
-        let streams = node.streams(context.requester());
-        match live {
-            None => match streams.call(name, Op::read(from)).await? {
-                Answer::Read(chunk) => self.render(chunk, node.host(), context).await,
-                _ => Err(ApiError::unexpected_answer()),
-            },
-            Some(LiveMode::LongPoll) => {
-                let mut tail = streams.tail(name, from);
-                let chunk = tokio::select! {
-                    biased;
-                    error = access.invalidated() => return Err(error),
-                    chunk = long_poll(&mut tail, context) => chunk?,
-                };
-                let response = if chunk.spans.is_empty() {
-                    position_headers(StatusCode::NO_CONTENT, &chunk)
-                        .static_header(CACHE_CONTROL, "no-store")
-                } else {
-                    self.render(chunk, node.host(), context).await?
-                };
-                Ok(response.number(STREAM_CURSOR, cursor::after(cursor, node.host())))
+        let response = loop {
+            let chunk = tokio::select! {
+                biased;
+                error = access.invalidated() => return Err(error),
+                chunk = long_poll(&mut tail, context) => chunk?,
+            };
+            if chunk.spans.is_empty() {
+                break position_headers(StatusCode::NO_CONTENT, &chunk)
+                    .static_header(CACHE_CONTROL, "no-store");
             }
-            Some(LiveMode::Sse) => {
-                sse::respond(
-                    streams.tail(name, from),
-                    self.resumes,
-                    format,
-                    cursor,
-                    access,
-                    node.host(),
-                    context,
-                )
-                .await
+            let start = chunk.start;
+            let response = self.render(chunk, host, context).await;
+            if response.is_ok() || !context.wait_for_room().await {
+                break response?;
             }
-        }
+            tail.rewind(start);
+        };
+        Ok(response.number(STREAM_CURSOR, cursor::after(self.query.cursor, host)))
     }
 
     /// Builds the response for a chunk, or a 304.

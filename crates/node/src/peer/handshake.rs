@@ -28,7 +28,7 @@ impl Purpose {
     /// The first eight bytes of a connection. The last is the version of the peer protocol.
     const fn magic(self) -> u64 {
         u64::from_be_bytes(match self {
-            Self::Link => *b"freshet9",
+            Self::Link => *b"freshetA",
             Self::Probe => *b"fprobe_3",
         })
     }

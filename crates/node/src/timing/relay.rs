@@ -39,6 +39,9 @@ pub(crate) const PACER_LINGER: Duration = Duration::from_secs(3);
 
 // Tails, listings and forks.
 
+/// How often a read that must not wait for an owner looks whether its owner is still within reach.
+pub(crate) const TAIL_ROUTE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
 /// The mean pause before a tail repeats a read that was refused. Each pause is jittered by half.
 pub(crate) const TAIL_RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How long an interrupted reader has to subscribe again before the relay does so for it, and the

@@ -17,6 +17,8 @@ mod fingerprints;
 mod forks;
 mod growth;
 mod handoffs;
+mod http;
+mod http_reads;
 mod in_doubt_writes;
 mod large_records;
 mod listing;

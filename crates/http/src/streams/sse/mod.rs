@@ -37,21 +37,31 @@ pub async fn respond(
     host: &Host,
     context: &Arc<RequestContext>,
 ) -> Result<ResponseBuilder, ApiError> {
-    let mut first = tokio::select! {
-        biased;
-        error = access.invalidated() => return Err(error),
-        chunk = tail.next() => chunk?,
-    };
-    if resumes.is_some_and(|stream| stream != first.info.id) {
-        return Err(Refusal::NotFound.into());
-    }
-    let ended = format.shorten(&mut first) || first.is_final();
     let cursor = cursor::after(echoed_cursor, host);
-    let opening = EventFrames::new(&first, format, cursor, context)?;
+    let (opening, is_text, ended) = loop {
+        let mut first = tokio::select! {
+            biased;
+            error = access.invalidated() => return Err(error),
+            chunk = tail.next() => chunk?,
+        };
+        if resumes.is_some_and(|stream| stream != first.info.id) {
+            return Err(Refusal::NotFound.into());
+        }
+        let ended = format.shorten(&mut first) || first.is_final();
+        let refusal = match EventFrames::new(&first, format, cursor, context) {
+            Ok(opening) => break (opening, is_textual(&first, format), ended),
+            Err(refusal) => refusal,
+        };
+        tail.rewind(first.start);
+        drop(first);
+        if !context.wait_for_room().await {
+            return Err(refusal.into());
+        }
+    };
     let mut response = ResponseBuilder::new(StatusCode::OK)
         .static_header(CONTENT_TYPE, "text/event-stream")
         .static_header(CACHE_CONTROL, "no-cache, no-store");
-    if !is_textual(&first, format) {
+    if !is_text {
         response = response.static_header(STREAM_SSE_DATA_ENCODING, "base64");
     }
     let deadline = Instant::now()

@@ -45,7 +45,7 @@ pub(super) struct RunRead {
 
 impl StreamReader {
     pub fn inspect(&self, stream: &ResidentStream, mut info: Info, responder: Responder) {
-        let (awaits_wal, visible) = self.hide_undurable_records(stream, &mut info);
+        let (awaits_wal, visible) = self.hide_undurable_records(stream, &responder, &mut info);
         info.activity = Some(Box::new(stream.activity_up_to(visible)));
         self.answer(awaits_wal, responder, Ok(Answer::Found(info)));
     }
@@ -61,7 +61,7 @@ impl StreamReader {
         retry: CallKind,
         responder: Responder,
     ) -> Option<RunRead> {
-        let (awaits_wal, visible) = self.hide_undurable_records(stream, &mut info);
+        let (awaits_wal, visible) = self.hide_undurable_records(stream, &responder, &mut info);
         let (from, since) = match resolve_start(start, &info) {
             Ok(start) => start,
             Err(refusal) => {
@@ -137,6 +137,10 @@ impl StreamReader {
             Err(error) => {
                 match self.shards.diagnose_read_error(&shard, pending.hash(), error).await {
                     Some(refusal) => self.barrier.send_after_check(pending.responder, Err(refusal)),
+                    // A second decision would come after the client's later calls.
+                    None if pending.responder.class.is_ordered => {
+                        pending.responder.send(Err(Refusal::Unavailable));
+                    }
                     None => return Some(pending),
                 }
             }
@@ -147,11 +151,17 @@ impl StreamReader {
     /// Moves the tail in `info` back to the last durable record.
     ///
     /// Any other change that is not durable, such as a create or a close, cannot be hidden, so the
-    /// answer must wait for the WAL. Returns whether it must, and how many recent spans it may
-    /// show.
-    fn hide_undurable_records(&self, stream: &ResidentStream, info: &mut Info) -> (bool, usize) {
+    /// answer must wait for the WAL. So must an ordered read, since the records may be its client's
+    /// own. Returns whether it must, and how many recent spans it may show.
+    fn hide_undurable_records(
+        &self,
+        stream: &ResidentStream,
+        responder: &Responder,
+        info: &mut Info,
+    ) -> (bool, usize) {
         let durable = self.wal.durable();
-        let awaits_wal = stream.state_changes_end > durable;
+        let awaits_wal = stream.state_changes_end > durable
+            || responder.class.is_ordered && stream.entries_end > durable;
         let visible = stream.recent.partition_point(|(batch, span)| {
             (awaits_wal || *batch < durable) && span.first < info.next
         });

@@ -127,15 +127,16 @@ impl StreamServer {
     /// Finds the call's shard and stream, and decides the call or queues it.
     pub(super) fn dispatch(self: &Arc<Self>, stripe: &mut StreamStripe, pending: PendingCall) {
         let StreamStripe { shard_set, table, bytes, awaiting_shard } = stripe;
-        let Call { name, epoch, kind, .. } = &pending.call;
+        let Call { name, epoch, class, kind, .. } = &pending.call;
         let hash = pending.hash();
         let tenant = pending.tenant();
         let key = self.context.hasher.key(name, hash);
         let is_named = |entry: &StripeEntry| entry.is_for(name, key);
         let accepts = |shard: &OwnedShard| {
             let is_plain_read = |entry: &StripeEntry| entry.stream.answers_without_wal_entry(kind);
-            shard.accepts(kind)
+            shard.accepts(&pending.call)
                 || shard.is_closing
+                    && !class.is_ordered
                     && table.find(key.table_hash, is_named).is_some_and(is_plain_read)
         };
         let shard = match shard_set.find(hash) {

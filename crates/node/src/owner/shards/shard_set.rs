@@ -15,7 +15,7 @@ use freshet_storage::markers::MarkedShard;
 
 use super::load_meter::LoadMeter;
 use super::recent_reads::RecentReads;
-use crate::peer::wire::CallKind;
+use crate::peer::wire::Call;
 
 #[derive(Clone, Default)]
 pub(crate) struct ShardSet {
@@ -79,8 +79,9 @@ impl OwnedShard {
         }
     }
 
-    pub fn accepts(&self, kind: &CallKind) -> bool {
-        self.is_open && !(self.is_read_only && kind.is_change())
+    pub fn accepts(&self, call: &Call) -> bool {
+        // An ordered read must not be answered ahead of a change that is turned away.
+        self.is_open && !(self.is_read_only && (call.kind.is_change() || call.class.is_ordered))
     }
 
     pub fn range(&self) -> HashRange {

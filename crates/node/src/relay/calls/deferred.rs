@@ -39,7 +39,7 @@ impl DeferredCalls {
         }
     }
 
-    /// Sends a call that the pacer has released. A change that the owner refused while later changes
+    /// Sends a call that the pacer has released. An ordered one that the owner refused while later ones
     /// were in flight first waits for their answers. If any of them was applied, sending this one
     /// would break their order, so the client gets the refusal.
     fn send(&self, queue: &mut CallQueue, index: usize) {
@@ -55,8 +55,8 @@ impl DeferredCalls {
         if is_overtaken || is_out_of_time || pending.is_cancelled() {
             return queue.remove(index).complete(host, Err(Refusal::Overloaded(shortage)));
         }
-        let is_change_in_flight = |later: &RelayedCall| later.sent.is_some() && later.is_change();
-        match refused_on.filter(|_| queue.calls.range(index + 1..).any(is_change_in_flight)) {
+        let is_in_flight = |later: &RelayedCall| later.sent.is_some() && later.is_ordered();
+        match refused_on.filter(|_| queue.calls.range(index + 1..).any(is_in_flight)) {
             Some(link) => calls.pacer.defer(&mut queue.calls[index], queue.hash, &link, shortage),
             None => calls.dispatch(queue, index, &calls.route(queue.hash), None),
         }

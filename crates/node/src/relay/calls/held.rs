@@ -60,10 +60,10 @@ impl HeldCalls {
 
     fn scan_queue(&mut self, queue: &mut CallQueue, now: Instant) -> HoldReason {
         let route = self.calls.route(queue.hash);
-        let mut is_behind_waiting_change = false;
+        let mut is_behind_waiting_call = false;
         for _ in 0..queue.calls.len() {
             let mut pending = queue.calls.pop_front().expect("each is put back at most once");
-            let is_change = pending.is_change();
+            let is_ordered = pending.is_ordered();
             let overdue = self.is_overdue(&pending, now).then(|| match &pending.deferral {
                 Some(deferral) => Err(Refusal::Overloaded(deferral.shortage)),
                 None => Err(Refusal::Unavailable),
@@ -84,7 +84,7 @@ impl HeldCalls {
                     pending.complete(host, Err(Refusal::Damaged(reason.clone())));
                     continue;
                 }
-                CallRoute::Open(link, epoch) if !(is_change && is_behind_waiting_change) => {
+                CallRoute::Open(link, epoch) if !(is_ordered && is_behind_waiting_call) => {
                     pending.send(link, *epoch);
                 }
                 CallRoute::Open(..) | CallRoute::Blocked => {}
@@ -93,7 +93,7 @@ impl HeldCalls {
                 CallRoute::Open(link, epoch) => pending.is_in_flight_on(link, *epoch),
                 CallRoute::Blocked | CallRoute::Stopped(_) => false,
             };
-            is_behind_waiting_change |= is_change && !is_in_flight;
+            is_behind_waiting_call |= is_ordered && !is_in_flight;
             queue.calls.push_back(pending);
         }
         let is_any_held = queue.calls.iter().any(RelayedCall::is_held);
@@ -124,6 +124,9 @@ impl HeldCalls {
                 self.in_doubt.resolve(&pending.call, owner, sent, own_epoch, map)
             });
             match resolution? {
+                WriteResolution::Unknown if !pending.is_change() => {
+                    return Some(Err(Refusal::Unavailable));
+                }
                 WriteResolution::Unknown => return Some(Err(Refusal::Unknown)),
                 WriteResolution::Absent { overtaken } => {
                     context.host.note(Event::ChangeAbsentFromLog);

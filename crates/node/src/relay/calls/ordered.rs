@@ -15,7 +15,7 @@ use super::table::CallTable;
 use crate::admission::Requester;
 use crate::peer::wire::CallKind;
 
-/// Makes calls whose changes to each stream are applied in the order of the calls, or not at all.
+/// Makes calls that are carried out on each stream in their order, or not at all, reads included.
 /// Only an append that waits at the owner for its producer's previous one can be overtaken.
 pub struct OrderedCalls {
     calls: Arc<CallTable>,
@@ -34,7 +34,6 @@ impl OrderedCalls {
         name: StreamName,
         op: Op,
     ) -> impl Future<Output = Outcome> + Send + Unpin + use<> {
-        let group = op.is_change().then_some(self.group);
-        self.calls.submit_in_group(self.requester, name, CallKind::Do(op), group)
+        self.calls.submit_in_group(self.requester, name, CallKind::Do(op), Some(self.group))
     }
 }

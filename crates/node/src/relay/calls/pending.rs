@@ -26,13 +26,13 @@ pub(crate) struct RelayedCall {
     pub(super) _memory: MemoryPermit,
 }
 
-/// Identifies the changes made through one [`OrderedCalls`](super::OrderedCalls). Its number is a
-/// serial, and so is lower than the serial of any of those changes.
+/// Identifies the calls made through one [`OrderedCalls`](super::OrderedCalls). Its number is a
+/// serial, and so is lower than the serial of any of those calls.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct OrderGroup(pub u64);
 
-/// How far the later changes of a call's [`OrderGroup`] to the same stream have got. If any of them
-/// may have been applied, sending the call again could apply it out of order.
+/// How far the later calls of a call's [`OrderGroup`] to the same stream have got. If any of them
+/// may have been decided, sending the call again could apply it out of order.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Successors {
     /// There are none, or only the same producer's next appends, which cannot overtake it.
@@ -80,6 +80,12 @@ impl RelayedCall {
         self.call.kind.is_change()
     }
 
+    /// Whether the call keeps its place among its stream's calls. Every change does, and a read does
+    /// if it has an [`OrderGroup`].
+    pub(super) fn is_ordered(&self) -> bool {
+        self.is_change() || self.group.is_some()
+    }
+
     /// Whether the client has stopped waiting for the outcome.
     pub(super) fn is_cancelled(&self) -> bool {
         self.outcome.is_closed()
@@ -99,10 +105,10 @@ impl RelayedCall {
         self.is_change() && (self.sent.is_some() || self.call.first_sent.is_some())
     }
 
-    /// Whether the relay must keep this from being applied after a later change. It need not for a
+    /// Whether the relay must keep this from being decided after a later call. It need not for a
     /// producer's append that only the producer's next ones follow: the owner orders those.
     pub(super) fn must_not_be_overtaken(&self) -> bool {
-        self.is_change()
+        self.is_ordered()
             && (self.call.kind.stamp().is_none() || self.successors != Successors::None)
     }
 

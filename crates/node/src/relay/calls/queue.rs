@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use freshet_core::NameHash;
+use freshet_core::stream::Shortage;
 
 use super::pending::{RelayedCall, Successors};
 
@@ -58,10 +59,18 @@ impl CallQueue {
         }
     }
 
-    /// The change that the call at `index` must not overtake. A read may overtake any.
-    pub fn change_before(&self, index: usize) -> Option<&RelayedCall> {
-        self.calls.get(index).filter(|call| call.is_change())?;
-        self.calls.range(..index).rev().find(|call| call.is_change())
+    /// If the call at `index` is a read that has overtaken an earlier call of its group, which the
+    /// owner has refused and will be sent again, returns why that was refused.
+    pub fn refusal_before_read(&mut self, index: usize) -> Option<Shortage> {
+        let mut calls = self.calls.range_mut(..=index);
+        let read = calls.next_back().filter(|call| !call.is_change())?;
+        predecessors(read, calls).find_map(|call| Some(call.deferral.as_ref()?.shortage))
+    }
+
+    /// The call that the one at `index` must not overtake.
+    pub fn ordered_before(&self, index: usize) -> Option<&RelayedCall> {
+        self.calls.get(index).filter(|call| call.is_ordered())?;
+        self.calls.range(..index).rev().find(|call| call.is_ordered())
     }
 }
 

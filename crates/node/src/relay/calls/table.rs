@@ -82,7 +82,7 @@ impl CallTable {
         }
         // A read that names its stream's ID comes from a tail that has fallen behind.
         let is_urgent = matches!(kind, CallKind::Subscribe(Read { stream: Some(_), .. }));
-        let class = TrafficClass { tenant, is_urgent };
+        let class = TrafficClass { tenant, is_urgent, is_ordered: group.is_some() };
         let id = self.next_id();
         let pending = RelayedCall {
             _memory: self.memory().charge(tenant, kind.bytes()),
@@ -119,8 +119,8 @@ impl CallTable {
         backpressure: Option<Shortage>,
     ) {
         if let CallRoute::Open(link, epoch) = route {
-            let previous = queue.change_before(index);
-            let is_in_order = previous.is_none_or(|change| change.is_in_flight_on(link, *epoch));
+            let previous = queue.ordered_before(index);
+            let is_in_order = previous.is_none_or(|it| it.is_in_flight_on(link, *epoch));
             let previous_shortage = previous.and_then(|it| Some(it.deferral.as_ref()?.shortage));
             if let Some(shortage) = backpressure.or(previous_shortage) {
                 return self.pacer.defer(&mut queue.calls[index], queue.hash, link, shortage);
@@ -146,7 +146,11 @@ impl CallTable {
         on_referral: impl FnOnce(RelayedCall, ForkReply),
     ) {
         self.with_call_in_flight(link, key, |queue, index| {
-            if let Err(Refusal::Overloaded(shortage)) = outcome
+            let shortage = match outcome {
+                Err(Refusal::Overloaded(shortage)) => Some(shortage),
+                _ => queue.refusal_before_read(index),
+            };
+            if let Some(shortage) = shortage
                 && queue.calls[index].patience == Patience::Waits
             {
                 return self.pacer.defer(&mut queue.calls[index], key.hash, link, shortage);
@@ -212,6 +216,11 @@ impl CallTable {
     /// An ID for a call or a stream, which is unique in the cluster's life.
     pub fn next_id(&self) -> StreamId {
         StreamId { node: self.pool.table.own_epoch(), serial: self.next_serial() }
+    }
+
+    /// Whether a call for this hash could be sent to its owner now.
+    pub fn has_route(&self, hash: NameHash) -> bool {
+        matches!(self.route(hash), CallRoute::Open(..))
     }
 
     pub(super) fn route(&self, hash: NameHash) -> CallRoute {

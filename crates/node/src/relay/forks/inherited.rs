@@ -40,6 +40,10 @@ impl InheritedReader {
             let Call { name, class, .. } = &pending.call;
             let read = this.read(class.tenant, name, info, source, source_range);
             let outcome = host.timeout(pending.deadline - host.now(), read).await;
+            // The fork existed when the read had its turn, so a later call has deleted it.
+            let is_overtaken =
+                class.is_ordered && matches!(outcome, Some(Err(Refusal::NotFound | Refusal::Gone)));
+            let outcome = outcome.filter(|_| !is_overtaken);
             pending.complete(host, outcome.unwrap_or(Err(Refusal::Unavailable)));
         });
     }

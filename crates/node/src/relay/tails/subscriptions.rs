@@ -119,13 +119,16 @@ impl Subscriptions {
                 for (_, buffer) in &subscription.readers {
                     buffer.mark_gap();
                     if buffer.has_ttl() {
-                        let name = subscription.name.clone();
-                        let buffer = Arc::downgrade(buffer);
-                        self.interrupted.lock().push(InterruptedReader { name, buffer });
+                        self.queue_resubscription(&subscription.name, buffer);
                     }
                 }
             }
         }
+    }
+
+    pub(super) fn queue_resubscription(&self, name: &StreamName, buffer: &Arc<UpdateBuffer>) {
+        let reader = InterruptedReader { name: name.clone(), buffer: Arc::downgrade(buffer) };
+        self.interrupted.lock().push(reader);
     }
 
     pub(super) fn take_interrupted(&self) -> Vec<InterruptedReader> {

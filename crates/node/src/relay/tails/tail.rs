@@ -8,7 +8,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 
 use freshet_admission::Patience;
-use freshet_core::stream::{Answer, Chunk, Expiry, Info, Read, Refusal, Start};
+use freshet_core::stream::{Answer, Chunk, Expiry, Info, Outcome, Read, Refusal, Start};
 use freshet_core::{NameHash, Seq, StreamName};
 
 use super::buffer::{BufferedUpdates, UpdateBuffer};
@@ -16,7 +16,7 @@ use super::subscriptions::Subscriptions;
 use crate::admission::Requester;
 use crate::peer::wire::{CallKind, Update};
 use crate::relay::calls::CallFuture;
-use crate::timing::relay::TAIL_RETRY_PAUSE;
+use crate::timing::relay::{TAIL_RETRY_PAUSE, TAIL_ROUTE_POLL_INTERVAL};
 
 /// Gives a stream's records in order, as they become durable.
 pub struct Tail {
@@ -28,10 +28,11 @@ pub struct Tail {
     buffer: Arc<UpdateBuffer>,
     /// This reader's index in its subscription.
     index: usize,
+    /// Where the next chunk begins.
     from: Start,
-    /// The stream as of the last chunk, and where that chunk ended. `None` before the first.
-    position: Option<(Info, Seq)>,
-    /// Whether the buffer continues from `position`, so that no read is needed.
+    /// The stream as its owner last described it. `None` before the first answer.
+    info: Option<Info>,
+    /// Whether the buffer continues at `from`, so that no read is needed.
     is_caught_up: bool,
     /// Kept here, so that the read goes on if the future of [`Self::next`] is dropped.
     pending_read: Option<CallFuture>,
@@ -55,7 +56,7 @@ impl Tail {
             hash,
             buffer,
             from,
-            position: None,
+            info: None,
             is_caught_up: false,
             pending_read: None,
         }
@@ -87,46 +88,106 @@ impl Tail {
         None
     }
 
-    /// Moves back to the start of a chunk that this tail gave, so that its records are read again.
-    pub fn rewind(&mut self, chunk: Chunk) {
-        self.position = Some((chunk.info, chunk.start));
+    /// Subscribes, and pins the stream and the start, without reading any record. From then on the
+    /// stream counts as tailed. If there is nothing to read, returns the empty chunk that says so.
+    ///
+    /// It waits for an owner as [`Self::next`] does, and may be called again for that alone.
+    pub async fn locate(&mut self) -> Result<Option<Chunk>, Refusal> {
+        self.pending_read = None;
+        let end = loop {
+            let outcome = self.subscribe(Start::Last(0)).await;
+            if let Some(end) = self.chunk_or_pause(outcome).await? {
+                break end;
+            }
+        };
+        let Info { first, next, .. } = end.info;
+        self.from = match self.from {
+            Start::Last(count) => Start::At(Seq(next.0.saturating_sub(count)).max(first)),
+            Start::Oldest | Start::Time(_) if first == next => Start::At(next),
+            from => from,
+        };
+        self.info = Some(end.info.clone());
+        let is_at_end = self.from == Start::At(next);
+        self.is_caught_up = is_at_end && !end.is_final();
+        Ok(is_at_end.then_some(end))
+    }
+
+    /// Reads the next chunk, and waits neither for records nor for an owner. Gives `None` if the
+    /// owner refuses the read, or is out of reach.
+    pub async fn try_read(&mut self) -> Result<Option<Chunk>, Refusal> {
+        let subscriptions = self.subscriptions.clone();
+        let hash = self.hash;
+        let owner_lost = async {
+            while subscriptions.calls.has_route(hash) {
+                subscriptions.context.host.sleep(TAIL_ROUTE_POLL_INTERVAL).await;
+            }
+        };
+        let chunk = tokio::select! {
+            biased;
+            () = owner_lost => None,
+            chunk = self.read() => chunk?,
+        };
+        Ok(chunk.inspect(|chunk| self.move_past(chunk)))
+    }
+
+    /// Moves back to a record of the last chunk, so that the next chunk begins there.
+    pub fn rewind(&mut self, to: Seq) {
+        self.from = Start::At(to);
         self.is_caught_up = false;
     }
 
     /// Moves past the chunk, and returns it unless it would tell the reader nothing new.
     fn advance(&mut self, chunk: Chunk) -> Option<Chunk> {
-        let is_new = self.position.is_none() || !chunk.spans.is_empty() || chunk.is_final();
-        self.position = Some((chunk.info.clone(), chunk.end()));
-        self.is_caught_up &= !chunk.is_final();
+        let is_new = self.info.is_none() || !chunk.spans.is_empty() || chunk.is_final();
+        self.move_past(&chunk);
         is_new.then_some(chunk)
+    }
+
+    fn move_past(&mut self, chunk: &Chunk) {
+        self.from = Start::At(chunk.end());
+        self.info = Some(chunk.info.clone());
+        self.is_caught_up &= !chunk.is_final();
     }
 
     /// Reads from the owner, and subscribes to its updates. Gives `None`, after a pause, if the read
     /// has failed and should be repeated.
     async fn read(&mut self) -> Result<Option<Chunk>, Refusal> {
-        let Subscriptions { context, calls, isolation, .. } = &*self.subscriptions;
-        let pending_read = self.pending_read.get_or_insert_with(|| {
-            self.buffer.reset();
-            let read = match &self.position {
-                Some((info, end)) => Read { from: Start::At(*end), stream: Some(info.id) },
-                None => Read { from: self.from, stream: None },
-            };
-            let requester = Requester { arrived: self.requester.arrived.take(), ..self.requester };
-            calls.submit(requester, self.name.clone(), CallKind::Subscribe(read))
-        });
-        let outcome = pending_read.await;
+        if self.pending_read.is_none() {
+            self.pending_read = Some(self.subscribe(self.from));
+        }
+        let outcome = self.pending_read.as_mut().expect("it was just set").await;
         self.pending_read = None;
+        let chunk = self.chunk_or_pause(outcome).await?;
+        self.is_caught_up = chunk.as_ref().is_some_and(Chunk::is_up_to_date);
+        Ok(chunk)
+    }
+
+    /// Starts a read that also subscribes. Once the tail has met a stream, it reads no other.
+    fn subscribe(&mut self, from: Start) -> CallFuture {
+        self.buffer.reset();
+        self.is_caught_up = false;
+        let read = Read { from, stream: self.info.as_ref().map(|info| info.id) };
+        let requester = Requester { arrived: self.requester.arrived.take(), ..self.requester };
+        self.subscriptions.calls.submit(requester, self.name.clone(), CallKind::Subscribe(read))
+    }
+
+    /// The chunk in a read's outcome. Gives `None`, after a pause, if the read should be repeated.
+    async fn chunk_or_pause(&self, outcome: Outcome) -> Result<Option<Chunk>, Refusal> {
+        let Subscriptions { context, calls, isolation, .. } = &*self.subscriptions;
         match outcome {
             Ok(Answer::Read(chunk)) => {
-                self.is_caught_up = chunk.is_up_to_date();
                 if matches!(chunk.info.settings.expiry, Expiry::Idle { .. }) {
                     self.buffer.set_has_ttl();
+                    // An interruption that has overtaken this answer did not know of the TTL.
+                    if self.info.is_none() && self.buffer.has_gap() {
+                        self.subscriptions.queue_resubscription(&self.name, &self.buffer);
+                    }
                 }
                 Ok(Some(chunk))
             }
             Ok(other) => unreachable!("a read was answered with {other:?}"),
             Err(Refusal::Unavailable | Refusal::Overloaded(_))
-                if self.position.is_some()
+                if self.info.is_some()
                     && !calls.is_shut_down(self.hash)
                     && !isolation.is_isolated() =>
             {
@@ -140,7 +201,9 @@ impl Tail {
     /// Joins updates into a chunk, as far as they continue from the tail's position without a gap.
     fn chunk_from(&mut self, updates: Option<BufferedUpdates>) -> Option<Chunk> {
         self.is_caught_up = updates.is_some();
-        let (info, start) = self.position.clone()?;
+        let (Some(info), Start::At(start)) = (self.info.clone(), self.from) else {
+            unreachable!("a tail that has caught up has had a chunk");
+        };
         let mut chunk = Chunk { info, start, spans: Vec::new() };
         for shared in updates? {
             match &shared.update {

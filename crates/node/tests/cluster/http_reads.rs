@@ -1,0 +1,184 @@
+//! Reads over HTTP keep their place and their order, however long they have to wait.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use freshet_admission::{MemoryPermit, Tenant};
+use freshet_core::stream::{Append, ContentType, Op};
+use freshet_core::{Bodies, StreamName};
+use freshet_node::Node;
+use futures::join;
+use serde_json::{Value, json};
+
+use crate::http::{Lines, batch, get, json_of, post};
+use crate::rig::{Rig, name, owns, soon};
+
+/// More streams than one batch tail reads at a time.
+const MANY: usize = 300;
+const SECOND: Duration = Duration::from_secs(1);
+/// The time in which a tailing reader is promised a record.
+const TAIL_DELAY: Duration = Duration::from_secs(2);
+
+/// Makes the same item for each stream, with `fields` besides its name.
+async fn for_each(node: &Node, names: &[StreamName], kind: &str, fields: Value) {
+    let items = names.iter().map(|name| json!({ kind: with_name(name, &fields) }));
+    let results = batch(node, items.collect()).await;
+    assert!(results.as_array().unwrap().iter().all(|it| it["error"].is_null()), "{results}");
+}
+
+fn with_name(name: &StreamName, fields: &Value) -> Value {
+    let mut fields = fields.clone();
+    fields["stream"] = name.as_str().into();
+    fields
+}
+
+async fn tail(node: &Node, names: &[StreamName], start: Value) -> Lines {
+    let follows = names.iter().map(|name| with_name(name, &start));
+    Lines::new(post(node, "/v1/tail", follows.collect()).await)
+}
+
+/// Reads until each of these streams has had a line for which `is_awaited` holds.
+async fn until_each(lines: &mut Lines, names: &[StreamName], is_awaited: impl Fn(&Value) -> bool) {
+    let mut left = BTreeSet::from_iter(names.iter().map(StreamName::as_str));
+    while !left.is_empty() {
+        let line = lines.next().await;
+        let name = line["stream"].as_str().unwrap();
+        assert!(line["error"].is_null() || !left.contains(name), "{line}");
+        if is_awaited(&line["read"]) {
+            left.remove(name);
+        }
+    }
+}
+
+fn has_records(read: &Value) -> bool {
+    read["records"].as_array().is_some_and(|records| !records.is_empty())
+}
+
+fn exhaust_response_memory(node: &Node) -> MemoryPermit {
+    let pool = node.admission().responses.memory();
+    pool.charge(Tenant::DEFAULT, pool.limit())
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_stream_of_a_batch_tail_is_in_use_and_has_its_start_while_its_client_is_slow() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let names = Vec::from_iter((0..MANY).map(name));
+    for_each(node, &names, "create", json!({ "ttl": 4, "records": ["x".repeat(10_000)] })).await;
+    let mut lines = tail(node, &names, json!({ "last": 1 })).await;
+    rig.host.sleep(20 * SECOND).await;
+    for_each(node, &names, "append", json!({ "records": ["later"] })).await;
+    soon(until_each(&mut lines, &names, |read| read["first"] == 0)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_tail_of_quiet_streams_goes_on_after_a_shortage_of_memory() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let names = Vec::from_iter((0..MANY).map(name));
+    for_each(node, &names, "create", json!({})).await;
+    let shortage = exhaust_response_memory(node);
+    let end_shortage = async {
+        rig.host.sleep(SECOND).await;
+        drop(shortage);
+    };
+    let (mut lines, ()) = join!(tail(node, &names, json!({ "from": 0 })), end_shortage);
+    soon(until_each(&mut lines, &names, |_| true)).await;
+
+    let busy = &names[MANY - 10..];
+    for_each(node, busy, "append", json!({ "records": [1] })).await;
+    assert!(
+        rig.host.timeout(TAIL_DELAY, until_each(&mut lines, busy, has_records)).await.is_some()
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_tail_does_not_make_healthy_owners_streams_wait_for_a_dead_ones() {
+    for dies_first in [true, false] {
+        let rig = Rig::new();
+        let (dying, (node, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+        let names = Vec::from_iter((0..2 * MANY).map(name));
+        let healthy = Vec::from_iter(names.iter().filter(|name| owns(&node, name)).cloned());
+        for_each(&node, &names, "create", json!({ "records": ["x".repeat(2000)] })).await;
+
+        // The dead owner's shards stay away.
+        let _recovery = faults.hold("sql finish");
+        let dying = Some(dying).filter(|_| !dies_first);
+        let mut lines = tail(&node, &names, json!({ "from": 0 })).await;
+        rig.host.sleep(SECOND).await;
+        drop(dying);
+        let delivered = rig.host.timeout(TAIL_DELAY, until_each(&mut lines, &healthy, has_records));
+        assert!(delivered.await.is_some(), "dies first: {dies_first}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_poll_that_has_to_wait_for_memory_skips_no_record() {
+    for start in ["offset=now", "last=1"] {
+        let rig = Rig::new();
+        let node = &rig.start(1).await[0];
+        let (names, large) = ([name(0)], "x".repeat(200_000));
+        for_each(node, &names, "create", json!({})).await;
+        let append = async {
+            rig.host.sleep(SECOND).await;
+            let shortage = exhaust_response_memory(node);
+            for record in [json!(large), json!("second")] {
+                node.call(name(0), json_append(&record)).await.unwrap();
+                rig.host.sleep(SECOND).await;
+            }
+            drop(shortage);
+            rig.host.sleep(SECOND).await;
+            node.call(name(0), json_append(&json!("third"))).await.unwrap();
+        };
+        let path = format!("/v1/stream/{}?{start}&live=long-poll", name(0).as_str());
+        let (response, ()) = join!(get(node, &path), append);
+        assert!(json_of(response).await[0] == large, "{start}");
+    }
+}
+
+fn json_append(record: &Value) -> Op {
+    let bodies = Bodies::one(record.to_string().as_bytes()).unwrap();
+    Op::Append(Append { content_type: ContentType::JSON, bodies, ..Append::default() })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batchs_reads_see_the_changes_before_them_and_none_of_those_after() {
+    let rig = Rig::new();
+    let nodes = rig.start(2).await;
+    for (node, stream) in nodes.iter().zip(["a", "b"]) {
+        batch(node, json!([{ "create": { "stream": stream } }])).await;
+        let append = |record| json!({ "append": { "stream": stream, "records": [record] } });
+        let read = json!({ "read": { "stream": stream } });
+        let inspect = json!({ "inspect": { "stream": stream } });
+        let results = batch(node, json!([append(1), read, append(2), inspect, append(3)])).await;
+        assert_eq!(results[1]["read"]["records"], json!([1]));
+        assert_eq!(results[3]["found"]["next"], 2);
+    }
+}
+
+/// The owner refuses the first batch's deletion, and the relay then holds back the second's.
+#[tokio::test(start_paused = true)]
+async fn a_batchs_read_does_not_overtake_a_change_that_waits_for_the_wal() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    let names = [name(0), name(1), name(2)];
+    for_each(&node, &names, "create", json!({ "records": ["old"] })).await;
+    let writes = faults.hold("put log/");
+    let filler = json_append(&json!("x".repeat(100_000)));
+    let _filling = [(); 4].map(|()| node.call(name(2), filler.clone()));
+    let delete_and_read = async |stream: usize, after: Duration| {
+        rig.host.sleep(after).await;
+        let target = with_name(&name(stream), &json!({}));
+        batch(&node, json!([{ "delete": target }, { "read": target }])).await
+    };
+    let release = async {
+        rig.host.sleep(4 * SECOND).await;
+        drop(writes);
+    };
+    let (first, second, ()) =
+        join!(delete_and_read(0, 2 * SECOND), delete_and_read(1, 3 * SECOND), release);
+    for results in [first, second] {
+        assert!(!results[0]["deleted"].is_null(), "{results}");
+        assert_eq!(results[1]["error"]["code"], "not_found", "{results}");
+    }
+}

@@ -1,0 +1,16 @@
+# Bug 3: a batch tail opened its streams late
+
+**How it showed.** In a `/v1/tail` of hundreds of streams, those late in the list expired under a slow client, and `last: 0` began
+late. After a brief shortage of memory the response fell silent for good. Streams of healthy owners waited behind a dead owner's.
+
+**Cause.** A stream was opened only once it had one of the response's 64 permits, and it kept that permit while it waited for its
+owner, or for a record after its empty first chunk had been dropped for lack of memory.
+
+**Fix.** Each stream's task starts with the response, and calls `Tail::locate`: a subscription without records, which pins the stream's ID
+and its start. An empty first chunk needs no permit. A permit covers only `Tail::try_read`, which gives up
+when the owner refuses or is out of reach. The stream then waits in `locate` again, without a permit.
+
+**Tests.** The three tests of batch tails in `crates/node/tests/cluster/http_reads.rs`.
+
+**Cost.** One more round trip before the first chunk of a stream that has records to read. All of a tail's cold streams are loaded at
+once, within their owners' memory for waiting calls. An owner that is within reach, but slow to give records, still takes up permits.
