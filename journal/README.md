@@ -133,6 +133,13 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ### Backups, restores and rebuilds
 
+- [Bug 5](bug-05-stale-roots.md): markers are read until no shard has been handed over meanwhile, and a lost one leaves a visible hole.
+- [Bug 6](bug-06-shared-log-folder.md): each life of a cluster has its own folder in the log buckets.
+- [Bug 16](bug-16-slow-prune.md): a prune deletes only what the cluster has dropped, so its DELETEs may land at any time.
+- [Bug 17](bug-17-reused-object-keys.md): two histories of one cluster share no object keys.
+- [Bug 18](bug-18-unchecked-second-copy.md): a copy is mended only in the parts that were checked in the original.
+- [Bug 20](bug-20-orphaned-forks.md): a backup tells a fork whose reference is lost from one that is too new.
+- [Bug 24](bug-24-overlapping-rebuilds.md): rebuilds are ordered by their claims.
 
 ### Links and memory
 

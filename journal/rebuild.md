@@ -110,5 +110,5 @@ the code seems to want nine or more. The one with the most was sealed.
   be half swept. No record depends on it while the database lasts, but a rebuild before the shard's next adoption could be short of
   that object, or report a gap. This comes from reasoning, and no seed has shown it.
 - A root that is lost or cut short, while an older marker of the same shard is still there, would pass unnoticed if all of the older one's objects
-  were there too. A range with no marker at all stops the rebuild.
+  were there too ([since narrowed](bug-05-stale-roots.md)). A range with no marker at all stops the rebuild.
 - A marker holds all of its node's manifests, and the new database is written in one statement. Both grow with the bytes stored.

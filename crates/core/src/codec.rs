@@ -29,9 +29,14 @@ pub trait Versioned: Serialize + for<'de> Deserialize<'de> {
     fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         match bytes.split_first() {
             Some((&version, rest)) if version == Self::VERSION => decode(rest),
-            Some((&version, _)) => Err(DecodeError::Version(version)),
+            Some((&version, rest)) => Self::from_earlier_version(version, rest),
             None => Err(DecodeError::Malformed),
         }
+    }
+
+    /// Decodes the `bytes` that follow another version's byte. By default none is known.
+    fn from_earlier_version(version: u8, _bytes: &[u8]) -> Result<Self, DecodeError> {
+        Err(DecodeError::Version(version))
     }
 }
 

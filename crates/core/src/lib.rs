@@ -11,6 +11,7 @@ pub mod codec;
 pub mod erasure;
 pub mod feed;
 mod headers;
+mod life;
 pub mod listing;
 mod name;
 mod numbers;
@@ -21,6 +22,7 @@ pub mod stream;
 pub mod timing;
 
 pub use headers::{BadHeaders, Headers};
+pub use life::ClusterLife;
 pub use name::{BadName, HashRange, HashSeed, NameHash, StreamName};
 pub use numbers::{
     BatchNo, Generation, LogPosition, LogicalTime, NodeEpoch, ObjectId, Seq, StreamEpoch, StreamId,

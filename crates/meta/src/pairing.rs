@@ -1,8 +1,8 @@
 //! The database's record of which bucket it belongs with. The bucket holds the matching claims, so
 //! that a copy of either cannot be used by mistake.
 
-use freshet_core::Generation;
-use freshet_core::codec::Versioned;
+use freshet_core::codec::{self, DecodeError, Versioned};
+use freshet_core::{ClusterLife, Generation};
 use serde::{Deserialize, Serialize};
 
 use crate::{Answered, Unavailable};
@@ -36,10 +36,18 @@ pub struct Pairing {
     /// The key with which nodes authenticate each other. Anyone who can read the database can act
     /// as a node.
     pub peer_secret: [u64; 4],
+    /// `None` in a cluster that was created with version 1 of this type.
+    pub life: Option<ClusterLife>,
 }
 
 impl Versioned for Pairing {
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
+
+    fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
+        let 1 = version else { return Err(DecodeError::Version(version)) };
+        let (claim, bucket_name, peer_secret) = codec::decode(bytes)?;
+        Ok(Self { claim, bucket_name, peer_secret, ..Self::default() })
+    }
 }
 
 impl Pairing {

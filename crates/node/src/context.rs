@@ -8,10 +8,10 @@ use freshet_admission::Admission;
 use freshet_core::cluster::ClusterMap;
 use freshet_core::{NameHash, StreamName};
 use freshet_host::{Host, Task, ThreadPool};
-use freshet_meta::Database;
+use freshet_meta::{Database, Pairing};
 use freshet_storage::lsm::RunReader;
 use freshet_storage::wal::{LogStores, RecoveryBudget, StoreOpener};
-use freshet_storage::{RetryingStore, Store};
+use freshet_storage::{RetryingStore, Store, keys};
 
 use crate::config::NodeConfig;
 use crate::fatal::{Fatal, FatalSignal};
@@ -67,8 +67,7 @@ impl NodeContext {
         ));
         let bucket = RetryingStore::new(store, host.clone());
         let identity = ClusterIdentity::load(&metadata, &bucket, if_empty).await?;
-        let log_stores =
-            Arc::new(LogStores::new(&bucket, open_log_store, identity.seed, &config.bucket_name));
+        let log_stores = Arc::new(LogStores::new(&bucket, open_log_store));
         let rollback_check = Arc::new(RollbackCheck {
             bucket: bucket.clone(),
             metadata: metadata.clone(),
@@ -109,6 +108,11 @@ impl NodeContext {
             bucket_check,
             cross_zone_bytes: AtomicU64::new(0),
         }))
+    }
+
+    /// Finds the cluster's WALs in the log buckets, given the pairing that has been checked.
+    pub fn open_log_folder(&self, Pairing { bucket_name, life, .. }: &Pairing) {
+        self.log_stores.set_folder(keys::log_bucket_folder(self.identity.seed, bucket_name, *life));
     }
 
     /// Keeps the map up to date until the task is dropped.

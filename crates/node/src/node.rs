@@ -97,6 +97,7 @@ impl Node {
         )
         .await?;
         context.run_unjoined(context.claims.claim_bucket(Claimant::Starting)).await?;
+        context.open_log_folder(&context.claims.pairing());
         let supervisor = Supervisor::new(context, network);
         let running = supervisor.context.host.spawn(ThreadPool::Requests, supervisor.clone().run());
         let joined = until(&supervisor.status, |status| status.epoch.as_ref().map(drop));

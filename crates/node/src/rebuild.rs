@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use freshet_core::cluster::{ClusterMap, FinishedLog, Ownership, Shard};
 use freshet_core::codec::{DecodeError, Versioned};
-use freshet_core::{HashRange, LogPosition, NodeEpoch};
+use freshet_core::{ClusterLife, HashRange, LogPosition, NodeEpoch};
 use freshet_host::{Host, ThreadPool};
 use freshet_meta::{BucketClaim, Database, Incarnation, Pairing, Rebuilt, TableRow, Wanted};
-use freshet_storage::keys::WalKeys;
+use freshet_storage::keys::{self, WalKeys};
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{LostWalEnd, RunReader};
 use freshet_storage::markers::{MarkerBody, ProgressMarker, Root, Roots};
@@ -53,6 +53,12 @@ pub enum RebuildError {
          Check --store, or stop those nodes"
     )]
     BucketInUse,
+    #[error(
+        "the nodes knew this bucket as {0}, and their write-ahead logs are in log buckets under that \
+         name. Run this again with --store-name {0}. If this is a copy, and its original still \
+         runs, add --accept-loss instead, to go on without those logs"
+    )]
+    OtherName(String),
     #[error("no object in marks/ describes the streams whose hashes begin at {}", .0.start)]
     NoRoot(HashRange),
     #[error("a progress marker cannot be read, so restore it and run this again: {0}")]
@@ -92,7 +98,7 @@ pub async fn rebuild(
     let claim = take_bucket(&bucket).await?;
     let (markers, roots) = read_roots(&bucket).await?;
     // A later rebuild has taken the bucket, and these roots may be the running nodes of its database.
-    // Otherwise any later rebuild begins its log no earlier, so that this one cannot replace it.
+    // Otherwise any later rebuild begins its log later, so that this one cannot replace it.
     if markers.iter().any(|marker| marker.generation > claim.generation) {
         return Err(RebuildError::Overtaken);
     }
@@ -102,8 +108,10 @@ pub async fn rebuild(
     let wals = by_node.len();
     report(format!("Found {} shards, and {wals} write-ahead logs to recover", roots.all().len()));
     let budget = RecoveryBudget::new(config.recovery_bytes());
-    let seed = roots.all()[0].body.seed;
-    let log_stores = LogStores::new(&bucket, open_log_store, seed, &config.bucket_name);
+    let seed = roots.latest_body().seed;
+    let life = life_under_name(&host, &roots, &config.bucket_name, consent)?;
+    let log_stores = LogStores::new(&bucket, open_log_store);
+    log_stores.set_folder(keys::log_bucket_folder(seed, &config.bucket_name, life));
     let replayer = Arc::new(Replayer { bucket, log_stores, budget, config, consent });
     let mut recoveries = futures::stream::iter(by_node.into_values())
         .map(|roots| host.spawn(ThreadPool::Compute, replayer.clone().recover(roots)))
@@ -117,7 +125,9 @@ pub async fn rebuild(
     }
 
     let reached = markers.iter().map(|marker| marker.position.max(LogPosition(marker.node.0)));
-    let position = reached.fold(old_end, LogPosition::max) + POSITION_MARGIN;
+    // Only a later position replaces a database, so this orders rebuilds that find the same markers.
+    let margin = POSITION_MARGIN + claim.generation.0;
+    let position = reached.fold(old_end, LogPosition::max) + margin;
     let shards = roots.all().iter().map(free_shard).collect();
     let mut map = ClusterMap::rebuilt(position, shards);
     // Only the lost database knew whether a change feed was in use, so assume that one was.
@@ -129,13 +139,29 @@ pub async fn rebuild(
             claim,
             bucket_name: replayer.config.bucket_name.clone(),
             peer_secret: std::array::from_fn(|_| host.random()),
+            life,
         },
         position,
         map: map.to_bytes(),
         tables,
     };
     report("Writing the database".to_owned());
-    write(&host, &*database, &rebuilt).await
+    check_is_last_rebuild(&replayer.bucket, claim).await?;
+    write(&host, &*database, &rebuilt).await?;
+    check_is_last_rebuild(&replayer.bucket, claim).await
+}
+
+/// Fails if a later rebuild has taken the bucket, since nodes then refuse this one's database.
+async fn check_is_last_rebuild(
+    bucket: &RetryingStore,
+    own: BucketClaim,
+) -> Result<(), RebuildError> {
+    let is_of_later_rebuild = |marker: &ProgressMarker| {
+        marker.generation > own.generation
+            && *marker == ProgressMarker::of_rebuild(marker.generation)
+    };
+    let is_overtaken = ProgressMarker::list(bucket).await.iter().any(is_of_later_rebuild);
+    if is_overtaken { Err(RebuildError::Overtaken) } else { Ok(()) }
 }
 
 /// Makes the next claim, which no database has, and then a marker under it, for which every database
@@ -185,6 +211,25 @@ async fn read_roots(bucket: &RetryingStore) -> Result<(Vec<ProgressMarker>, Root
         return Err(RebuildError::Marker(error.clone()));
     }
     roots.uncovered().map_or(Ok((markers, roots)), |range| Err(RebuildError::NoRoot(range)))
+}
+
+/// The life that the cluster has when its bucket is called `name`. Under another name than its nodes had
+/// for it, the bucket may be a copy, which must begin a life of its own.
+fn life_under_name(
+    host: &Host,
+    roots: &Roots,
+    name: &str,
+    consent: RebuildConsent,
+) -> Result<Option<ClusterLife>, RebuildError> {
+    let latest = roots.latest_body();
+    let Some(other_name) = latest.bucket_name.clone().filter(|recorded| recorded != name) else {
+        return Ok(latest.life);
+    };
+    let needs_log_buckets = roots.all().iter().any(|root| !root.body.log_buckets.is_empty());
+    if needs_log_buckets && !consent.accept_loss {
+        return Err(RebuildError::OtherName(other_name));
+    }
+    Ok(Some(ClusterLife::new(|| host.random())))
 }
 
 fn free_shard(root: &Root) -> Shard {

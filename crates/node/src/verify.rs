@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use freshet_core::cluster::ClusterMap;
-use freshet_core::{HashRange, NodeEpoch};
+use freshet_core::{HashRange, NodeEpoch, StreamEpoch};
 use freshet_host::{Host, ThreadPool};
 use freshet_meta::{Database, Wanted};
 use freshet_storage::gc::InventoryPages;
@@ -55,7 +55,9 @@ pub async fn verify(
     let config = NodeConfig { bucket_name: bucket_name.to_owned(), ..NodeConfig::default() };
     let context =
         NodeContext::open(host, store, open_log_store, database, config, IfEmpty::Fail).await?;
-    context.claims.check_pairing(&context.metadata.snapshot(&Wanted::Epochs).await.pairing).await?;
+    let pairing = context.metadata.snapshot(&Wanted::Epochs).await.pairing;
+    context.claims.check_pairing(&pairing).await?;
+    context.open_log_folder(&pairing);
     context.run_unjoined(verify_all(&context, progress)).await
 }
 
@@ -68,8 +70,10 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
         async move { (check.await, range.share()) }
     });
     let mut checks = checks.buffer_unordered(PARALLEL_SHARDS);
-    while let Some((found, share)) = checks.next().await {
+    let mut written = Vec::new();
+    while let Some(((found, epochs), share)) = checks.next().await {
         findings.add(found);
+        written.extend(epochs);
         progress(share);
     }
     for shard in map.shards() {
@@ -82,6 +86,14 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
     }
     let roots = Roots::read(&context.bucket).await;
     findings.problems.extend(roots.damaged().iter().map(ToString::to_string));
+    // An owner marks a shard before it writes anything to it.
+    for (range, _) in written.iter().filter(|(range, epoch)| !roots.have_reached(*range, *epoch)) {
+        findings.problems.push(format!(
+            "shard {}: its last owner's object in marks/ is lost, so no backup or rebuild can be \
+             made; move the shard, or restart its owner",
+            range.start
+        ));
+    }
 
     let Findings { streams, records, live_bytes, stored_bytes, problems, unreferenced } = findings;
     let clean = problems.is_empty();
@@ -130,10 +142,16 @@ async fn manifests(context: &NodeContext, range: HashRange) -> Vec<Manifest> {
 }
 
 /// Checks one shard. Starts again from its new manifest if a compaction deletes an object meanwhile.
-async fn verify_range(context: Arc<NodeContext>, range: HashRange) -> Findings {
+/// Also returns the stream epoch of the newest run, for each part of the range that has runs.
+async fn verify_range(
+    context: Arc<NodeContext>,
+    range: HashRange,
+) -> (Findings, Vec<(HashRange, StreamEpoch)>) {
     let NodeContext { run_reader, identity, .. } = &*context;
     let mut findings = Findings::default();
     let mut unchecked = manifests(&context, range).await;
+    let newest_epoch = |it: &Manifest| Some((it.range, it.runs.last()?.rank().epoch));
+    let written = unchecked.iter().filter_map(newest_epoch).collect();
     while let Some(manifest) = unchecked.pop() {
         let error = match verify::shard(run_reader, identity.seed, &manifest).await {
             Ok(found) => {
@@ -149,5 +167,5 @@ async fn verify_range(context: Arc<NodeContext>, range: HashRange) -> Findings {
             error => findings.problems.push(format!("shard {}: {error}", manifest.range.start)),
         }
     }
-    findings
+    (findings, written)
 }

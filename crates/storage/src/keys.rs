@@ -15,13 +15,15 @@
 //!
 //! ```text
 //! backups/{time}                                      the list: one object for each backup
+//! backup-claim                                        the cluster's last claim that a backup has seen
+//! backup-cuts/{nonce}                                 a backup has read roots, and is not listed yet
 //! backup-pending                                      the last backup that was about to enter it
-//! backup-pruning                                      whether a prune is under way
+//! backup-pruning                                      the last prune that has begun
 //! backup-source                                       the cluster that the backups are of
 //! ```
 
 use freshet_core::{
-    BatchNo, Generation, HashSeed, NameHash, NodeEpoch, ObjectId, StreamId, Timestamp,
+    BatchNo, ClusterLife, Generation, HashSeed, NameHash, NodeEpoch, ObjectId, StreamId, Timestamp,
 };
 use sha2::{Digest, Sha256};
 
@@ -33,6 +35,8 @@ pub const STREAMS: &str = "streams/";
 pub const MARKERS: &str = "marks/";
 pub const BACKUPS: &str = "backups/";
 pub(crate) const BACKUP_SOURCE: &str = "backup-source";
+pub(crate) const BACKUP_CLAIM: &str = "backup-claim";
+pub(crate) const BACKUP_CUTS: &str = "backup-cuts/";
 pub(crate) const BACKUP_PENDING: &str = "backup-pending";
 pub(crate) const BACKUP_PRUNING: &str = "backup-pruning";
 pub(crate) const CHECKS: &str = "checks/";
@@ -89,10 +93,18 @@ pub fn log_prefix(node: NodeEpoch) -> String {
     format!("{LOG}{node}-")
 }
 
-/// The folder of a log bucket that a cluster uses. A copy of the cluster has its seed and its node
-/// epochs, but another name for its main bucket, so it cannot fence or delete the original's WALs.
-pub fn log_bucket_folder(seed: HashSeed, main_bucket_name: &str) -> String {
-    let digest = Sha256::new().chain_update(seed.0.to_le_bytes()).chain_update(main_bucket_name);
+/// The folder of a log bucket that a cluster uses. A copy or a restore of the cluster has its seed and
+/// its node epochs, but another life, so it never meets another's WALs. The name of the main bucket
+/// keeps out a copy that has yet to begin its own life.
+pub fn log_bucket_folder(
+    seed: HashSeed,
+    main_bucket_name: &str,
+    life: Option<ClusterLife>,
+) -> String {
+    let mut digest = Sha256::new_with_prefix(seed.0.to_le_bytes()).chain_update(main_bucket_name);
+    if let Some(life) = life {
+        digest.update(life.to_bytes());
+    }
     digest.finalize()[..8].iter().map(|byte| format!("{byte:02x}")).collect()
 }
 

@@ -26,8 +26,10 @@ pub struct ObjectIdLease {
 }
 
 impl ObjectIdAllocator {
-    pub fn new(node: NodeEpoch) -> Arc<Self> {
-        Self::starting_at(node, 0)
+    /// Serials begin at a `random` one of 2^40. A cluster that is put back from a copy uses its node
+    /// epochs again, and must not give other objects the keys that its backups have.
+    pub fn new(node: NodeEpoch, random: u64) -> Arc<Self> {
+        Self::starting_at(node, random >> 24)
     }
 
     /// An allocator for the last checkpoint of a sealed node. The objects get that node's epoch,

@@ -123,7 +123,7 @@ impl Fixture {
         let store = Arc::new(Watched { cloud, held_bytes, most_held_bytes, gets, garbles });
         let bucket =
             RetryingStore::new(store.clone(), Host::new(RealMachine::on_current_runtime()));
-        let (range, object_ids) = (HashRange::ALL, ObjectIdAllocator::new(NodeEpoch(1)));
+        let (range, object_ids) = (HashRange::ALL, ObjectIdAllocator::new(NodeEpoch(1), 0));
         let shards = &[Shard::new(range, StreamEpoch(1), Ownership::Free)];
         let mut runs = Vec::new();
         for record in 0..2 {

@@ -176,3 +176,12 @@ async fn a_slot_that_holds_damaged_bytes_is_given_up() {
         .await;
     assert_eq!(written, Some(Landing::Spoiled));
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_attempt_to_save_a_marker_can_land_late_on_top_of_a_whole_one() {
+    let unconditional = |mode| (mode == Put::IfAbsent).then_some(mode).ok_or(StoreError::Exists);
+    let bucket = bucket(unconditional);
+    let body = MarkerBody::default();
+    let saved = MARKER.save(&bucket, &body);
+    assert!(bucket.host().timeout(Duration::from_secs(60), saved).await.is_some());
+}

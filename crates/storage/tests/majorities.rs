@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::cluster::{ClusterMap, LogBuckets};
 use freshet_core::stream::{Change, Entry};
-use freshet_core::{BatchNo, HashSeed, NodeEpoch, StreamId, StreamName, Timestamp};
+use freshet_core::{BatchNo, NodeEpoch, StreamId, StreamName, Timestamp};
 use freshet_host::{Host, RealMachine};
 use freshet_storage::keys::WalKeys;
 use freshet_storage::wal::{
@@ -83,7 +83,9 @@ impl Zones {
                 as _
         };
         let main = RetryingStore::new(Arc::new(ObjectStoreBackend::in_memory()), host());
-        LogStores::new(&main, Arc::new(open), HashSeed(0), "main")
+        let log_stores = LogStores::new(&main, Arc::new(open));
+        log_stores.set_folder("folder".to_owned());
+        log_stores
     }
 
     /// The buckets as a new process finds them.

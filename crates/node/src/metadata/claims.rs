@@ -15,7 +15,7 @@
 use std::sync::Arc;
 
 use freshet_core::cluster::ClusterMap;
-use freshet_core::{Generation, NodeEpoch};
+use freshet_core::{ClusterLife, Generation, NodeEpoch};
 use freshet_host::{Event, Host};
 use freshet_meta::{BucketClaim, Incarnation, MetadataSnapshot, Pairing, Wanted};
 use freshet_storage::claim::{self, LastClaim};
@@ -58,7 +58,7 @@ pub(crate) enum Claimant {
     Running,
     /// A node that has not joined yet. It gives way to running nodes.
     Starting,
-    /// `freshet adopt-copy`. It gives way too, and changes the bucket's name and the peers' secret.
+    /// `freshet adopt-copy`. It gives way too, and begins a new life under a new name and secret.
     AdoptCopy,
 }
 
@@ -277,8 +277,9 @@ impl BucketClaims {
         let pairing = if snapshot.pairing.has_bucket() && claimant != Claimant::AdoptCopy {
             Pairing { claim, ..snapshot.pairing.clone() }
         } else {
+            let life = Some(ClusterLife::new(|| self.host.random()));
             let peer_secret = std::array::from_fn(|_| self.host.random());
-            Pairing { claim, bucket_name: self.bucket_name.clone(), peer_secret }
+            Pairing { claim, bucket_name: self.bucket_name.clone(), peer_secret, life }
         };
         self.metadata.pair(snapshot.generation(), &pairing).await;
         if self.metadata.snapshot(NO_ROWS).await.pairing != pairing {

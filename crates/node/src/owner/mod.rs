@@ -126,6 +126,7 @@ impl Owner {
             host.spawn(Requests, self.compactor.clone().run()),
             host.spawn(Requests, gc.clone().run()),
             host.spawn(Background, gc.clone().run_sweeps()),
+            host.spawn(Background, gc.clone().run_handovers()),
             host.spawn(Background, purger.run()),
             host.spawn(Background, wait_for_rebuild(context.clone(), self.wal.clone())),
         ];

@@ -124,3 +124,11 @@ pub const DAMAGE_FIRST_RETRY_AFTER: Duration = Duration::from_secs(60);
 /// How long records count as hot after they were read again from the runs. A compaction fetches hot
 /// records into the cache before its output takes over.
 pub const HOT_READ_LIFETIME: Duration = Duration::from_secs(30);
+
+// Progress markers.
+
+/// How long after releasing a shard a node looks for its new owner's marker. A healthy adoption takes
+/// less.
+pub const HANDOVER_CHECK_DELAY: Duration = Duration::from_millis(500);
+/// What that delay doubles up to, while a released shard finds no owner.
+pub const LONGEST_HANDOVER_CHECK_DELAY: Duration = Duration::from_secs(16);

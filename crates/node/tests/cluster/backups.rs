@@ -1,6 +1,8 @@
 //! A backup holds every acknowledged change, whatever the cluster deletes while it is taken, and a
 //! cluster that is restored from it is one of its own.
 
+mod keeping;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -49,7 +51,7 @@ impl Vault {
         self.try_take(EarlierCopies::Trust).await.unwrap()
     }
 
-    async fn try_take(&self, earlier_copies: EarlierCopies) -> Result<Backup, BackupError> {
+    pub async fn try_take(&self, earlier_copies: EarlierCopies) -> Result<Backup, BackupError> {
         let bucket = RetryingStore::new(self.source_faults.clone(), self.rig.host.clone());
         let source = BackupSource {
             bucket,
@@ -61,11 +63,11 @@ impl Vault {
         backup::take(source, &self.backups, earlier_copies, progress).await
     }
 
-    async fn verify(&self, backup: &Backup) -> Result<(), BackupError> {
+    pub async fn verify(&self, backup: &Backup) -> Result<(), BackupError> {
         backup::verify(&self.backups, backup, BackupProgress::default()).await
     }
 
-    async fn restore_into(&self, backup: &Backup, rig: &Rig) -> Result<(), RestoreError> {
+    pub async fn restore_into(&self, backup: &Backup, rig: &Rig) -> Result<(), RestoreError> {
         let Rig { host, store, database, config, .. } = rig;
         let from = (&self.backups, backup);
         let progress = BackupProgress::default();
@@ -73,7 +75,7 @@ impl Vault {
     }
 
     /// Starts a node on a cluster that is restored from the backup, and verifies that cluster.
-    async fn restore(&self, backup: &Backup) -> (Rig, Node) {
+    pub async fn restore(&self, backup: &Backup) -> (Rig, Node) {
         let rig = self.rig.empty_beside();
         self.restore_into(backup, &rig).await.unwrap();
         let node = rig.start(1).await.remove(0);

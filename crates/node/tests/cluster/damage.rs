@@ -16,6 +16,7 @@ use freshet_storage::Put;
 use freshet_storage::lsm::{Manifest, Table, TableSizes};
 use futures::future::join_all;
 
+use crate::backups::Vault;
 use crate::rig::{Rig, SKIPPED, create, history, name, read_all, soon};
 
 /// One node, and streams that are all in one shard, in the order of their names.
@@ -448,4 +449,24 @@ async fn a_damaged_stream_object_holds_up_no_compaction_and_its_loss_can_be_acce
     scene.accept_loss().await;
     let history = scene.history(0).await;
     assert!(history[history.len() - 61].ends_with("lost") && history[history.len() - 60] == "0-0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_has_the_forks_whose_references_a_salvage_has_lost() {
+    let scene = Scene::new(|_| {}).await;
+    futures::join!(create(&scene.node, &scene.names[0]), scene.append(0, "a"));
+    scene.newest_table().await;
+    scene.fork(1, 0).await;
+    let fork_ref = scene.add_run(&[1], "own").await;
+    scene.fork(2, 1).await;
+    scene.add_run(&[2], "own").await;
+    let scene = scene.damage(&fork_ref, Block::FirstRow).await;
+    assert!(read_all(&scene.node, &scene.names[0]).await.is_err());
+    scene.accept_loss().await;
+    let expected = [scene.history(1).await, scene.history(2).await];
+
+    let vault = Vault::of(&scene.rig);
+    let (rig, node) = vault.restore(&vault.take().await).await;
+    let restored = Scene { rig, node, names: scene.names };
+    assert_eq!([restored.history(1).await, restored.history(2).await], expected);
 }

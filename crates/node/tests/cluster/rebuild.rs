@@ -19,9 +19,9 @@ use crate::rig::{
     stamped,
 };
 
-const REPLACE: RebuildConsent = RebuildConsent { replace: true, accept_loss: false };
+pub const REPLACE: RebuildConsent = RebuildConsent { replace: true, accept_loss: false };
 
-async fn try_rebuild(rig: &Rig, consent: RebuildConsent) -> Result<(), RebuildError> {
+pub async fn try_rebuild(rig: &Rig, consent: RebuildConsent) -> Result<(), RebuildError> {
     let Rig { host, store, database, config, .. } = rig;
     rebuild(
         host.clone(),
@@ -348,7 +348,7 @@ async fn share_an_object(rig: &Rig, node: &Node) -> ([StreamName; 3], String) {
     (names, object)
 }
 
-async fn move_shard(rig: &Rig, name: &StreamName, to: &Node) {
+pub async fn move_shard(rig: &Rig, name: &StreamName, to: &Node) {
     plan_shard(to, name, Plan::Move(to.epoch().unwrap())).await;
     rig.until("the move", async || owns(to, name)).await;
 }
@@ -398,4 +398,31 @@ async fn a_store_that_cannot_fence_is_not_rebuilt_from() {
     faults.ignore_conditions();
     rig.store = faults;
     assert!(matches!(try_rebuild(&rig, REPLACE).await, Err(RebuildError::Unconditional)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_overlapping_rebuilds_the_later_one_writes_the_database() {
+    for step in ["get log/", "sql replace"] {
+        let rig = Rig::new();
+        drop(rig.start(1).await);
+        rig.database.restore(MemoryBackup::default());
+        let [earlier, later] = [0; 2].map(|_| Faults::new(rig.store.clone(), rig.database.clone()));
+        let (earlier_pause, later_pause) = (earlier.hold(step), later.hold("sql replace"));
+        let (earlier_outcome, later_outcome, ()) = tokio::join!(
+            rebuild_through(&rig, &earlier),
+            async {
+                rig.host.sleep(Duration::from_secs(10)).await;
+                rebuild_through(&rig, &later).await
+            },
+            async {
+                later_pause.caught(1).await;
+                drop(earlier_pause);
+                rig.host.sleep(Duration::from_secs(10)).await;
+                drop(later_pause);
+            }
+        );
+        assert!(matches!(earlier_outcome, Err(RebuildError::Overtaken)), "{step}");
+        later_outcome.unwrap();
+        rig.start(1).await;
+    }
 }

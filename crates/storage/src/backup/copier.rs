@@ -1,6 +1,8 @@
 //! Copying objects from one bucket to another.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::slice;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -48,11 +50,13 @@ impl StreamObject {
 }
 
 pub(super) struct ObjectCopier {
-    from: RetryingStore,
+    pub from: RetryingStore,
     pub to: RetryingStore,
     /// The run objects that are known to be in `to`. One may be torn until it has been checked.
     present_runs: Mutex<BTreeSet<String>>,
     turns: Semaphore,
+    /// Held while an object is mended, so that no mending undoes another.
+    mending: tokio::sync::Mutex<()>,
     pub progress: BackupProgress,
 }
 
@@ -64,6 +68,7 @@ impl ObjectCopier {
             to: to.with_priority(StorePriority::Checkpoint),
             present_runs: Mutex::new(listed.into_iter().map(|object| object.key).collect()),
             turns: Semaphore::new(PARALLEL_OBJECTS),
+            mending: tokio::sync::Mutex::default(),
             progress,
         }
     }
@@ -92,27 +97,20 @@ impl ObjectCopier {
         let _turn = self.turns.acquire().await;
         // Shards share objects, so another may have copied this one meanwhile.
         if !self.has_run_object(&key) {
-            self.store(&key, fetch(&self.from, &key, bytes).await?).await;
+            // These bytes are unchecked, so they replace nothing. Each shard then checks its part.
+            self.store_if_absent(&key, &fetch(&self.from, &key, bytes).await?).await;
             self.add_run_object(key);
         }
         Ok(())
     }
 
-    /// Copies run objects again. Other backups may need the sound parts of a copy, so it is replaced
-    /// only by an original that reads the same twice.
-    pub async fn repair_run_objects(&self, objects: RunObjects) -> Result<(), ReadError> {
-        for (key, bytes) in objects {
-            let _turn = self.turns.acquire().await;
-            let mut body = fetch(&self.from, &key, bytes).await?;
-            for _ in 0..READS_BEFORE_DAMAGE {
-                let again = fetch(&self.from, &key, bytes).await?;
-                if std::mem::replace(&mut body, again) == body {
-                    self.replace(&key, &body).await;
-                    break;
-                }
-            }
-        }
-        Ok(())
+    /// Copies a table again, whose original the caller has checked.
+    pub async fn mend_table(&self, table: &Table) -> Result<(), ReadError> {
+        let _turn = self.turns.acquire().await;
+        let key = table.object_key();
+        let part = table.offset..table.offset + table.bytes();
+        let original = fetch_twice(&self.from, &key, part.end).await?;
+        self.mend(&key, &original, std::iter::once(part)).await
     }
 
     /// Copies a stream object, if it passes its checksums. With `may_be_there`, a sound copy will do.
@@ -126,7 +124,10 @@ impl ObjectCopier {
             return Ok(());
         }
         match object.read(&self.from).await {
-            Ok(body) => self.store(&object.key, body).await,
+            Ok(body) if self.store_if_absent(&object.key, &body).await => {}
+            Ok(body) => {
+                self.mend(&object.key, &body, object.blocks.iter().map(|it| it.range())).await?
+            }
             // Only compaction would look at it, and does without.
             Err(_) if object.blocks.is_empty() => {}
             Err(error) => return Err(error),
@@ -134,25 +135,53 @@ impl ObjectCopier {
         Ok(())
     }
 
-    /// The first PUT is conditional, so that a torn attempt cannot land late on top of a sound copy.
-    async fn store(&self, key: &str, body: Bytes) {
-        let bytes = body.len() as u64;
-        let body = [body];
-        if !self.to.put(key, &body, Put::IfAbsent).await {
-            self.replace(key, &body[0]).await;
-        }
+    /// Returns whether the destination is known to have the object now. The PUT is conditional, so that
+    /// a torn attempt cannot land late on top of a sound copy.
+    async fn store_if_absent(&self, key: &str, body: &Bytes) -> bool {
+        let is_stored = self.to.put(key, slice::from_ref(body), Put::IfAbsent).await;
         self.progress.update(|counts| {
             counts.objects_copied += 1;
-            counts.bytes_copied += bytes;
+            counts.bytes_copied += body.len() as u64;
         });
+        is_stored
     }
 
-    /// Writes the object, unless the destination has just these bytes.
-    async fn replace(&self, key: &str, body: &Bytes) {
-        if self.to.get(key, body.len() as u64).await.as_ref() != Some(body) {
-            self.to.put(key, std::slice::from_ref(body), Put::Overwrite).await;
+    /// Gives the copy the `checked` parts of the original, and the end that it lacks if it is torn. Its
+    /// other bytes stay as they are, since other shards or backups may have checked them.
+    async fn mend(
+        &self,
+        key: &str,
+        original: &Bytes,
+        checked: impl Iterator<Item = Range<u64>>,
+    ) -> Result<(), ReadError> {
+        let _mending = self.mending.lock().await;
+        let copy = match fetch_twice(&self.to, key, original.len() as u64).await {
+            Err(ReadError::Gone(_)) => Bytes::new(),
+            copy => copy?,
+        };
+        let mut mended = [&copy[..], original.get(copy.len()..).unwrap_or_default()].concat();
+        for part in checked.map(|part| part.start as usize..part.end as usize) {
+            let cut_short = || ReadError::Damaged(format!("{key} is cut short"));
+            let sound = original.get(part.clone()).ok_or_else(cut_short)?;
+            mended[part].copy_from_slice(sound);
+        }
+        if mended != copy {
+            self.to.put(key, &[mended.into()], Put::Overwrite).await;
+        }
+        Ok(())
+    }
+}
+
+/// Fetches an object until it reads the same twice, since a bit may flip on the way.
+async fn fetch_twice(bucket: &RetryingStore, key: &str, bytes: u64) -> Result<Bytes, ReadError> {
+    let mut body = fetch(bucket, key, bytes).await?;
+    for _ in 0..READS_BEFORE_DAMAGE {
+        let again = fetch(bucket, key, bytes).await?;
+        if std::mem::replace(&mut body, again) == body {
+            return Ok(body);
         }
     }
+    Err(ReadError::Unavailable(format!("{key} reads differently each time")))
 }
 
 async fn fetch(bucket: &RetryingStore, key: &str, bytes: u64) -> Result<Bytes, ReadError> {

@@ -12,13 +12,14 @@ use std::sync::Arc;
 
 use freshet_core::cluster::{Ownership, Shard};
 use freshet_core::stream::Entry;
-use freshet_core::{BatchNo, HashRange, HashSeed, NodeEpoch};
+use freshet_core::{BatchNo, HashRange, HashSeed, LogicalTime, NodeEpoch};
 use freshet_host::ThreadPool;
 use futures::future::{join, try_join_all};
 
 use super::copier::run_objects;
 use super::error::BackupError;
 use super::shard::ShardCopier;
+use super::store::BackupStore;
 use crate::keys::WalKeys;
 use crate::lsm::TableSizes;
 use crate::lsm::checkpoint::Checkpoint;
@@ -33,10 +34,18 @@ const CHECKPOINT_BYTES: usize = 32 << 20;
 
 pub(super) struct ShardCutter {
     source: RetryingStore,
+    store: BackupStore,
     log_stores: LogStores,
     seed: HashSeed,
     copier: Arc<ShardCopier>,
     budget: RecoveryBudget,
+}
+
+/// One shard as a backup holds it.
+pub(super) struct ShardCut {
+    pub shard: MarkedShard,
+    /// A logical time after every change that was acknowledged before the cut was asked for.
+    pub end: LogicalTime,
 }
 
 /// Reads the roots, and fails unless they describe a whole cluster.
@@ -44,20 +53,22 @@ pub(super) async fn read_roots(source: &RetryingStore) -> Result<Roots, BackupEr
     let roots = Roots::read(source).await;
     match roots.damaged().first() {
         Some(error) => Err(BackupError::in_cluster(error.clone())),
-        None if roots.uncovered().is_some() => Err(BackupError::NoCluster),
-        None => Ok(roots),
+        None if roots.all().is_empty() => Err(BackupError::NoCluster),
+        None => roots.uncovered().map_or(Ok(roots), |range| Err(BackupError::NoRoot(range))),
     }
 }
 
 impl ShardCutter {
     pub fn new(
         source: RetryingStore,
+        store: BackupStore,
         log_stores: LogStores,
         seed: HashSeed,
         copier: Arc<ShardCopier>,
     ) -> Arc<Self> {
         Arc::new(Self {
             source,
+            store,
             log_stores,
             seed,
             copier,
@@ -66,10 +77,12 @@ impl ShardCutter {
     }
 
     /// Cuts the shards that cover `ranges`. Each has every change that was acknowledged before this call.
+    /// The keys of the [cut notes](super::prune) that it leaves are added to `notes`.
     pub async fn cut(
         self: &Arc<Self>,
         mut ranges: Vec<HashRange>,
-    ) -> Result<Vec<MarkedShard>, BackupError> {
+        notes: &mut Vec<String>,
+    ) -> Result<Vec<ShardCut>, BackupError> {
         let mut wal_ends = BTreeMap::new();
         let mut shards = Vec::new();
         while !ranges.is_empty() {
@@ -77,6 +90,9 @@ impl ShardCutter {
             let by_node = roots_within(&roots, &std::mem::take(&mut ranges));
             let (listed, unlisted): (Vec<_>, Vec<_>) =
                 by_node.into_values().partition(|roots| wal_ends.contains_key(&roots[0].node));
+            if !listed.is_empty() {
+                notes.push(self.store.note_cut().await);
+            }
             let cuts = listed.iter().map(|roots| {
                 let cut = self.clone().cut_node(roots.clone(), wal_ends[&roots[0].node]);
                 self.source.host().spawn(ThreadPool::Compute, cut)
@@ -85,8 +101,13 @@ impl ShardCutter {
             let (cuts, ends) = join(try_join_all(cuts), try_join_all(listings)).await;
             wal_ends.extend(ends?);
             for (roots, cut) in listed.iter().zip(cuts?) {
+                let batch = wal_ends[&roots[0].node];
+                let with_end = |shard: MarkedShard| ShardCut {
+                    end: LogicalTime { epoch: shard.epoch, batch },
+                    shard,
+                };
                 match cut {
-                    Some(cut) => shards.extend(cut),
+                    Some(cut) => shards.extend(cut.into_iter().map(with_end)),
                     None => ranges.extend(roots.iter().map(|root| root.range)),
                 }
             }

@@ -1,7 +1,7 @@
 //! The ways in which taking, pruning or restoring a backup can fail.
 
-use freshet_core::NodeEpoch;
 use freshet_core::codec::DecodeError;
+use freshet_core::{HashRange, NodeEpoch};
 
 use crate::ReadError;
 
@@ -10,6 +10,12 @@ use crate::ReadError;
 pub enum BackupError {
     #[error("the bucket holds no cluster, or one that has yet to start; check --store")]
     NoCluster,
+    #[error(
+        "no object in marks/ describes the streams whose hashes begin at {}. Unless the cluster has \
+         only just been created, one is lost; see `freshet verify`",
+        .0.start
+    )]
+    NoRoot(HashRange),
     #[error("no backup was found; check the URL, and see `freshet backup list`")]
     NoBackup,
     #[error("{0} is not empty; choose a prefix that nothing else uses")]
@@ -19,6 +25,11 @@ pub enum BackupError {
          cluster at another address, give that name with --store-name"
     )]
     OtherCluster(String),
+    #[error(
+        "the cluster has been put back from a copy since the last backup, or is a copy of the one that \
+         was backed up; choose another prefix for its backups"
+    )]
+    OtherHistory,
     #[error("the cluster's bucket is damaged, so see `freshet verify`: {0}")]
     DamagedCluster(String),
     #[error(
@@ -32,10 +43,7 @@ pub enum BackupError {
     DamagedMetadata(String),
     #[error("{0}; run this again")]
     Unavailable(ReadError),
-    #[error(
-        "a prune has run meanwhile, is running, or was interrupted. Let it finish or run it again, \
-         and then run this again"
-    )]
+    #[error("a prune has begun meanwhile; run this again")]
     Pruning,
     #[error(transparent)]
     Format(#[from] DecodeError),

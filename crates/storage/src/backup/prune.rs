@@ -1,38 +1,49 @@
 //! Pruning: deleting old backups, and then every object that no backup needs.
 //!
-//! A backup that is being taken needs objects too. It holds no lock, which a killed process would leave
-//! behind. Instead a prune writes a note, and *then* reads the pending backup and the list. A backup
-//! makes itself the pending one, *then* reads the note, and enters the list only if that is unchanged.
-//! So one of the two sees the other, as in Dekker's algorithm.
+//! A prune holds no lock, and its DELETEs can land at any later time. So it deletes only objects that
+//! no later backup can need, which are those that the cluster has dropped. It has two proofs of that:
+//!
+//! - An earlier backup has the object, and the latest does not.
+//! - No backup has it, and nothing has been copied from later roots than the latest backup's. A backup
+//!   leaves a *cut note* before it copies from roots, and a backup that is listed deletes the notes from
+//!   before its own cuts. So what a killed backup has copied stays until the next one is complete.
+//!
+//! A backup that is under way may have older roots than the latest one, and need dropped objects. So a
+//! prune writes a note, and *then* reads the pending backup and the list. A backup makes itself the
+//! pending one, *then* reads the note, and enters the list only if that is unchanged. One of the two
+//! sees the other, as in Dekker's algorithm.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_core::HashRange;
-use freshet_core::codec::Versioned;
+use freshet_core::codec::{self, DecodeError, Versioned};
 use freshet_host::ThreadPool;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::copier::run_objects;
 use super::error::BackupError;
 use super::shard::{PARALLEL_SHARDS, scan_reader};
 use super::store::{Backup, BackupStore, SourceIdentity};
 use crate::gc::stream_object_pages;
-use crate::lsm::Scan;
+use crate::lsm::{Scan, Table};
 use crate::markers::MarkedShard;
-use crate::{ListedObject, Put, ReadError, RetryingStore, keys};
+use crate::{ListedObject, Put, ReadError, keys};
 
-/// The state of the latest prune.
+/// Tells one prune from the next.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct PruneNote {
-    /// Tells one prune from the next.
     nonce: u64,
-    pub is_unfinished: bool,
 }
 
 impl Versioned for PruneNote {
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
+
+    fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
+        let 1 = version else { return Err(DecodeError::Version(version)) };
+        let (nonce, _is_unfinished): (u64, bool) = codec::decode(bytes)?;
+        Ok(Self { nonce })
+    }
 }
 
 impl PruneNote {
@@ -48,89 +59,128 @@ pub struct Pruned {
     pub bytes: u64,
 }
 
-/// Deletes the backups that `is_kept` rejects, but never the latest. It is given each backup with the
-/// number of later ones. Only one prune may run at a time.
+/// Deletes the backups that `is_kept` rejects, but never the latest, nor one that overlaps it in time.
+/// `is_kept` is given each backup with the number of later ones.
 pub async fn prune(
     store: &BackupStore,
     is_kept: impl Fn(&Backup, usize) -> bool,
 ) -> Result<Pruned, BackupError> {
     // Without these, this may be the bucket of a cluster, or the first backup may be under way.
     store.read::<SourceIdentity>(keys::BACKUP_SOURCE).await?.ok_or(BackupError::NoBackup)?;
-    store.find(None).await?;
+    let listed = BTreeSet::from_iter(store.keys_in(keys::BACKUPS).await);
+    let mut earlier = store.list().await?;
+    let latest = earlier.pop().ok_or(BackupError::NoBackup)?;
+    let is_expired =
+        |(backup, later): &(Backup, usize)| backup.until <= latest.time && !is_kept(backup, *later);
+    let expired = earlier.into_iter().rev().zip(1..).filter(is_expired);
+    let expired = Vec::from_iter(expired.map(|(backup, _)| backup));
+
     let bucket = &store.bucket;
-    let mut note = PruneNote { nonce: bucket.host().random(), is_unfinished: true };
+    let note = PruneNote { nonce: bucket.host().random() };
     store.write(keys::BACKUP_PRUNING, &note, Put::Overwrite).await;
-
     let pending = store.read::<Backup>(keys::BACKUP_PENDING).await?;
-    let mut kept = Vec::new();
-    let mut expired = Vec::new();
-    for (later, backup) in store.list().await?.into_iter().rev().enumerate() {
-        if later == 0 || is_kept(&backup, later) {
-            kept.push(backup);
-        } else {
-            expired.push(keys::backup(backup.time));
-        }
-    }
-    bucket.delete(&expired).await;
+    let mut kept = store.list().await?;
+    kept.retain(|backup| !expired.contains(backup));
+    bucket.delete(&Vec::from_iter(expired.iter().map(|it| keys::backup(it.time)))).await;
 
-    let mut runs = by_key(bucket.list_all(keys::RUNS).await);
+    let runs = by_key(bucket.list_all(keys::RUNS).await);
     // A pending backup that lacks objects was overtaken by an earlier prune, and never gets published.
-    let has_runs =
-        |shard: &MarkedShard| run_objects(&shard.tables).keys().all(|key| runs.contains_key(key));
-    let is_needed = |it: &Backup| !kept.contains(it) && it.shards.iter().all(has_runs);
-    let pending = pending.filter(is_needed);
+    let has_runs = |backup: &Backup| run_keys(backup).all(|key| runs.contains_key(&key));
+    let pending = pending.filter(|it| !kept.contains(it) && has_runs(it));
     kept.extend(pending);
-    for shard in kept.iter().flat_map(|backup| &backup.shards) {
-        run_objects(&shard.tables).keys().for_each(|key| _ = runs.remove(key));
-    }
-    let run_bytes = delete(bucket, runs).await;
-    let ranges = Vec::from_iter(kept.first().iter().flat_map(|it| &it.shards).map(|it| it.range));
-    let kept = Arc::<[Backup]>::from(kept);
-    let sweep = |range| {
-        let sweep = sweep_stream_objects(bucket.clone(), kept.clone(), range);
-        bucket.host().spawn(ThreadPool::Compute, sweep)
-    };
-    let sweeps = stream::iter(ranges).map(sweep).buffer_unordered(PARALLEL_SHARDS);
-    let swept: Result<Vec<u64>, _> = sweeps.try_collect().await;
+    let pruner = Arc::new(Pruner { store: store.clone(), listed, kept, expired });
 
-    // A damaged backup stops the prune, but must not stop the taking of new ones.
-    note.is_unfinished = false;
-    store.write(keys::BACKUP_PRUNING, &note, Put::Overwrite).await;
+    let sweep = |shard: &MarkedShard| {
+        bucket.host().spawn(ThreadPool::Compute, pruner.clone().sweep_stream_objects(shard.range))
+    };
+    let sweeps = stream::iter(&latest.shards).map(sweep).buffer_unordered(PARALLEL_SHARDS);
+    let swept: Result<Vec<u64>, _> = sweeps.try_collect().await;
+    // The runs go last, since they say which stream objects the expired backups had.
+    let run_bytes = pruner.sweep_runs(runs).await;
     let stream_bytes: u64 = swept.map_err(BackupError::in_backup)?.iter().sum();
-    Ok(Pruned { backups: expired.len(), bytes: run_bytes + stream_bytes })
+    Ok(Pruned { backups: pruner.expired.len(), bytes: run_bytes + stream_bytes })
 }
 
-/// Deletes the stream objects in `range` that none of the backups needs. Returns their size.
-async fn sweep_stream_objects(
-    bucket: RetryingStore,
-    backups: Arc<[Backup]>,
-    range: HashRange,
-) -> Result<u64, ReadError> {
-    let mut unneeded = by_key(stream_object_pages(&bucket, range).next(usize::MAX).await);
-    let run_reader = scan_reader(&bucket);
-    for backup in &*backups {
-        for shard in &backup.shards {
-            if unneeded.is_empty() || shard.range.overlap(range).is_none() {
-                continue;
-            }
-            let runs = shard.manifest().runs;
-            let mut scan = Scan::open(&run_reader, backup.seed, shard.range, &runs, false).await?;
-            while let Some(stream) = scan.next().await? {
-                for key in stream.object_keys().iter().chain(&stream.superseded) {
-                    unneeded.remove(key);
+/// Objects by their keys, each with its size in bytes.
+type ObjectSizes = BTreeMap<String, u64>;
+
+struct Pruner {
+    store: BackupStore,
+    /// The keys of the backups that were listed when the prune began.
+    listed: BTreeSet<String>,
+    kept: Vec<Backup>,
+    expired: Vec<Backup>,
+}
+
+impl Pruner {
+    /// Deletes those of the listed run `objects` that no backup can need. Returns their size.
+    async fn sweep_runs(&self, mut objects: ObjectSizes) -> u64 {
+        self.kept.iter().flat_map(run_keys).for_each(|key| _ = objects.remove(&key));
+        if !objects.is_empty() && self.may_have_later_objects().await {
+            let dropped = BTreeSet::from_iter(self.expired.iter().flat_map(run_keys));
+            objects.retain(|key, _| dropped.contains(key));
+        }
+        self.delete(objects).await
+    }
+
+    /// The same for the stream objects in `range`.
+    async fn sweep_stream_objects(self: Arc<Self>, range: HashRange) -> Result<u64, ReadError> {
+        let bucket = &self.store.bucket;
+        let mut objects = by_key(stream_object_pages(bucket, range).next(usize::MAX).await);
+        self.remove_objects_of(&self.kept, range, &mut objects).await?;
+        if !objects.is_empty() && self.may_have_later_objects().await {
+            let mut strays = objects.clone();
+            // What a damaged backup hides is left for a later prune.
+            _ = self.remove_objects_of(&self.expired, range, &mut strays).await;
+            objects.retain(|key, _| !strays.contains_key(key));
+        }
+        Ok(self.delete(objects).await)
+    }
+
+    /// Whether an object that has been listed by now may be of later roots than the latest backup's.
+    async fn may_have_later_objects(&self) -> bool {
+        // A backup enters the list before it deletes its notes, so they are read in the other order.
+        !self.store.keys_in(keys::BACKUP_CUTS).await.is_empty()
+            || self.store.keys_in(keys::BACKUPS).await.iter().any(|key| !self.listed.contains(key))
+    }
+
+    /// Removes from `objects` the stream objects in `range` that any of the `backups` has.
+    async fn remove_objects_of(
+        &self,
+        backups: &[Backup],
+        range: HashRange,
+        objects: &mut ObjectSizes,
+    ) -> Result<(), ReadError> {
+        let run_reader = scan_reader(&self.store.bucket);
+        for backup in backups {
+            for shard in &backup.shards {
+                if objects.is_empty() || shard.range.overlap(range).is_none() {
+                    continue;
+                }
+                let runs = shard.manifest().runs;
+                let mut scan =
+                    Scan::open(&run_reader, backup.seed, shard.range, &runs, false).await?;
+                while let Some(stream) = scan.next().await? {
+                    for key in stream.object_keys().iter().chain(&stream.superseded) {
+                        objects.remove(key);
+                    }
                 }
             }
         }
+        Ok(())
     }
-    Ok(delete(&bucket, unneeded).await)
+
+    async fn delete(&self, objects: ObjectSizes) -> u64 {
+        let bytes = objects.values().sum();
+        self.store.bucket.delete(&Vec::from_iter(objects.into_keys())).await;
+        bytes
+    }
 }
 
-fn by_key(listed: Vec<ListedObject>) -> BTreeMap<String, u64> {
+fn run_keys(backup: &Backup) -> impl Iterator<Item = String> {
+    backup.shards.iter().flat_map(|shard| &shard.tables).map(Table::object_key)
+}
+
+fn by_key(listed: Vec<ListedObject>) -> ObjectSizes {
     listed.into_iter().map(|object| (object.key, object.bytes)).collect()
-}
-
-async fn delete(bucket: &RetryingStore, sizes: BTreeMap<String, u64>) -> u64 {
-    let bytes = sizes.values().sum();
-    bucket.delete(&Vec::from_iter(sizes.into_keys())).await;
-    bytes
 }

@@ -1,6 +1,6 @@
 //! Reading a whole backup: to check it, or to copy it into the bucket of a new cluster.
 
-use freshet_core::{Generation, NodeEpoch};
+use freshet_core::{ClusterLife, Generation, NodeEpoch};
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 
@@ -38,9 +38,10 @@ pub async fn fill_bucket(
         position: backup.position,
         ..ProgressMarker::default()
     };
-    let complete = ProgressMarker { serial: 1, shards: backup.shards.len() as u64, ..begun };
+    let mut complete = ProgressMarker { serial: 1, shards: backup.shards.len() as u64, ..begun };
     let markers = ProgressMarker::list(bucket).await;
     let is_own = |it: &ProgressMarker| {
+        let complete = ProgressMarker { serial: it.serial, ..complete };
         [begun, complete, ProgressMarker::of_rebuild(it.generation)].contains(it)
     };
     let is_resumed = markers.contains(&begun) && markers.iter().all(is_own);
@@ -58,9 +59,12 @@ pub async fn fill_bucket(
         window: 1,
         floor: u64::MAX,
         shards,
+        life: Some(ClusterLife::new(|| bucket.host().random())),
         ..MarkerBody::default()
     };
-    complete.save(bucket, &body).await;
+    while !complete.save(bucket, &body).await {
+        complete.serial += 1;
+    }
     Ok(())
 }
 

@@ -16,13 +16,13 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use super::copier::ObjectCopier;
-use super::cut::{ShardCutter, read_roots};
+use super::cut::{ShardCut, ShardCutter, read_roots};
 use super::error::BackupError;
 use super::progress::BackupProgress;
 use super::prune::PruneNote;
 use super::shard::{EarlierCopies, ShardContents, ShardCopier};
 use super::store::{Backup, BackupStore, SourceIdentity};
-use crate::markers::{MarkedShard, ProgressMarker};
+use crate::markers::{MarkedShard, MarkerBody, ProgressMarker};
 use crate::wal::{BatchRange, LogStores, StoreOpener};
 use crate::{Put, ReadError, RetryingStore, claim, keys, timing};
 
@@ -42,11 +42,14 @@ struct CopyRound {
     window: Duration,
     shards: Vec<MarkedShard>,
     contents: ShardContents,
+    /// The keys of its own [cut notes](super::prune), and of those that were there before it.
+    cut_notes: Vec<String>,
 }
 
 struct BackupJob {
     seed: HashSeed,
     source: RetryingStore,
+    store: BackupStore,
     cutter: Arc<ShardCutter>,
     copier: Arc<ShardCopier>,
 }
@@ -58,14 +61,13 @@ pub async fn take(
     earlier_copies: EarlierCopies,
     progress: BackupProgress,
 ) -> Result<Backup, BackupError> {
-    let seed = read_roots(&source).await?.all()[0].body.seed;
-    let log_stores = LogStores::new(&source, open_log_store, seed, &bucket_name);
+    let MarkerBody { seed, life, .. } = *read_roots(&source).await?.latest_body();
+    let log_stores = LogStores::new(&source, open_log_store);
+    log_stores.set_folder(keys::log_bucket_folder(seed, &bucket_name, life));
     let first_claim = claim::read(&source, Generation(1)).await.and_then(|found| found.claim);
     store.reserve_for(&SourceIdentity { bucket_name, first_claim }).await?;
+    store.follow_claims(&source).await?;
     let last_prune = PruneNote::read(store).await?;
-    if last_prune.is_unfinished {
-        return Err(BackupError::Pruning);
-    }
     let objects = ObjectCopier::open(&source, &store.bucket, progress).await;
     let copier = ShardCopier::new(objects, seed, earlier_copies);
     if earlier_copies == EarlierCopies::Trust
@@ -73,30 +75,67 @@ pub async fn take(
     {
         copier.trust_runs_of(&latest);
     }
-    let cutter = ShardCutter::new(source.clone(), log_stores, seed, copier.clone());
-    let job = BackupJob { seed, source, cutter, copier };
+    let cutter = ShardCutter::new(source.clone(), store.clone(), log_stores, seed, copier.clone());
+    let job = BackupJob { seed, source, store: store.clone(), cutter, copier };
 
-    let mut round = job.copy_round().await?;
-    while round.window > timing::NARROW_BACKUP_WINDOW {
-        let next = job.copy_round().await?;
-        let has_halved = next.window <= round.window / 2;
-        if next.window <= round.window {
-            round = next;
-        }
-        if !has_halved {
-            break;
-        }
-    }
+    let narrowest = job.narrowest_round().await?;
+    let mut round = job.keep_orphaned_forks(narrowest).await?;
+    let cut_notes = std::mem::take(&mut round.cut_notes);
     let mut backup = job.finish(round).await?;
-    store.write(keys::BACKUP_PENDING, &backup, Put::Overwrite).await;
-    if PruneNote::read(store).await? != last_prune {
-        return Err(BackupError::Pruning);
-    }
-    store.publish(&mut backup).await?;
+    publish_unless_pruned(store, &mut backup, last_prune).await?;
+    store.bucket.delete(&cut_notes).await;
     Ok(backup)
 }
 
+/// Lists the backup, unless a prune after `last_prune` may have deleted objects of it.
+async fn publish_unless_pruned(
+    store: &BackupStore,
+    backup: &mut Backup,
+    last_prune: PruneNote,
+) -> Result<(), BackupError> {
+    let pending = backup.clone();
+    store.write(keys::BACKUP_PENDING, &pending, Put::Overwrite).await;
+    if PruneNote::read(store).await? != last_prune {
+        return Err(BackupError::Pruning);
+    }
+    store.publish(backup).await?;
+    // A prune that has begun since has spared this backup, unless another took its place as pending.
+    if PruneNote::read(store).await? != last_prune
+        && store.read(keys::BACKUP_PENDING).await? != Some(pending)
+    {
+        store.bucket.delete(&[keys::backup(backup.time)]).await;
+        return Err(BackupError::Pruning);
+    }
+    Ok(())
+}
+
 impl BackupJob {
+    async fn narrowest_round(&self) -> Result<CopyRound, BackupError> {
+        let mut round = self.copy_round().await?;
+        while round.window > timing::NARROW_BACKUP_WINDOW {
+            let next = self.copy_round().await?;
+            let has_halved = next.window <= round.window / 2;
+            if next.window <= round.window {
+                round = next;
+            }
+            if !has_halved {
+                break;
+            }
+        }
+        Ok(round)
+    }
+
+    /// Makes one more round if `round` may have [orphaned forks](super::forks), and keeps those.
+    async fn keep_orphaned_forks(&self, round: CopyRound) -> Result<CopyRound, BackupError> {
+        let suspects = round.contents.forks.old_and_unreferenced();
+        if suspects.is_empty() {
+            return Ok(round);
+        }
+        let mut next = self.copy_round().await?;
+        next.contents.forks.keep(suspects);
+        Ok(next)
+    }
+
     async fn copy_round(&self) -> Result<CopyRound, BackupError> {
         let host = self.source.host();
         let progress = &self.copier.objects.progress;
@@ -107,21 +146,23 @@ impl BackupJob {
             window: Duration::ZERO,
             shards: Vec::new(),
             contents: ShardContents::default(),
+            cut_notes: self.store.keys_in(keys::BACKUP_CUTS).await,
         };
         // The objects that were gone, each with the shard that needed it.
         let mut gone = BTreeSet::new();
         let mut pending = vec![HashRange::ALL];
         while !pending.is_empty() {
-            let shards = self.cutter.cut(std::mem::take(&mut pending)).await?;
+            let cuts = self.cutter.cut(std::mem::take(&mut pending), &mut round.cut_notes).await?;
             round.window = host.now() - began;
-            let copy = |shard: MarkedShard| {
-                let task = self.copier.copy(shard.manifest());
-                async move { (shard, task.await) }
+            let copy = |cut: ShardCut| {
+                let task = self.copier.copy(cut.shard.manifest());
+                async move { (cut, task.await) }
             };
-            let mut copies = FuturesUnordered::from_iter(shards.into_iter().map(copy));
-            while let Some((shard, copied)) = copies.next().await {
+            let mut copies = FuturesUnordered::from_iter(cuts.into_iter().map(copy));
+            while let Some((ShardCut { shard, end }, copied)) = copies.next().await {
                 match copied {
-                    Ok(contents) => {
+                    Ok(mut contents) => {
+                        contents.forks.note_cut(end);
                         progress.update(|counts| counts.share_done += shard.range.share());
                         round.contents.add(contents);
                         round.shards.push(shard);
@@ -160,7 +201,7 @@ impl BackupJob {
         let reached = markers.iter().map(|marker| marker.position.max(LogPosition(marker.node.0)));
         let position = reached.max().ok_or(BackupError::NoCluster)?;
         self.delete_dangling_forks(NodeEpoch(position.0), &mut round).await;
-        let CopyRound { time, window, shards, contents } = round;
+        let CopyRound { time, window, shards, contents, .. } = round;
         let ShardContents { streams, bytes, .. } = contents;
         Ok(Backup { time, until: time + window, streams, bytes, seed: self.seed, position, shards })
     }

@@ -113,16 +113,24 @@ impl ShardCopier {
         if self.checked_runs.lock().contains(&run_id(range, run)) {
             return Ok(());
         }
-        if self.read_run(range, run).await.is_err() {
-            self.objects.repair_run_objects(run_objects(run.tables())).await?;
-            self.read_run(range, run).await?;
+        if self.read_run(&self.objects.to, range, run).await.is_err() {
+            self.read_run(&self.objects.from, range, run).await?;
+            for table in run.tables() {
+                self.objects.mend_table(table).await?;
+            }
+            self.read_run(&self.objects.to, range, run).await?;
         }
         self.checked_runs.lock().insert(run_id(range, run));
         Ok(())
     }
 
-    async fn read_run(&self, range: HashRange, run: &Run) -> Result<(), ReadError> {
-        let run_reader = scan_reader(&self.objects.to);
+    async fn read_run(
+        &self,
+        bucket: &RetryingStore,
+        range: HashRange,
+        run: &Run,
+    ) -> Result<(), ReadError> {
+        let run_reader = scan_reader(bucket);
         let runs = slice::from_ref(run);
         let mut scan = Scan::open(&run_reader, self.seed, range, runs, true).await?;
         while let Some(stream) = scan.next().await? {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::error::BackupError;
 use crate::markers::{MarkedShard, MarkerBody, ProgressMarker};
 use crate::store::retrying::READS_BEFORE_DAMAGE;
-use crate::{Put, RetryingStore, Store, StorePriority, frame, keys};
+use crate::{Put, RetryingStore, Store, StorePriority, claim, frame, keys};
 
 /// The generation of the marker that keeps nodes out. No database reaches it, so each is refused.
 const UNREACHABLE_GENERATION: Generation = Generation(999_999_999_999);
@@ -35,7 +35,7 @@ pub struct Backup {
 }
 
 impl Versioned for Backup {
-    const VERSION: u8 = MarkerBody::VERSION;
+    const VERSION: u8 = 3;
 }
 
 /// The cluster whose backups a store holds. A copy of that cluster, or one that was restored from
@@ -64,8 +64,8 @@ impl BackupStore {
     /// The complete backups, oldest first.
     pub async fn list(&self) -> Result<Vec<Backup>, BackupError> {
         let mut backups = Vec::new();
-        for listed in self.bucket.list_all(keys::BACKUPS).await {
-            backups.extend(self.read(&listed.key).await?);
+        for key in self.keys_in(keys::BACKUPS).await {
+            backups.extend(self.read(&key).await?);
         }
         Ok(backups)
     }
@@ -97,6 +97,36 @@ impl BackupStore {
         guard.save(&self.bucket, &MarkerBody::default()).await;
         self.write(keys::BACKUP_SOURCE, source, Put::Overwrite).await;
         Ok(())
+    }
+
+    /// Checks that the `source` has the claim that it had at the last backup, and records its last one.
+    /// Otherwise the backups are of a history that it has left, and a prune would let the two displace
+    /// each other.
+    pub(super) async fn follow_claims(&self, source: &RetryingStore) -> Result<(), BackupError> {
+        let known = self.read::<BucketClaim>(keys::BACKUP_CLAIM).await?;
+        if let Some(known) = known
+            && !claim::is_in(source, known).await
+        {
+            return Err(BackupError::OtherHistory);
+        }
+        let last = claim::last(source, known.unwrap_or_default()).await.claim;
+        let is_new = |last: &BucketClaim| *last != known.unwrap_or_default();
+        if let Some(last) = last.filter(is_new) {
+            self.write(keys::BACKUP_CLAIM, &last, Put::Overwrite).await;
+        }
+        Ok(())
+    }
+
+    /// Leaves a [note](super::prune) that objects of roots which have just been read are about to be
+    /// copied. Returns its key.
+    pub(super) async fn note_cut(&self) -> String {
+        let key = format!("{}{:016x}", keys::BACKUP_CUTS, self.bucket.host().random());
+        self.bucket.put(&key, &[], Put::Overwrite).await;
+        key
+    }
+
+    pub(super) async fn keys_in(&self, folder: &'static str) -> Vec<String> {
+        self.bucket.list_all(folder).await.into_iter().map(|listed| listed.key).collect()
     }
 
     /// Adds a backup to the list. If its time is taken, it gets the last earlier one that is free.
@@ -135,7 +165,7 @@ impl BackupStore {
 
 /// Whether the bucket holds nothing of a cluster or of backups, except perhaps these markers.
 pub(super) async fn is_empty_but_for(bucket: &RetryingStore, markers: &[ProgressMarker]) -> bool {
-    for folder in [keys::CLAIMS, keys::BACKUPS, keys::RUNS, keys::STREAMS] {
+    for folder in [keys::CLAIMS, keys::BACKUPS, keys::LOG, keys::RUNS, keys::STREAMS] {
         if !bucket.all_pages(folder).next(1).await.is_empty() {
             return false;
         }

@@ -5,8 +5,10 @@ use std::fmt;
 
 use bytes::Bytes;
 use freshet_core::cluster::{ClusterMap, Fingerprint, LogBuckets};
-use freshet_core::codec::Versioned;
-use freshet_core::{BatchNo, Generation, HashRange, HashSeed, LogPosition, NodeEpoch, StreamEpoch};
+use freshet_core::codec::{self, DecodeError, Versioned};
+use freshet_core::{
+    BatchNo, ClusterLife, Generation, HashRange, HashSeed, LogPosition, NodeEpoch, StreamEpoch,
+};
 use freshet_meta::MetadataSnapshot;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +49,12 @@ pub struct MarkerBody {
     /// The shards that the node owns or is adopting, and those that it has released, until their new
     /// owners have marked them.
     pub shards: Vec<MarkedShard>,
+    /// How many released shards the node has dropped from its markers so far.
+    pub handed_over: u64,
+    /// The name that the node had for this bucket. `None` in version 3, and in a restore's marker.
+    pub bucket_name: Option<String>,
+    /// As in the database's [`Pairing`](freshet_meta::Pairing).
+    pub life: Option<ClusterLife>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,7 +90,13 @@ impl MarkedShard {
 }
 
 impl Versioned for MarkerBody {
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
+
+    fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
+        let 3 = version else { return Err(DecodeError::Version(version)) };
+        let (seed, window, log_buckets, trim, floor, shards) = codec::decode(bytes)?;
+        Ok(Self { seed, window, log_buckets, trim, floor, shards, ..Self::default() })
+    }
 }
 
 impl MarkerBody {
@@ -134,9 +148,18 @@ impl ProgressMarker {
         listed.iter().filter_map(|marker| Self::parse(&marker.key)).collect()
     }
 
-    pub async fn save(&self, bucket: &RetryingStore, body: &MarkerBody) {
+    /// Saves the marker, and returns whether its key has this body now. If not, a torn upload has used
+    /// the key up. No marker is ever overwritten, or a torn attempt could land late on top of a root.
+    pub async fn save(&self, bucket: &RetryingStore, body: &MarkerBody) -> bool {
         let bucket = bucket.with_priority(StorePriority::Recovery);
-        bucket.put(&self.to_string(), &[body.framed()], Put::Overwrite).await;
+        let key = self.to_string();
+        let body = body.framed();
+        while !bucket.put(&key, std::slice::from_ref(&body), Put::IfAbsent).await {
+            if let Some(found) = bucket.get(&key, body.len() as u64).await {
+                return found == body;
+            }
+        }
+        true
     }
 
     /// Reads the body. `None` means that the upload was torn, so that no node has acted on the marker.
@@ -184,5 +207,16 @@ impl ProgressMarker {
             // Another incarnation of the database has claimed the bucket since.
             Ordering::Greater => false,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_body_of_version_3_is_read() {
+        let body = MarkerBody { seed: HashSeed(1), window: 2, floor: 4, ..MarkerBody::default() };
+        assert_eq!(MarkerBody::from_bytes(&[3, 1, 2, 0, 0, 4, 0]), Ok(body));
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_core::cluster::ClusterMap;
-use freshet_core::{BatchNo, HashRange, NodeEpoch, ObjectId};
+use freshet_core::{BatchNo, HashRange, NodeEpoch, ObjectId, StreamEpoch};
 use futures::future::join_all;
 
 use super::marker::{MarkedShard, MarkerBody, ProgressMarker};
@@ -44,23 +44,19 @@ impl Root {
 
 impl Roots {
     /// Reads each node's latest marker. Every root that is found is at least as recent as this call.
+    ///
+    /// The markers are not read at one moment. A shard that moves meanwhile could be missed twice: in
+    /// its new owner's marker from before the move, and in its old owner's from afterwards. So they are
+    /// read until no node has handed a shard over between two readings, as in the double collect of
+    /// an atomic snapshot (Afek and others, 1993). Only the markers that have changed are fetched again.
     pub async fn read(bucket: &RetryingStore) -> Self {
-        let mut read = BTreeMap::new();
+        let mut earlier = read_nodes(bucket, &Readings::new()).await;
         loop {
-            let mut latest = BTreeMap::<NodeEpoch, Vec<ProgressMarker>>::new();
-            for marker in ProgressMarker::list(bucket).await {
-                latest.entry(marker.node).or_default().push(marker);
+            let later = read_nodes(bucket, &earlier).await;
+            if handovers(&later).eq(handovers(&earlier)) {
+                return Self::of(later.into_values().map(|reading| reading.found));
             }
-            let unread = latest.into_iter().filter(|(node, _)| !read.contains_key(node));
-            let reads = unread.map(async |(node, own)| (node, read_latest(bucket, own).await));
-            let found = join_all(reads).await;
-            // A marker that has gone since the listing has been replaced by a later one.
-            let is_gone = |found: &Result<_, _>| matches!(found, Err(ReadError::Gone(_)));
-            let is_complete = !found.iter().any(|(_, found)| is_gone(found));
-            read.extend(found.into_iter().filter(|(_, found)| !is_gone(found)));
-            if is_complete {
-                return Self::of(read.into_values());
-            }
+            earlier = later;
         }
     }
 
@@ -95,6 +91,12 @@ impl Roots {
     /// In the order of their ranges.
     pub fn all(&self) -> &[Root] {
         &self.roots
+    }
+
+    /// The marker of the latest adoption, which says which cluster this is. There must be a root.
+    pub fn latest_body(&self) -> &MarkerBody {
+        let latest = self.roots.iter().max_by_key(|root| root.shard().adoption());
+        &latest.expect("the caller has checked that no range is uncovered").body
     }
 
     /// The hashes from the first one that has no root, if there is one.
@@ -151,7 +153,12 @@ impl Roots {
     /// Whether the latest adoption of every shard in `map` is among the roots. Until then, a marker
     /// that was unreadable or torn may turn out to be a root.
     pub fn are_up_to(&self, map: &ClusterMap) -> bool {
-        map.shards().iter().all(|shard| self.cover(shard.range, |root| root.epoch >= shard.epoch))
+        map.shards().iter().all(|shard| self.have_reached(shard.range, shard.epoch))
+    }
+
+    /// Whether every hash in `range` has a root of this stream epoch, or of a later one.
+    pub fn have_reached(&self, range: HashRange, epoch: StreamEpoch) -> bool {
+        self.cover(range, |root| root.epoch >= epoch)
     }
 
     fn root_of(&self, node: NodeEpoch) -> Option<&(ProgressMarker, Arc<MarkerBody>)> {
@@ -170,7 +177,65 @@ impl Roots {
 /// A node's latest marker with its body, unless it has no shards.
 type LatestMarker = Option<(ProgressMarker, Arc<MarkerBody>)>;
 
-/// Reads the latest of one node's `markers`. If that is torn, its upload has not succeeded yet, so the
+/// What one pass over the markers has found of each node.
+type Readings = BTreeMap<NodeEpoch, NodeReading>;
+
+#[derive(Clone)]
+struct NodeReading {
+    /// The node's markers in the listing.
+    listed: Vec<ProgressMarker>,
+    found: Result<LatestMarker, ReadError>,
+}
+
+/// A value that changes whenever a node drops a shard from its markers, and seldom otherwise.
+#[derive(PartialEq)]
+enum Handovers<'a> {
+    /// Version 3 of the body has no count, but in it the number of shards falls.
+    Counted { handed_over: u64, shards: u64 },
+    /// Markers without shards are not read, so any new one may follow a handover.
+    NoShards(&'a [ProgressMarker]),
+    /// The roots are not relied on anyway.
+    Unreadable,
+}
+
+fn handovers(readings: &Readings) -> impl Iterator<Item = (NodeEpoch, Handovers<'_>)> {
+    readings.iter().map(|(&node, reading)| match &reading.found {
+        Ok(Some((marker, body))) => {
+            (node, Handovers::Counted { handed_over: body.handed_over, shards: marker.shards })
+        }
+        Ok(None) => (node, Handovers::NoShards(&reading.listed)),
+        Err(_) => (node, Handovers::Unreadable),
+    })
+}
+
+/// Reads a marker of each node that is at least as recent as this call, unless `earlier` has it.
+async fn read_nodes(bucket: &RetryingStore, earlier: &Readings) -> Readings {
+    let mut readings = Readings::new();
+    loop {
+        let mut unread = BTreeMap::<NodeEpoch, Vec<ProgressMarker>>::new();
+        for marker in ProgressMarker::list(bucket).await {
+            unread.entry(marker.node).or_default().push(marker);
+        }
+        unread.retain(|node, _| !readings.contains_key(node));
+        let read = async |(node, listed): (NodeEpoch, Vec<ProgressMarker>)| {
+            let found = match earlier.get(&node).filter(|it| it.listed == listed) {
+                Some(unchanged) => unchanged.found.clone(),
+                None => read_latest(bucket, listed.clone()).await,
+            };
+            (node, NodeReading { listed, found })
+        };
+        let read = join_all(unread.into_iter().map(read)).await;
+        // A marker that has gone since the listing has been replaced by a later one.
+        let is_gone = |(_, it): &(_, NodeReading)| matches!(it.found, Err(ReadError::Gone(_)));
+        let is_complete = !read.iter().any(is_gone);
+        readings.extend(read.into_iter().filter(|it| !is_gone(it)));
+        if is_complete {
+            return readings;
+        }
+    }
+}
+
+/// Reads the latest of one node's `markers`. If that is torn, its node has not acted on it, so the
 /// one before it still holds. That one is still there if it is a root.
 async fn read_latest(
     bucket: &RetryingStore,

@@ -4,16 +4,15 @@
 //! flags say, and a rolling restart can move a cluster's WALs to other buckets.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use freshet_core::HashSeed;
 use freshet_core::cluster::{ClusterMap, FailingRequest, LogBucket, LogBuckets};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use super::buckets::{WalBucket, WalBuckets, majority_of};
-use crate::{RetryingStore, Store, StorePriority, keys, timing};
+use crate::{RetryingStore, Store, StorePriority, timing};
 
 /// Opens the store at a URL. It makes no request, and a URL that is no good fails in each request.
 pub type StoreOpener = Arc<dyn Fn(&str) -> Arc<dyn Store> + Send + Sync>;
@@ -28,21 +27,21 @@ pub struct LogStores {
     main: RetryingStore,
     opener: StoreOpener,
     /// The cluster's folder in each log bucket.
-    folder: String,
+    folder: OnceLock<String>,
     /// By the bucket's URL. Each has a congestion controller of its own.
     opened: Mutex<BTreeMap<String, RetryingStore>>,
 }
 
 impl LogStores {
-    /// The log buckets of the cluster with this seed, whose `main` store is called `bucket_name`.
-    pub fn new(
-        main: &RetryingStore,
-        opener: StoreOpener,
-        seed: HashSeed,
-        bucket_name: &str,
-    ) -> Self {
-        let folder = keys::log_bucket_folder(seed, bucket_name);
-        Self { main: main.clone(), opener, folder, opened: Mutex::default() }
+    /// The log buckets of the cluster whose main store is `main`.
+    pub fn new(main: &RetryingStore, opener: StoreOpener) -> Self {
+        Self { main: main.clone(), opener, folder: OnceLock::new(), opened: Mutex::default() }
+    }
+
+    /// Names [the cluster's folder](crate::keys::log_bucket_folder), once and before any other call. A node
+    /// learns it only when it has claimed the main bucket.
+    pub fn set_folder(&self, folder: String) {
+        self.folder.set(folder).expect("a process serves one life of a cluster");
     }
 
     /// The buckets of a WAL, as its node epoch recorded them.
@@ -121,7 +120,8 @@ impl LogStores {
     }
 
     fn location(&self, url: &str) -> String {
-        format!("{}/{}", url.trim_end_matches('/'), self.folder)
+        let folder = self.folder.get().expect("no WAL is touched before the bucket is claimed");
+        format!("{}/{}", url.trim_end_matches('/'), folder)
     }
 
     fn store(&self, url: &str) -> RetryingStore {

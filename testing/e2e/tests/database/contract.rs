@@ -164,6 +164,7 @@ pub async fn a_pairing_is_replaced_only_in_turn_and_for_this_incarnation(rig: &R
         claim: BucketClaim { generation: Generation(generation), incarnation, nonce: u64::MAX },
         bucket_name: "s3://it's".to_owned(),
         peer_secret: [1, 2, 3, u64::MAX],
+        life: None,
     };
     let pair = async |after, pairing: Pairing| -> Result<_> {
         db.pair(Generation(after), &pairing).await?;

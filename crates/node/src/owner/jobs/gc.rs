@@ -17,8 +17,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use crate::context::NodeContext;
-use crate::owner::shards::{Committer, Markers, OwnedShard, OwnedShards};
+use crate::owner::shards::{Committer, Markers, OwnedShard, OwnedShards, ShardSet};
 use crate::sweep_schedule::SweepSchedule;
+use crate::timing::owner::{HANDOVER_CHECK_DELAY, LONGEST_HANDOVER_CHECK_DELAY};
 
 /// How many rounds are made only for objects that other nodes' markers hold. Those markers are due
 /// within a round. After that the objects wait for more garbage, so that an idle node makes no requests.
@@ -162,12 +163,36 @@ impl GarbageCollector {
     ) -> (BTreeSet<ObjectId>, BTreeSet<ObjectId>) {
         let shared_below = self.shared_below.load(Relaxed);
         let is_shared = |it: &ObjectId| it.node != self.committer.epoch || it.serial < shared_below;
-        if !objects.iter().any(is_shared) && self.shards.current().also_marked.is_empty() {
+        if !objects.iter().any(is_shared) {
             return (BTreeSet::new(), objects);
         }
         let roots = Roots::read(&self.context.bucket).await;
-        self.shards.change(|set| set.also_marked.retain(|it| !roots.supersede(it)), |_| {});
         objects.into_iter().partition(|it| is_shared(it) && roots.need_object(*it))
+    }
+
+    /// Drops each released shard from this node's markers, as soon as its new owner has marked it. If that
+    /// node's marker is lost afterwards, the shard has no root, and not an old one that looks sound.
+    pub async fn run_handovers(self: Arc<Self>) {
+        let mut sets = self.shards.subscribe();
+        let mut delay = HANDOVER_CHECK_DELAY;
+        loop {
+            while !sets.borrow_and_update().marks_released_shards() {
+                sets.changed().await;
+            }
+            self.context.host.sleep(delay).await;
+            let roots = Roots::read(&self.context.bucket).await;
+            if !self.shards.current().also_marked.iter().any(|it| roots.supersede(it)) {
+                delay = (delay * 2).min(LONGEST_HANDOVER_CHECK_DELAY);
+                continue;
+            }
+            delay = HANDOVER_CHECK_DELAY;
+            let hand_over = |set: &mut ShardSet| {
+                let dropped = set.also_marked.extract_if(.., |it| roots.supersede(it));
+                set.handed_over += dropped.count() as u64;
+            };
+            self.shards.change(hand_over, |_| {});
+            self.prepare_deletion(BTreeSet::new()).await;
+        }
     }
 
     /// Sweeps each owned shard when the schedule comes to it.

@@ -30,7 +30,7 @@ impl Committer {
         Arc::new(Self {
             context: context.clone(),
             epoch,
-            object_ids: ObjectIdAllocator::new(epoch),
+            object_ids: ObjectIdAllocator::new(epoch, context.host.random()),
             trim_point: Mutex::default(),
             commits: AtomicU64::new(0),
             epoch_ended: Notify::new(),

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use freshet_core::cluster::LogBuckets;
-use freshet_meta::MetadataSnapshot;
+use freshet_meta::{MetadataSnapshot, Pairing};
 use freshet_storage::markers::{MarkerBody, ProgressMarker};
 use parking_lot::Mutex;
 
@@ -50,37 +50,52 @@ impl Markers {
     /// Saves a marker with the current manifests, and then deletes the one that it supersedes. The
     /// marker belongs to the bucket claim in `decided_on`, the snapshot on which the node will act.
     pub async fn save(&self, decided_on: &MetadataSnapshot) -> ProgressMarker {
-        let (marker, floor, set) = self.next(decided_on);
-        if let Some(latest) = &*self.latest.lock()
-            && (ProgressMarker { serial: latest.marker.serial, ..marker }) == latest.marker
-            && latest.floor == floor
-            && latest.set.as_ptr() == Arc::as_ptr(&set)
-        {
-            return latest.marker;
+        let mut superseded = Vec::new();
+        let saved = loop {
+            let (marker, floor, set) = self.next(decided_on);
+            if let Some(latest) = &*self.latest.lock()
+                && (ProgressMarker { serial: latest.marker.serial, ..marker }) == latest.marker
+                && latest.floor == floor
+                && latest.set.as_ptr() == Arc::as_ptr(&set)
+                && superseded.is_empty()
+            {
+                return latest.marker;
+            }
+            if marker.save(&self.context.bucket, &self.body(floor, &set)).await {
+                break SavedMarker { marker, floor, set: Arc::downgrade(&set) };
+            }
+            superseded.push(marker);
+        };
+
+        // Concurrent saves can end in any order, so this marker may be the superseded one.
+        let marker = saved.marker;
+        let mut latest = self.latest.lock();
+        superseded.extend(match &*latest {
+            Some(other) if other.marker.covers(&marker) => Some(marker),
+            _ => latest.replace(saved).map(|earlier| earlier.marker),
+        });
+        if !superseded.is_empty() {
+            let bucket = self.context.bucket.clone();
+            let keys = Vec::from_iter(superseded.iter().map(ProgressMarker::to_string));
+            self.context.host.detach(async move { bucket.delete(&keys).await });
         }
+        marker
+    }
+
+    fn body(&self, floor: u64, set: &ShardSet) -> MarkerBody {
+        let Pairing { bucket_name, life, .. } = self.context.claims.pairing();
         let owned = set.shards.iter().map(OwnedShard::as_marked);
-        let body = MarkerBody {
+        MarkerBody {
             seed: self.context.identity.seed,
             window: self.context.config.tuning.window,
             log_buckets: self.log_buckets.clone(),
             trim: set.checkpointed,
             floor,
             shards: owned.chain(set.also_marked.iter().cloned()).collect(),
-        };
-        marker.save(&self.context.bucket, &body).await;
-
-        // Concurrent saves can end in any order, so this marker may be the superseded one.
-        let mut latest = self.latest.lock();
-        let saved = SavedMarker { marker, floor, set: Arc::downgrade(&set) };
-        let superseded = match &*latest {
-            Some(other) if other.marker.covers(&marker) => Some(marker),
-            _ => latest.replace(saved).map(|earlier| earlier.marker),
-        };
-        if let Some(superseded) = superseded {
-            let bucket = self.context.bucket.clone();
-            self.context.host.detach(async move { bucket.delete(&[superseded.to_string()]).await });
+            handed_over: set.handed_over,
+            bucket_name: Some(bucket_name),
+            life,
         }
-        marker
     }
 
     /// Whether the latest marker lacks a commit or has a lower floor, and so holds on to more objects

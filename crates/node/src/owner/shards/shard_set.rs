@@ -26,6 +26,8 @@ pub(crate) struct ShardSet {
     /// Shards that are not owned, but belong in this node's progress markers: those that it has begun
     /// to adopt, and those that it has released, until a later owner has marked them.
     pub also_marked: Vec<MarkedShard>,
+    /// How many shards have left `also_marked` because a later owner had marked them.
+    pub handed_over: u64,
     /// The manifests hold the entries of every batch before this one.
     pub checkpointed: BatchNo,
     /// The same for the manifests in the database, which lack the checkpoints that await a commit.
@@ -138,6 +140,13 @@ impl ShardSet {
         self.find(earlier.id()).filter(|now| {
             now.is_open && now.range() == earlier.range() && now.epoch == earlier.epoch
         })
+    }
+
+    /// Whether the markers have a shard that is neither owned nor being adopted.
+    pub fn marks_released_shards(&self) -> bool {
+        self.also_marked
+            .iter()
+            .any(|marked| self.arriving.iter().all(|it| it.range != marked.range))
     }
 
     pub fn open_shards(&self) -> impl Iterator<Item = &OwnedShard> {

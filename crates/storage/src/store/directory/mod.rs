@@ -101,9 +101,9 @@ impl DirectoryFiles {
                 found.extend(self.list(&format!("{key}/"), keys.start..end, limit)?);
             } else if keys.start < key.as_str()
                 && key.as_str() < end
-                && let Some(file) = unless_missing(entry.metadata())?
+                && let Some(bytes) = listed_size(folder, &entry)?
             {
-                found.push(ListedObject { key, bytes: file.len() });
+                found.push(ListedObject { key, bytes });
             }
             while found.len() > limit {
                 found.pop();
@@ -115,6 +115,17 @@ impl DirectoryFiles {
     fn delete(&self, key: &str) -> io::Result<()> {
         unless_missing(fs::remove_file(self.root.join(key))).map(drop)
     }
+}
+
+/// The size of a file in `folder`, or `None` if it has been deleted since its name was read.
+///
+/// A listing of the progress markers must have each marker or the one that replaces it, and needs no
+/// sizes. The names alone are read in one system call, and so at one moment.
+fn listed_size(folder: &str, entry: &fs::DirEntry) -> io::Result<Option<u64>> {
+    if folder == keys::MARKERS {
+        return Ok(Some(0));
+    }
+    Ok(unless_missing(entry.metadata())?.map(|file| file.len()))
 }
 
 #[async_trait]
@@ -159,6 +170,28 @@ impl Store for DirectoryStore {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_listing_has_a_marker_or_the_one_that_replaces_it() {
+        let root = tempfile::tempdir().unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let store = runtime.block_on(async { DirectoryStore::new(&root).unwrap() });
+        let marker = |serial: u32| root.path().join(format!("{}{serial}", keys::MARKERS));
+        fs::create_dir(root.path().join(keys::MARKERS)).unwrap();
+        File::create(marker(0)).unwrap();
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                for serial in 1..5000 {
+                    File::create(marker(serial)).unwrap();
+                    fs::remove_file(marker(serial - 1)).unwrap();
+                }
+            });
+            while !writer.is_finished() {
+                let listed = store.files.list(keys::MARKERS, ""..keys::END, usize::MAX);
+                assert_ne!(listed.unwrap(), []);
+            }
+        });
+    }
 
     #[tokio::test]
     async fn a_directory_is_made_only_by_a_put() {

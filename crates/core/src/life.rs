@@ -1,0 +1,31 @@
+//! What tells apart the clusters that descend from one another.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A random secret that identifies one life of a cluster.
+///
+/// A cluster that is restored from a backup, or made from a copy, has the original's seed and uses its
+/// node epochs again, perhaps even under the same name. So it begins a new life. A rebuild of the
+/// database goes on with the old one.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterLife([u64; 2]);
+
+impl ClusterLife {
+    pub fn new(random: impl Fn() -> u64) -> Self {
+        Self([random(), random()])
+    }
+
+    pub fn to_bytes(self) -> [u8; 16] {
+        let [low, high] = self.0.map(u128::from);
+        (high << 64 | low).to_le_bytes()
+    }
+}
+
+/// Leaves the secret out, since logs are read more widely than the database.
+impl fmt::Debug for ClusterLife {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("ClusterLife")
+    }
+}

@@ -1,0 +1,193 @@
+//! A backup that has been taken stays whole, whatever prunes and later backups do.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_host::Host;
+use freshet_meta::Incarnation;
+use freshet_storage::backup::{self, Backup, BackupError, BackupStore, EarlierCopies};
+use freshet_storage::{ListedObject, Put, Store, StoreError};
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+use super::{Vault, churning, fill, flip_first_bit};
+use crate::faults::Faults;
+use crate::rig::{Rig, append, create, name, read_all};
+
+/// Runs a backup until it has copied everything, and kills it there.
+async fn kill_before_publishing(vault: &Vault) {
+    let publishing = vault.own_faults.hold("put backup-pending");
+    tokio::select! {
+        biased;
+        _ = vault.take() => unreachable!(),
+        () = publishing.caught(1) => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prune_that_is_slow_at_any_step_deletes_nothing_of_a_later_backup() {
+    for step in ["list runs/", "list streams/", "delete"] {
+        let rig = churning();
+        let node = &rig.start(1).await[0];
+        let vault = Vault::of(&rig);
+        vault.take().await;
+        fill(node, 8, 20).await;
+        rig.host.sleep(Duration::from_secs(20)).await;
+        kill_before_publishing(&vault).await;
+
+        let faults = Faults::new(vault.rig.store.clone(), vault.rig.database.clone());
+        let pause = faults.hold(step);
+        let slow = BackupStore::new(faults, rig.host.clone());
+        let (pruned, later) = tokio::join!(backup::prune(&slow, |_, _| true), async {
+            rig.host.sleep(Duration::from_secs(1)).await;
+            backup::prune(&vault.backups, |_, _| true).await.unwrap();
+            let later = vault.take().await;
+            drop(pause);
+            later
+        });
+        pruned.unwrap();
+        assert!(vault.verify(&later).await.is_ok(), "{step}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_killed_backup_has_copied_is_pruned_after_the_next_backup() {
+    let rig = churning();
+    let node = &rig.start(1).await[0];
+    let vault = Vault::of(&rig);
+    fill(node, 4, 20).await;
+    rig.host.sleep(Duration::from_secs(20)).await;
+    kill_before_publishing(&vault).await;
+    assert!(!vault.rig.keys("streams/").await.is_empty());
+    join_all((0..4).map(|it| node.call(name(it), freshet_core::stream::Op::Delete))).await;
+    rig.until("no stream objects", async || rig.keys("streams/").await.is_empty()).await;
+
+    vault.take().await;
+    backup::prune(&vault.backups, |_, _| true).await.unwrap();
+    assert_eq!(vault.rig.keys("streams/").await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prune_that_meets_a_damaged_backup_stops_no_later_backup() {
+    let rig = Rig::new();
+    let _nodes = rig.start(1).await;
+    let vault = Vault::of(&rig);
+    for _ in 0..2 {
+        vault.take().await;
+        rig.host.sleep(Duration::from_secs(1)).await;
+    }
+    let oldest = vault.rig.keys("backups/").await.remove(0);
+    let mut body = vault.rig.store.get(&oldest, None).await.unwrap().to_vec();
+    body[10] ^= 1;
+    vault.rig.store.put(&oldest, vec![body.into()], Put::Overwrite).await.unwrap();
+    assert!(backup::prune(&vault.backups, |_, _| false).await.is_err());
+    vault.take().await;
+}
+
+/// Starts a node, gives a stream these records, and takes a backup into the vault's place.
+async fn work_for_a_day(rig: &Rig, vault: &Vault, record: &str) -> Result<Backup, BackupError> {
+    let node = rig.start(1).await.remove(0);
+    for counter in 0..3 {
+        append(&node, &name(0), counter, record).await;
+        rig.host.sleep(Duration::from_secs(1)).await;
+    }
+    drop(node);
+    let mut own = Vault::of(rig);
+    own.backups = vault.backups.clone();
+    own.try_take(EarlierCopies::Trust).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_that_is_put_back_from_a_copy_spoils_no_backup_of_the_history_that_it_left() {
+    for has_restarted in [false, true] {
+        let rig = Rig::new();
+        create(&rig.start(1).await[0], &name(0)).await;
+        let copy = rig.copy().await;
+        if has_restarted {
+            rig.database.restart_as(Incarnation(1));
+        }
+        let vault = Vault::of(&rig);
+        let left = work_for_a_day(&rig, &vault, "left").await.unwrap();
+        let later = work_for_a_day(&copy, &vault, "put back").await;
+
+        assert_eq!(read_all(&vault.restore(&left).await.1, &name(0)).await.unwrap(), ["left"; 3]);
+        // Without a claim of its own, the history that was left cannot be told from the copy's past.
+        assert_eq!(later.is_err(), has_restarted);
+        if let Ok(later) = later {
+            let restored = vault.restore(&later).await.1;
+            assert_eq!(read_all(&restored, &name(0)).await.unwrap(), ["put back"; 3]);
+        }
+    }
+}
+
+/// A store in which the second GET of a whole run object is slow, and has its first bit flipped.
+struct SpoilsSecondRead {
+    store: Arc<dyn Store>,
+    host: Host,
+    reads: Mutex<BTreeMap<String, u32>>,
+}
+
+#[async_trait]
+impl Store for SpoilsSecondRead {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+        self.store.put(key, body, mode).await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        let is_whole_run = range.is_none() && key.starts_with("runs/");
+        let mut body = self.store.get(key, range).await?.to_vec();
+        if is_whole_run {
+            let count = *self.reads.lock().entry(key.into()).and_modify(|it| *it += 1).or_insert(1);
+            body[0] ^= u8::from(count == 2);
+            self.host.sleep(Duration::from_millis(if count == 2 { 20 } else { 2 })).await;
+        }
+        Ok(body.into())
+    }
+
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
+        self.store.list(folder, keys).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.store.delete(keys).await
+    }
+}
+
+/// A stopped cluster with one run object, which all shards share.
+async fn with_a_shared_object() -> (Rig, String) {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    join_all((0..200).map(async |stream| create(&node, &name(stream)).await)).await;
+    rig.until_trimmed().await;
+    let [key] = rig.keys("runs/").await.try_into().unwrap();
+    (rig, key)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_corrupt_second_copy_of_a_shared_object_does_not_replace_the_checked_one() {
+    let (rig, _) = with_a_shared_object().await;
+    let mut vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    let (store, host) = (vault.rig.store.clone(), rig.host.clone());
+    let spoiling = SpoilsSecondRead { store, host: host.clone(), reads: Mutex::default() };
+    vault.backups = BackupStore::new(Arc::new(spoiling), host);
+    vault.restore(&backup).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn mending_one_part_of_a_copy_takes_no_damage_from_another_part_of_the_original() {
+    let (rig, key) = with_a_shared_object().await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    flip_first_bit(&*rig.store, &key).await;
+    let mut copy = vault.rig.store.get(&key, None).await.unwrap().to_vec();
+    *copy.last_mut().unwrap() ^= 1;
+    vault.rig.store.put(&key, vec![copy.into()], Put::Overwrite).await.unwrap();
+
+    vault.try_take(EarlierCopies::Recheck).await.unwrap();
+    vault.verify(&backup).await.unwrap();
+}

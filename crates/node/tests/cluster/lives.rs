@@ -1,0 +1,111 @@
+//! Clusters that descend from one another share a seed and node epochs, but never a WAL.
+
+use std::time::Duration;
+
+use freshet_core::cluster::Command;
+use freshet_node::{Node, RestoreError, adopt_copy};
+use freshet_storage::Put;
+use freshet_storage::backup::BackupError;
+
+use crate::backups::Vault;
+use crate::log_stores::ZONES;
+use crate::rebuild::{REPLACE, try_rebuild};
+use crate::rig::{Rig, append, create, name, read_all};
+
+/// A cluster whose records stay in its log buckets, with one record.
+async fn original() -> (Rig, Node) {
+    let mut rig = Rig::new();
+    rig.config.log_stores = ZONES.map(str::to_owned).to_vec();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let node = rig.start(1).await.remove(0);
+    create(&node, &name(0)).await;
+    append(&node, &name(0), 0, "original").await;
+    (rig, node)
+}
+
+/// Kills the node, and reads what the next one recovers.
+async fn after_a_crash(rig: &Rig, node: Node) -> Vec<String> {
+    drop(node);
+    read_all(&rig.start(1).await[0], &name(0)).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_restore_under_one_name_does_not_meet_the_first_ones_wal() {
+    let (rig, _original) = original().await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    let (_, discarded) = vault.restore(&backup).await;
+    for counter in 1..50 {
+        append(&discarded, &name(0), counter, "discarded").await;
+    }
+    drop(discarded);
+
+    let (second, node) = vault.restore(&backup).await;
+    append(&node, &name(0), 1, "kept").await;
+    assert_eq!(after_a_crash(&second, node).await, ["original", "kept"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_cluster_under_the_originals_name_does_not_sweep_the_originals_wal() {
+    let (rig, original) = original().await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    let (_, _drill) = vault.restore(&backup).await;
+    rig.host.sleep(Duration::from_secs(120)).await;
+    assert_eq!(after_a_crash(&rig, original).await, ["original"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_adopted_copy_under_one_name_does_not_meet_the_first_ones_wal() {
+    let (rig, original) = original().await;
+    let epoch = original.epoch().unwrap();
+    let adopt = async || {
+        let mut copy = rig.copy().await;
+        copy.config.bucket_name = "copy".to_owned();
+        let Rig { host, store, log_stores, database, .. } = &copy;
+        adopt_copy(host.clone(), store.clone(), log_stores.opener(), database.clone(), "copy")
+            .await
+            .unwrap();
+        let node = copy.try_start().await.unwrap();
+        assert!(read_all(&node, &name(0)).await.is_err());
+        node.propose(Command::Resume(epoch)).await.unwrap();
+        copy.until("the resume", async || !node.map().members.contains_key(&epoch)).await;
+        create(&node, &name(0)).await;
+        (copy, node)
+    };
+    let (_, discarded) = adopt().await;
+    for counter in 0..5 {
+        append(&discarded, &name(0), counter, "discarded").await;
+    }
+    drop(discarded);
+
+    let (second, node) = adopt().await;
+    append(&node, &name(0), 0, "kept").await;
+    assert_eq!(after_a_crash(&second, node).await, ["kept"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_under_another_name_asks_for_the_name_and_calls_no_wal_lost() {
+    let (mut rig, node) = original().await;
+    drop(node);
+    let own_name = std::mem::replace(&mut rig.config.bucket_name, "another".to_owned());
+    let refusal = try_rebuild(&rig, REPLACE).await.unwrap_err().to_string();
+    assert!(refusal.contains("--store-name"), "{refusal}");
+
+    rig.config.bucket_name = own_name;
+    try_rebuild(&rig, REPLACE).await.unwrap();
+    let node = rig.start(1).await.remove(0);
+    append(&node, &name(0), 1, "rebuilt").await;
+    assert_eq!(after_a_crash(&rig, node).await, ["original", "rebuilt"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_with_nothing_but_a_wal_is_not_taken_for_empty() {
+    let (rig, _original) = original().await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    let target = rig.empty_beside();
+    target.store.put("log/7-32/000000000000", Vec::new(), Put::IfAbsent).await.unwrap();
+    let refusal = vault.restore_into(&backup, &target).await;
+    assert!(matches!(refusal, Err(RestoreError::Backup(BackupError::NotEmpty(_)))));
+}

@@ -1,0 +1,18 @@
+# Bug 5: a backup or a rebuild took a shard from an earlier owner's marker
+
+**How it showed.** Both commands exited with 0, and a shard lacked all that its last owner had acknowledged. There were three ways.
+
+| Cause | Fix | Test |
+|---|---|---|
+| The shard moved while the markers were read. Its new owner's was read before the move, and its old owner's after it. | The markers are read until no node has handed a shard over between two readings. Each marker counts its node's handovers, so a shard that comes and goes shows too. | `a_shard_that_moves_while_the_markers_are_read_has_its_root_at_its_new_owner` |
+| The last owner's marker was lost, and an earlier owner's still named the shard, for ever if that node was idle. | A node looks for its successor's marker 0.5 s after a release, and then saves one without the shard. The range then has no root, and both commands fail. `verify` compares each root with the shard's newest run. | `the_loss_of_a_new_owners_marker_is_noticed_although_the_old_owner_is_idle` |
+| A torn attempt could land late on top of a whole marker. | Markers are written with `If-None-Match`. A torn one uses up its serial. | `no_attempt_to_save_a_marker_can_land_late_on_top_of_a_whole_one` |
+| A directory's listing dropped a marker that was replaced between the reading of its name and of its size. | Markers are listed without their sizes. | `a_listing_has_a_marker_or_the_one_that_replaces_it` |
+
+Waiting for two equal listings was not built: with many writers and a slow store there would never be two.
+
+**The cost.** One more listing for each reading of the roots, and a reading and a marker after each release. Markers are at version 4.
+
+**What is left.** A marker that is lost while its predecessor still names the shard is noticed only by `verify`, which has the database. That is about a
+second after a move, and until the next sweep after a failover. If all nodes die in that time, it lasts. Nothing else in the bucket shows that
+the shard had been adopted.

@@ -1,0 +1,18 @@
+# Bug 6: two lives of a cluster shared a folder in the log buckets
+
+**How it showed.** A second restore into one place recovered the first one's WAL and lost its own records. A drill under production's name swept
+production's live WAL. A rebuild under another name called a sound WAL lost, and advised `--accept-loss`.
+
+**The cause.** The folder was named after the seed and the bucket's name, and restores and copies use the same node epochs again.
+
+**The fix.** A cluster has a random `ClusterLife`, which goes into the folder's name. Creation, `restore` and `adopt-copy` draw a new one. It is in the
+pairing and in every marker, with the bucket's name, so a rebuild keeps it. Under another name a rebuild begins a new life, and if the WALs
+are in log buckets it first asks for `--store-name`. `restore` also refuses a bucket that has only `log/`.
+
+The nonce of the first claim was not used. A copy has the original's, and existing clusters would have lost their folder. They have no life, and keep it.
+
+**The tests** are in `crates/node/tests/cluster/lives.rs`.
+
+**The cost.** The pairing is at version 2, and markers at 4. The folder of a discarded cluster stays in the log buckets until an operator deletes it.
+
+**What is left.** Files that are put back from a copy, without `adopt-copy`, still have the original's life and folder.

@@ -1,0 +1,13 @@
+# Bug 20: backups left out the forks whose references a salvage had lost
+
+**How it showed.** After `cluster accept-loss` of a source's shard, every backup lacked its forks, with their own sound records.
+
+**The cause.** A missing reference was taken for proof that the fork was newer than the cut of its source.
+
+**The fix.** A fork without a reference that is older than the round, by the logical time of its own shard, is either orphaned or was deleted during
+the round. The backup makes one more round, and keeps those that are still there.
+
+**The test** is `a_backup_has_the_forks_whose_references_a_salvage_has_lost`.
+
+**The cost.** While a cluster has such a fork, each backup makes one more round. A salvage that ends during a backup's last round can still cost that
+one backup its forks.
