@@ -150,6 +150,11 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 37: a webhook could run an admin command](bug-37-loopback-webhooks.md)
 - [Bug 76: a token that could only append had others' records destroyed](bug-76-expiry-needs-a-right.md)
 - [Bug 77: a late `tenant resume` undid a suspension](bug-77-late-settings.md)
+- [Bug 32: each repeated PUT started another dispatcher](bug-32-many-dispatchers.md)
+- [Bug 33: subscriptions were outside admission](bug-33-subscriptions-outside-admission.md)
+- [Bug 35: silent connections failed the probes, and kept new nodes out](bug-35-silent-connections.md)
+- [Bug 36: three ways past a revocation or a refusal](bug-36-past-a-revocation.md)
+- [Bug 58: a subscription on a standby that was cut off sent no wakes](bug-58-cut-off-dispatcher.md)
 
 ### Reads, tails and feeds; salvage and purges
 

@@ -9,6 +9,7 @@ mod event;
 mod host;
 mod machine;
 mod network;
+mod newcomers;
 mod real;
 mod task;
 mod timing;
@@ -19,6 +20,7 @@ pub use event::Event;
 pub use host::Host;
 pub use machine::{Instant, Machine, ThreadPool};
 pub use network::{Connection, Duplex, Network, Tcp};
+pub use newcomers::Newcomers;
 pub use real::RealMachine;
 pub use task::Task;
 /// Lets the other tasks that are ready run first. Outside tokio, as in a simulation, it only wakes

@@ -36,7 +36,8 @@ pub async fn serve(port: Port, node: Node, webhooks: WebhookTargets, closing: Ca
         keyring.map(|it| Authenticator::new(it, node.tenant_key(), cache_bytes)),
     );
     let admission = node.admission().clone();
-    let subscriptions = SubscriptionService::new(node.clone(), webhooks, closing.clone());
+    let subscriptions =
+        SubscriptionService::new(node.clone(), tenants.clone(), webhooks, closing.clone());
     let _takeover = AbortOnDropHandle::new(tokio::spawn(take_over_forever(subscriptions.clone())));
     let router = ClientRouter {
         node: node.clone(),
@@ -62,7 +63,7 @@ pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
     let closed = CancellationToken::new();
     closed.cancel();
     let router = ClientRouter {
-        subscriptions: SubscriptionService::new(node.clone(), WebhookTargets::Public, closed),
+        subscriptions: SubscriptionService::new(node.clone(), None, WebhookTargets::Public, closed),
         node,
         auth_cache: ConnectionAuthCache::new(None),
         connection: CountedConnection::default(),

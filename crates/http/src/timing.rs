@@ -60,6 +60,10 @@ pub const ACCEPT_BACKLOG_AFTER: Duration = Duration::from_millis(500);
 /// there. It covers the connection's first request.
 pub const ACCEPT_BACKLOG_LASTS: Duration = Duration::from_secs(1);
 
+/// How long a connection of the admin port has for its handshake and request, before a newer one may
+/// take its memory. The port's 200 connections can so turn over ten times a second.
+pub const SHED_CONNECTION_AFTER: Duration = Duration::from_millis(100);
+
 /// How often a connection checks whether it has been used. With one coarse timer for the
 /// connection, no request or response needs an idle timer of its own.
 pub const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(45);
@@ -187,6 +191,14 @@ pub const IDLE_SUBSCRIPTION_SAVE_INTERVAL: Duration = Duration::from_secs(300);
 
 /// How often the coordinator checks that each subscription has a dispatcher, if no node leaves.
 pub const TAKEOVER_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+
+/// How often each node looks for nodes that are cut off, and a paused subscription for its resumption.
+/// Neither asks another node.
+pub const DISPATCHER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// For how long a node must report an owner as unreachable before its dispatchers are replaced. An owner
+/// that has failed is sealed sooner, so a failover moves none.
+pub const DISPATCHER_CUT_OFF_AFTER: Duration = Duration::from_secs(5);
 
 // The console.
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use freshet_core::codec;
-use freshet_host::{Backoff, Connection, Network, ThreadPool};
+use freshet_host::{Backoff, Connection, Network, Newcomers, ThreadPool};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -20,7 +20,8 @@ use crate::peer::wire::{PeerRequest, PeerResponse};
 use crate::peer::{Caller, probe};
 use crate::timing::relay::{LINK_IDLE_TIMEOUT, PEER_HANDSHAKE_TIMEOUT};
 
-const MAX_CONNECTIONS: usize = 4096;
+/// Those of peers, and those that are still in their handshake.
+const MAX_CONNECTIONS: usize = 4096 + Newcomers::MAX;
 
 /// The current link from each process, by process ID.
 type InboundLinks = Mutex<BTreeMap<u64, Arc<InboundLink>>>;
@@ -39,6 +40,7 @@ pub(crate) async fn listen_forever(network: &dyn Network, owner: &Arc<Owner>) ->
     let host = &owner.context.host;
     let links = Arc::<InboundLinks>::default();
     let mut connections = FuturesUnordered::new();
+    let mut newcomers = Newcomers::default();
     let mut backoff = Backoff::new(host, "accepting peers");
     loop {
         tokio::select! {
@@ -48,7 +50,8 @@ pub(crate) async fn listen_forever(network: &dyn Network, owner: &Arc<Owner>) ->
             },
             accepted = network.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                 Ok(connection) => {
-                    let serving = serve_connection(owner.clone(), links.clone(), connection);
+                    let displaced = newcomers.add();
+                    let serving = serve_connection(owner.clone(), links.clone(), connection, displaced);
                     connections.push(host.spawn(ThreadPool::Control, serving));
                 }
                 Err(error) => backoff.wait(error).await,
@@ -61,10 +64,15 @@ async fn serve_connection(
     owner: Arc<Owner>,
     links: Arc<InboundLinks>,
     mut connection: Connection,
+    displaced: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let context = owner.context.clone();
     let handshake = handshake::accept(&context, &mut connection, owner.epoch);
-    let accepted = context.host.timeout(PEER_HANDSHAKE_TIMEOUT, handshake).await;
+    let accepted = tokio::select! {
+        biased;
+        accepted = context.host.timeout(PEER_HANDSHAKE_TIMEOUT, handshake) => accepted,
+        () = displaced => None,
+    };
     match accepted.ok_or(io::ErrorKind::TimedOut)?? {
         (Purpose::Probe, _) => probe::answer(&context, connection).await,
         (Purpose::Link, process) => {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{bail, ensure};
 use async_trait::async_trait;
 use freshet_client::explain_tls;
-use freshet_host::{Connection, Network, Tcp};
+use freshet_host::{Connection, Network, Newcomers, Tcp};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::aws_lc_rs::default_provider;
@@ -23,8 +23,6 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use super::certificate::Certificate;
 use crate::timing;
 
-const MOST_HANDSHAKES: usize = 1024;
-
 pub struct TlsNetwork {
     tcp: Tcp,
     acceptor: TlsAcceptor,
@@ -33,6 +31,7 @@ pub struct TlsNetwork {
     name: Option<ServerName<'static>>,
     /// The handshakes under way. They run concurrently, so that a silent caller holds up no other.
     handshakes: Mutex<JoinSet<Option<Connection>>>,
+    newcomers: parking_lot::Mutex<Newcomers>,
     quiet_until: parking_lot::Mutex<Instant>,
 }
 
@@ -59,6 +58,7 @@ impl TlsNetwork {
             connector: Arc::new(settings).into(),
             name,
             handshakes: Mutex::default(),
+            newcomers: parking_lot::Mutex::default(),
             quiet_until: Instant::now().into(),
         };
         let chain = certificate.chain();
@@ -104,9 +104,16 @@ impl Network for TlsNetwork {
                 Some(ended) = handshakes.join_next() => if let Ok(Some(connection)) = ended {
                     return Ok(connection);
                 },
-                socket = self.tcp.accept(), if handshakes.len() < MOST_HANDSHAKES => {
+                socket = self.tcp.accept() => {
                     let handshake = timeout(timing::PEER_TLS_HANDSHAKE_TIMEOUT, self.acceptor.accept(socket?));
-                    handshakes.spawn(async { Some(Box::new(handshake.await.ok()?.ok()?) as _) });
+                    let displaced = self.newcomers.lock().add();
+                    handshakes.spawn(async {
+                        tokio::select! {
+                            biased;
+                            ended = handshake => Some(Box::new(ended.ok()?.ok()?) as _),
+                            () = displaced => None,
+                        }
+                    });
                 }
             }
         }

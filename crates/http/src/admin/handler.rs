@@ -10,10 +10,10 @@ use freshet_host::{Host, RealMachine};
 use http::header::{ORIGIN, X_CONTENT_TYPE_OPTIONS};
 use http::request::Parts;
 use http::{HeaderValue, Request, Response, StatusCode};
-use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
 use super::console;
+use super::state::AdminState;
 use crate::auth::{
     Access, AuthResult, Authenticator, ConnectionAuthCache, forbidden_origin, ip_address,
     same_origin,
@@ -33,7 +33,7 @@ const MEMORY: ClientMemory =
 const TOKEN_CACHE_BYTES: usize = 1 << 20;
 
 /// Serves `routes` for ever. They find the request's [`Access`] among its extensions.
-pub async fn serve(port: Port, routes: Router) {
+pub async fn serve(port: Port, routes: Router<AdminState>, state: AdminState) {
     let Port { listener, tls, keyring, origins, hosts } = port;
     // The key for hashing tenants is random here. This port opens before the node knows the
     // cluster's key, and its tenants are never sent to another node.
@@ -42,14 +42,16 @@ pub async fn serve(port: Port, routes: Router) {
     let auth_cache = ConnectionAuthCache::new(
         keyring.map(|it| Authenticator::new(it, tenant_key, TOKEN_CACHE_BYTES)),
     );
-    let handler = AdminHandler { routes, auth_cache, origins, hosts };
+    let routes = routes.with_state(state.clone());
+    let handler = AdminHandler { routes, state, auth_cache, origins, hosts };
     let admission = Admission::new(&Host::new(RealMachine::on_current_runtime()), 1, MEMORY);
-    transport::serve(listener, tls, handler, admission, CancellationToken::new()).await;
+    transport::serve_shedding_forever(listener, tls, handler, admission).await
 }
 
 #[derive(Clone)]
 struct AdminHandler {
     routes: Router,
+    state: AdminState,
     auth_cache: ConnectionAuthCache,
     origins: AllowedOrigins,
     hosts: AllowedHosts,
@@ -118,6 +120,7 @@ impl AdminHandler {
         }
         let access = auth?;
         if path == "/metrics" { access.may_scrape() } else { access.may_administer() }?;
+        self.state.check_revocations_known(path)?;
         Ok(access)
     }
 

@@ -54,7 +54,7 @@ impl AdminServer {
             .route("/tenants/{subject}/resume", post(tenants::resume))
             .fallback((StatusCode::NOT_FOUND, NO_SUCH_PATH));
         let tenants = port.keyring.as_ref().and_then(|keyring| keyring.tenants());
-        handler::serve(port, routes.with_state(AdminState { tenants, ..self.0 })).await;
+        handler::serve(port, routes, AdminState { tenants, ..self.0 }).await;
     }
 
     /// Provides the node once it has joined. Until then most routes answer 503.

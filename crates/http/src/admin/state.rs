@@ -3,11 +3,12 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
+use freshet_core::{NameHash, StreamName};
 use freshet_node::Node;
 
 use super::handoffs::HandoffHistory;
 use crate::error::ApiError;
-use crate::tenancy::Tenants;
+use crate::tenancy::{SETTINGS_STREAM, Tenants};
 
 #[derive(Clone, Default)]
 pub struct AdminState {
@@ -35,5 +36,38 @@ impl AdminState {
             }
             Some(tenants) => Ok(tenants),
         }
+    }
+
+    /// Fails while the node cannot tell whether a token has been revoked, unless the request is one
+    /// that it takes to get the settings back.
+    pub fn check_revocations_known(&self, path: &str) -> Result<(), ApiError> {
+        if self.tenants.is_none() {
+            return Ok(());
+        }
+        match self.tenants() {
+            Err(_) if self.node.get().is_some_and(|node| repairs_settings(node, path)) => Ok(()),
+            tenants => tenants.map(drop),
+        }
+    }
+}
+
+/// Whether the shard of the tenants' settings is damaged or stopped, and this route serves its repair.
+fn repairs_settings(node: &Node, path: &str) -> bool {
+    let map = node.map();
+    let settings = StreamName::new(SETTINGS_STREAM).expect("it is a constant");
+    let shard = map.shard_of(node.seed().hash(&settings));
+    if shard.damage.is_none() && map.outage(shard).is_none() {
+        return false;
+    }
+    let route = path.trim_start_matches('/');
+    match route.split_once('/').unwrap_or((route, "")) {
+        ("cluster" | "owner" | "retry", _) => true,
+        ("accept-loss", hash) => {
+            u64::from_str_radix(hash, 16).is_ok_and(|hash| shard.range.contains(NameHash(hash)))
+        }
+        ("resume", epoch) => {
+            map.stop_reason(shard).is_some_and(|it| epoch.parse() == Ok(it.node.0))
+        }
+        _ => false,
     }
 }

@@ -21,7 +21,10 @@ use super::grant::{Permissions, Right};
 use super::keys::VerifyingKey;
 use crate::error::ApiError;
 use crate::response::ResponseBody;
-use crate::tenancy::Account;
+use crate::tenancy::{Account, Principal};
+
+/// The stream that holds a subscription's state has this name, followed by the subscription's ID.
+pub const SUBSCRIPTION_PREFIX: &str = "_freshet/subscriptions/";
 
 /// What a token allows, once its signature has been checked.
 pub(super) struct VerifiedToken {
@@ -125,12 +128,37 @@ impl Access {
         self.0.as_ref()?.verified.account.as_ref()
     }
 
+    /// Who the token is from, for work that goes on after the request. `None` if there is no token.
+    pub fn principal(&self) -> Option<Principal> {
+        let VerifiedToken { subject, issued_unix_s, .. } = &*self.0.as_ref()?.verified;
+        Some(Principal { subject: subject.to_string(), issued_unix_s: *issued_unix_s })
+    }
+
     pub fn may(&self, right: Right, name: &StreamName) -> Result<(), ApiError> {
         if right != Right::Read && name.as_str().starts_with(StreamName::SYSTEM_PREFIX) {
             let what = format_args!("use the admin port, since {name} is the cluster's own");
             self.require(|rights| rights.admin, what)?;
         }
+        if right == Right::Read {
+            self.may_read_states_under(name.as_str())?;
+        }
         self.require(|rights| rights.allow(right, name), format_args!("{right} {name}"))
+    }
+
+    /// Requires the rights for a feed with the records of every stream that begins with `prefix`.
+    pub fn may_read_records_under(&self, prefix: &str) -> Result<(), ApiError> {
+        let covers_states = SUBSCRIPTION_PREFIX.starts_with(prefix);
+        self.may_read_states_under(if covers_states { SUBSCRIPTION_PREFIX } else { prefix })?;
+        self.may_list(prefix)
+    }
+
+    /// A subscription's stream tells of other streams, so a right on its own name does not suffice.
+    fn may_read_states_under(&self, prefix: &str) -> Result<(), ApiError> {
+        if !prefix.starts_with(SUBSCRIPTION_PREFIX) {
+            return Ok(());
+        }
+        let what = format_args!("use the admin port, since {prefix} is the cluster's own");
+        self.may_list("").or_else(|_| self.require(|rights| rights.admin, what))
     }
 
     /// Requires a right on the name of a subscription's stream. That takes no admin, unlike a change

@@ -15,7 +15,7 @@ mod keys;
 mod origins;
 mod provider;
 
-pub(crate) use access::Access;
+pub(crate) use access::{Access, SUBSCRIPTION_PREFIX};
 pub(crate) use authenticator::{AuthResult, Authentication, Authenticator, ConnectionAuthCache};
 pub(crate) use grant::Right;
 pub use grant::{BadScope, Grant, Scope};

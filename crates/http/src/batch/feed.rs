@@ -30,6 +30,9 @@ pub async fn frames(
     context: &Arc<RequestContext>,
 ) -> Result<BoxStream<'static, Bytes>, ApiError> {
     check_prefix(&request.prefix, access)?;
+    if request.records {
+        access.may_read_records_under(&request.prefix)?;
+    }
     context.reserve_tails(2 + node.map().shards().len() / SHARDS_PER_TAIL).await?;
     context.acquire_cpu(cost::LISTING).await;
     let query = FeedQuery { prefix: request.prefix, with_records: request.records };

@@ -54,6 +54,12 @@ impl SubscriptionConfig {
         self.pattern.as_ref().is_some_and(|it| it.matches(name)) && self.wake_stream() != Some(name)
     }
 
+    /// The most CPU time that [`Self::matches`] can take for all of these names.
+    pub fn cost_of_matching<'a>(&self, names: impl IntoIterator<Item = &'a StreamName>) -> u32 {
+        let cost = |name| self.pattern.as_ref().map_or(0, |it| it.cost_of_matching(name));
+        names.into_iter().map(cost).sum()
+    }
+
     pub fn wake_stream(&self) -> Option<&StreamName> {
         match &self.delivery {
             WakeDelivery::PullWake { wake_stream } => Some(wake_stream),

@@ -1,29 +1,33 @@
 //! The task that watches one subscription's streams, sends its wakes and ends its leases.
 //!
-//! The state names its dispatcher, and one that finds another's name there stops. Since every save is
-//! conditional, two dispatchers at once can at worst deliver the same wake twice.
+//! A node runs at most one for a subscription. The state names that node, and a dispatcher that finds
+//! another's name there stops. Each wake is sent once, by the dispatcher whose save began it. So a wake
+//! that has to be sent again is a new one, which fences the worker of the last.
 
-use std::collections::VecDeque;
 use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
 
-use freshet_admission::Tenant;
+use freshet_admission::{Patience, Tenant, cost};
 use freshet_core::feed::{FeedError, FeedQuery, FeedStart};
 use freshet_core::stream::{Append, ContentType, Op, Refusal, Start};
-use freshet_core::{Bodies, StreamName};
-use freshet_node::{Feed, Streams};
+use freshet_core::{Bodies, Seq, StreamName};
+use freshet_node::{Feed, FeedPage, Streams};
+use futures::FutureExt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until};
 
+use super::backlog::{ChangeBacklog, ObservedChanges};
 use super::config::WakeDelivery;
 use super::service::{SubscriptionService, subscription_id};
-use super::state::{DispatcherId, SubscriptionState, TailObservation};
+use super::state::{DispatcherId, SubscriptionState};
 use super::store::{LoadedState, StateStream, inspect_tails};
 use super::webhook::DeliveryError;
 use crate::timing::{
-    EXPLICIT_STREAM_POLL_INTERVAL, FEED_PAUSE_DURING_WAKE, IDLE_SUBSCRIPTION_SAVE_INTERVAL,
-    MIN_WEBHOOK_TIMEOUT, SYSTEM_STREAM_RETRY_PAUSE,
+    DISPATCHER_CHECK_INTERVAL, EXPLICIT_STREAM_POLL_INTERVAL, FEED_PAUSE_DURING_WAKE,
+    IDLE_SUBSCRIPTION_SAVE_INTERVAL, MIN_WEBHOOK_TIMEOUT, SYSTEM_STREAM_RETRY_PAUSE,
 };
 
 const ESCAPED_IN_ID: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
@@ -32,40 +36,49 @@ struct WakeDispatcher {
     service: Arc<SubscriptionService>,
     name: StreamName,
     tenant: Tenant,
-    id: DispatcherId,
-    /// The dispatcher that this one may replace.
-    predecessor: DispatcherId,
+    /// Signals that the state may have changed in a way that its stream's tail does not show.
+    reload: Arc<Notify>,
+    /// The incarnation of the subscription that `feed` belongs to.
+    incarnation: u64,
     feed: Option<Feed>,
-    /// The changes of the feed's last page that are not yet in the saved state. The feed is not read
-    /// while any are left, which is the backpressure of a worker that is behind.
-    backlog: VecDeque<TailObservation>,
+    /// The feed is not read while there is one, which is the backpressure of a worker that is behind.
+    backlog: Option<Arc<ChangeBacklog>>,
     position_saved_at: Instant,
 }
 
-/// A new ID for a dispatcher on this node.
-pub fn new_dispatcher_id(service: &SubscriptionService) -> Result<DispatcherId, Refusal> {
-    let node = service.node.epoch().ok_or(Refusal::Unavailable)?;
-    Ok(DispatcherId { node, nonce: service.node.host().random() })
-}
-
-/// Starts the dispatcher `id`, which replaces the one in `state` unless a third has done so first.
-pub fn spawn_dispatcher(
-    service: &Arc<SubscriptionService>,
-    name: &StreamName,
-    state: &SubscriptionState,
-    id: DispatcherId,
-) {
+/// Starts this node's dispatcher of the subscription, or has the running one load the state again.
+pub fn ensure_dispatcher(service: &Arc<SubscriptionService>, name: &StreamName, tenant: Tenant) {
+    let mut dispatchers = service.dispatchers.lock();
+    if let Some(reload) = dispatchers.get(name) {
+        return reload.notify_one();
+    }
     let dispatcher = WakeDispatcher {
         service: service.clone(),
         name: name.clone(),
-        tenant: state.tenant,
-        id,
-        predecessor: state.dispatcher,
+        tenant,
+        reload: dispatchers.entry(name.clone()).or_default().clone(),
+        incarnation: 0,
         feed: None,
-        backlog: VecDeque::new(),
+        backlog: None,
         position_saved_at: Instant::now(),
     };
     tokio::spawn(service.closing.clone().run_until_cancelled_owned(dispatcher.run()));
+}
+
+/// Waits for the save of the record `next`, for the subscription's deletion, or for `reload`.
+async fn next_change(store: StateStream<'_>, next: Seq, reload: &Notify) -> Result<(), Refusal> {
+    let mut saves = store.streams.tail(store.name.clone(), Start::At(next));
+    let next_save = async {
+        while saves.next().await?.spans.is_empty() {}
+        Ok(())
+    };
+    tokio::select! {
+        () = reload.notified() => Ok(()),
+        outcome = next_save => match outcome {
+            Err(Refusal::NotFound) => Ok(()),
+            outcome => outcome,
+        },
+    }
 }
 
 impl WakeDispatcher {
@@ -73,34 +86,43 @@ impl WakeDispatcher {
     async fn run(mut self) {
         let service = self.service.clone();
         let name = self.name.clone();
-        let store = StateStream { streams: service.node.streams(self.tenant), name: &name };
         loop {
+            let store = StateStream { streams: service.node.streams(self.tenant), name: &name };
             let outcome = match store.load().await {
-                Ok(Some(it)) if [self.id, self.predecessor].contains(&it.state.dispatcher) => {
-                    self.step(store, it).await
-                }
-                Ok(_) => return,
-                Err(refusal) => Err(refusal),
+                Ok(Some(it)) if service.may_dispatch(&it.state) => self.step(it).await,
+                Ok(_) if self.deregister() => return,
+                outcome => outcome.map(drop),
             };
             if let Err(refusal) = outcome {
                 tracing::debug!(subscription = subscription_id(&name), %refusal, "trying again");
+                self.pause_feed();
                 sleep(SYSTEM_STREAM_RETRY_PAUSE).await;
             }
         }
     }
 
+    /// Returns false if a request has relied on this dispatcher since it last loaded the state.
+    fn deregister(&self) -> bool {
+        let mut dispatchers = self.service.dispatchers.lock();
+        self.reload.notified().now_or_never().is_none() && dispatchers.remove(&self.name).is_some()
+    }
+
     /// Brings the state up to date, and then delivers a wake or waits for something to happen.
-    async fn step(
-        &mut self,
-        store: StateStream<'_>,
-        mut loaded: LoadedState,
-    ) -> Result<(), Refusal> {
+    async fn step(&mut self, mut loaded: LoadedState) -> Result<(), Refusal> {
+        let service = self.service.clone();
+        let name = self.name.clone();
+        let store = StateStream { streams: service.node.streams(loaded.state.tenant), name: &name };
         let state = &mut loaded.state;
-        state.dispatcher = self.id;
+        self.adopt(state)?;
+        if service.check(state.creator.as_ref()).is_err() {
+            return self.wait_while_revoked(store, loaded).await;
+        }
+        let explicit_cost = state.config.cost_of_matching(state.explicit_streams());
+        self.pay(cost::LISTING + explicit_cost).await;
+        let observed = self.observe_backlog(state);
         self.open_feed(store.streams, state).await?;
-        let observed = self.backlog.iter().take_while(|seen| state.observe(seen)).count();
         let is_position_due = self.position_saved_at.elapsed() >= IDLE_SUBSCRIPTION_SAVE_INTERVAL;
-        let saves_position = observed == self.backlog.len() && (observed > 0 || is_position_due);
+        let saves_position = observed.is_all && (observed.count > 0 || is_position_due);
         if saves_position {
             state.position = self.feed.as_ref().map(Feed::position);
         }
@@ -109,17 +131,23 @@ impl WakeDispatcher {
         for seen in &polled {
             state.observe(seen);
         }
-        let now = self.service.node.host().wall();
+        let now = service.node.host().wall();
         state.expire_lease(now);
+        // An earlier step or dispatcher began this wake, and it may have reached a worker.
+        state.wake.take_if(|wake| !wake.is_delivered);
         if state.wake.is_none() && state.first_pending().is_some() && state.next_attempt_at <= now {
             state.begin_wake();
         }
         if !store.save(&mut loaded).await? {
             return Ok(());
         }
-        self.backlog.drain(..observed);
+        self.backlog.take_if(|_| observed.is_all);
+        self.backlog.iter().for_each(|backlog| backlog.advance(observed.count));
         if saves_position {
             self.position_saved_at = Instant::now();
+        }
+        if loaded.state.wake.is_some() || self.backlog.is_some() {
+            self.pause_feed();
         }
         if loaded.state.wake.as_ref().is_some_and(|wake| !wake.is_delivered) {
             return self.deliver(store, loaded).await;
@@ -128,17 +156,62 @@ impl WakeDispatcher {
             true => IDLE_SUBSCRIPTION_SAVE_INTERVAL,
             false => EXPLICIT_STREAM_POLL_INTERVAL,
         };
-        let deadline = loaded.state.next_deadline(self.service.node.host().wall());
-        let mut saves = store.streams.tail(self.name.clone(), Start::At(loaded.next));
-        let next_save = async {
-            while saves.next().await?.spans.is_empty() {}
-            Ok(())
+        let deadline = loaded.state.next_deadline(service.node.host().wall());
+        let due = Instant::now() + deadline.map_or(idle, |it| it.min(idle));
+        self.wait_for_work(store, &loaded, due).await
+    }
+
+    /// Names this node as the state's dispatcher. The feed is kept only if the state was this one's already.
+    fn adopt(&mut self, state: &mut SubscriptionState) -> Result<(), Refusal> {
+        let own =
+            Some(DispatcherId { node: self.service.node.epoch().ok_or(Refusal::Unavailable)? });
+        if (state.dispatcher, state.incarnation) != (own, self.incarnation) {
+            self.close_feed();
+        }
+        state.dispatcher = own;
+        self.incarnation = state.incarnation;
+        self.tenant = state.tenant;
+        Ok(())
+    }
+
+    /// Does nothing for a creator who is revoked or suspended, until that ends or the state changes.
+    async fn wait_while_revoked(
+        &mut self,
+        store: StateStream<'_>,
+        mut loaded: LoadedState,
+    ) -> Result<(), Refusal> {
+        self.close_feed();
+        if !store.save(&mut loaded).await? {
+            return Ok(());
+        }
+        let resumed = async {
+            while self.service.check(loaded.state.creator.as_ref()).is_err() {
+                sleep(DISPATCHER_CHECK_INTERVAL).await;
+            }
         };
         tokio::select! {
-            outcome = next_save => outcome,
-            outcome = self.fill_backlog(&loaded.state) => outcome,
-            () = sleep(deadline.map_or(idle, |it| it.min(idle))) => Ok(()),
+            outcome = next_change(store, loaded.next, &self.reload) => outcome,
+            () = resumed => Ok(()),
         }
+    }
+
+    /// Waits until the tenant may use this much CPU time. The feed holds no memory meanwhile.
+    async fn pay(&mut self, cost: u32) {
+        if !self.service.node.admission().scheduler.try_acquire_cpu(cost) {
+            self.pause_feed();
+            let scheduler = &self.service.node.admission().scheduler;
+            scheduler.acquire_cpu(self.tenant, Patience::Waits, cost).await;
+        }
+    }
+
+    fn observe_backlog(&mut self, state: &mut SubscriptionState) -> ObservedChanges {
+        let nothing = ObservedChanges { count: 0, is_all: true };
+        let observed = self.backlog.as_ref().map_or(Some(nothing), |it| it.observe(state));
+        observed.unwrap_or_else(|| {
+            // The feed has passed the evicted changes, and the saved position has not.
+            self.close_feed();
+            nothing
+        })
     }
 
     async fn open_feed(
@@ -159,25 +232,71 @@ impl WakeDispatcher {
         Ok(())
     }
 
-    /// Waits for changes of matching streams, and for ever if earlier ones still wait for room.
-    async fn fill_backlog(&mut self, state: &SubscriptionState) -> Result<(), Refusal> {
-        let Some(feed) = self.feed.as_mut().filter(|_| self.backlog.is_empty()) else {
+    fn pause_feed(&mut self) {
+        self.feed.iter_mut().for_each(Feed::pause);
+    }
+
+    fn close_feed(&mut self) {
+        self.feed = None;
+        self.backlog = None;
+    }
+
+    /// Waits for changes of matching streams, for a change of the state, or until `due`.
+    async fn wait_for_work(
+        &mut self,
+        store: StateStream<'_>,
+        loaded: &LoadedState,
+        due: Instant,
+    ) -> Result<(), Refusal> {
+        let reload = self.reload.clone();
+        let mut changed = pin!(next_change(store, loaded.next, &reload));
+        let pause = loaded.state.wake.as_ref().map(|_| FEED_PAUSE_DURING_WAKE);
+        let feed_due = Instant::now() + pause.unwrap_or_default();
+        loop {
+            let page = tokio::select! {
+                outcome = &mut changed => return outcome,
+                () = sleep_until(due) => return Ok(()),
+                page = self.next_page(feed_due) => page?,
+            };
+            // This is outside of the `select`, which would lose the page by cancelling it.
+            let backlog = ChangeBacklog::new(&self.service.node, self.tenant, &page.changes);
+            drop(page);
+            while let Some(cost) = backlog.match_some(&loaded.state.config) {
+                self.pay(cost).await;
+            }
+            if !backlog.is_empty() {
+                self.backlog = Some(backlog);
+                return Ok(());
+            }
+        }
+    }
+
+    /// The feed's next page, not before `due`. It never comes if earlier changes still wait for room.
+    async fn next_page(&mut self, due: Instant) -> Result<FeedPage, Refusal> {
+        let Some(feed) = self.feed.as_mut().filter(|_| self.backlog.is_none()) else {
             return pending().await;
         };
-        if state.wake.is_some() {
-            sleep(FEED_PAUSE_DURING_WAKE).await;
+        if Instant::now() < due {
+            sleep_until(due).await;
         }
-        while self.backlog.is_empty() {
-            let changes = feed.next().await?.changes;
-            let matching = changes.into_iter().filter(|it| state.config.matches(&it.name));
-            self.backlog.extend(matching.map(|change| TailObservation {
-                stream: (!change.deleted).then_some(change.id),
-                first: change.first(),
-                tail: if change.deleted { Default::default() } else { change.next },
-                name: change.name,
-            }));
+        feed.next().await
+    }
+
+    /// Resolves once the subscription has been deleted, or has another dispatcher.
+    async fn replaced(&self, store: StateStream<'_>, loaded: &LoadedState) {
+        let identity = |it: &LoadedState| (it.state.incarnation, it.state.dispatcher);
+        let mut next = loaded.next;
+        loop {
+            let change = next_change(store, next, &self.reload).await;
+            match store.load().await {
+                Ok(Some(newer)) if identity(&newer) == identity(loaded) => next = newer.next,
+                Ok(_) => return,
+                Err(_) => sleep(SYSTEM_STREAM_RETRY_PAUSE).await,
+            }
+            if change.is_err() {
+                sleep(SYSTEM_STREAM_RETRY_PAUSE).await;
+            }
         }
-        Ok(())
     }
 
     /// Sends the current wake, and saves the outcome unless the wake has ended meanwhile.
@@ -188,7 +307,14 @@ impl WakeDispatcher {
     ) -> Result<(), Refusal> {
         let host = self.service.node.host();
         let wake_id = loaded.state.wake_id();
-        let outcome = self.send(store.streams, &loaded.state).await;
+        if self.service.check(loaded.state.creator.as_ref()).is_err() {
+            return Ok(());
+        }
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.send(store.streams, &loaded.state) => outcome,
+            () = self.replaced(store, &loaded) => return Ok(()),
+        };
         if let Err(error) = &outcome {
             let subscription = subscription_id(&self.name);
             tracing::warn!(subscription, ?error, "a wake could not be delivered");

@@ -16,12 +16,11 @@ use serde_json::{Value, json};
 use super::config::{
     MAX_EXPLICIT_STREAMS, MAX_TEXT_BYTES, SubscriptionConfig, WakeDelivery, check_named_streams,
 };
-use super::dispatcher::{new_dispatcher_id, spawn_dispatcher};
+use super::dispatcher::ensure_dispatcher;
+use super::quota;
 use super::service::{SubscriptionService, subscription_id};
-use super::state::{DispatcherId, MAX_LINKS, SubscriptionState};
-use super::store::{
-    LoadedState, MAX_SUBSCRIPTIONS, StateStream, inspect_tails, list_subscriptions,
-};
+use super::state::{MAX_LINKS, SubscriptionState, new_incarnation};
+use super::store::{LoadedState, StateStream, inspect_tails};
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
 use crate::notation;
@@ -83,30 +82,52 @@ impl SubscriptionHandler<'_> {
                 }
             }
         }
-        let dispatcher = new_dispatcher_id(self.service)?;
         if self.store.load().await?.is_none() {
-            let state = self.first_state(config.clone(), root_url, dispatcher).await?;
+            let state = self.first_state(config.clone(), root_url).await?;
+            self.access.check_unexpired()?;
             // In a task of its own, so that a client that goes away leaves no state without a dispatcher.
             let service = self.service.clone();
             let name = self.store.name.clone();
             let creating = tokio::spawn(async move {
                 let store =
                     StateStream { streams: service.node.streams(state.tenant), name: &name };
-                let is_created = store.create(&state).await;
-                spawn_dispatcher(&service, &name, &state, dispatcher);
-                is_created.map(|it| it.then_some(state))
+                if !store.create(&state).await? {
+                    return Ok(None);
+                }
+                quota::admit(&service, &name, &state).await.map(|()| Some(state))
             });
             if let Some(state) = creating.await.map_err(|_| Refusal::Unknown)?? {
                 return self.describe(StatusCode::CREATED, &state);
             }
         }
-        let state = self.load().await?.state;
-        if state.config != config {
-            return Ok(conflict(json!({ "code": "SUBSCRIPTION_ALREADY_EXISTS" })));
+        self.confirm(&config).await
+    }
+
+    /// Answers a `PUT` of a subscription that exists. A working dispatcher is left alone.
+    async fn confirm(&self, config: &SubscriptionConfig) -> HandlerResult {
+        for _ in 0..MAX_ATTEMPTS {
+            let mut loaded = self.load().await?;
+            let state = &mut loaded.state;
+            if state.config != *config {
+                return Ok(conflict(json!({ "code": "SUBSCRIPTION_ALREADY_EXISTS" })));
+            }
+            if state.creator.is_none() || self.service.check(state.creator.as_ref()).is_err() {
+                state.creator = self.access.principal();
+                state.tenant = self.context.requester().tenant;
+            }
+            if !self.store.save(&mut loaded).await? {
+                continue;
+            }
+            let state = &loaded.state;
+            if state.dispatcher.is_none() {
+                // This may be the retry of a creation whose outcome was unknown.
+                quota::admit(self.service, self.store.name, state).await?;
+            } else if self.service.may_dispatch(state) {
+                ensure_dispatcher(self.service, self.store.name, state.tenant);
+            }
+            return self.describe(StatusCode::OK, state);
         }
-        // This may be the retry of a creation that was stored only after its dispatcher had given up.
-        spawn_dispatcher(self.service, self.store.name, &state, new_dispatcher_id(self.service)?);
-        self.describe(StatusCode::OK, &state)
+        Err(Refusal::Unavailable.into())
     }
 
     /// The state of a new subscription, with existing streams linked at their tails.
@@ -114,16 +135,13 @@ impl SubscriptionHandler<'_> {
         &self,
         config: SubscriptionConfig,
         root_url: String,
-        dispatcher: DispatcherId,
     ) -> Result<SubscriptionState, ApiError> {
         let streams = self.store.streams;
         let host = self.service.node.host();
-        self.context.acquire_cpu(cost::LISTING).await;
-        if list_subscriptions(streams).await?.len() >= MAX_SUBSCRIPTIONS {
-            let advice =
-                format!("delete a subscription: a cluster has at most {MAX_SUBSCRIPTIONS}");
-            return Err(ApiError::conflict(advice));
-        }
+        let tenant = self.context.requester().tenant;
+        let creator = self.access.principal();
+        self.context.acquire_cpu(2 * cost::LISTING).await;
+        quota::check_room(self.store, creator.as_ref().map(|_| tenant)).await?;
         let mut position = None;
         let mut matching = Vec::new();
         if let Some(pattern) = &config.pattern {
@@ -132,16 +150,20 @@ impl SubscriptionHandler<'_> {
             let feed = streams.feed(query, FeedStart::Now).await;
             position = Some(feed.map_err(|_| Refusal::Unavailable)?.position());
             let listed = streams.list(pattern.prefix(), None, MAX_LINKS).await?.streams;
-            matching.extend(listed.into_iter().map(|it| it.name).filter(|it| config.matches(it)));
+            for name in listed.into_iter().map(|it| it.name) {
+                self.context.acquire_cpu(config.cost_of_matching([&name])).await;
+                matching.extend(config.matches(&name).then_some(name));
+            }
         }
         let explicit = inspect_tails(streams, config.streams.iter().cloned().collect()).await?;
         let mut state = SubscriptionState {
-            incarnation: host.random(),
+            incarnation: new_incarnation(tenant, host.random()),
             config,
             created_at: host.wall(),
             root_url,
-            tenant: self.context.requester().tenant,
-            dispatcher,
+            tenant,
+            creator,
+            dispatcher: None,
             position,
             links: Default::default(),
             generation: 0,
@@ -173,6 +195,7 @@ impl SubscriptionHandler<'_> {
         names.iter().try_for_each(|name| self.access.may(Right::Read, name))?;
         for _ in 0..MAX_ATTEMPTS {
             let mut loaded = self.load().await?;
+            self.context.acquire_cpu(loaded.state.config.cost_of_matching(&names)).await;
             let tails = inspect_tails(self.store.streams, names.iter().cloned().collect()).await?;
             for mut seen in tails {
                 // Records of a stream that the pattern matches may be pending, and still in the feed.
@@ -234,7 +257,10 @@ impl SubscriptionHandler<'_> {
             }
             state.note_delivered();
             state.renew_lease(host.wall());
-            state.wake.iter_mut().for_each(|wake| wake.holder = Some(worker.clone()));
+            if let Some(wake) = &mut state.wake {
+                wake.holder = Some(worker.clone());
+                wake.claimant = self.access.principal();
+            }
             if self.store.save(&mut loaded).await? {
                 let state = &loaded.state;
                 let claim = json!({
@@ -283,6 +309,7 @@ impl SubscriptionHandler<'_> {
             {
                 return Ok(None);
             }
+            self.service.check(state.wake_principal()).map_err(ApiError::unauthorized)?;
             for AckedOffset { stream, offset } in &report.acks {
                 state.acknowledge(stream, notation::offset("each ack", offset.as_bytes())?);
             }
@@ -300,6 +327,7 @@ impl SubscriptionHandler<'_> {
     async fn load(&self) -> Result<LoadedState, ApiError> {
         let loaded = self.store.load().await?;
         let loaded = loaded.ok_or_else(|| ApiError::not_found("no subscription has this ID"))?;
+        self.access.check_unexpired()?;
         loaded.state.config.authorize(self.access)?;
         loaded.state.explicit_streams().try_for_each(|name| self.access.may(Right::Read, name))?;
         Ok(loaded)
@@ -313,7 +341,12 @@ impl SubscriptionHandler<'_> {
         body["streams"] = state.links.iter().map(|(name, it)| it.to_json(name, it.tail)).collect();
         body["wake_stream"] = json!(state.config.wake_stream());
         body["created_at"] = json!(notation::write_time(state.created_at));
-        body["status"] = json!(if state.failures == 0 { "active" } else { "failed" });
+        let paused = self.service.check(state.creator.as_ref()).err();
+        let is_active = state.failures == 0 && paused.is_none();
+        body["status"] = json!(if is_active { "active" } else { "failed" });
+        if let Some(reason) = paused {
+            body["paused"] = json!(format!("{reason}; a PUT with a valid token resumes the wakes"));
+        }
         if let Some(webhook) = body.get_mut("webhook") {
             webhook["signing"] = json!({
                 "alg": "ed25519",

@@ -4,13 +4,16 @@
 //! A subscription's whole `state` is the last record of a stream of its own, and every change is a
 //! compare-and-swap on that stream (`store`). So any node can answer a `request`, with `handlers`.
 //! One node runs the subscription's `dispatcher`, which follows the change feed and sends the wakes.
-//! When that node is gone, the coordinator takes over (`takeover`).
+//! When that node is gone or `cut_off`, another takes over (`takeover`).
 
+mod backlog;
 mod config;
+mod cut_off;
 mod dispatcher;
 mod handlers;
 mod keys;
 mod pattern;
+mod quota;
 mod request;
 mod service;
 mod state;

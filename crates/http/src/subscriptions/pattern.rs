@@ -3,6 +3,9 @@
 use freshet_core::StreamName;
 use serde::{Deserialize, Serialize};
 
+/// The segments that are compared in one unit of CPU time.
+const COMPARISONS_PER_COST: u32 = 32;
+
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct NamePattern(StreamName);
@@ -16,6 +19,13 @@ impl NamePattern {
     /// The text before the first wildcard, with which every matching name begins.
     pub fn prefix(&self) -> &str {
         self.0.as_str().split('*').next().unwrap_or_default()
+    }
+
+    /// The most [CPU time](freshet_admission::cost) that matching this name can take.
+    pub fn cost_of_matching(&self, name: &StreamName) -> u32 {
+        let segments = |name: &StreamName| name.as_str().split('/').count() as u32;
+        let passes = if self.0.as_str().contains("**") { segments(name) } else { 1 };
+        1 + passes * segments(&self.0) / COMPARISONS_PER_COST
     }
 
     /// The cluster's own streams never match, or a subscription could wake itself by saving its state.

@@ -10,8 +10,8 @@ use http::request::Parts;
 use super::config::MAX_TEXT_BYTES;
 use super::handlers::SubscriptionHandler;
 use super::service::SubscriptionService;
-use super::store::{STATE_PREFIX, StateStream};
-use crate::auth::{Access, AuthResult, Right};
+use super::store::StateStream;
+use crate::auth::{Access, AuthResult, Right, SUBSCRIPTION_PREFIX};
 use crate::error::ApiError;
 use crate::response::ResponseBuilder;
 use crate::transport::{RequestContext, Upload};
@@ -69,7 +69,7 @@ impl SubscriptionRequest {
             return if method == "GET" { Ok(keys) } else { not_allowed("GET") };
         };
         let (id, action) = rest.split_once('/').unwrap_or((rest, ""));
-        let name = parse_name(&format!("{STATE_PREFIX}{id}"))?;
+        let name = parse_name(&format!("{SUBSCRIPTION_PREFIX}{id}"))?;
         let (operation, right) = match (method, action) {
             ("POST", "callback" | "ack" | "release") => {
                 let wake_id = verify_wake_token(head, &name, service)?;

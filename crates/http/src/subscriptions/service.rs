@@ -1,35 +1,72 @@
 //! What all subscriptions on one node share.
 
+use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use freshet_core::StreamName;
 use freshet_node::Node;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
+use super::cut_off::CutOffNodes;
 use super::keys::SubscriptionKeys;
-use super::store::STATE_PREFIX;
+use super::state::SubscriptionState;
 use super::webhook::{WebhookSender, WebhookTargets};
+use crate::auth::SUBSCRIPTION_PREFIX;
+use crate::tenancy::{Principal, Tenants};
 
 pub struct SubscriptionService {
     pub(super) node: Node,
+    /// `None` if the node keeps no accounts, and so knows of no revocation.
+    tenants: Option<Arc<Tenants>>,
     pub(super) webhooks: WebhookSender,
     /// Ends this node's dispatchers.
     pub(super) closing: CancellationToken,
+    /// This node's dispatchers, each with the signal that makes it load its state again.
+    pub(super) dispatchers: Mutex<HashMap<StreamName, Arc<Notify>>>,
+    pub(super) cut_off: CutOffNodes,
     keys: OnceLock<SubscriptionKeys>,
 }
 
 impl SubscriptionService {
-    pub fn new(node: Node, targets: WebhookTargets, closing: CancellationToken) -> Arc<Self> {
-        let webhooks = WebhookSender::new(targets);
-        Arc::new(Self { node, webhooks, closing, keys: OnceLock::new() })
+    pub fn new(
+        node: Node,
+        tenants: Option<Arc<Tenants>>,
+        targets: WebhookTargets,
+        closing: CancellationToken,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node,
+            tenants,
+            webhooks: WebhookSender::new(targets),
+            closing,
+            dispatchers: Mutex::default(),
+            cut_off: CutOffNodes::default(),
+            keys: OnceLock::new(),
+        })
     }
 
     pub(super) fn keys(&self) -> &SubscriptionKeys {
         self.keys.get_or_init(|| SubscriptionKeys::of(&self.node))
     }
+
+    /// Fails if the principal's token has been revoked, or its subject is suspended.
+    pub(super) fn check(&self, principal: Option<&Principal>) -> Result<(), &'static str> {
+        self.tenants.as_ref().zip(principal).map_or(Ok(()), |(tenants, it)| tenants.check(it))
+    }
+
+    /// Whether the subscription is this node's, or has no dispatcher on a node that can do the work.
+    pub(super) fn may_dispatch(&self, state: &SubscriptionState) -> bool {
+        let Some(other) = state.dispatcher.map(|it| it.node) else { return true };
+        let own = self.node.epoch();
+        own == Some(other)
+            || !self.node.map().is_live(other)
+            || self.cut_off.contains(other) && own.is_some_and(|it| !self.cut_off.suspects(it))
+    }
 }
 
 /// The ID of the subscription whose state is in the stream `name`.
 pub(super) fn subscription_id(name: &StreamName) -> &str {
-    &name.as_str()[STATE_PREFIX.len()..]
+    &name.as_str()[SUBSCRIPTION_PREFIX.len()..]
 }

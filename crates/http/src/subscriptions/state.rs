@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 
 use super::config::SubscriptionConfig;
 use crate::offset::Offset;
+use crate::tenancy::Principal;
 use crate::timing::{MAX_WAKE_RETRY_PAUSE, MIN_WAKE_RETRY_PAUSE, WAKE_LEASE_GRACE};
 
 /// The most links in the state. A pattern may match any number of streams: a link with nothing
@@ -18,7 +19,7 @@ pub const MAX_LINKS: usize = 256;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct SubscriptionState {
-    /// A random number that tells this subscription from earlier ones with the same ID.
+    /// A number that tells this subscription from earlier ones with the same ID: see [`new_incarnation`].
     pub incarnation: u64,
     pub config: SubscriptionConfig,
     pub created_at: Timestamp,
@@ -26,7 +27,11 @@ pub struct SubscriptionState {
     pub root_url: String,
     /// The creator's tenant, which is charged for the dispatcher's work.
     pub tenant: Tenant,
-    pub dispatcher: DispatcherId,
+    /// Whose revocation pauses the subscription. `None` if it was created without a token, or before
+    /// this was recorded.
+    pub creator: Option<Principal>,
+    /// `None` until the subscription has been found to be within the limit on their number.
+    pub dispatcher: Option<DispatcherId>,
     /// The position in the pattern's feed before which every change is in `links`.
     pub position: Option<String>,
     pub links: BTreeMap<StreamName, StreamLink>,
@@ -38,10 +43,20 @@ pub struct SubscriptionState {
     pub next_attempt_at: Timestamp,
 }
 
+/// A node runs at most one dispatcher for a subscription, so the node names it.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DispatcherId {
     pub node: NodeEpoch,
-    pub nonce: u64,
+}
+
+/// A random number that leaves the tenant's slot as its remainder. It is part of the stream's type, so a
+/// listing shows how many subscriptions each tenant has.
+pub fn new_incarnation(tenant: Tenant, random: u64) -> u64 {
+    random - random % Tenant::SLOTS as u64 + tenant.slot() as u64
+}
+
+pub fn is_incarnation_of(tenant: Tenant, incarnation: u64) -> bool {
+    incarnation % Tenant::SLOTS as u64 == tenant.slot() as u64
 }
 
 /// A subscription's cursor in one stream.
@@ -62,6 +77,8 @@ pub struct OpenWake {
     pub is_delivered: bool,
     /// The worker that has claimed a pull-wake.
     pub holder: Option<String>,
+    /// Whose token made that claim.
+    pub claimant: Option<Principal>,
     pub lease_ends_at: Option<Timestamp>,
 }
 
@@ -150,6 +167,11 @@ impl SubscriptionState {
 
     pub fn is_current_wake(&self, wake_id: &str) -> bool {
         self.wake.is_some() && self.wake_id() == wake_id
+    }
+
+    /// Whose revocation ends the token of the current wake.
+    pub fn wake_principal(&self) -> Option<&Principal> {
+        self.wake.as_ref().and_then(|wake| wake.claimant.as_ref()).or(self.creator.as_ref())
     }
 
     /// Starts a new generation, which fences the worker of the last one.

@@ -1,16 +1,19 @@
 //! The stream that holds a subscription's state: each record is the whole state, and the last counts.
 
+use freshet_core::listing::ListedStream;
 use freshet_core::stream::{Answer, Append, ContentType, Create, Info, Op, Refusal, Start};
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_node::Streams;
 use futures::future::try_join_all;
 
 use super::state::{SubscriptionState, TailObservation};
+use crate::auth::SUBSCRIPTION_PREFIX;
 
-/// A subscription's stream has this name, followed by its ID.
-pub const STATE_PREFIX: &str = "_freshet/subscriptions/";
 /// The most subscriptions in a cluster. One node may come to run all of their dispatchers.
 pub const MAX_SUBSCRIPTIONS: usize = 256;
+/// The type of a subscription's stream is its incarnation, in hexadecimal, between these two.
+const TYPE_PREFIX: &str = "application/vnd.freshet.subscription.";
+const TYPE_SUFFIX: &str = "+json";
 /// An empty stream that exists once any subscription has. Without it, a failover lists nothing.
 const IN_USE_MARKER: &str = "_freshet/subscriptions";
 /// The save whose record's number is a multiple of this also trims the older records.
@@ -110,20 +113,20 @@ impl StateStream<'_> {
     }
 }
 
-/// The names of all subscriptions' streams.
-pub async fn list_subscriptions(streams: Streams<'_>) -> Result<Vec<StreamName>, Refusal> {
-    let mut names = Vec::new();
+/// The streams of all subscriptions.
+pub async fn list_subscriptions(streams: Streams<'_>) -> Result<Vec<ListedStream>, Refusal> {
+    let mut listed = Vec::new();
     match streams.call(in_use_marker(), Op::Inspect).await {
-        Err(Refusal::NotFound) => return Ok(names),
+        Err(Refusal::NotFound) => return Ok(listed),
         outcome => drop(outcome?),
     }
     let mut after = None;
     loop {
-        let page = streams.list(STATE_PREFIX, after, MAX_SUBSCRIPTIONS).await?;
-        names.extend(page.streams.into_iter().map(|it| it.name));
+        let page = streams.list(SUBSCRIPTION_PREFIX, after, MAX_SUBSCRIPTIONS).await?;
+        listed.extend(page.streams);
         after = page.next_after;
         if after.is_none() {
-            return Ok(names);
+            return Ok(listed);
         }
     }
 }
@@ -148,8 +151,14 @@ pub async fn inspect_tails(
 /// The type names the incarnation, so that a late save cannot land in a later subscription with the
 /// same ID and as many records (the ABA problem).
 fn content_type(state: &SubscriptionState) -> ContentType {
-    let text = format!("application/vnd.freshet.subscription.{:016x}+json", state.incarnation);
+    let text = format!("{TYPE_PREFIX}{:016x}{TYPE_SUFFIX}", state.incarnation);
     ContentType::new(&text).expect("the media type is valid")
+}
+
+pub fn incarnation_of(stream: &ListedStream) -> Option<u64> {
+    let digits =
+        stream.content_type.as_str().strip_prefix(TYPE_PREFIX)?.strip_suffix(TYPE_SUFFIX)?;
+    u64::from_str_radix(digits, 16).ok()
 }
 
 fn in_use_marker() -> StreamName {

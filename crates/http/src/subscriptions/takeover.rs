@@ -1,66 +1,78 @@
-//! The coordinator's job of replacing the dispatchers of nodes that have left the cluster.
+//! Replacing the dispatchers of nodes that have left the cluster, or are cut off from it.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use freshet_admission::Tenant;
 use freshet_core::NodeEpoch;
-use freshet_core::cluster::ClusterMap;
 use freshet_core::stream::Refusal;
 use futures::{StreamExt, stream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::dispatcher::{new_dispatcher_id, spawn_dispatcher};
+use super::dispatcher::ensure_dispatcher;
 use super::service::SubscriptionService;
 use super::store::{StateStream, list_subscriptions};
-use crate::timing::{SYSTEM_STREAM_RETRY_PAUSE, TAKEOVER_CHECK_INTERVAL};
+use crate::timing::{
+    DISPATCHER_CHECK_INTERVAL, SYSTEM_STREAM_RETRY_PAUSE, TAKEOVER_CHECK_INTERVAL,
+};
 
 const CONCURRENT_LOADS: usize = 16;
 
-/// Looks for subscriptions without a dispatcher when this node becomes the coordinator, and when a node
-/// leaves. While there are subscriptions it also looks now and then, since a node's last save may
-/// arrive after the node has left.
+/// The last time that this node looked for subscriptions without a dispatcher.
+struct TakeoverCheck {
+    /// The nodes that were live and not cut off when the map was last seen, oldest first.
+    able: Vec<NodeEpoch>,
+    /// While there are subscriptions the check is repeated now and then, since a node's last save may
+    /// arrive after the node has left.
+    repeat_at: Option<Instant>,
+}
+
+impl TakeoverCheck {
+    fn still_holds(&self, able: &[NodeEpoch]) -> bool {
+        self.able.iter().all(|node| able.binary_search(node).is_ok())
+            && self.repeat_at.is_none_or(|at| Instant::now() < at)
+    }
+}
+
+/// Looks for subscriptions without a dispatcher whenever a node is lost, if this is the oldest node that
+/// is not cut off. That is the coordinator, as a rule.
 pub async fn take_over_forever(service: Arc<SubscriptionService>) -> Infallible {
     let node = &service.node;
-    let is_coordinator =
-        |map: &ClusterMap| node.epoch().is_some_and(|it| map.coordinator() == Some(it));
+    let mut last_check = None::<TakeoverCheck>;
     loop {
-        let mut map = node.map();
-        if !is_coordinator(&map) {
-            // The node's own epoch can change after the map has.
-            let _ = timeout(TAKEOVER_CHECK_INTERVAL, node.map_after(map.position)).await;
-            continue;
-        }
-        let Ok(subscriptions) = take_over(&service).await else {
-            sleep(SYSTEM_STREAM_RETRY_PAUSE).await;
-            continue;
-        };
-        let has_left = async {
-            loop {
-                let live: Vec<NodeEpoch> = map.live().map(|(epoch, _)| epoch).collect();
-                let position = map.position;
-                map = node.map_after(position).await;
-                if !live.iter().all(|&epoch| map.is_live(epoch)) {
-                    return;
+        let map = node.map();
+        service.cut_off.update(node);
+        let live = map.live().map(|(epoch, _)| epoch);
+        let able = Vec::from_iter(live.filter(|&epoch| !service.cut_off.contains(epoch)));
+        let in_charge = able.first().copied().or(map.coordinator());
+        last_check = match last_check {
+            _ if in_charge.is_none() || in_charge != node.epoch() => None,
+            Some(check) if check.still_holds(&able) => Some(TakeoverCheck { able, ..check }),
+            _ => match take_over(&service).await {
+                Ok(0) => Some(TakeoverCheck { able, repeat_at: None }),
+                Ok(_) => {
+                    let repeat_at = Some(Instant::now() + TAKEOVER_CHECK_INTERVAL);
+                    Some(TakeoverCheck { able, repeat_at })
                 }
-            }
+                Err(_) => {
+                    sleep(SYSTEM_STREAM_RETRY_PAUSE).await;
+                    None
+                }
+            },
         };
-        tokio::select! {
-            () = has_left => {}
-            () = sleep(TAKEOVER_CHECK_INTERVAL), if subscriptions > 0 => {}
-        }
+        let _ = timeout(DISPATCHER_CHECK_INTERVAL, node.map_after(map.position)).await;
     }
 }
 
 /// Returns the number of subscriptions in the cluster.
 async fn take_over(service: &Arc<SubscriptionService>) -> Result<usize, Refusal> {
     let streams = service.node.streams(Tenant::DEFAULT);
-    let names = list_subscriptions(streams).await?;
+    let names = Vec::from_iter(list_subscriptions(streams).await?.into_iter().map(|it| it.name));
     let subscriptions = names.len();
     let check = |name| async move {
         match (StateStream { streams, name: &name }).load().await {
-            Ok(Some(loaded)) if !service.node.map().is_live(loaded.state.dispatcher.node) => {
-                spawn_dispatcher(service, &name, &loaded.state, new_dispatcher_id(service)?);
+            Ok(Some(loaded)) if service.may_dispatch(&loaded.state) => {
+                ensure_dispatcher(service, &name, loaded.state.tenant);
             }
             Ok(_) => {}
             Err(damage @ Refusal::Damaged(_)) => tracing::warn!(%name, %damage, "not dispatching"),

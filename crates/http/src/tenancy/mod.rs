@@ -25,10 +25,11 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) use self::account::{Account, AccountConnection, Resource};
+pub(crate) use self::registry::Principal;
 pub use self::registry::Tenants;
 pub use self::settings::SubjectLimits;
 pub(crate) use self::settings::{DEFAULT_SUBJECT, SettingsChange};
-pub(crate) use self::settings_log::{change_settings, settings_position};
+pub(crate) use self::settings_log::{SETTINGS_STREAM, change_settings, settings_position};
 pub use self::usage_log::{USAGE_STREAM, UsageRecord, record_usage_now};
 use crate::timing::LAST_USAGE_TIMEOUT;
 

@@ -6,10 +6,18 @@ use std::sync::Arc;
 use freshet_core::Seq;
 use freshet_host::{Host, RealMachine};
 use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::account::{Account, LimitUse};
 use super::settings::{SettingsChange, SettingsTable};
+
+/// What is kept of a token by work that outlasts it, so that a revocation can end that work too.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Principal {
+    pub subject: String,
+    pub issued_unix_s: u64,
+}
 
 pub struct Tenants {
     /// The clock of the accounts' limiters.
@@ -46,6 +54,12 @@ impl Tenants {
         self.configure(&account);
         accounts.insert(account.subject.clone(), account.clone());
         account
+    }
+
+    /// Fails, with a message for the client, unless the principal's token is known not to be revoked.
+    pub(crate) fn check(&self, principal: &Principal) -> Result<(), &'static str> {
+        self.applied().ok_or("the node has yet to read the tenants' settings")?;
+        self.account(&principal.subject).check_token(principal.issued_unix_s)
     }
 
     pub(super) fn accounts(&self) -> Vec<Arc<Account>> {

@@ -14,7 +14,8 @@ use super::system_stream::SystemStream;
 use crate::error::ApiError;
 use crate::timing::{APPLY_SETTINGS_TIMEOUT, SYSTEM_STREAM_RETRY_PAUSE};
 
-const SETTINGS_LOG: SystemStream = SystemStream { name: "_freshet/tenants", retention_s: None };
+pub const SETTINGS_STREAM: &str = "_freshet/tenants";
+const SETTINGS_LOG: SystemStream = SystemStream { name: SETTINGS_STREAM, retention_s: None };
 /// Every node holds all settings in memory, at some 200 bytes each, so these two bound them.
 const MAX_SUBJECTS: usize = 100_000;
 const MAX_SUBJECT_BYTES: usize = 256;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_admission::Admission;
 use freshet_host::Duplex;
-use futures::future::{AbortHandle, Abortable};
+use futures::future::{AbortHandle, Abortable, BoxFuture};
 use futures::{FutureExt, TryFutureExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -42,10 +42,7 @@ pub async fn serve(
         if was_backlogged {
             connection.note_accept_backlog();
         }
-        let serving = match &tls {
-            Some(tls) => serve_encrypted(socket, tls.clone().into(), handler, connection).boxed(),
-            None => connection::serve(socket, handler, connection).boxed(),
-        };
+        let serving = serve_socket(socket, &tls, handler, connection);
         Some(connections.spawn(Abortable::new(serving, hung_up)))
     };
     // While there is no memory for one connection, the next ones wait in the kernel's backlog.
@@ -78,6 +75,19 @@ pub async fn serve(
     connections.close();
     if timeout(SHUTDOWN_TIMEOUT, connections.wait()).await.is_err() {
         tracing::warn!(connections = connections.len(), "some clients did not finish in time");
+    }
+}
+
+/// Serves a socket that has been given its memory.
+pub(super) fn serve_socket(
+    socket: TcpStream,
+    tls: &Option<Arc<ServerConfig>>,
+    handler: impl RequestHandler,
+    connection: Arc<ConnectionState>,
+) -> BoxFuture<'static, ()> {
+    match tls {
+        Some(tls) => serve_encrypted(socket, tls.clone().into(), handler, connection).boxed(),
+        None => connection::serve(socket, handler, connection).boxed(),
     }
 }
 
@@ -114,7 +124,7 @@ fn accept_queued(listener: &TcpListener) -> Option<TcpStream> {
     Some(tokio::task::unconstrained(listener.accept()).now_or_never()?.ok()?.0)
 }
 
-async fn accept(listener: &TcpListener, admission: &Admission) -> TcpStream {
+pub(super) async fn accept(listener: &TcpListener, admission: &Admission) -> TcpStream {
     loop {
         match listener.accept().await {
             Ok((socket, _)) => return socket,

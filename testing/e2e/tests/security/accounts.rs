@@ -272,3 +272,35 @@ async fn a_command_that_a_frozen_node_carries_out_late_undoes_no_later_one() {
     let mallory = node.vault.token("--write s --subject mallory");
     node.ask("PUT /v1/stream/s").bearer_auth(mallory).expect(401).await;
 }
+
+#[tokio::test]
+async fn a_node_that_cannot_read_the_revocations_takes_only_the_commands_that_repair_them() {
+    let vault = Vault::new();
+    let [keys, store, sql] = ["auth-keys.json", "store", "meta.db"].map(|it| vault.path(it));
+    let flags = format!("--tenants --auth-keys {keys} --store file://{store} --sql sqlite:{sql}");
+    std::fs::create_dir(&store).unwrap();
+    let [operator, mallory] =
+        ["operator", "mallory"].map(|it| vault.token(&format!("--admin --subject {it}")));
+    let mut node = Node::start(&flags).await;
+    node.admin("POST /tenants/mallory/suspend").bearer_auth(&operator).expect(204).await;
+    node.terminate().await;
+    let mut places = vec![std::path::Path::new(&store).join("runs")];
+    while let Some(place) = places.pop() {
+        match place.read_dir() {
+            Ok(entries) => places.extend(entries.map(|entry| entry.unwrap().path())),
+            Err(_) => std::fs::remove_file(place).unwrap(),
+        }
+    }
+
+    let node = Node::spawn(&flags, "info");
+    let owner = || node.admin("GET /owner/_freshet/tenants").bearer_auth(&operator);
+    eventually(async || owner().send().await.is_ok_and(|it| it.status() == 200)).await;
+    for line in ["POST /purge", "GET /stats", "POST /unpin/0000000000000000"] {
+        node.admin(line).bearer_auth(&mallory).expect(503).await;
+    }
+    let admin = node.address(ADMIN);
+    vault.freshet(&format!(
+        "cluster accept-loss _freshet/tenants --admin http://{admin} --token {operator}"
+    ));
+    node.ready().await;
+}

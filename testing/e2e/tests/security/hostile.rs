@@ -1,5 +1,7 @@
 //! Clients that attack. After each, the node still serves and has stayed within `--memory`.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
@@ -11,7 +13,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::expect::Expect;
-use crate::node::{ADMIN, AUTH, CLIENTS, Node, PATIENCE, eventually};
+use crate::node::{ADMIN, AUTH, CLIENTS, Node, PATIENCE, PEERS, TLS, eventually};
 
 const MEMORY_MIB: usize = 160;
 /// More connections than that memory allows.
@@ -300,4 +302,38 @@ async fn no_spelling_of_a_name_leads_out_of_its_scope() {
     }
     let batch = r#"POST /v1/batch [{"read":{"stream":"u/1/../2"}}]"#;
     node.ask(batch).bearer_auth(&token).expect(400).await;
+}
+
+/// Connections that send `start`, and then nothing.
+async fn crowd(node: &Node, port: u16, count: usize, start: &[u8]) -> Vec<TcpStream> {
+    use_all_allowed_files();
+    let mut crowd = Vec::new();
+    for _ in 0..count {
+        let mut socket = TcpStream::connect(node.address(port)).await.unwrap();
+        let _ = socket.write_all(start).await;
+        crowd.push(socket);
+    }
+    crowd
+}
+
+#[tokio::test]
+async fn a_crowd_without_tokens_on_the_admin_port_fails_no_probe() {
+    /// That of the liveness probe in `deploy/kubernetes.yml`.
+    const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+    let node = Node::start(AUTH).await;
+    for start in ["", "GET /"] {
+        let _crowd = crowd(&node, ADMIN, 3000, start.as_bytes()).await;
+        let probe = node.new_client().timeout(PROBE_TIMEOUT).build().unwrap();
+        probe.get(node.url(ADMIN, "/health")).expect(200).await;
+    }
+}
+
+#[tokio::test]
+async fn a_silent_crowd_on_the_peer_port_keeps_no_newcomer_waiting() {
+    /// A handshake's timeout, for which each of the crowd could otherwise keep its place.
+    const LONGEST_WAIT: Duration = Duration::from_secs(2);
+    let node = Node::start(&format!("{AUTH} {TLS}")).await;
+    let _crowd = crowd(&node, PEERS, 6000, b"").await;
+    let mut newcomer = crowd(&node, PEERS, 1, b"this is not TLS").await.remove(0);
+    assert!(timeout(LONGEST_WAIT, newcomer.read_u8()).await.is_ok());
 }

@@ -16,6 +16,7 @@ mod rights;
 mod routes;
 mod salvage;
 mod secrets;
+mod subscription_shares;
 mod subscriptions;
 mod tls;
 mod tokens;

@@ -46,9 +46,7 @@ impl Node {
 
     /// Stops the node, which then writes a checkpoint, and starts another on its data.
     pub async fn restart(mut self, flags: &str) -> Self {
-        let pid = Pid::from_raw(self.child.id().unwrap().cast_signed()).unwrap();
-        kill_process(pid, Signal::TERM).unwrap();
-        assert!(self.exit().await.success());
+        self.terminate().await;
         Self::spawn_in(self.vault, self.host, flags, "info", &[]).ready().await
     }
 
@@ -81,6 +79,12 @@ impl Node {
         })
         .await;
         self
+    }
+
+    pub async fn terminate(&mut self) {
+        let pid = Pid::from_raw(self.child.id().unwrap().cast_signed()).unwrap();
+        kill_process(pid, Signal::TERM).unwrap();
+        assert!(self.exit().await.success());
     }
 
     pub async fn exit(&mut self) -> ExitStatus {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use axum::Json;
 use axum::routing::post;
-use freshet_harness::{Cluster, ClusterOptions};
+use freshet_harness::{Cluster, ClusterOptions, Direction, Link};
 use reqwest::{Client, Method, RequestBuilder, StatusCode};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -12,8 +12,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::expect::Expect;
-use crate::node::{ADMIN, Node, PATIENCE, eventually};
-use crate::vault::Vault;
+use crate::node::{ADMIN, AUTH, Node, PATIENCE, eventually};
+use crate::vault::{ALL_RIGHTS, Vault};
 
 const SUBSCRIPTION: &str = "stream/__ds/subscriptions/a%2Fbilling";
 const TENANT_RIGHTS: &str = "--read a/ --write a/ \
@@ -26,9 +26,12 @@ struct Api {
 
 impl Api {
     async fn start(vault: &Vault, nodes: usize) -> (Cluster, Self) {
-        let keys = format!("--auth-keys={}", vault.path("auth-keys.json"));
-        let node_flags = vec![keys, "--threads=2".into(), "--allow-loopback-webhooks".into()];
-        let options = ClusterOptions { nodes, node_flags, ..ClusterOptions::default() };
+        let node_flags = vec![format!("--auth-keys={}", vault.path("auth-keys.json"))];
+        Self::start_with(ClusterOptions { nodes, node_flags, ..ClusterOptions::default() }).await
+    }
+
+    async fn start_with(mut options: ClusterOptions) -> (Cluster, Self) {
+        options.node_flags.extend(["--threads=2".into(), "--allow-loopback-webhooks".into()]);
         let cluster = Cluster::start(options).await.unwrap();
         let urls = cluster.state().urls();
         (cluster, Self { http: Client::builder().no_proxy().build().unwrap(), urls })
@@ -179,4 +182,119 @@ async fn a_node_that_listens_only_on_loopback_sends_no_webhook_there_unless_it_i
     let url = format!("http://localhost:{ADMIN}/purge");
     let config = json!({"type": "webhook", "pattern": "a/*", "webhook": {"url": url}});
     node.ask(&format!("PUT /v1/{SUBSCRIPTION} {config}")).expect(400).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_put_starts_no_second_worker_and_a_deletion_hangs_up_on_the_first() {
+    let vault = Vault::new();
+    let (_cluster, api) = Api::start(&vault, 2).await;
+    let token = vault.token(TENANT_RIGHTS);
+    let (url, mut webhooks) = receive_webhooks().await;
+    let mut next_webhook = async || timeout(PATIENCE, webhooks.recv()).await.unwrap().unwrap();
+    let config = json!({
+        "type": "webhook", "pattern": "a/*", "webhook": {"url": url}, "lease_ttl_ms": 600_000,
+    });
+    api.send(0, Method::PUT, SUBSCRIPTION, &token).json(&config).expect(201).await;
+    api.send(0, Method::PUT, "stream/a/s", &token).json(&1).expect(201).await;
+    let (first, answer) = next_webhook().await;
+    let heartbeat = json!({"wake_id": first["wake_id"], "generation": first["generation"]});
+    for node in [0, 1, 0, 1] {
+        api.send(node, Method::PUT, SUBSCRIPTION, &token).json(&config).expect(200).await;
+        api.send(node, Method::POST, "stream/a/s", &token).json(&2).expect(204).await;
+    }
+    api.act(1, "callback", first["callback_token"].as_str().unwrap(), &heartbeat).expect(200).await;
+    answer.send((StatusCode::OK, Json(json!({"done": true})))).unwrap();
+
+    let (second, mut answer) = next_webhook().await;
+    assert!(second["generation"].as_u64() > first["generation"].as_u64());
+    api.send(1, Method::DELETE, SUBSCRIPTION, &token).expect(204).await;
+    timeout(PATIENCE, answer.closed()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_that_is_cut_off_loses_its_subscriptions_and_its_last_worker_is_fenced() {
+    let options = ClusterOptions { nodes: 4, cuttable: true, ..ClusterOptions::default() };
+    let (cluster, api) = Api::start_with(options).await;
+    let mut standby = None;
+    eventually(async || {
+        let status = api.http.get(cluster.state().nodes[0].admin_url.clone() + "/cluster");
+        let status: Value = status.expect(200).await.json().await.unwrap();
+        let idle = status["nodes"].as_array().unwrap().iter().find(|it| it["shards"] == 0);
+        standby = idle.and_then(|idle| api.urls.iter().position(|url| idle["url"] == **url));
+        status["balanced"] == true && standby.is_some()
+    })
+    .await;
+    let standby = standby.unwrap();
+    let writer = (standby + 1) % 4;
+    let (url, mut webhooks) = receive_webhooks().await;
+    let mut next_webhook = async || timeout(PATIENCE, webhooks.recv()).await.unwrap().unwrap();
+    let config = json!({
+        "type": "webhook", "pattern": "a/*", "webhook": {"url": url}, "lease_ttl_ms": 600_000,
+    });
+    api.send(standby, Method::PUT, SUBSCRIPTION, "").json(&config).expect(201).await;
+    api.send(writer, Method::PUT, "stream/a/s", "").json(&1).expect(201).await;
+    let (first, _unanswered) = next_webhook().await;
+
+    cluster.cut(standby, Link::Peers, Direction::Both).unwrap();
+    let (second, _unanswered) = next_webhook().await;
+    for (wake, status) in [(first, 409), (second, 200)] {
+        let token = wake["callback_token"].as_str().unwrap();
+        api.act(writer, "callback", token, &wake).expect(status).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_pauses_its_subjects_subscription_until_a_valid_token_confirms_it() {
+    let node = Node::start(&format!("{AUTH} --tenants --allow-loopback-webhooks")).await;
+    let operator = node.vault.token(ALL_RIGHTS);
+    let mallory = || node.vault.token(&format!("{TENANT_RIGHTS} --subject mallory"));
+    let (url, mut webhooks) = receive_webhooks().await;
+    let config = json!({"type": "webhook", "pattern": "a/*", "webhook": {"url": url}});
+    let put = format!("PUT /v1/{SUBSCRIPTION} {config}");
+    node.ask(&put).bearer_auth(mallory()).expect(201).await;
+    node.ask("PUT /v1/stream/a/old 1").bearer_auth(&operator).expect(201).await;
+    let (wake, answer) = timeout(PATIENCE, webhooks.recv()).await.unwrap().unwrap();
+
+    node.admin("POST /tenants/mallory/revoke").bearer_auth(&operator).expect(204).await;
+    let callback = node.ask(&format!("POST /v1/{SUBSCRIPTION}/callback {wake}"));
+    callback.bearer_auth(wake["callback_token"].as_str().unwrap()).expect(401).await;
+    answer.send((StatusCode::OK, Json(json!({"done": true})))).unwrap();
+    // A subscription of somebody else shows when a wake would have been sent.
+    let (url, mut others) = receive_webhooks().await;
+    let other = json!({"type": "webhook", "pattern": "a/*", "webhook": {"url": url}});
+    node.ask(&format!("PUT /v1/{SUBSCRIPTION}2 {other}")).bearer_auth(&operator).expect(201).await;
+    node.ask("PUT /v1/stream/a/new 1").bearer_auth(&operator).expect(201).await;
+    timeout(PATIENCE, others.recv()).await.unwrap();
+    let shown = node.ask(&format!("GET /v1/{SUBSCRIPTION}")).bearer_auth(&operator).expect(200);
+    assert_eq!(shown.await.json::<Value>().await.unwrap()["status"], "failed");
+    assert!(webhooks.is_empty());
+
+    node.ask(&put).bearer_auth(mallory()).expect(200).await;
+    let (wake, _) = timeout(PATIENCE, webhooks.recv()).await.unwrap().unwrap();
+    assert_eq!(wake["streams"][0]["path"], "a/new");
+}
+
+#[tokio::test]
+async fn a_token_that_is_refused_a_subscription_cannot_read_its_stream_in_any_way() {
+    let node = Node::start(AUTH).await;
+    let operator = node.vault.token(ALL_RIGHTS);
+    let config = json!({"type": "pull-wake", "pattern": "a/*", "wake_stream": "wakes"});
+    node.ask(&format!("PUT /v1/{SUBSCRIPTION} {config}")).bearer_auth(&operator).expect(201).await;
+    let state = "_freshet/subscriptions/a/billing";
+    let intern = node.vault.token("--read _freshet/ --write own/");
+    for (token, statuses) in [(&intern, 403..404), (&operator, 200..300)] {
+        for request in [
+            node.ask(&format!("GET /v1/{SUBSCRIPTION}")),
+            node.ask(&format!("GET /v1/stream/{state}")),
+            node.ask(&format!("POST /v1/batch {}", json!([{"read": {"stream": state}}]))),
+            node.ask(&format!("POST /v1/tail {}", json!([{"stream": state}]))),
+            node.ask(r#"POST /v1/feed {"prefix": "_freshet/", "records": true}"#),
+            node.ask("PUT /v1/stream/own/f")
+                .header("stream-forked-from", format!("/v1/stream/{state}")),
+        ] {
+            let answer = request.bearer_auth(token).send().await.unwrap();
+            assert!(statuses.contains(&answer.status().as_u16()), "{answer:?}");
+        }
+    }
+    node.ask("GET /v1/streams?prefix=_freshet/").bearer_auth(&intern).expect(200).await;
 }

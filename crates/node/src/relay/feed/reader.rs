@@ -141,6 +141,16 @@ impl Feed {
         }
     }
 
+    /// Gives up the pages that are being fetched ahead, and their memory. Call this before leaving the
+    /// feed unread for long. The next call of [`Self::next`] fetches them again.
+    pub fn pause(&mut self) {
+        for owner in Vec::from_iter(self.polls.keys().copied()) {
+            let cursors = self.abandon(owner);
+            self.idle.extend(cursors);
+        }
+        while self.outcomes.try_recv().is_ok() {}
+    }
+
     /// The position after all pages so far.
     pub fn position(&self) -> String {
         let signer =

@@ -1,0 +1,116 @@
+//! The changes of a feed's page that are not yet in a subscription's saved state.
+//!
+//! They may wait for a worker that never comes back. So they are charged to the pool for responses,
+//! which may evict them. The dispatcher then reads them again, from its saved position.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+
+use freshet_admission::{Holder, MemoryPermit, Registration, Tenant, cost};
+use freshet_core::feed::StreamChange;
+use freshet_host::{Host, Instant};
+use freshet_node::Node;
+use parking_lot::Mutex;
+
+use super::config::SubscriptionConfig;
+use super::state::{SubscriptionState, TailObservation};
+
+/// The CPU time after which matching gives other tasks their turn.
+const COST_PER_TURN: u32 = cost::LISTING;
+
+pub struct ChangeBacklog {
+    host: Host,
+    tenant: Tenant,
+    /// `None` once it has been evicted.
+    held: Mutex<Option<HeldChanges>>,
+    _registration: Registration,
+}
+
+struct HeldChanges {
+    /// Those that have yet to be compared with the pattern.
+    unmatched: VecDeque<TailObservation>,
+    matching: VecDeque<TailObservation>,
+    memory: MemoryPermit,
+    advanced_at: Instant,
+}
+
+/// How much of a backlog has found room in the state.
+#[derive(Clone, Copy)]
+pub struct ObservedChanges {
+    pub count: usize,
+    pub is_all: bool,
+}
+
+impl ChangeBacklog {
+    pub fn new(node: &Node, tenant: Tenant, changes: &[StreamChange]) -> Arc<Self> {
+        let unmatched = VecDeque::from_iter(changes.iter().map(|change| TailObservation {
+            name: change.name.clone(),
+            stream: (!change.deleted).then_some(change.id),
+            first: change.first(),
+            tail: if change.deleted { Default::default() } else { change.next },
+        }));
+        let bytes =
+            |it: &TailObservation| 2 * size_of::<TailObservation>() + it.name.as_str().len();
+        let pool = &node.admission().responses;
+        let memory = pool.charge(tenant, unmatched.iter().map(bytes).sum());
+        let host = node.host().clone();
+        let held =
+            HeldChanges { unmatched, matching: VecDeque::new(), memory, advanced_at: host.now() };
+        Arc::new_cyclic(|this: &Weak<Self>| {
+            let _registration = pool.register(this.clone());
+            Self { host, tenant, held: Mutex::new(Some(held)), _registration }
+        })
+    }
+
+    /// Compares some more changes with the pattern, and returns the CPU time that it took. Returns `None`
+    /// if none were left.
+    pub fn match_some(&self, config: &SubscriptionConfig) -> Option<u32> {
+        let mut held = self.held.lock();
+        let held = held.as_mut().filter(|it| !it.unmatched.is_empty())?;
+        let mut spent = 0;
+        while spent < COST_PER_TURN
+            && let Some(seen) = held.unmatched.pop_front()
+        {
+            spent += cost::FEED_CHANGE + config.cost_of_matching([&seen.name]);
+            if config.matches(&seen.name) {
+                held.matching.push_back(seen);
+            }
+        }
+        Some(spent)
+    }
+
+    /// Whether no change was one of a matching stream. An evicted backlog may have had one.
+    pub fn is_empty(&self) -> bool {
+        self.held.lock().as_ref().is_some_and(|it| it.matching.is_empty())
+    }
+
+    /// Puts the first changes into the state, as far as it has room. Returns `None` after an eviction.
+    pub fn observe(&self, state: &mut SubscriptionState) -> Option<ObservedChanges> {
+        let held = self.held.lock();
+        let matching = &held.as_ref()?.matching;
+        let count = matching.iter().take_while(|seen| state.observe(seen)).count();
+        Some(ObservedChanges { count, is_all: count == matching.len() })
+    }
+
+    /// Drops the changes that have been saved.
+    pub fn advance(&self, count: usize) {
+        if let Some(held) = self.held.lock().as_mut().filter(|_| count > 0) {
+            held.matching.drain(..count);
+            held.advanced_at = self.host.now();
+        }
+    }
+}
+
+impl Holder for ChangeBacklog {
+    fn usage(&self) -> (Tenant, usize) {
+        (self.tenant, self.held.lock().as_ref().map_or(0, |it| it.memory.bytes()))
+    }
+
+    fn idle_since(&self) -> Option<Instant> {
+        self.held.lock().as_ref().map(|it| it.advanced_at)
+    }
+
+    fn evict(&self) {
+        *self.held.lock() = None;
+    }
+}

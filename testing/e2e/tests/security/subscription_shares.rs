@@ -1,0 +1,99 @@
+//! One tenant's subscriptions take neither all places, nor the memory or the processors of the others.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use reqwest::RequestBuilder;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use crate::expect::Expect;
+use crate::node::{AUTH, Node, eventually, status_of};
+
+fn token_of(node: &Node, subject: &str) -> String {
+    let scopes = [format!("{subject}/"), format!("_freshet/subscriptions/{subject}/")];
+    let rights = scopes.map(|scope| format!("--read {scope} --write {scope}")).join(" ");
+    node.vault.token(&format!("{rights} --subject {subject}"))
+}
+
+fn subscribe(node: &Node, subject: &str, id: usize, pattern: &str) -> RequestBuilder {
+    let config = json!({
+        "type": "pull-wake",
+        "pattern": format!("{subject}/s/{pattern}"),
+        "wake_stream": format!("{subject}/wakes"),
+    });
+    node.ask(&format!("PUT /v1/stream/__ds/subscriptions/{subject}%2F{id} {config}"))
+}
+
+fn create_all(node: &Node, names: impl Iterator<Item = String>) -> RequestBuilder {
+    let items = Value::from_iter(names.map(|it| json!({"create": {"stream": it, "records": [1]}})));
+    node.ask(&format!("POST /v1/batch {items}"))
+}
+
+#[tokio::test]
+async fn a_tenant_that_races_for_every_place_leaves_some_to_the_others() {
+    let node = Node::start(&format!("{AUTH} --memory 8GiB")).await;
+    let mallory = token_of(&node, "mallory");
+    let mut created = 0;
+    for ids in [0..90, 90..180, 180..250, 250..290] {
+        let put = |id| status_of(subscribe(&node, "mallory", id, "*").bearer_auth(&mallory));
+        created += join_all(ids.map(put)).await.into_iter().filter(|&it| it == 201).count();
+    }
+    // Those that raced may have refused each other.
+    while status_of(subscribe(&node, "mallory", 1000 + created, "*").bearer_auth(&mallory)).await
+        == 201
+    {
+        created += 1;
+    }
+    assert_eq!(created, 192);
+    subscribe(&node, "victim", 0, "*").bearer_auth(token_of(&node, "victim")).expect(201).await;
+}
+
+#[tokio::test]
+async fn subscriptions_whose_workers_are_away_keep_nobody_from_reading() {
+    let node = Node::start(&format!("{AUTH} --memory 1GiB")).await;
+    let victim = token_of(&node, "victim");
+    let create = format!("PUT /v1/stream/victim/s {}", json!("x".repeat(2048)));
+    node.ask(&create).bearer_auth(&victim).expect(201).await;
+    for subject in (0..10).map(|number| format!("tenant{number}")) {
+        let token = token_of(&node, &subject);
+        let wakes = format!("/v1/stream/{subject}/wakes");
+        node.ask(&format!("PUT {wakes} []")).bearer_auth(&token).expect(201).await;
+        subscribe(&node, &subject, 0, "*").bearer_auth(&token).expect(201).await;
+        // With more streams than a subscription has room for, it stops reading its feed.
+        let names = (0..300).map(|number| format!("{subject}/s/{number}"));
+        create_all(&node, names).bearer_auth(&token).expect(200).await;
+        eventually(async || {
+            let read = node.ask(&format!("GET {wakes}")).bearer_auth(&token).expect(200).await;
+            read.text().await.unwrap() != "[]"
+        })
+        .await;
+        let large = node.ask(&format!("PUT /v1/stream/{subject}/s/large")).body(vec![0; 8 << 20]);
+        large.bearer_auth(&token).expect(201).await;
+        node.ask("GET /v1/stream/victim/s").bearer_auth(&victim).expect(200).await;
+    }
+}
+
+#[tokio::test]
+async fn patterns_that_are_costly_to_match_delay_no_other_tenants_appends() {
+    /// A hundred times what an append takes on an idle node.
+    const LONGEST_WAIT: Duration = Duration::from_secs(5);
+    let node = Node::start(&format!("{AUTH} --memory 2GiB")).await;
+    let [victim, mallory] = ["victim", "mallory"].map(|subject| token_of(&node, subject));
+    node.ask("PUT /v1/stream/victim/s []").bearer_auth(&victim).expect(201).await;
+    let pattern = format!("**/{}y", "x/".repeat(120));
+    for first in [0, 60, 120] {
+        let put = |id| subscribe(&node, "mallory", id, &pattern).bearer_auth(&mallory).expect(201);
+        join_all((first..first + 60).map(put)).await;
+    }
+    let names = (0..10_000).map(|number| format!("mallory/s/{}{number}", "x/".repeat(245)));
+    let creating = create_all(&node, names).bearer_auth(&mallory).send();
+    let appending = async {
+        for _ in 0..60 {
+            let append = node.ask("POST /v1/stream/victim/s 1").bearer_auth(&victim).expect(204);
+            timeout(LONGEST_WAIT, append).await.unwrap();
+        }
+    };
+    let (created, ()) = tokio::join!(creating, appending);
+    assert_eq!(created.unwrap().status(), 200);
+}
