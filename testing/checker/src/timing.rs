@@ -71,12 +71,13 @@ fn longest<'a>(
 }
 
 fn deliveries<'a>(operations: &[&'a Operation]) -> Vec<Wait<'a>> {
+    // A retry can store a mark again in a later stream of the name, so its number is part of the key.
     let (mut by_mark, mut by_end) = (HashMap::new(), BTreeMap::new());
     for &op in operations {
         if let Reply::Appended { records: Some(records), duplicate: false, .. } = &op.reply
             && let Some(&mark) = op.marks_sent().last()
         {
-            by_mark.insert(mark, op);
+            by_mark.insert((mark, records.end), op);
             by_end.insert(records.end, op);
         }
     }
@@ -88,7 +89,7 @@ fn deliveries<'a>(operations: &[&'a Operation]) -> Vec<Wait<'a>> {
         let wait = |ack: &&'a Operation| (ack.end.max(op.start)..op.end, [*ack, op]);
         if let Reply::Records { start, marks, .. } = &op.reply {
             reached.insert(reader, start + marks.len() as u64);
-            let acks = marks.iter().filter_map(|mark| by_mark.get(mark));
+            let acks = marks.iter().copied().zip(start + 1..).filter_map(|last| by_mark.get(&last));
             waits.extend(acks.min_by_key(|ack| ack.end).map(wait));
         } else if let Some(reached) = reached.get(&reader).copied().or(from)
             && is_one_stream

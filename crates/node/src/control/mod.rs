@@ -119,7 +119,11 @@ impl Controller {
     /// Whether every node is fit, and no shard is waiting to be placed, moved or split.
     pub fn is_balanced(&self) -> bool {
         let map = self.context.map();
-        let writers = self.context.config.writers(writers::count(&map));
-        balancer::is_balanced(&map, &self.heartbeats(), writers)
+        let heartbeats = self.heartbeats();
+        // Only the coordinator knows whether a node whose shards are all pinned counts as a writer.
+        let unpinned = writers::count(&map);
+        (unpinned..=map.owners().len().max(unpinned)).any(|writers| {
+            balancer::is_balanced(&map, &heartbeats, self.context.config.writers(writers))
+        })
     }
 }

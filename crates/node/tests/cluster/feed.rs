@@ -173,6 +173,24 @@ async fn a_feed_that_outstays_the_tombstones_is_warned_and_still_gets_the_rest()
     assert!(!catch_up(node, in_time.position).await.has_forgotten_deletions);
 }
 
+/// The group's saved position is still the start, from which no deletion counts as forgotten.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 69")]
+async fn a_group_that_has_saved_nothing_yet_hears_of_a_deletion_or_is_warned() {
+    let mut rig = Rig::new();
+    rig.config.reclaim_within = Duration::from_secs(2);
+    rig.config.feed_retention = Duration::from_secs(5);
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    let unsaved = catch_up(node, commit(node, "first", None).await.position.unwrap()).await;
+    assert_eq!(unsaved.summary(), summary([(0, "")]));
+    node.call(name(0), Op::Delete).await.unwrap();
+    rig.host.sleep(Duration::from_secs(100)).await;
+
+    let got = catch_up(node, commit(node, "second", None).await.position.unwrap()).await;
+    assert!(got.has_forgotten_deletions || got.summary() == summary([(0, "deleted")]), "bug 69");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_rebuild_makes_no_feed_miss_a_deletion() {
     let mut rig = Rig::new();

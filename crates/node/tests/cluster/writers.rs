@@ -4,6 +4,7 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use freshet_core::Bodies;
+use freshet_core::cluster::Command;
 use freshet_core::stream::{Append, Op};
 use freshet_host::Event;
 use freshet_node::Node;
@@ -115,4 +116,23 @@ async fn a_rebuilt_cluster_starts_with_about_the_writers_that_it_had() {
     let _others = rig.start(19).await;
     rig.host.sleep(Duration::from_secs(60)).await;
     assert!((8..=12).contains(&count_writers(&first)), "{}", count_writers(&first));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_is_balanced_although_one_writer_has_only_pinned_shards() {
+    let mut rig = rig();
+    let mut nodes = rig.start(3).await;
+    rig.config.zone = "another".to_owned();
+    nodes.extend(rig.start(1).await);
+    join_all((0..STREAMS).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
+    load(&rig, &nodes[0], 400, 15).await;
+    rig.until("balance", async || nodes[0].is_balanced()).await;
+    assert_eq!(count_writers(&nodes[0]), 4);
+
+    let node = nodes[3].epoch();
+    for shard in nodes[0].map().shards_of(node.unwrap()) {
+        nodes[0].propose(Command::Pin { shard: shard.id(), node }).await.unwrap();
+    }
+    rig.host.sleep(Duration::from_secs(20)).await;
+    assert!(nodes.iter().all(Node::is_balanced));
 }

@@ -27,6 +27,14 @@ fn a_tailing_reader_has_a_record_within_two_seconds() {
 }
 
 #[test]
+fn a_record_is_not_owed_since_its_acknowledgement_in_an_earlier_stream_of_the_name() {
+    let acked = || Script::created().then(append(&[7]), ack(0..1));
+    assert_eq!(broken(&acked().during(15..3 * SECOND, TAIL, records(5, &[7])), ALWAYS), []);
+    let again = acked().then(append(&[7]), ack(5..6));
+    assert_eq!(broken(&again.during(15..3 * SECOND, TAIL, records(5, &[7])), ALWAYS), [P3]);
+}
+
+#[test]
 fn appends_are_refused_for_at_most_ten_seconds() {
     let refused = |seconds: u64| {
         (1..=seconds).fold(Script::created(), |script, second| {

@@ -121,7 +121,8 @@ impl Workload {
             if should_leave(&feed) {
                 return Some(has_caught_up);
             }
-            sleep(dawdle).await;
+            // The last catch-up has a time limit, which is the cluster's to keep.
+            sleep(if self.over.load(Relaxed) { Duration::ZERO } else { dawdle }).await;
             let (page, rest) = ask(&server, async move { (feed.next().await, feed) }).await?;
             feed = rest;
             let mut transcript = self.clients.transcript.lock();
