@@ -143,6 +143,10 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ### Links and memory
 
+- [Bug 28: a link closed when it was full](bug-28-full-links.md)
+- [Bug 29: listings of forks were charged to no pool](bug-29-listings-of-forks.md)
+- [Bug 60: a vanished relay kept a small owner from serving reads](bug-60-vanished-relay.md)
+- [Bug 75: the heads of much-forked streams were charged to no pool](bug-75-much-forked-heads.md)
 
 ### Tokens and subscriptions
 

@@ -186,6 +186,11 @@ impl NodeConfig {
         self.share(memory::HEADS)
     }
 
+    /// The part of [`Self::head_bytes`] that much-forked streams may take. A small node adds to it.
+    pub(crate) fn fork_ref_bytes(&self) -> usize {
+        (self.head_bytes() / 2).max(memory::FORK_REF_FLOOR_BYTES).min(self.memory_bytes / 3)
+    }
+
     pub(crate) fn log_bytes(&self) -> usize {
         self.share(memory::WAL).min(1 << 30)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_core::codec;
 use freshet_host::{Backoff, Connection, Network, Newcomers, ThreadPool};
@@ -18,7 +18,7 @@ use crate::peer::packets::read_packets;
 use crate::peer::send_buffer::SendBuffer;
 use crate::peer::wire::{PeerRequest, PeerResponse};
 use crate::peer::{Caller, probe};
-use crate::timing::relay::{LINK_IDLE_TIMEOUT, PEER_HANDSHAKE_TIMEOUT};
+use crate::timing::relay::{LINK_IDLE_TIMEOUT, LINK_STALL_TIMEOUT, PEER_HANDSHAKE_TIMEOUT};
 
 /// Those of peers, and those that are still in their handshake.
 const MAX_CONNECTIONS: usize = 4096 + Newcomers::MAX;
@@ -136,16 +136,21 @@ async fn serve_requests(
         let cuts = owner.wal.steady_schedule().map(|schedule| schedule.to_forecast(host.now()));
         codec::encode(&PeerResponse::Wal { durable: owner.wal.durable(), cuts }, packet);
     };
-    let heard = AtomicBool::new(true);
-    let idle_timeout = async {
-        while heard.swap(false, Relaxed) {
-            host.sleep(LINK_IDLE_TIMEOUT).await;
+    let reads = AtomicU64::new(0);
+    let on_bytes = || _ = reads.fetch_add(1, Relaxed);
+    let until_silent_for = async |interval| loop {
+        let before = reads.load(Relaxed);
+        host.sleep(interval).await;
+        if reads.load(Relaxed) == before {
+            return;
         }
     };
+    // What waits for a relay that has vanished holds memory that other calls need.
+    let give_up = || until_silent_for(LINK_STALL_TIMEOUT);
     tokio::select! {
         biased;
-        read = read_packets(reader, || heard.store(true, Relaxed), on_packet) => read,
-        written = link.send_buffer.drain(host, writer, gather, trailer) => written,
-        () = idle_timeout => Err(io::ErrorKind::TimedOut.into()),
+        read = read_packets(reader, on_bytes, on_packet, || link.send_buffer.until_not_full()) => read,
+        written = link.send_buffer.drain(host, writer, gather, trailer, give_up) => written,
+        () = until_silent_for(LINK_IDLE_TIMEOUT) => Err(io::ErrorKind::TimedOut.into()),
     }
 }

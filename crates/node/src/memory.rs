@@ -7,6 +7,9 @@ pub const FIXED_BYTES: usize = 128 << 20;
 /// The memory added to each of the clients' pools and to the token cache, so that a small node can
 /// serve a few large requests, and many small clients.
 pub const CLIENT_FLOOR_BYTES: usize = 12 << 20;
+/// The least memory for fork references, most of which a small node takes from [`FIXED_BYTES`]. One stream's
+/// can take 6.7 MB, so a tenant can use four such streams at once, and leave room for another tenant's.
+pub const FORK_REF_FLOOR_BYTES: usize = 40 << 20;
 
 /// Declares the shares, in percent, and checks that they add up.
 macro_rules! shares {
@@ -25,7 +28,7 @@ shares! {
     RESPONSES = 5,
     /// Requests that wait for their answers, with their calls in the relay.
     REQUESTS = 7,
-    /// Calls at the owner that wait for their stream, and reads' answers until a link has sent them.
+    /// Calls at the owner that wait for their stream, and large answers until a link has sent them.
     WAITING_CALLS = 7,
     /// Records that wait for slow tails.
     UPDATE_BUFFERS = 2,
@@ -35,7 +38,7 @@ shares! {
     WAL = 12,
     /// The tables and stream objects of the checkpoints that are being written.
     CHECKPOINT = 5,
-    /// The heads of warm streams.
+    /// The heads of warm streams, with their fork references.
     HEADS = 10,
     /// The cache of runs' filters and indexes.
     INDEX_CACHE = 3,

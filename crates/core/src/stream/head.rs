@@ -323,6 +323,11 @@ impl StreamHead {
         fork_refs.map(|(&fork, fork_ref)| (fork, fork_ref))
     }
 
+    /// About the memory that the fork references take.
+    pub fn fork_ref_bytes(&self) -> usize {
+        self.fork_refs().map(|(_, fork_ref)| fork_ref.bytes()).sum()
+    }
+
     /// Splits the head into a head without fork references, and deltas of up to `per_page`
     /// references each, so that no stored row is huge. [Absorbing](Self::absorb) them restores the
     /// head. Returns `None` if the references fit in one page.

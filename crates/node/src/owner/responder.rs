@@ -1,6 +1,10 @@
 //! The way back from an owner to the relay that made a call.
 
-use freshet_admission::MemoryPermit;
+use std::sync::Arc;
+
+use freshet_admission::{MemoryPermit, MemoryPool};
+use freshet_core::Span;
+use freshet_core::stream::fork::ForkReply;
 use freshet_core::stream::{Answer, Outcome, Refusal, Shortage};
 use freshet_host::{Event, Host};
 
@@ -16,26 +20,41 @@ pub(crate) struct Responder {
     /// Whether the call is a tail's. Its records go ahead of other reads', in chunks that suit the
     /// link.
     pub is_tail: bool,
-    /// The memory that the call holds while it waits, or that its answer holds if it has records.
+    /// The memory that the call holds while it waits, or that its answer holds if that is a large one.
     pub memory: Option<MemoryPermit>,
 }
 
 impl Responder {
-    /// Sends the answer. If the link is congested, a tenant that holds much memory gets a refusal
-    /// in place of its records.
-    pub fn send(self, outcome: Outcome) {
-        let is_bulky = matches!(&outcome, Ok(Answer::Read(chunk)) if !chunk.spans.is_empty());
-        let is_heavy_user = |memory: &MemoryPermit| memory.pool().is_heavy_user(memory.tenant());
-        if is_bulky && self.caller.is_congested() && self.memory.as_ref().is_none_or(is_heavy_user)
-        {
-            let refusal = Refusal::Overloaded(Shortage::Memory);
-            return self.caller.send(PeerResponse::Answer(self.key, Err(refusal)));
+    /// Reserves memory for `answer` if it is of a kind that can be large, and returns whether it may be
+    /// sent. This must come before the answer waits for anything, and before its call has any effect.
+    pub fn reserve_for(&mut self, answer: &Answer, pool: &Arc<MemoryPool>) -> bool {
+        let bytes = bulk_bytes(answer);
+        if bytes == 0 {
+            return true;
         }
-        let answer = PeerResponse::Answer(self.key, outcome);
-        if is_bulky && !self.is_tail {
-            self.caller.send_bulk(answer, self.memory)
-        } else {
-            self.caller.send(answer)
+        // The call's own memory is returned first, or a pool that is full of waiting calls would refuse
+        // each of them when it is done.
+        self.memory = None;
+        self.memory = self.class.try_take(pool, bytes).filter(|it| self.caller.has_room_for(it));
+        self.memory.is_some()
+    }
+
+    /// Sends the answer. If the link has become congested, a tenant that holds much memory gets a
+    /// refusal in place of its records.
+    pub fn send(self, outcome: Outcome) {
+        let Self { caller, key, is_tail, memory, .. } = self;
+        if !outcome.as_ref().is_ok_and(|answer| bulk_bytes(answer) > 0) {
+            return caller.send(PeerResponse::Answer(key, outcome));
+        }
+        let memory = memory.expect("a large answer is sent only with its memory reserved");
+        if matches!(outcome, Ok(Answer::Read(_))) && !caller.has_room_for(&memory) {
+            let refusal = Refusal::Overloaded(Shortage::Memory);
+            return caller.send(PeerResponse::Answer(key, Err(refusal)));
+        }
+        let answer = PeerResponse::Answer(key, outcome);
+        let unsent = if is_tail { caller.try_send(answer, memory.bytes()) } else { Some(answer) };
+        if let Some(answer) = unsent {
+            caller.send_bulk(answer, memory);
         }
     }
 
@@ -47,5 +66,23 @@ impl Responder {
 
     pub fn send_not_owner(self) {
         self.caller.send(PeerResponse::NotOwner(self.key));
+    }
+}
+
+/// The memory of the part of an answer that can be large. The rest is at most about a kilobyte.
+fn bulk_bytes(answer: &Answer) -> usize {
+    match answer {
+        Answer::Read(chunk) => chunk.spans.iter().map(|it| size_of::<Span>() + it.bytes()).sum(),
+        Answer::Fork(reply) => match &**reply {
+            ForkReply::Relatives(page) => page.fork_refs.iter().map(|(_, it)| it.bytes()).sum(),
+            ForkReply::Vacant(_)
+            | ForkReply::Taken(..)
+            | ForkReply::RefAdded { .. }
+            | ForkReply::Alive
+            | ForkReply::Aborted
+            | ForkReply::RefDropped
+            | ForkReply::Inherited { .. } => 0,
+        },
+        Answer::Created(_) | Answer::Found(_) | Answer::Appended(_) | Answer::Deleted => 0,
     }
 }

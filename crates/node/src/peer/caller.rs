@@ -29,9 +29,20 @@ impl Caller {
         }
     }
 
+    /// Sends a response of about `bytes` in order, unless that would congest the link. Returns the
+    /// response if it was not sent.
+    pub fn try_send(&self, response: PeerResponse, bytes: usize) -> Option<PeerResponse> {
+        match self {
+            Self::Remote(buffer) if buffer.try_send_gathered(&response, bytes) => {}
+            Self::Remote(_) => return Some(response),
+            Self::Local(_) | Self::Nobody => self.send(response),
+        }
+        None
+    }
+
     /// Sends a response that may be large, and that later ones may overtake. `memory` is held until
     /// it has been sent.
-    pub fn send_bulk(&self, response: PeerResponse, memory: Option<MemoryPermit>) {
+    pub fn send_bulk(&self, response: PeerResponse, memory: MemoryPermit) {
         match self {
             Self::Remote(buffer) => buffer.send_bulk(&response, memory),
             Self::Local(_) | Self::Nobody => self.send(response),
@@ -54,8 +65,11 @@ impl Caller {
         }
     }
 
-    pub fn is_congested(&self) -> bool {
-        matches!(self, Self::Remote(buffer) if buffer.is_congested())
+    /// Whether the link has room for a large answer that holds `memory`. A congested link has room only
+    /// for the tenants that hold little.
+    pub fn has_room_for(&self, memory: &MemoryPermit) -> bool {
+        let is_congested = matches!(self, Self::Remote(buffer) if buffer.is_congested());
+        !is_congested || !memory.pool().is_heavy_user(memory.tenant())
     }
 
     /// Whether the link has closed.

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 /// The most that a packet and an unfinished bulk message may take together.
-pub(super) const MAX_PACKET_BYTES: usize = 192 << 20;
+const MAX_PACKET_BYTES: usize = 192 << 20;
 /// A buffer that has grown past this is not kept, because a node may have a thousand links.
 pub(super) const MAX_KEPT_BUFFER_BYTES: usize = 256 << 10;
 const MIN_READ_BYTES: usize = 16 << 10;
@@ -37,11 +37,12 @@ pub(super) fn encode_packet(
 }
 
 /// Reads until the connection ends. `on_bytes` is called whenever bytes arrive, and `on_packet` with
-/// the messages of each packet.
-pub(crate) async fn read_packets<T: DeserializeOwned>(
+/// the messages of each packet. Nothing more is read until the future from `until_ready` has ended.
+pub(crate) async fn read_packets<T: DeserializeOwned, R: Future<Output = ()>>(
     mut reader: impl AsyncRead + Unpin,
     on_bytes: impl Fn(),
     mut on_packet: impl FnMut(&mut dyn Iterator<Item = T>),
+    until_ready: impl Fn() -> R,
 ) -> io::Result<()> {
     let malformed = || io::Error::new(io::ErrorKind::InvalidData, "a packet is malformed");
     let mut buffer = BytesMut::new();
@@ -81,5 +82,6 @@ pub(crate) async fn read_packets<T: DeserializeOwned>(
             unyielded_bytes = 0;
             yield_now().await;
         }
+        until_ready().await;
     }
 }

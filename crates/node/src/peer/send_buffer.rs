@@ -4,6 +4,14 @@
 //! A packet costs a system call and a wake-up at each end, which is more than the calls in it cost.
 //! So a message that is not urgent is *gathered*: it waits for others, as in Nagle's algorithm, for
 //! as long as its end of the link knows that waiting is harmless.
+//!
+//! A link is never closed for being full, since that would put all of its calls in doubt. Each kind of
+//! message is held back at its source instead:
+//!
+//! - A relay holds its calls while the buffer [is congested](SendBuffer::is_congested).
+//! - A large answer keeps the memory that was reserved for it [until it is written](SendBuffer::send_bulk).
+//! - An update is sent only [if it fits](SendBuffer::try_send_gathered).
+//! - Small answers cannot be refused, so the owner reads no requests [while they pile up](SendBuffer::until_not_full).
 
 use std::collections::VecDeque;
 use std::io;
@@ -18,7 +26,7 @@ use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
-use super::packets::{MAX_KEPT_BUFFER_BYTES, MAX_PACKET_BYTES, encode_packet};
+use super::packets::{MAX_KEPT_BUFFER_BYTES, encode_packet};
 use crate::timing::relay::{LINK_QUANTUM, PACKET_COALESCING_DELAY, PROMPT_WRITE};
 
 /// A backlog is cut into packets of about this size. A peer acts only on whole packets, so it would
@@ -38,23 +46,20 @@ const QUANTA_PER_READ: usize = 4;
 const MIN_MEASURED_BYTES: usize = 2 << 10;
 /// With this much unsent, the link is congested, and whatever can be refused or held is.
 const CONGESTED_BYTES: usize = 32 << 20;
-/// With this much unsent, the peer is taken not to be reading, and the link is closed.
-const OVERFLOW_BYTES: usize = 96 << 20;
-/// An owner's send buffers share a memory pool, in which each link counts as a tenant. A link that
-/// the pool no longer admits at these priorities is congested, or is closed, before it reaches the
-/// two sizes above. So memory stays bounded however many peers stall at once.
+/// With this much unsent apart from bulk messages, the link is full, and the owner stops reading it.
+const FULL_BYTES: usize = 96 << 20;
+/// An owner's send buffers share a memory pool, in which each link counts as a tenant. Its thresholds
+/// at these priorities lower the two sizes above, so memory stays bounded however many peers are slow.
 const CONGESTED_PRIORITY: Priority = Priority::fraction(2, 3);
-const OVERFLOW_PRIORITY: Priority = Priority::fraction(7, 8);
-/// A link is never closed for less than this, which is enough for the largest append's update.
-const MIN_OVERFLOW_BYTES: usize = 10 << 20;
-
-const _: () = assert!(2 * OVERFLOW_BYTES <= MAX_PACKET_BYTES);
+const FULL_PRIORITY: Priority = Priority::fraction(7, 8);
 
 #[derive(Default)]
 pub(crate) struct SendBuffer {
     state: Mutex<SendBufferState>,
     /// Notified when the buffer stops being empty, becomes urgent, or is closed.
     changed: Notify,
+    /// Notified when a packet has been written.
+    written: Notify,
 }
 
 #[derive(Default)]
@@ -64,14 +69,16 @@ struct SendBufferState {
     full_bytes: usize,
     /// The messages of the packet that is being filled.
     unsent: Vec<u8>,
+    /// The size of the messages in the packet that is being written.
+    writing_bytes: usize,
     /// What is left of each bulk message, with the memory that it holds.
-    bulk: VecDeque<(Bytes, Option<MemoryPermit>)>,
+    bulk: VecDeque<(Bytes, MemoryPermit)>,
     bulk_bytes: usize,
     /// Whether `unsent` has a message that must not wait for others.
     has_urgent_message: bool,
     /// The bytes that the link carries in a [`LINK_QUANTUM`], going by the last packet that was measured.
     quantum_bytes: Option<usize>,
-    /// `None` at a relay's end, where calls already count against memory until they are answered.
+    /// The memory of all but the bulk messages. `None` at a relay's end, where calls already count against memory until they are answered.
     memory: Option<MemoryPermit>,
     closed: bool,
 }
@@ -89,8 +96,9 @@ enum Urgency {
 }
 
 impl SendBufferState {
-    fn bytes(&self) -> usize {
-        self.full_bytes + self.unsent.len() + self.bulk_bytes
+    /// The size of the messages that go in order, which are all but the bulk ones.
+    fn ordered_bytes(&self) -> usize {
+        self.writing_bytes + self.full_bytes + self.unsent.len()
     }
 
     fn urgency(&self) -> Urgency {
@@ -114,16 +122,29 @@ impl SendBufferState {
             std::mem::swap(messages, &mut self.unsent);
             self.has_urgent_message = false;
         }
+        self.writing_bytes = messages.len();
     }
 
-    /// Whether this link has used up its share of the pool at this priority.
-    fn exceeds(&mut self, priority: Priority) -> bool {
-        self.update_memory();
-        self.memory.as_ref().is_some_and(|own| !own.pool().admits(own.tenant(), priority))
+    /// Whether the ordered messages, with `more_bytes` of them, stay within `max_bytes` and within this
+    /// link's share of the pool. One packet's worth always does.
+    fn fits(&mut self, more_bytes: usize, max_bytes: usize, priority: Priority) -> bool {
+        let bytes = self.ordered_bytes() + more_bytes;
+        if bytes <= PACKET_BYTES {
+            return true;
+        }
+        let is_admitted = self.memory.as_mut().is_none_or(|memory| {
+            memory.resize(bytes);
+            memory.pool().admits(memory.tenant(), priority)
+        });
+        let fits = is_admitted && bytes <= max_bytes;
+        if !fits {
+            self.update_memory();
+        }
+        fits
     }
 
     fn update_memory(&mut self) {
-        let bytes = self.bytes();
+        let bytes = self.ordered_bytes();
         self.memory.iter_mut().for_each(|memory| memory.resize(bytes));
     }
 
@@ -161,11 +182,26 @@ impl SendBuffer {
         self.fill(|state| codec::encode(message, &mut state.unsent));
     }
 
-    /// Sends a message that later ones may overtake, if it is longer than a slice.
-    pub fn send_bulk(&self, message: &impl Serialize, memory: Option<MemoryPermit>) {
+    /// Like [`Self::send_gathered`], but only if the message's `bytes` would not congest the link.
+    /// Returns whether it was sent.
+    pub fn try_send_gathered(&self, message: &impl Serialize, bytes: usize) -> bool {
+        let mut fits = false;
+        self.fill(|state| {
+            fits = state.fits(bytes, CONGESTED_BYTES, CONGESTED_PRIORITY);
+            if fits {
+                codec::encode(message, &mut state.unsent);
+            }
+        });
+        fits
+    }
+
+    /// Sends a message that later ones may overtake, if it is longer than a slice. `memory` was reserved
+    /// for it, and is held until it has been written.
+    pub fn send_bulk(&self, message: &impl Serialize, mut memory: MemoryPermit) {
         // The memory is about the message's size. A buffer that grew to it would be copied as it grew.
-        let mut bytes = Vec::with_capacity(memory.as_ref().map_or(0, MemoryPermit::bytes));
+        let mut bytes = Vec::with_capacity(memory.bytes());
         codec::encode(message, &mut bytes);
+        memory.resize(memory.bytes().max(bytes.len()));
         self.fill(|state| {
             if bytes.len() <= SLICE_BYTES {
                 state.unsent.extend(bytes);
@@ -190,20 +226,24 @@ impl SendBuffer {
             state.full.push_back(full);
         }
         add(&mut state);
-        let overflows = state.bytes() > MIN_OVERFLOW_BYTES
-            && (state.bytes() > OVERFLOW_BYTES || state.exceeds(OVERFLOW_PRIORITY));
-        let is_more_urgent = state.urgency() > urgency_before;
-        drop(state);
-        if overflows {
-            self.close();
-        } else if is_more_urgent {
+        if state.urgency() > urgency_before {
+            drop(state);
             self.changed.notify_one();
         }
     }
 
+    /// Whether so much is unsent that a further large message would wait long.
     pub fn is_congested(&self) -> bool {
-        let mut state = self.state.lock();
-        state.bytes() > CONGESTED_BYTES || state.bytes() > 0 && state.exceeds(CONGESTED_PRIORITY)
+        let state = self.state.lock();
+        let share = state.memory.as_ref().map_or(usize::MAX, |it| it.pool().limit() / 3 * 2);
+        state.ordered_bytes() + state.bulk_bytes > CONGESTED_BYTES.min(share)
+    }
+
+    /// Waits until there is room for the small answers to more requests.
+    pub async fn until_not_full(&self) {
+        while !self.state.lock().fits(0, FULL_BYTES, FULL_PRIORITY) {
+            self.written.notified().await;
+        }
     }
 
     /// The size of a message that would hold up the link for about one [`LINK_QUANTUM`].
@@ -230,12 +270,14 @@ impl SendBuffer {
 
     /// Writes packets until the buffer is closed. `gather` gets the time of the previous packet, and
     /// returns a future that ends when gathering must. `trailer` may add a message to each packet.
-    pub async fn drain<G: Future<Output = ()>>(
+    /// It fails if the peer takes no byte before the future from `give_up` ends.
+    pub async fn drain<G: Future<Output = ()>, S: Future<Output = ()>>(
         &self,
         host: &Host,
         mut writer: impl AsyncWrite + Unpin,
         gather: impl Fn(Instant) -> G,
         trailer: impl Fn(&mut Vec<u8>),
+        give_up: impl Fn() -> S,
     ) -> io::Result<()> {
         let mut messages = Vec::new();
         let mut packet = Vec::new();
@@ -254,7 +296,6 @@ impl SendBuffer {
                     return Ok(());
                 }
                 state.take_messages(&mut messages);
-                state.update_memory();
                 state.take_slice(slice_bytes)
             };
             encode_packet(&mut packet, &slice, bytes_left, |payload| {
@@ -262,8 +303,8 @@ impl SendBuffer {
                 trailer(payload);
             });
             last_write = host.now();
-            writer.write_all(&packet).await?;
-            writer.flush().await?;
+            write_packet(&mut writer, &packet, &give_up).await?;
+            self.end_write();
             let took = host.now() - last_write;
             if took > PROMPT_WRITE {
                 slice_bytes = SLICE_BYTES;
@@ -281,6 +322,14 @@ impl SendBuffer {
         }
     }
 
+    fn end_write(&self) {
+        let mut state = self.state.lock();
+        state.writing_bytes = 0;
+        state.update_memory();
+        drop(state);
+        self.written.notify_one();
+    }
+
     /// Waits until the buffer has at least this urgency.
     async fn until(&self, urgency: Urgency) {
         while self.state.lock().urgency() < urgency {
@@ -294,6 +343,30 @@ impl SendBuffer {
             biased;
             () = self.until(urgency) => {}
             () = limit => {}
+        }
+    }
+}
+
+/// Writes a packet, unless the peer takes no byte before a future from `give_up` ends.
+async fn write_packet<S: Future<Output = ()>>(
+    writer: &mut (impl AsyncWrite + Unpin),
+    mut packet: &[u8],
+    give_up: &impl Fn() -> S,
+) -> io::Result<()> {
+    loop {
+        let is_written = packet.is_empty();
+        let step = async {
+            if is_written { writer.flush().await.map(|()| 0) } else { writer.write(packet).await }
+        };
+        let count = tokio::select! {
+            biased;
+            count = step => count?,
+            () = give_up() => return Err(io::ErrorKind::TimedOut.into()),
+        };
+        match count {
+            0 if is_written => return Ok(()),
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            count => packet = &packet[count..],
         }
     }
 }

@@ -171,6 +171,14 @@ pub enum Update {
         span: Span,
         closed: bool,
     },
-    /// The stream was deleted or has moved. No more updates follow; a read will tell which.
+    /// The stream was deleted or has moved, or the link had no room for its records. No more updates
+    /// follow until the relay subscribes again, with a read that will tell which.
     Ended,
+}
+
+impl Update {
+    /// Roughly the memory that the update takes.
+    pub(crate) fn bytes(&self) -> usize {
+        128 + if let Self::Written { span, .. } = self { span.bytes() } else { 0 }
+    }
 }

@@ -21,6 +21,7 @@ mod http;
 mod http_reads;
 mod in_doubt_writes;
 mod large_records;
+mod links;
 mod listing;
 mod liveness;
 mod lives;

@@ -25,7 +25,7 @@ mod table;
 pub use lost_wal::LostWalEnd;
 pub use manifest::{Manifest, Run};
 pub use reader::{
-    CacheSizes, ChangePage, ChangeQuery, ListQuery, ListScan, RecordReader, RunReader,
+    CacheSizes, ChangePage, ChangeQuery, HeadRows, ListQuery, ListScan, RecordReader, RunReader,
 };
 pub(crate) use scan::{LostRowEffects, RecordSource, Scan, ScannedStream, load};
 pub(crate) use stream_object::StreamObjectWriter;

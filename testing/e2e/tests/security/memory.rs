@@ -61,10 +61,32 @@ async fn write_and_read_back(node: &Node, rounds: std::ops::Range<usize>) {
     }
 }
 
+/// Gives a stream a full page of forks with long names.
+async fn fork_a_page(node: &Node) {
+    node.ask("PUT /v1/stream/source []").expect(201).await;
+    for first in (0..1000).step_by(50) {
+        let fork = |number| {
+            let request = node.ask(&format!("PUT /v1/stream/{number:0>500}"));
+            request.header("stream-forked-from", "/v1/stream/source").expect(201)
+        };
+        join_all((first..first + 50).map(fork)).await;
+    }
+}
+
+/// Asks for thousands of those pages at once, and lets none of their bodies be sent.
+async fn list_forks(node: &Node) {
+    let sender = http2(node, 0).await;
+    let list = async |_| {
+        sender.clone().ready().await?.send_request(get("/v1/forks?stream=source"), true)?.0.await
+    };
+    join_all((0..3000).map(list)).await;
+}
+
 #[tokio::test]
 async fn a_node_stays_within_its_memory_when_every_pool_is_attacked_at_once() {
     let node = Node::start(&format!("--memory {MEMORY_MIB}MiB")).await;
     node.ask("PUT /v1/stream/long []").expect(201).await;
+    fork_a_page(&node).await;
     write_and_read_back(&node, 0..60).await;
 
     let tails = async {
@@ -90,12 +112,20 @@ async fn a_node_stays_within_its_memory_when_every_pool_is_attacked_at_once() {
         " ".repeat(4 << 20)
     );
     let read = "GET /v1/stream/long HTTP/1.1\r\nhost: localhost\r\n\r\n";
+    let query = json!({ "prefix": "long", "records": true }).to_string();
+    let feed = format!(
+        "POST /v1/feed HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json\r\n\
+         content-length: {}\r\n\r\n{query}",
+        query.len()
+    );
     let header = format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(60_000));
     // The pools of bodies first, since they are reached only through connections.
     let bodies = tokio::join!(
         leave_batches_unread(&node, 60),
         crowd(20, upload.into()),
         crowd(60, read.into()),
+        crowd(30, feed.into()),
+        list_forks(&node),
         write_and_read_back(&node, 60..80),
     );
     let connections =

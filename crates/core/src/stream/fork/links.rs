@@ -58,6 +58,11 @@ pub struct ForkRefCheck {
 }
 
 impl ForkRef {
+    /// About the memory that the reference takes in its source's head, whose map may be half empty.
+    pub fn bytes(&self) -> usize {
+        160 + self.fork.as_str().len()
+    }
+
     pub fn ref_check(&self, source: &StreamName, id: StreamId) -> ForkRefCheck {
         ForkRefCheck { source: source.clone(), fork: self.fork.clone(), id, since: self.since }
     }
@@ -101,10 +106,5 @@ impl ForkLinks {
         };
         // The drops come first, since a fork's reference may have been dropped and added again.
         Some((bare, dropped.chain(added).collect()))
-    }
-
-    /// The approximate size in memory.
-    pub fn bytes(&self) -> usize {
-        size_of::<Self>() + 192 * self.fork_refs.len()
     }
 }

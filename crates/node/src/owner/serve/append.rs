@@ -14,6 +14,7 @@ use freshet_core::stream::{
 use freshet_core::{LogicalTime, StreamId};
 use freshet_host::Event;
 
+use super::fork_ref_memory::ForkRefMemory;
 use super::fork_refs::{check_first_fork_ref, check_sample_of_fork_refs};
 use super::pending_call::PendingCall;
 use super::presence::{PresenceTimers, usage};
@@ -33,6 +34,7 @@ pub(super) struct Sequencer {
     pub wal: Arc<WalBuffer>,
     pub barrier: Arc<ReadBarrier>,
     pub waiting_memory: Arc<MemoryPool>,
+    pub fork_ref_memory: Arc<ForkRefMemory>,
     pub reader: StreamReader,
     pub reorder_deadlines: ReorderDeadlines,
     pub presence_timers: PresenceTimers,
@@ -91,6 +93,10 @@ impl Sequencer {
             }
             CallKind::Unsubscribe => unreachable!("it needs no decision"),
         };
+        if !self.reserve_memory(stream, &mut responder, &decision) {
+            responder.send_overloaded(Shortage::Memory, host);
+            return None;
+        }
         match decision {
             Decision::Log(_, Change::Write(_), _) if self.context.bucket.space().is_low => {
                 responder.send(Err(Refusal::StoreFull));
@@ -116,8 +122,8 @@ impl Sequencer {
             }
             Decision::Read(read, info) => {
                 drop(batch);
-                if responder.is_tail && !stream.subscribers.contains(&responder.caller) {
-                    stream.subscribers.push(responder.caller.clone());
+                if responder.is_tail {
+                    stream.subscribe(&responder.caller);
                 }
                 let retry = read_source_step.map_or(CallKind::Do(Op::Read(read)), CallKind::Fork);
                 return self.reader.read(shard, stream, read.from, info, retry, responder);
@@ -143,6 +149,26 @@ impl Sequencer {
             }
         }
         None
+    }
+
+    /// Reserves the memory that carrying out the decision takes, and returns whether there is enough.
+    fn reserve_memory(
+        &self,
+        stream: &mut ResidentStream,
+        responder: &mut Responder,
+        decision: &Decision,
+    ) -> bool {
+        match decision {
+            Decision::Log(_, Change::AddRef { fork_ref, .. }, _) => {
+                let bytes = stream.fork_ref_bytes() + fork_ref.bytes();
+                let tenant = responder.class.tenant;
+                self.fork_ref_memory.resize(&mut stream.fork_ref_permit, tenant, bytes)
+            }
+            Decision::Log(.., answer) | Decision::Answer(Ok(answer)) => {
+                responder.reserve_for(answer, &self.waiting_memory)
+            }
+            Decision::Answer(Err(_)) | Decision::Read(..) | Decision::OutOfOrder(..) => true,
+        }
     }
 
     /// Applies a change to the stream in memory, and adds its entry to the open batch.

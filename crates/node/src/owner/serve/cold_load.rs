@@ -11,10 +11,12 @@ use freshet_admission::Tenant;
 use freshet_core::stream::{ProducerId, ProducerState, Refusal, StreamHead};
 use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
-use freshet_storage::lsm::StreamRef;
+use freshet_storage::ReadError;
+use freshet_storage::lsm::{Manifest, StreamRef};
 use futures::future::join_all;
 use tokio::sync::Semaphore;
 
+use super::fork_ref_memory::{ForkRefMemory, ForkRefPermit};
 use crate::context::NodeContext;
 use crate::owner::shards::{OwnedShard, OwnedShards, ShardSet};
 
@@ -25,13 +27,16 @@ const MAX_PREFETCHES: usize = 2048;
 pub(super) struct ColdLoader {
     context: Arc<NodeContext>,
     shards: Arc<OwnedShards>,
+    fork_ref_memory: Arc<ForkRefMemory>,
     heads_in_flight: AtomicUsize,
     prefetches: Arc<Semaphore>,
 }
 
 /// The result of a load for which a stream's calls have been waiting.
 pub(super) enum Loaded {
-    Head(Box<StreamHead>),
+    Head(Box<StreamHead>, ForkRefPermit),
+    /// The head has more fork references than its tenant has memory for just now.
+    NoRoomForHead,
     UnreadableHead(Refusal),
     Producers {
         /// The rows that were looked up, with `None` for a producer that has none.
@@ -41,10 +46,15 @@ pub(super) enum Loaded {
 }
 
 impl ColdLoader {
-    pub fn new(context: &Arc<NodeContext>, shards: &Arc<OwnedShards>) -> Self {
+    pub fn new(
+        context: &Arc<NodeContext>,
+        shards: &Arc<OwnedShards>,
+        fork_ref_memory: &Arc<ForkRefMemory>,
+    ) -> Self {
         Self {
             context: context.clone(),
             shards: shards.clone(),
+            fork_ref_memory: fork_ref_memory.clone(),
             heads_in_flight: 0.into(),
             prefetches: Arc::new(Semaphore::new(MAX_PREFETCHES)),
         }
@@ -66,9 +76,8 @@ impl ColdLoader {
         self.context.host.note(Event::StreamLoaded);
         self.heads_in_flight.fetch_add(1, Relaxed);
         let loaded = loop {
-            let lookup = self.context.run_reader.head(tenant, &shard.manifest, name, hash);
-            let error = match lookup.await {
-                Ok(head) => break Some(Loaded::Head(Box::new(head))),
+            let error = match self.read_head(tenant, &shard.manifest, name, hash).await {
+                Ok(loaded) => break Some(loaded),
                 Err(error) => error,
             };
             if let Some(refusal) = self.shards.diagnose_read_error(&shard, hash, error).await {
@@ -81,6 +90,24 @@ impl ColdLoader {
         };
         self.heads_in_flight.fetch_sub(1, Relaxed);
         loaded
+    }
+
+    /// Reads a head. The pages of its fork references are fetched only once there is memory for them.
+    async fn read_head(
+        &self,
+        tenant: Tenant,
+        manifest: &Manifest,
+        name: &StreamName,
+        hash: NameHash,
+    ) -> Result<Loaded, ReadError> {
+        let rows = self.context.run_reader.head_rows(tenant, manifest, name, hash).await?;
+        let mut permit = None;
+        if !self.fork_ref_memory.resize(&mut permit, tenant, rows.fork_page_bytes()) {
+            return Ok(Loaded::NoRoomForHead);
+        }
+        let head = rows.into_head(&self.context.run_reader, tenant).await?;
+        let fits = self.fork_ref_memory.resize(&mut permit, tenant, head.fork_ref_bytes());
+        Ok(if fits { Loaded::Head(Box::new(head), permit) } else { Loaded::NoRoomForHead })
     }
 
     /// Loads producer rows in parallel. A producer whose lookup met an outdated manifest is left

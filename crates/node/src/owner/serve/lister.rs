@@ -60,7 +60,8 @@ impl Lister {
         let serial = request.serial;
         // On a very small node, one listing must not take the whole pool.
         let bytes = ListRequest::BYTES.min(self.waiting_memory.limit() / 7);
-        let Some(memory) = self.waiting_memory.try_take(request.tenant, bytes, NORMAL) else {
+        let memory = self.waiting_memory.try_take(request.tenant, bytes, NORMAL);
+        let Some(memory) = memory.filter(|memory| caller.has_room_for(memory)) else {
             let refusal = Refusal::Overloaded(Shortage::Memory);
             return caller.send(PeerResponse::List(serial, Err(refusal)));
         };
@@ -74,7 +75,7 @@ impl Lister {
             };
             let result =
                 host.timeout(LIST_TIMEOUT, listing).await.unwrap_or(Err(Refusal::Unavailable));
-            caller.send_bulk(PeerResponse::List(serial, result), Some(memory));
+            caller.send_bulk(PeerResponse::List(serial, result), memory);
         });
     }
 

@@ -9,6 +9,7 @@ mod append;
 mod cold_load;
 mod eviction;
 mod feed;
+mod fork_ref_memory;
 mod fork_refs;
 mod lister;
 mod pending_call;

@@ -177,18 +177,13 @@ impl StreamReader {
         info: Info,
         spans: Vec<Span>,
     ) {
-        if !spans.is_empty() {
-            // The call's own memory is returned first, or a pool that is full of waiting reads
-            // would refuse each of them when it is done.
-            responder.memory = None;
-            let bytes = spans.iter().map(|span| size_of::<Span>() + span.bytes()).sum();
-            responder.memory = responder.class.try_take(&self.waiting_memory, bytes);
-            if responder.memory.is_none() {
-                return responder.send_overloaded(Shortage::Memory, &self.context.host);
-            }
-        }
         let start = spans.first().map_or(info.next, |span| span.first);
-        self.answer(awaits_wal, responder, Ok(Answer::Read(Chunk { info, start, spans })));
+        let answer = Answer::Read(Chunk { info, start, spans });
+        if responder.reserve_for(&answer, &self.waiting_memory) {
+            self.answer(awaits_wal, responder, Ok(answer));
+        } else {
+            responder.send_overloaded(Shortage::Memory, &self.context.host);
+        }
     }
 
     fn answer(&self, awaits_wal: bool, responder: Responder, outcome: Outcome) {

@@ -9,6 +9,7 @@ use hashbrown::HashTable;
 use parking_lot::MutexGuard;
 
 use super::eviction::EvictionCutoffs;
+use super::fork_ref_memory::{ForkRefMemory, ForkRefPressure};
 use super::pending_call::PendingCall;
 use super::producer_cache::RowGeneration;
 use super::stream::{ResidentStream, StripeEntry};
@@ -22,11 +23,13 @@ use crate::timing::owner::EVICTION_INTERVAL;
 pub(crate) struct ResidentStreams {
     context: Arc<NodeContext>,
     stripes: Stripes<StreamStripe>,
+    pub(super) fork_ref_memory: Arc<ForkRefMemory>,
 }
 
 impl ResidentStreams {
     pub(super) fn new(context: &Arc<NodeContext>) -> Arc<Self> {
-        Arc::new(Self { context: context.clone(), stripes: Stripes::default() })
+        let fork_ref_memory = ForkRefMemory::new(context.config.fork_ref_bytes());
+        Arc::new(Self { context: context.clone(), stripes: Stripes::default(), fork_ref_memory })
     }
 
     pub(super) fn lock(&self, hash: NameHash) -> MutexGuard<'_, StreamStripe> {
@@ -39,8 +42,10 @@ impl ResidentStreams {
 
     /// The number of streams in memory, and their bytes.
     pub fn count_and_bytes(&self) -> (usize, usize) {
-        self.lock_each()
-            .fold((0, 0), |(count, bytes), it| (count + it.table.len(), bytes + it.bytes))
+        let fork_ref_bytes = self.fork_ref_memory.used();
+        self.lock_each().fold((0, fork_ref_bytes), |(count, bytes), it| {
+            (count + it.table.len(), bytes + it.bytes)
+        })
     }
 
     /// Sends an entry that has become durable to the relays that subscribe to its stream.
@@ -82,7 +87,7 @@ impl ResidentStreams {
         for mut stripe in self.lock_each() {
             let dropped = stripe.remove(|it| set.find(it.key.hash).is_some_and(|it| !it.is_open));
             drop(stripe);
-            for stream in dropped.into_iter().map(|entry| entry.stream) {
+            for mut stream in dropped.into_iter().map(|entry| entry.stream) {
                 let is_checkpointed = stream.entries_end <= set.checkpointed;
                 assert!(is_checkpointed, "a release must reach past its shard's last entry");
                 stream.notify_subscribers(&Update::Ended);
@@ -96,7 +101,6 @@ impl ResidentStreams {
     /// Evicts the streams that are idle, and more from any stripe that is over its memory limit.
     pub async fn run_eviction(self: Arc<Self>) {
         let NodeContext { host, config, run_reader, .. } = &*self.context;
-        let stripe_limit = config.head_bytes() / Stripes::<StreamStripe>::COUNT;
         let mut last_idle_pass = host.now();
         loop {
             host.sleep(EVICTION_INTERVAL).await;
@@ -107,13 +111,20 @@ impl ResidentStreams {
                 run_reader.release_if_idle();
                 idle_cutoff = now.0.checked_sub(config.idle_after).map(Instant);
             }
+            let pressure = self.fork_ref_memory.take_pressure();
+            let fork_ref_bytes = self.fork_ref_memory.used().min(config.head_bytes() / 2);
+            let stripe_limit =
+                (config.head_bytes() - fork_ref_bytes) / Stripes::<StreamStripe>::COUNT;
             for mut stripe in self.lock_each() {
                 let cutoffs = match stripe.eviction_cutoffs(stripe_limit, now) {
-                    None if idle_cutoff.is_none() => continue,
+                    None if idle_cutoff.is_none() && pressure == ForkRefPressure::None => continue,
                     cutoffs => cutoffs.unwrap_or_default(),
                 };
-                let is_due =
-                    |it: &StripeEntry| Some(it.last_used) <= cutoffs.of(it.tenant).max(idle_cutoff);
+                let is_due = |it: &StripeEntry| {
+                    let is_in_use = now - it.last_used < EVICTION_INTERVAL;
+                    Some(it.last_used) <= cutoffs.of(it.tenant).max(idle_cutoff)
+                        || pressure.evicts(&it.stream.fork_ref_permit, is_in_use)
+                };
                 let checkpointed = stripe.shard_set.checkpointed;
                 let evicted =
                     stripe.remove(|it| is_due(it) && it.stream.is_evictable(checkpointed));

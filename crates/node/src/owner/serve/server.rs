@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_admission::{MemoryPool, Tenant};
-use freshet_core::stream::{Op, ProducerId};
+use freshet_core::stream::{Op, ProducerId, Shortage};
 use freshet_core::{NameHash, NodeEpoch, StreamEpoch, StreamName};
 use freshet_storage::lsm::StreamRef;
 use hashbrown::hash_table::Entry::{Occupied, Vacant};
@@ -57,6 +57,7 @@ impl StreamServer {
         barrier: &Arc<ReadBarrier>,
     ) -> Arc<Self> {
         let waiting_memory = MemoryPool::new(context.config.waiting_bytes());
+        let streams = ResidentStreams::new(context);
         let reader = StreamReader {
             context: context.clone(),
             wal: wal.clone(),
@@ -69,6 +70,7 @@ impl StreamServer {
             wal: wal.clone(),
             barrier: barrier.clone(),
             waiting_memory: waiting_memory.clone(),
+            fork_ref_memory: streams.fork_ref_memory.clone(),
             reader,
             reorder_deadlines: ReorderDeadlines::default(),
             presence_timers: PresenceTimers::default(),
@@ -78,10 +80,10 @@ impl StreamServer {
             epoch,
             shards: shards.clone(),
             barrier: barrier.clone(),
-            streams: ResidentStreams::new(context),
+            loader: ColdLoader::new(context, shards, &streams.fork_ref_memory),
+            streams,
             waiting_memory,
             sequencer,
-            loader: ColdLoader::new(context, shards),
         })
     }
 
@@ -302,7 +304,14 @@ impl StreamServer {
         stripe.bytes -= stream.bytes();
         let mut unreadable_producers = BTreeMap::new();
         match loaded {
-            Loaded::Head(head) => stream.head = *head,
+            Loaded::Head(head, permit) => (stream.head, stream.fork_ref_permit) = (*head, permit),
+            Loaded::NoRoomForHead => {
+                entry.remove();
+                for pending in waiting.into_iter().filter(|pending| !pending.is_unsubscribe()) {
+                    pending.responder.send_overloaded(Shortage::Memory, &self.context.host);
+                }
+                return;
+            }
             Loaded::UnreadableHead(refusal) => {
                 entry.remove();
                 for pending in *waiting {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use freshet_admission::Tenant;
+use freshet_core::stream::fork::ForkLinks;
 use freshet_core::stream::{
     Activity, Change, Entry, Op, ProducerId, ProducerState, StreamHead, TailState, Write,
 };
@@ -10,6 +11,7 @@ use freshet_core::{BatchNo, Span, StreamName, Timestamp};
 use freshet_host::Instant;
 use smallvec::SmallVec;
 
+use super::fork_ref_memory::ForkRefPermit;
 use super::pending_call::PendingCall;
 use super::producer_cache::ProducerCache;
 use super::reorder::ReorderBuffer;
@@ -33,7 +35,9 @@ pub(super) struct ResidentStream {
     /// The same, for the last entry that did more than add records.
     pub state_changes_end: BatchNo,
     /// The relays whose readers are tailing the stream.
-    pub subscribers: SmallVec<[Caller; 1]>,
+    pub subscribers: SmallVec<[Subscriber; 1]>,
+    /// The memory of the head's fork references, if it has many.
+    pub fork_ref_permit: ForkRefPermit,
     /// Set while the stream has a TTL and its head says that it is tailed.
     pub presence: Option<Box<TailPresence>>,
     /// The rows in memory of the producers that do not fit in the head.
@@ -42,6 +46,14 @@ pub(super) struct ResidentStream {
     #[expect(clippy::box_collection, reason = "few streams have one, and there are millions")]
     pub awaiting_load: Option<Box<VecDeque<PendingCall>>>,
     pub reorder_buffer: ReorderBuffer,
+}
+
+/// A relay whose readers are tailing a stream.
+pub(super) struct Subscriber {
+    relay: Caller,
+    /// Whether its link had no room for an update, so that it gets none until it has read again. Its
+    /// readers still keep the stream from expiring.
+    is_behind: bool,
 }
 
 /// What the owner knows, beyond the head, about the tailing readers of a stream with a TTL.
@@ -63,6 +75,7 @@ impl ResidentStream {
             entries_end: BatchNo(0),
             state_changes_end: BatchNo(0),
             subscribers: SmallVec::new(),
+            fork_ref_permit: None,
             presence: None,
             producers: None,
             awaiting_load: None,
@@ -70,18 +83,26 @@ impl ResidentStream {
         })
     }
 
-    /// An estimate of the stream's memory in bytes, without its records, which the WAL counts.
+    /// An estimate of the stream's memory in bytes, without its records, which the WAL counts, and
+    /// without the fork references that have a permit.
     pub fn bytes(&self) -> usize {
         // The table that it is in may be half empty.
         let fixed = size_of::<Self>() + 2 * size_of::<StripeEntry>() + 64;
-        let fork_links = self.head.fork_links.as_ref().map_or(0, |fork_links| fork_links.bytes());
+        let fork_links = size_of::<ForkLinks>() * usize::from(self.head.fork_links.is_some());
+        let fork_refs = if self.fork_ref_permit.is_some() { 0 } else { self.head.fork_ref_bytes() };
         let has_retention = self.head.settings().is_some_and(|it| it.retention.is_some());
         fixed
             + 512 * usize::from(has_retention)
             + fork_links
+            + fork_refs
             + self.name.as_str().len()
             + 160 * self.head.producers.count().saturating_sub(1)
             + self.producers.as_ref().map_or(0, |cache| cache.bytes())
+    }
+
+    /// The memory of the head's fork references. It is quick however many they are.
+    pub fn fork_ref_bytes(&self) -> usize {
+        self.fork_ref_permit.as_ref().map_or_else(|| self.head.fork_ref_bytes(), |it| it.bytes())
     }
 
     /// The producer's row, if it has one and that is in memory.
@@ -130,6 +151,11 @@ impl ResidentStream {
             self.changed_before_recent = self.head.changed;
         }
         self.head.apply(entry);
+        if let Some(permit) = &mut self.fork_ref_permit
+            && (entry.change.is_fresh_start() || matches!(entry.change, Change::DropRef { .. }))
+        {
+            permit.resize(self.head.fork_ref_bytes());
+        }
         self.entries_end = batch + 1;
         let only_adds_records =
             matches!(&entry.change, Change::Write(it) if it.creation.is_none() && !it.close);
@@ -157,24 +183,38 @@ impl ResidentStream {
         }
     }
 
-    pub fn notify_subscribers(&self, update: &Update) {
-        for subscriber in &self.subscribers {
-            subscriber.send(PeerResponse::Update(self.name.clone(), update.clone()));
+    /// Sends an update to the subscribers. It never waits for a link, since that would delay
+    /// acknowledgements: a relay whose link has no room is told to read instead.
+    pub fn notify_subscribers(&mut self, update: &Update) {
+        let message = |update| PeerResponse::Update(self.name.clone(), update);
+        for subscriber in self.subscribers.iter_mut().filter(|it| !it.is_behind) {
+            if subscriber.relay.try_send(message(update.clone()), update.bytes()).is_some() {
+                subscriber.relay.send(message(Update::Ended));
+                subscriber.is_behind = true;
+            }
+        }
+    }
+
+    /// Has the relay sent all later updates.
+    pub fn subscribe(&mut self, relay: &Caller) {
+        match self.subscribers.iter_mut().find(|it| it.relay == *relay) {
+            Some(subscriber) => subscriber.is_behind = false,
+            None => self.subscribers.push(Subscriber { relay: relay.clone(), is_behind: false }),
         }
     }
 
     /// Ends the subscription of a relay whose last reader has left.
     pub fn unsubscribe(&mut self, relay: &Caller, now: Timestamp) {
-        self.subscribers.retain(|subscriber| subscriber != relay);
+        self.subscribers.retain(|subscriber| subscriber.relay != *relay);
         self.count_as_tailed_until(now);
     }
 
     /// Whether the stream is tailed. Subscribers whose links have broken are dropped here, and
     /// their readers are given time to reconnect.
     pub fn tailed(&mut self, now: Timestamp) -> TailState {
-        if self.subscribers.iter().any(Caller::is_gone) {
+        if self.subscribers.iter().any(|subscriber| subscriber.relay.is_gone()) {
             self.count_as_tailed_until(now + READER_RECONNECT_GRACE);
-            self.subscribers.retain(|subscriber| !subscriber.is_gone());
+            self.subscribers.retain(|subscriber| !subscriber.relay.is_gone());
         }
         match &self.presence {
             _ if !self.subscribers.is_empty() => TailState::Now,
@@ -199,7 +239,7 @@ impl ResidentStream {
     }
 
     fn has_live_subscribers(&mut self) -> bool {
-        self.subscribers.retain(|subscriber| !subscriber.is_gone());
+        self.subscribers.retain(|subscriber| !subscriber.relay.is_gone());
         !self.subscribers.is_empty()
     }
 }

@@ -84,7 +84,10 @@ impl HeldCalls {
                     pending.complete(host, Err(Refusal::Damaged(reason.clone())));
                     continue;
                 }
-                CallRoute::Open(link, epoch) if !(is_ordered && is_behind_waiting_call) => {
+                // The calls before this one may have congested the link.
+                CallRoute::Open(link, epoch)
+                    if link.is_ready() && !(is_ordered && is_behind_waiting_call) =>
+                {
                     pending.send(link, *epoch);
                 }
                 CallRoute::Open(..) | CallRoute::Blocked => {}

@@ -3,6 +3,7 @@
 //!
 //! A link that falls silent accuses nobody by itself. It only starts a [probe](super::prober).
 
+use std::future::{pending, ready};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -160,8 +161,8 @@ impl PeerConnection {
         };
         tokio::select! {
             biased;
-            read = read_packets(reader, on_bytes, on_packet) => read?,
-            written = remote.send_buffer.drain(host, writer, gather, |_| {}) => written?,
+            read = read_packets(reader, on_bytes, on_packet, || ready(())) => read?,
+            written = remote.send_buffer.drain(host, writer, gather, |_| {}, pending) => written?,
             pinged = self.ping_until_unused(&remote) => return pinged,
         }
         Err(io::ErrorKind::UnexpectedEof.into())

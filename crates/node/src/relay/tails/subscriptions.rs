@@ -18,9 +18,6 @@ use crate::relay::peers::IsolationDetector;
 use crate::stripes::Stripes;
 use crate::table_hash::StreamKey;
 
-/// Roughly the memory that an update takes apart from its records.
-const UPDATE_OVERHEAD_BYTES: usize = 128;
-
 pub(crate) struct Subscriptions {
     pub(super) context: Arc<NodeContext>,
     pub(super) calls: Arc<CallTable>,
@@ -88,9 +85,7 @@ impl Subscriptions {
 
     /// Takes an update from an owner, and buffers it for each of the stream's readers.
     pub fn receive(&self, name: &StreamName, update: Update) {
-        let record_bytes =
-            if let Update::Written { span, .. } = &update { span.bytes() } else { 0 };
-        let bytes = UPDATE_OVERHEAD_BYTES + record_bytes;
+        let bytes = update.bytes();
         let memory = self.memory.try_take(Tenant::DEFAULT, bytes, Priority::MAX);
         let update = memory.map(|_memory| Arc::new(SharedUpdate { update, _memory }));
         let hash = self.context.hash(name);

@@ -14,6 +14,63 @@ use crate::lsm::{Index, Manifest, Part, Row, RowKey, Run, StreamRef, Table};
 use crate::store::retrying::Requesters;
 use crate::{ReadError, StorePriority};
 
+/// A name's head rows, oldest first. They are small, unlike the pages of fork references that some have.
+pub struct HeadRows<'a> {
+    name: &'a str,
+    rows: Vec<HeadRow>,
+}
+
+struct HeadRow {
+    head: StreamHead,
+    /// The blocks that may hold pages of its fork references.
+    fork_pages: Vec<BlockAddress>,
+}
+
+impl HeadRow {
+    fn is_fresh_start(&self) -> bool {
+        self.head.is_fresh_start()
+    }
+}
+
+impl HeadRows<'_> {
+    /// About the size of the pages. Each row's first block does not count, since it may have none.
+    pub fn fork_page_bytes(&self) -> usize {
+        let blocks = self.rows.iter().flat_map(|row| row.fork_pages.iter().skip(1));
+        blocks.map(|address| address.block.raw_bytes as usize).sum()
+    }
+
+    /// Fetches the pages, and then adds everything up without waiting again.
+    pub async fn into_head(
+        self,
+        run_reader: &RunReader,
+        tenant: Tenant,
+    ) -> Result<StreamHead, ReadError> {
+        let fetch = |row: &HeadRow| {
+            try_join_all(run_reader.blocks(tenant, &row.fork_pages, StorePriority::Load))
+        };
+        let blocks = try_join_all(self.rows.iter().map(fetch)).await?;
+        let mut sum = StreamHead::default();
+        for (HeadRow { mut head, .. }, blocks) in self.rows.into_iter().zip(blocks) {
+            for block in blocks {
+                let [first, last] = fork_page_keys(self.name);
+                for row in Row::all(&block) {
+                    let row = row?;
+                    if (&*first..=&*last).contains(&row.key) {
+                        head.absorb(row.head()?);
+                    }
+                }
+            }
+            sum.absorb(head);
+        }
+        Ok(sum)
+    }
+}
+
+/// The first and the last key that a page of the name's fork references can have.
+fn fork_page_keys(name: &str) -> [String; 2] {
+    [0, u32::MAX].map(|page| RowKey { name, part: Part::Forks(page) }.to_string())
+}
+
 impl RunReader {
     /// Whether the filters in memory show, with no I/O, that no run knows the name.
     pub fn rules_out(&self, manifest: &Manifest, name: &StreamName, hash: NameHash) -> bool {
@@ -40,8 +97,7 @@ impl RunReader {
         matches!(index.as_ref().and_then(Shared::peek), Some(Ok(i)) if i.block_of(key, hash).is_none())
     }
 
-    /// The sum of all that the shard's runs know of a name. The runs before its last creation or
-    /// deletion add nothing, so it does not matter whether they can be read.
+    /// The sum of all that the shard's runs know of a name, however many fork references it has.
     pub async fn head(
         &self,
         tenant: Tenant,
@@ -49,15 +105,24 @@ impl RunReader {
         name: &StreamName,
         hash: NameHash,
     ) -> Result<StreamHead, ReadError> {
+        self.head_rows(tenant, manifest, name, hash).await?.into_head(self, tenant).await
+    }
+
+    /// The name's head rows in the shard's runs. The runs before its last creation or deletion add
+    /// nothing, so it does not matter whether they can be read.
+    pub async fn head_rows<'a>(
+        &self,
+        tenant: Tenant,
+        manifest: &Manifest,
+        name: &'a StreamName,
+        hash: NameHash,
+    ) -> Result<HeadRows<'a>, ReadError> {
         let name = name.as_str();
         // Many loads may be waiting for the store, so none keeps a future for a table in vain.
         let tables = manifest.tables_of(name).filter(|it| !self.table_rules_out(it, name, hash));
-        let heads = tables.map(|table| self.head_in(tenant, table, name, hash));
-        let heads =
-            back_to(heads, |head| head.as_ref().is_some_and(StreamHead::is_fresh_start)).await?;
-        let mut head = StreamHead::default();
-        heads.into_iter().flatten().for_each(|newer| head.absorb(newer));
-        Ok(head)
+        let rows = tables.map(|table| self.head_in(tenant, table, name, hash));
+        let rows = back_to(rows, |row| row.as_ref().is_some_and(HeadRow::is_fresh_start)).await?;
+        Ok(HeadRows { name, rows: rows.into_iter().flatten().collect() })
     }
 
     /// Brings the blocks with the name's head rows into the cache, and decodes no head.
@@ -81,31 +146,22 @@ impl RunReader {
         table: &Table,
         name: &str,
         hash: NameHash,
-    ) -> Result<Option<StreamHead>, ReadError> {
-        let mut head = self.row(tenant, table, name, hash, |row| row.head()).await?;
-        head.iter_mut().for_each(|head| table.resolve_readers(head));
+    ) -> Result<Option<HeadRow>, ReadError> {
+        let Some(mut head) = self.row(tenant, table, name, hash, |row| row.head()).await? else {
+            return Ok(None);
+        };
+        table.resolve_readers(&mut head);
+        let mut fork_pages = Vec::new();
         // A head keeps either all of its fork references or none.
-        let is_bare =
-            |head: &&mut StreamHead| head.fork_links.is_some() && head.fork_refs().next().is_none();
-        if let Some(head) = head.as_mut().filter(is_bare) {
-            let [first, last] =
-                [0, u32::MAX].map(|it| RowKey { name, part: Part::Forks(it) }.to_string());
+        if head.fork_links.is_some() && head.fork_refs().next().is_none() {
+            let [first, last] = fork_page_keys(name);
             let index = self.index(tenant, table).await?;
             let starts_by = |key: &str| index.blocks.partition_point(|(own, _)| **own <= *key);
             let blocks = &index.blocks[..starts_by(&last)];
             let blocks = blocks.iter().skip(starts_by(&first).saturating_sub(1));
-            let addresses =
-                Vec::from_iter(blocks.map(|(_, it)| BlockAddress::in_table(table, *it)));
-            for block in try_join_all(self.blocks(tenant, &addresses, StorePriority::Load)).await? {
-                for row in Row::all(&block) {
-                    let row = row?;
-                    if (&*first..=&*last).contains(&row.key) {
-                        head.absorb(row.head()?);
-                    }
-                }
-            }
+            fork_pages.extend(blocks.map(|(_, it)| BlockAddress::in_table(table, *it)));
         }
-        Ok(head)
+        Ok(Some(HeadRow { head, fork_pages }))
     }
 
     /// The sum of the rows that the shard's runs have for this producer of the stream.

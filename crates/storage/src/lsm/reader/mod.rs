@@ -31,6 +31,7 @@ use self::cache::Cache;
 pub use self::change_scan::{ChangePage, ChangeQuery};
 pub(super) use self::extents::{ExtentQuery, FoundExtents};
 pub use self::list_scan::{ListQuery, ListScan};
+pub use self::lookup::HeadRows;
 use self::read_memory::ReadMemory;
 use self::recent_writes::RecentWrites;
 pub use self::record_reader::RecordReader;

@@ -81,7 +81,7 @@ impl FeedServer {
         self.context.host.detach(async move {
             let serving = async {
                 let behind = count_behind(&poll.cursors);
-                let result = this.wait_for_changes(poll, behind, &mut memory).await;
+                let result = this.wait_for_changes(poll, behind, &caller, &mut memory).await;
                 // Changes and watermarks are true even if this node has been replaced. That there
                 // are no others is not, and a sealed node's runs vanish.
                 if result.as_ref().is_ok_and(|it| count_behind(&it.cursors) == behind) {
@@ -91,7 +91,7 @@ impl FeedServer {
             };
             let result = this.context.host.timeout(FEED_POLL_TIMEOUT, serving).await;
             let response = PeerResponse::Feed(serial, result.unwrap_or(Err(Refusal::Unavailable)));
-            caller.send_bulk(response, Some(memory));
+            caller.send_bulk(response, memory);
         });
     }
 
@@ -101,6 +101,7 @@ impl FeedServer {
         self: &Arc<Self>,
         mut poll: FeedPoll,
         behind: u128,
+        caller: &Caller,
         memory: &mut MemoryPermit,
     ) -> Result<FeedResponse, Refusal> {
         let NodeContext { host, admission, .. } = &*self.context;
@@ -123,11 +124,10 @@ impl FeedServer {
             let scan_permit =
                 OptionFuture::from(has_scanned.then(|| self.scans.acquire(poll.tenant.into(), 1)))
                     .await;
-            // The poll's own memory must not count against it, or a small node would refuse every one.
-            memory.resize(0);
-            let room =
-                self.waiting_memory.try_take(poll.tenant, poll_bytes(&poll) + poll.bytes, NORMAL);
-            *memory = room.ok_or(NO_MEMORY)?;
+            self.reserve(memory, poll_bytes(&poll) + poll.bytes)?;
+            if !caller.has_room_for(memory) {
+                return Err(NO_MEMORY);
+            }
             if has_scanned {
                 let scanner =
                     RunScanner { context: self.context.clone(), shards: self.shards.clone() };
@@ -141,9 +141,9 @@ impl FeedServer {
             poll.cursors.iter_mut().for_each(|it| it.is_up_to_date |= it.has_reached_goal());
             let end = batches.end();
             drop((view, batches, scan_permit));
-            memory.resize(
-                poll_bytes(&poll) + response.changes.iter().map(StreamChange::bytes).sum::<usize>(),
-            );
+            // A change is never split, so the changes can be far larger than the poll has asked for.
+            let change_bytes: usize = response.changes.iter().map(StreamChange::bytes).sum();
+            self.reserve(memory, poll_bytes(&poll) + change_bytes)?;
 
             let has_news =
                 has_scanned || !response.changes.is_empty() || response.has_forgotten_deletions;
@@ -157,6 +157,18 @@ impl FeedServer {
                 () = host.sleep(deadline - host.now()) => {}
             }
         }
+    }
+
+    /// Changes the size of a poll's memory, unless it would grow and its tenant has no room.
+    fn reserve(&self, memory: &mut MemoryPermit, bytes: usize) -> Result<(), Refusal> {
+        if bytes <= memory.bytes() {
+            memory.resize(bytes);
+            return Ok(());
+        }
+        // The poll's own memory must not count against it, or a small node would refuse every one.
+        memory.resize(0);
+        *memory = self.waiting_memory.try_take(memory.tenant(), bytes, NORMAL).ok_or(NO_MEMORY)?;
+        Ok(())
     }
 
     /// The map is read first. A shard is closed before its release is sent, so one that is open

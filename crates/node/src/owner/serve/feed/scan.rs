@@ -6,7 +6,8 @@ use freshet_core::feed::{CatchUpScan, FeedProgress, ScanPoint, StreamChange};
 use freshet_core::stream::Refusal;
 use freshet_host::Event;
 use freshet_storage::lsm::{ChangePage, ChangeQuery};
-use futures::future::try_join_all;
+use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
 
 use super::view::FeedView;
 use crate::context::NodeContext;
@@ -68,7 +69,9 @@ pub(super) struct RunScanner {
 }
 
 impl RunScanner {
-    /// Reads the next page for each of the cursors that are `due`, and moves them past it.
+    /// Reads the next page for the cursors that are `due`, and moves them past it. A page holds at least
+    /// one append, however large. So once the pages are twice the poll's size, the rest are left for
+    /// the next poll.
     pub async fn read_pages(
         self,
         set: Arc<ShardSet>,
@@ -77,12 +80,23 @@ impl RunScanner {
     ) -> Result<(FeedPoll, Vec<StreamChange>), Refusal> {
         self.context.host.note(Event::FeedScanned);
         let bytes = poll.bytes / due.len();
-        let pages =
-            due.iter().map(|&index| self.read_page(&set, &poll, &poll.cursors[index], bytes));
-        let pages = try_join_all(pages).await?;
+        let read = |index: usize| {
+            let page = self.read_page(&set, &poll, &poll.cursors[index], bytes);
+            async move { page.await.map(|page| (index, page)) }
+        };
+        let mut pages = FuturesUnordered::from_iter(due.into_iter().map(read));
         let mut changes = Vec::new();
-        for (index, (page, progress)) in due.into_iter().zip(pages) {
+        let mut moved = Vec::new();
+        let mut total_bytes = 0;
+        while total_bytes <= 2 * poll.bytes
+            && let Some((index, (page, progress))) = pages.try_next().await?
+        {
+            total_bytes += page.iter().map(StreamChange::bytes).sum::<usize>();
             changes.extend(page);
+            moved.push((index, progress));
+        }
+        drop(pages);
+        for (index, progress) in moved {
             poll.cursors[index].progress = Some(progress);
         }
         Ok((poll, changes))

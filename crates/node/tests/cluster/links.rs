@@ -1,0 +1,285 @@
+//! No message is too large for a link, and no number of them closes it or exhausts the owner.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use freshet_admission::Tenant;
+use freshet_core::feed::{FeedQuery, FeedStart};
+use freshet_core::stream::fork::Fork;
+use freshet_core::stream::{Answer, Append, Op, Refusal, Shortage, Start};
+use freshet_core::{Bodies, Seq, StreamName};
+use freshet_host::{Connection, Host, Network, Task, ThreadPool};
+use freshet_node::{Feed, Node};
+use futures::future::join_all;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
+
+use crate::rig::{Rig, append, create, impatient, name, read_all, soon};
+
+const LARGEST: usize = Bodies::MAX_RECORD_BYTES;
+
+/// An owner and a relay, with a network of about 60 MB/s between them.
+struct Pair {
+    owner: Node,
+    relay: Node,
+    wire: Arc<Wire>,
+    _network: Task<()>,
+}
+
+#[derive(Default)]
+struct Wire {
+    /// The number of links that the relay has made. Probes do not count.
+    links: AtomicUsize,
+    /// The links up to this number carry nothing any more, and neither end is told.
+    silent_links: AtomicUsize,
+}
+
+impl Pair {
+    async fn start(rig: &mut Rig, memory_mib: usize) -> Self {
+        rig.config.set_process_memory(memory_mib << 20);
+        let owner = rig.start(1).await.remove(0);
+        let wire = Arc::<Wire>::default();
+        let carrying = wire.clone().carry_all(rig.host.clone(), rig.intercept(&owner, "owner"));
+        let _network = rig.host.spawn(ThreadPool::Requests, carrying);
+        rig.config.weight = 0;
+        let relay = rig.start(1).await.remove(0);
+        create(&relay, &name(0)).await;
+        Self { owner, relay, wire, _network }
+    }
+
+    fn assert_link_has_lasted(&self) {
+        assert_eq!(self.wire.links.load(Relaxed), 1, "the link was closed");
+    }
+}
+
+impl Wire {
+    async fn carry_all(self: Arc<Self>, host: Host, middle: impl Network) {
+        loop {
+            let near = middle.accept().await.unwrap();
+            let Ok(far) = middle.connect("owner").await else { return };
+            host.detach(self.clone().carry(host.clone(), near, far));
+        }
+    }
+
+    async fn carry(self: Arc<Self>, host: Host, mut near: Connection, mut far: Connection) {
+        let Ok(magic) = near.read_u64().await else { return };
+        far.write_u64(magic).await.unwrap();
+        let is_link = magic.to_be_bytes().starts_with(b"fresh");
+        let number = if is_link { self.links.fetch_add(1, Relaxed) + 1 } else { usize::MAX };
+        let (from_relay, to_relay) = split(near);
+        let (from_owner, to_owner) = split(far);
+        tokio::select! {
+            biased;
+            () = self.forward(&host, number, from_relay, to_owner) => {}
+            () = self.forward(&host, number, from_owner, to_relay) => {}
+        }
+    }
+
+    async fn forward(
+        &self,
+        host: &Host,
+        number: usize,
+        mut from: impl AsyncRead + Unpin,
+        mut to: impl AsyncWrite + Unpin,
+    ) {
+        let mut bytes = vec![0; 64 << 10];
+        loop {
+            let count = from.read(&mut bytes).await.unwrap_or(0);
+            if number <= self.silent_links.load(Relaxed) {
+                return std::future::pending().await;
+            }
+            if count == 0 || to.write_all(&bytes[..count]).await.is_err() {
+                return;
+            }
+            host.sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    fn silence_open_links(&self) {
+        self.silent_links.store(self.links.load(Relaxed), Relaxed);
+    }
+}
+
+fn largest_record() -> Bodies {
+    Bodies::one(&vec![b'x'; LARGEST]).unwrap()
+}
+
+/// Makes the appends at once, one for each name.
+async fn append_largest(node: &Node, names: &[StreamName]) {
+    let op = Op::Append(Append { bodies: largest_record(), ..Append::default() });
+    for outcome in join_all(names.iter().map(|name| node.call(name.clone(), op.clone()))).await {
+        assert!(matches!(outcome, Ok(Answer::Appended(_))), "{outcome:?}");
+    }
+}
+
+async fn create_many(node: &Node, count: usize) -> Vec<StreamName> {
+    let names = Vec::from_iter((1..=count).map(name));
+    join_all(names.iter().map(|name| create(node, name))).await;
+    names
+}
+
+async fn open_feed(node: &Node, from: FeedStart) -> Feed {
+    let query = FeedQuery { prefix: "streams/".to_owned(), with_records: true };
+    node.streams(Tenant::DEFAULT).feed(query, from).await.unwrap()
+}
+
+/// Gives the source so many forks, with names that are nearly as long as any.
+async fn fork_many(node: &Node, source: &StreamName, count: usize) {
+    let fork = async |number| {
+        let name = StreamName::new(&format!("{source}/{number:0>490}")).unwrap();
+        node.fork(name, Fork::of(source.clone())).await.unwrap();
+    };
+    for numbers in Vec::from_iter(0..count).chunks(100) {
+        join_all(numbers.iter().copied().map(fork)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tails_get_more_large_appends_at_once_than_their_link_can_hold() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 512).await;
+    let names = create_many(&pair.owner, 4).await;
+    let mut tails =
+        Vec::from_iter(names.iter().map(|it| pair.relay.tail(it.clone(), Start::Oldest)));
+    join_all(tails.iter_mut().map(async |tail| tail.next().await.unwrap())).await;
+
+    append_largest(&pair.owner, &names).await;
+    for chunk in soon(join_all(tails.iter_mut().map(|tail| tail.next()))).await {
+        assert_eq!(Vec::from_iter(chunk.unwrap().bodies().map(<[u8]>::len)), [LARGEST]);
+    }
+    append(&pair.owner, &names[3], 0, "pushed again").await;
+    assert_eq!(soon(tails[3].next_pushed()).await.unwrap().end(), Seq(2));
+    pair.assert_link_has_lasted();
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_streams_held_appends_go_on_only_as_fast_as_the_link_takes_them() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 4096).await;
+    append_largest(&pair.relay, &vec![name(0); 18]).await;
+    pair.assert_link_has_lasted();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_catches_up_over_large_records_one_at_a_time() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 256).await;
+    let names = create_many(&pair.owner, 6).await;
+    append_largest(&pair.owner, &names).await;
+    rig.until_trimmed().await;
+
+    let mut feed = open_feed(&pair.relay, FeedStart::Start).await;
+    let mut records = 0;
+    while !feed.is_up_to_date() {
+        let page = rig.host.timeout(Duration::from_secs(2), feed.next()).await;
+        let changes = page.expect("the feed is stuck").unwrap().changes;
+        let in_page = changes.iter().flat_map(|change| change.bodies()).count();
+        assert!(in_page <= 1, "a page has {in_page} of the largest records");
+        records += in_page;
+    }
+    assert_eq!(records, names.len());
+    pair.assert_link_has_lasted();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_of_two_of_the_largest_records_can_be_read_through_a_relay() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 256).await;
+    append_largest(&pair.owner, &[name(0)]).await;
+    let sub_offset = LARGEST as u64 - 1;
+    let fork =
+        Fork { offset: Some(Seq(0)), sub_offset, bodies: largest_record(), ..Fork::of(name(0)) };
+    pair.owner.fork(name(1), fork).await.unwrap();
+
+    let records = read_all(&pair.relay, &name(1)).await.unwrap();
+    assert_eq!(Vec::from_iter(records.iter().map(String::len)), [LARGEST - 1, LARGEST]);
+    pair.assert_link_has_lasted();
+}
+
+#[tokio::test(start_paused = true)]
+async fn listings_of_forks_wait_for_the_owners_memory() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 256).await;
+    let source = name(0);
+    fork_many(&pair.owner, &source, 1000).await;
+
+    let hasty = pair.owner.streams(impatient(Tenant::DEFAULT));
+    let pages = join_all((0..100).map(|_| hasty.relatives(&source, None))).await;
+    let refusals = Vec::from_iter(pages.into_iter().filter_map(Result::err));
+    assert!((80..100).contains(&refusals.len()), "{} were refused", refusals.len());
+    assert!(refusals.iter().all(|it| *it == Refusal::Overloaded(Shortage::Memory)));
+
+    let patient = pair.relay.streams(Tenant::DEFAULT);
+    for page in join_all((0..100).map(|_| patient.relatives(&source, None))).await {
+        assert_eq!(page.unwrap().fork_refs.len(), 1000);
+    }
+    pair.assert_link_has_lasted();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_vanishes_with_a_large_page_on_its_way_soon_holds_no_memory() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 256).await;
+    let large = create_many(&pair.owner, 1).await;
+    append(&pair.owner, &name(0), 0, "small").await;
+    let mut feed = open_feed(&pair.relay, FeedStart::Now).await;
+    while rig.host.timeout(Duration::from_millis(50), feed.next()).await.is_some() {}
+
+    pair.wire.silence_open_links();
+    drop(pair.relay);
+    append_largest(&pair.owner, &large).await;
+    rig.host.sleep(Duration::from_millis(100)).await;
+    let began = rig.host.now();
+    assert_eq!(read_all(&pair.owner, &name(0)).await.unwrap(), ["small"]);
+    assert!(rig.host.now() - began < Duration::from_millis(3500));
+}
+
+#[tokio::test(start_paused = true)]
+async fn much_forked_streams_are_loaded_only_as_far_as_they_fit_in_memory() {
+    let mut rig = Rig::new();
+    let first = rig.start(1).await.remove(0);
+    let sources = create_many(&first, 10).await;
+    for source in &sources {
+        fork_many(&first, source, 500).await;
+    }
+    create(&first, &name(0)).await;
+    fork_many(&first, &name(0), 20).await;
+    first.leave().await;
+
+    // The names of one source's forks alone take a 16th of this.
+    rig.config.memory_bytes = 4 << 20;
+    let node = rig.start(1).await.remove(0);
+    let mut tails = Vec::from_iter(sources.iter().map(|it| node.tail(it.clone(), Start::Oldest)));
+    let opened = join_all(tails.iter_mut().map(|tail| tail.next())).await;
+    let refusals = Vec::from_iter(opened.into_iter().filter_map(Result::err));
+    assert!((6..10).contains(&refusals.len()), "{} tails were refused", refusals.len());
+    assert!(refusals.iter().all(|it| *it == Refusal::Overloaded(Shortage::Memory)));
+    let other_tenant = node.streams(impatient(Tenant::from_hash(1)));
+    other_tenant.call(name(0), Op::Inspect).await.unwrap();
+
+    drop(tails);
+    for outcome in join_all(sources.iter().map(|it| node.call(it.clone(), Op::Inspect))).await {
+        outcome.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tailed_streams_get_forks_only_as_far_as_those_fit_in_memory() {
+    let mut rig = Rig::new();
+    rig.config.memory_bytes = 4 << 20;
+    let node = rig.start(1).await.remove(0);
+    create(&node, &name(0)).await;
+    let mut tails = Vec::new();
+    let mut forks = 0;
+    for source in create_many(&node, 10).await {
+        let mut tail = node.tail(source.clone(), Start::Oldest);
+        tail.next().await.unwrap();
+        tails.push(tail);
+        let fork = |number| {
+            let name = StreamName::new(&format!("{source}/{number:0>490}")).unwrap();
+            node.fork(name, Fork::of(source.clone()))
+        };
+        forks += join_all((0..300).map(fork)).await.iter().flatten().count();
+    }
+    assert!((600..2000).contains(&forks), "{forks} forks");
+}

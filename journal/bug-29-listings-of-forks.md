@@ -1,0 +1,13 @@
+# Bug 29: listings of forks were charged to no pool
+
+**How it showed.** Thousands of `GET /v1/forks` at once, for a stream with 1,000 forks of long names, aborted its owner, and then the next one.
+
+**The cause.** The owner built a page of 550 kB for each request, and kept it at the read barrier. Only reads reserved memory for their answers.
+
+**The fix.** Every answer passes `Responder::reserve_for` before it waits for anything, and before its call has any effect, so an erasure's pages are
+covered too. Its match names each kind of answer, so a new kind does not compile until it has a size. [Bug 28](bug-28-full-links.md) lists them all.
+
+**Its cost.** None was measured. A client that gives up now gets 429 once its tenant's pages fill their share.
+
+**The tests** are `listings_of_forks_wait_for_the_owners_memory` in `crates/node/tests/cluster/links.rs`, and the attack on every pool in
+`testing/e2e/tests/security/memory.rs`.
