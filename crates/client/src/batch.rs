@@ -1,9 +1,10 @@
 //! Batch calls: sends items to their owners, and retries those that are safe to retry.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 
 use freshet_core::batch::{self, Item, MAX_ITEMS, MAX_READS, MAX_REQUEST_BYTES};
-use freshet_core::stream::{Answer, Op, Outcome, Refusal};
+use freshet_core::stream::{Answer, Append, Op, Outcome, Refusal};
 use futures::future::join_all;
 use http::Method;
 
@@ -13,6 +14,21 @@ use crate::node_client::{NodeClient, RequestFailure};
 
 /// An upper bound on an item's size without its records: a name, a content type, a stamp and so on.
 const ITEM_BYTES: usize = 1400;
+
+/// What came of all attempts at an item.
+pub struct Attempts {
+    pub last: Result<Answer, Error>,
+    /// Whether some attempt may have changed the stream.
+    pub in_doubt: bool,
+}
+
+impl Attempts {
+    /// The item's result. Only a success ends a doubt: a refusal may be given before the stream is
+    /// asked, or by a later stream of the same name.
+    pub fn result(self) -> Result<Answer, Error> {
+        self.last.map_err(|error| if self.in_doubt { Error::UNKNOWN } else { error })
+    }
+}
 
 /// Checks the items, sends each owner its share, and returns the results in the items' order.
 pub async fn send(
@@ -30,7 +46,8 @@ pub async fn send(
     let groups = Vec::from_iter(cluster.router.view().group(valid, |(_, item)| &item.name));
     let settled = join_all(groups.into_iter().map(|group| async {
         let (indexes, items): (Vec<_>, Vec<_>) = group.into_iter().unzip();
-        indexes.into_iter().zip(send_to_owner(cluster, &items).await)
+        let attempts = send_to_owner(cluster, &items).await;
+        indexes.into_iter().zip(attempts.into_iter().map(Attempts::result))
     }));
     results.extend(settled.await.into_iter().flatten());
     results.sort_by_key(|(index, _)| *index);
@@ -38,10 +55,7 @@ pub async fn send(
 }
 
 /// Sends valid items that have one owner, in as many requests as it takes, one after another.
-pub async fn send_to_owner(
-    cluster: &ClusterHandle,
-    mut items: &[Item],
-) -> Vec<Result<Answer, Error>> {
+pub async fn send_to_owner(cluster: &ClusterHandle, mut items: &[Item]) -> Vec<Attempts> {
     let mut results = Vec::with_capacity(items.len());
     while !items.is_empty() {
         let (request, rest) = items.split_at(items_that_fit(items));
@@ -54,13 +68,13 @@ pub async fn send_to_owner(
 async fn send_with_retries(
     cluster: &ClusterHandle,
     items: &[Item],
-) -> impl Iterator<Item = Result<Answer, Error>> {
+) -> impl Iterator<Item = Attempts> {
     let mut entries = Vec::from_iter(items.iter().map(BatchEntry::new));
     let mut backoff = cluster.backoff();
     let mut failed = None;
     loop {
         let open =
-            Vec::from_iter(entries.iter().filter(|entry| entry.open).map(|entry| entry.item));
+            Vec::from_iter(entries.iter().filter(|entry| entry.open).map(|entry| &*entry.item));
         let node = cluster.router.view().pick(&open[0].name, failed.as_ref());
         let answers = exchange(&node, &open).await;
         let sent = entries.iter_mut().filter(|entry| entry.open);
@@ -112,7 +126,7 @@ async fn exchange(node: &NodeClient, items: &[&Item]) -> Result<Vec<Outcome>, Re
 
 /// An item, and the result of its attempts so far.
 struct BatchEntry<'a> {
-    item: &'a Item,
+    item: Cow<'a, Item>,
     result: Result<Answer, Error>,
     /// Whether some attempt may have changed the stream.
     in_doubt: bool,
@@ -122,7 +136,12 @@ struct BatchEntry<'a> {
 
 impl<'a> BatchEntry<'a> {
     fn new(item: &'a Item) -> Self {
-        Self { item, result: Err(Refusal::Unavailable.into()), in_doubt: false, open: true }
+        Self {
+            item: Cow::Borrowed(item),
+            result: Err(Refusal::Unavailable.into()),
+            in_doubt: false,
+            open: true,
+        }
     }
 
     fn answer(&mut self, outcome: Outcome) {
@@ -139,24 +158,28 @@ impl<'a> BatchEntry<'a> {
         let harmless = !self.in_doubt || is_idempotent(&self.item.op);
         self.open = harmless && result.as_ref().is_err_and(Error::is_transient);
         self.result = result;
+        // The stream that the earlier attempt created may have been erased since.
+        if self.in_doubt
+            && matches!(self.item.op, Op::Append(Append { or_create: Some(_), .. }))
+            && let Op::Append(append) = &mut self.item.to_mut().op
+        {
+            append.or_create = None;
+            append.retention = None;
+        }
     }
 
-    /// The item's final result. An item in doubt ends as [`Error::UNKNOWN`], unless a later attempt
-    /// got a definite answer from the stream.
-    fn finish(self) -> Result<Answer, Error> {
-        self.result.map_err(|error| match error {
-            Error::Refused(_) if !error.is_transient() => error,
-            _ if self.in_doubt => Error::UNKNOWN,
-            _ => error,
-        })
+    fn finish(self) -> Attempts {
+        Attempts { last: self.result, in_doubt: self.in_doubt }
     }
 }
 
 /// Whether an op that may have been done can safely be sent again. By now its name may belong to a
-/// later stream, which a second close, trim or delete would harm for good.
+/// later stream, which a second close, trim or delete would harm for good. Or the stream may have been
+/// erased, and a second create would bring its records back.
 fn is_idempotent(op: &Op) -> bool {
     match op {
-        Op::Create(_) | Op::Import(_) | Op::Read(_) | Op::Inspect => true,
+        Op::Create(create) => create.bodies.is_empty(),
+        Op::Import(_) | Op::Read(_) | Op::Inspect => true,
         Op::Append(append) => append.stamp.is_some(),
         Op::Trim { .. } | Op::Delete => false,
     }
@@ -172,7 +195,7 @@ fn keep_order(entries: &mut [BatchEntry]) {
     // same.
     let mut later = HashMap::new();
     for entry in entries.iter_mut().rev() {
-        let Item { name, op } = entry.item;
+        let Item { name, op } = &*entry.item;
         let producer = match op {
             Op::Append(append) => append.stamp.as_ref().map(|stamp| &stamp.producer),
             _ => None,
@@ -187,7 +210,7 @@ fn keep_order(entries: &mut [BatchEntry]) {
 
 #[cfg(test)]
 mod tests {
-    use freshet_core::stream::{Append, ProducerId, Stamp};
+    use freshet_core::stream::{Create, Expiry, ProducerId, Stamp};
     use freshet_core::{Bodies, Seq, StreamName};
 
     use freshet_core::stream::Shortage;
@@ -239,9 +262,34 @@ mod tests {
     #[test]
     fn a_refused_retry_does_not_end_a_doubt() {
         let item = append("a", Some(0));
-        let mut entry = BatchEntry::new(&item);
+        for refusal in [
+            Refusal::Unavailable,
+            Refusal::Damaged(String::new()),
+            Refusal::StoreFull,
+            Refusal::StaleProducer { epoch: 1 },
+            Refusal::NotFound,
+        ] {
+            let mut entry = BatchEntry::new(&item);
+            entry.answer(Err(Refusal::Unknown));
+            entry.answer(Err(refusal));
+            assert_eq!(entry.finish().result(), Err(Error::UNKNOWN));
+        }
+    }
+
+    #[test]
+    fn no_retry_can_create_a_stream_with_records_that_may_have_been_erased() {
+        let plain = append("a", Some(0));
+        let Op::Append(append) = plain.op.clone() else { panic!("an append") };
+        let create = Op::Create(Create { bodies: append.bodies.clone(), ..Create::default() });
+        assert_eq!(
+            retried([(Item { op: create, ..plain.clone() }, Err(Refusal::Unknown))]),
+            [false]
+        );
+
+        let op = Op::Append(Append { or_create: Some(Expiry::Never), ..append });
+        let creating = Item { op, ..plain.clone() };
+        let mut entry = BatchEntry::new(&creating);
         entry.answer(Err(Refusal::Unknown));
-        entry.answer(Err(Refusal::Unavailable));
-        assert_eq!(entry.finish(), Err(Error::UNKNOWN));
+        assert_eq!((entry.open, &*entry.item), (true, &plain));
     }
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use http::Method;
 use serde::de::DeserializeOwned;
 
+use crate::node_client::RequestFailure;
 use crate::retry::{CallBackoff, RetryBudget};
 use crate::router::OwnerRouter;
 use crate::{Config, Error};
@@ -31,21 +32,24 @@ impl ClusterHandle {
     }
 
     /// Makes a call whose answer is JSON through any node, and repeats it after transient failures.
+    /// A failure is in doubt if any attempt's was.
     pub async fn call_any<T: DeserializeOwned>(
         &self,
         method: Method,
         path: &str,
         body: Bytes,
-    ) -> Result<T, Error> {
+    ) -> Result<T, RequestFailure> {
         let mut backoff = self.backoff();
+        let mut in_doubt = false;
         loop {
             let node = self.router.view().any(|node| node.is_answering());
             let answer = node.call(method.clone(), path, body.clone()).await.and_then(|answer| {
                 serde_json::from_slice(&answer).map_err(|error| node.mark_unreachable(error))
             });
-            match answer.map_err(|failure| failure.error) {
-                Err(error) if error.is_transient() && backoff.pause(&error).await => {}
-                answer => return answer.inspect(|_| backoff.succeed()),
+            let Err(failure) = answer else { return answer.inspect(|_| backoff.succeed()) };
+            in_doubt |= failure.in_doubt;
+            if !(failure.error.is_transient() && backoff.pause(&failure.error).await) {
+                return Err(RequestFailure { in_doubt, ..failure });
             }
         }
     }

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use freshet_core::StreamName;
 use freshet_core::erasure::{ErasedPage, ForksPage};
-use freshet_core::stream::Refusal;
 use http::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
@@ -16,10 +15,7 @@ pub async fn forks(cluster: &ClusterHandle, name: &StreamName) -> Result<ForksPa
     let mut all = ForksPage::default();
     loop {
         let query = [("stream", name.as_str()), ("after", all.next_after.as_deref().unwrap_or(""))];
-        let mut page: ForksPage = match call(cluster, Method::GET, "/v1/forks", &query).await {
-            Err(Error::Rejected { status: 404, .. }) => return Err(Refusal::NotFound.into()),
-            page => page?,
-        };
+        let mut page: ForksPage = call(cluster, Method::GET, "/v1/forks", &query).await?;
         page.forks.splice(..0, all.forks);
         all = page;
         if all.next_after.is_none() {
@@ -51,5 +47,9 @@ async fn call<T: DeserializeOwned>(
         format!("{key}={}", utf8_percent_encode(value, NON_ALPHANUMERIC))
     };
     let query = Vec::from_iter(query.iter().map(encode)).join("&");
-    cluster.call_any(method, &format!("{path}?{query}"), Bytes::new()).await
+    let is_change = !method.is_safe();
+    let answer = cluster.call_any(method, &format!("{path}?{query}"), Bytes::new()).await;
+    answer.map_err(
+        |failure| if is_change && failure.in_doubt { Error::UNKNOWN } else { failure.error },
+    )
 }

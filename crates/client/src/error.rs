@@ -30,10 +30,16 @@ impl Error {
     /// The change may or may not have been stored.
     pub const UNKNOWN: Self = Self::Refused(Refusal::Unknown);
 
-    /// Whether the same call may well succeed later.
+    /// Whether the same call may well succeed later. A 404 that is not [`Refusal::NotFound`] is a
+    /// proxy's, which may lack a route only during a deployment.
     pub fn is_transient(&self) -> bool {
         use Refusal::{Overloaded, Unavailable, Unknown};
-        matches!(self, Self::Unreachable(_) | Self::Refused(Overloaded(_) | Unavailable | Unknown))
+        matches!(
+            self,
+            Self::Unreachable(_)
+                | Self::Rejected { status: 404, .. }
+                | Self::Refused(Overloaded(_) | Unavailable | Unknown)
+        )
     }
 }
 

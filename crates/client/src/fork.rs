@@ -1,7 +1,6 @@
 //! Forking a stream. This uses a PUT of the stream protocol, since batch calls cannot fork.
 
 use bytes::Bytes;
-use freshet_core::stream::Refusal;
 use freshet_core::{Seq, StreamName};
 use http::Method;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -33,20 +32,16 @@ pub async fn create(
     let mut in_doubt = false;
     loop {
         let node = cluster.router.view().pick(name, failed.as_ref());
-        let sent = node.send(Method::PUT, &own, &headers, Bytes::new()).await;
-        let Err(failure) = sent else { break };
+        let failure = match node.send(Method::PUT, &own, &headers, Bytes::new()).await {
+            Ok((answer, _)) if answer.contains_key("freshet-stream-epoch") => break,
+            Ok(_) => node.mark_unreachable("the answer is not a node's"),
+            Err(failure) => failure,
+        };
         in_doubt |= failure.in_doubt;
-        match failure.error {
-            Error::Rejected { status: 404, .. } => return Err(Refusal::NotFound.into()),
-            // A token is checked before the stream is, so this refusal says nothing of what an
-            // earlier attempt did.
-            Error::Rejected { status: 401 | 403, .. } if in_doubt => {
-                return Err(Error::UNKNOWN);
-            }
-            error if !error.is_transient() => return Err(error),
-            error if backoff.pause(&error).await => failed = Some(node),
-            error => return Err(if in_doubt { Error::UNKNOWN } else { error }),
+        if !(failure.error.is_transient() && backoff.pause(&failure.error).await) {
+            return Err(if in_doubt { Error::UNKNOWN } else { failure.error });
         }
+        failed = Some(node);
     }
     backoff.succeed();
     Ok(())

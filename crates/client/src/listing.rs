@@ -22,7 +22,7 @@ pub async fn page(
     let [prefix, after] = [prefix, after].map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC));
     let limit = limit.min(MAX_LIMIT);
     let path = format!("/v1/streams?prefix={prefix}&after={after}&limit={limit}");
-    cluster.call_any(Method::GET, &path, Bytes::new()).await
+    cluster.call_any(Method::GET, &path, Bytes::new()).await.map_err(|failure| failure.error)
 }
 
 /// Fetches page after page, each when the one before it has been consumed.

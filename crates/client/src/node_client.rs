@@ -1,6 +1,9 @@
 //! Requests to one node, over HTTP/2 connections that are opened as they are needed.
 
 use std::fmt::Display;
+use std::io;
+use std::net::IpAddr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -9,7 +12,7 @@ use freshet_core::batch::MEDIA_TYPE;
 use freshet_core::stream::{Refusal, Shortage};
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::uri::Scheme;
-use http::{Method, Request, StatusCode, Uri};
+use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use tokio::sync::{Mutex, Semaphore};
@@ -26,8 +29,10 @@ const MAX_UNANSWERED: usize = 1024;
 pub struct NodeClient {
     endpoint: NodeEndpoint,
     token: Option<Token>,
+    /// The cluster whose map gave this node's URL. The node is asked to refuse if it is of another.
+    cluster: Option<HeaderValue>,
     /// The open connections. There is more than one only if tails have filled the first.
-    connections: Mutex<Vec<Http2Connection>>,
+    connections: Arc<Mutex<Vec<Http2Connection>>>,
     window: Semaphore,
     answering: AtomicBool,
     last_answer: parking_lot::Mutex<Option<Instant>>,
@@ -54,11 +59,26 @@ impl NodeClient {
         Some(Self {
             endpoint: NodeEndpoint { address: uri.authority?, tls },
             token: config.token.clone(),
-            connections: Mutex::default(),
+            cluster: None,
+            connections: Arc::default(),
             window: Semaphore::new(MAX_UNANSWERED),
             answering: AtomicBool::new(true),
             last_answer: None.into(),
         })
+    }
+
+    /// Makes every request name the cluster that it is for.
+    pub fn of_cluster(self, id: &str) -> Option<Self> {
+        Some(Self { cluster: Some(id.parse().ok()?), ..self })
+    }
+
+    /// Whether the node's address means the machine that uses it, whichever that is.
+    pub fn is_on_loopback(&self) -> bool {
+        let host = self.endpoint.address.host().trim_matches(['[', ']']).to_ascii_lowercase();
+        match host.parse::<IpAddr>().map(|address| address.to_canonical()) {
+            Ok(address) => address.is_loopback() || address.is_unspecified(),
+            Err(_) => host.rsplit('.').next() == Some("localhost"),
+        }
     }
 
     pub fn is_encrypted(&self) -> bool {
@@ -82,17 +102,18 @@ impl NodeClient {
         path: &str,
         body: Bytes,
     ) -> Result<IncomingBody, RequestFailure> {
-        self.send(method, path, &[(CONTENT_TYPE.as_str(), MEDIA_TYPE)], body).await
+        let headers = [(CONTENT_TYPE.as_str(), MEDIA_TYPE)];
+        Ok(self.send(method, path, &headers, body).await?.1)
     }
 
-    /// Sends any request, and returns the body of a successful response as it arrives.
+    /// Sends any request, and returns the headers and the body of a successful response.
     pub async fn send(
         &self,
         method: Method,
         path: &str,
         headers: &[(&str, &str)],
         body: Bytes,
-    ) -> Result<IncomingBody, RequestFailure> {
+    ) -> Result<(HeaderMap, IncomingBody), RequestFailure> {
         let scheme = if self.is_encrypted() { Scheme::HTTPS } else { Scheme::HTTP };
         let mut request = (headers.iter())
             .fold(Request::builder(), |request, &(name, value)| request.header(name, value))
@@ -108,6 +129,9 @@ impl NodeClient {
         if let Some(token) = &self.token {
             request.headers_mut().insert(AUTHORIZATION, token.header());
         }
+        if let Some(cluster) = &self.cluster {
+            request.headers_mut().insert("freshet-cluster", cluster.clone());
+        }
         let slot = self.within(timing::CONNECT_TIMEOUT, self.reserve()).await;
         let mut slot = slot.map_err(|failure| RequestFailure { in_doubt: false, ..failure })?;
         let (head, frames) =
@@ -115,10 +139,10 @@ impl NodeClient {
         let body = IncomingBody { frames, _slot: slot };
         self.note_answer();
         if matches!(head.status, StatusCode::OK | StatusCode::CREATED) {
-            return Ok(body);
+            return Ok((head.headers, body));
         }
         let refused = head.headers.get("freshet-outcome").is_some_and(|is| is == "refused");
-        let in_doubt = head.status.is_server_error() && !refused;
+        let in_doubt = !(refused || head.status.is_client_error());
         let error = match head.status.as_u16() {
             429 => {
                 let reason = head.headers.get("freshet-refusal-reason");
@@ -129,6 +153,8 @@ impl NodeClient {
                 )
                 .into()
             }
+            404 if refused => Refusal::NotFound.into(),
+            421 => self.mark_unreachable("it is a node of another cluster").error,
             500.. => Refusal::Unavailable.into(),
             status => {
                 let message = self.read_to_end(body).await.unwrap_or_default();
@@ -187,15 +213,48 @@ impl NodeClient {
         done.map_err(|error| self.mark_unreachable(error))
     }
 
-    async fn reserve(&self) -> std::io::Result<StreamSlot> {
-        let mut connections = self.connections.lock().await;
-        connections.retain(|connection| !connection.is_closed());
-        if let Some(slot) = connections.iter().find_map(Http2Connection::reserve) {
+    /// Reserves room for a request, on a new connection if need be.
+    ///
+    /// Waiting for the lock and dialling are left to a task. The caller may be a tail that nobody
+    /// polls, which would keep the lock from every other call.
+    async fn reserve(&self) -> io::Result<StreamSlot> {
+        if let Some(slot) = self.connections.try_lock().ok().and_then(|mut it| free_slot(&mut it)) {
             return Ok(slot);
         }
-        let connection = Http2Connection::open(&self.endpoint).await?;
-        let slot = connection.reserve().expect("a new connection is empty");
-        connections.push(connection);
-        Ok(slot)
+        let connections = self.connections.clone();
+        let endpoint = self.endpoint.clone();
+        let dialling = async move {
+            let mut connections = connections.lock().await;
+            if let Some(slot) = free_slot(&mut connections) {
+                return Ok(slot);
+            }
+            let connection = Http2Connection::open(&endpoint).await?;
+            let slot = connection.reserve().expect("a new connection is empty");
+            connections.push(connection);
+            Ok(slot)
+        };
+        tokio::spawn(timeout(timing::CONNECT_TIMEOUT, dialling)).await??
+    }
+}
+
+fn free_slot(connections: &mut Vec<Http2Connection>) -> Option<StreamSlot> {
+    connections.retain(|connection| !connection.is_closed());
+    connections.iter().find_map(Http2Connection::reserve)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_caller_that_is_not_polled_while_it_dials_keeps_no_other_from_the_node() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let node = NodeClient::new(&url, &Config::default()).unwrap();
+        let mut parked = Box::pin(node.reserve());
+        assert!(futures::poll!(&mut parked).is_pending());
+        assert!(matches!(timeout(timing::RESPONSE_TIMEOUT, node.reserve()).await, Ok(Ok(_))));
     }
 }

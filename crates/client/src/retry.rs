@@ -10,8 +10,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Mutex, Semaphore};
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, timeout_at};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::{Error, timing};
 
@@ -23,14 +24,12 @@ const MAX_TOKENS: usize = 100 * RETRY_TOKENS;
 /// A token bucket that all of a client's retries after a refusal draw from.
 pub struct RetryBudget {
     tokens: Semaphore,
-    free_retries: Mutex<Interval>,
+    next_free_retry: Mutex<Instant>,
 }
 
 impl RetryBudget {
     pub fn new() -> Self {
-        let mut free_retries = interval(timing::FREE_RETRY_EVERY);
-        free_retries.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Self { tokens: Semaphore::new(MAX_TOKENS), free_retries: Mutex::new(free_retries) }
+        Self { tokens: Semaphore::new(MAX_TOKENS), next_free_retry: Mutex::new(Instant::now()) }
     }
 
     fn deposit(&self, tokens: usize) {
@@ -43,7 +42,21 @@ impl RetryBudget {
         tokio::select! {
             biased;
             Ok(tokens) = self.tokens.acquire_many(RETRY_TOKENS as u32) => tokens.forget(),
-            _ = async { self.free_retries.lock().await.tick().await } => {}
+            () = self.free_retry() => {}
+        }
+    }
+
+    /// Waits for a retry that takes no tokens. It holds nothing meanwhile, since the caller may be a
+    /// tail that nobody polls.
+    async fn free_retry(&self) {
+        loop {
+            let due = *self.next_free_retry.lock();
+            sleep_until(due).await;
+            let mut next = self.next_free_retry.lock();
+            if *next == due {
+                *next = Instant::now() + timing::FREE_RETRY_EVERY;
+                return;
+            }
         }
     }
 }
@@ -144,6 +157,16 @@ mod tests {
         assert_eq!(start.elapsed(), Duration::ZERO);
         join_all((0..2).map(|_| budget.withdraw())).await;
         assert_eq!(start.elapsed(), timing::FREE_RETRY_EVERY);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_that_is_not_polled_keeps_no_other_from_its_retry() {
+        let budget = RetryBudget::new();
+        budget.tokens.forget_permits(MAX_TOKENS);
+        budget.withdraw().await;
+        let mut parked = Box::pin(budget.withdraw());
+        assert!(futures::poll!(&mut parked).is_pending());
+        assert!(timeout_at(Instant::now() + PATIENCE, budget.withdraw()).await.is_ok());
     }
 
     #[tokio::test(start_paused = true)]

@@ -126,20 +126,36 @@ impl RoutingTable {
     /// Builds the table for new routes, keeping the connections that are still needed.
     fn with(&self, routes: Routes) -> Self {
         let mut nodes = self.nodes[..self.given].to_vec();
-        // Nodes behind a proxy that ends TLS may advertise plain URLs, which would expose the
-        // token.
-        let requires_tls = nodes.iter().any(|(_, link)| link.is_encrypted());
-        let is_as_safe =
-            |(_, link): &(String, Arc<NodeClient>)| link.is_encrypted() || !requires_tls;
+        let is_same_cluster = routes.cluster == self.routes.cluster;
         let mut place = |url: &String| {
             nodes.iter().position(|(known, _)| known == url).or_else(|| {
-                let kept = self.nodes.iter().find(|(known, _)| known == url).cloned();
-                nodes.push(kept.or_else(|| node(url.clone(), &self.config).filter(is_as_safe))?);
+                let kept = self.nodes.iter().find(|(known, _)| is_same_cluster && known == url);
+                nodes.push(kept.cloned().or_else(|| self.advertised(url, &routes.cluster))?);
                 Some(nodes.len() - 1)
             })
         };
         let owners = routes.shards.iter().map(|shard| place(shard.url.as_ref()?)).collect();
         Self { config: self.config.clone(), routes, nodes, given: self.given, owners }
+    }
+
+    /// The node at a URL from the map of `cluster`, unless it is unsafe to go there.
+    fn advertised(&self, url: &str, cluster: &str) -> Option<(String, Arc<NodeClient>)> {
+        let link = NodeClient::new(url, &self.config)?.of_cluster(cluster)?;
+        let given = || self.links().take(self.given);
+        // Nodes behind a proxy that ends TLS may advertise plain URLs, which would expose the token.
+        let exposes_token = !link.is_encrypted() && given().any(|it| it.is_encrypted());
+        // A remote node's loopback address would lead to whatever runs on the client's machine.
+        let is_astray = link.is_on_loopback() && !given().any(|it| it.is_on_loopback());
+        let is_safe = !(cluster.is_empty() || exposes_token || is_astray);
+        is_safe.then(|| (url.to_owned(), Arc::new(link)))
+    }
+
+    /// Whether `routes` replace this table's. Only a node that the client was given answers for
+    /// another cluster, as it does after a rebuild or a restore.
+    fn is_outdated_by(&self, routes: &Routes) -> bool {
+        let is_of_another_cluster =
+            !routes.cluster.is_empty() && routes.cluster != self.routes.cluster;
+        is_of_another_cluster || routes.position > self.routes.position
     }
 }
 
@@ -171,7 +187,7 @@ async fn refresh(shared: Arc<Mutex<Arc<RoutingTable>>>, direct: bool) -> Infalli
         }
         if direct
             && let Ok(routes) = fetch_routes(&view.survivor(|link| link.is_answering())).await
-            && routes.position > view.routes.position
+            && view.is_outdated_by(&routes)
         {
             *shared.lock() = Arc::new(view.with(routes));
         }
@@ -189,7 +205,7 @@ mod tests {
         let nodes = Vec::from_iter(node("http://balancer".into(), &Config::default()));
         let shards = vec![ShardRoute { start: 0, url: Some("http://owner:4437".into()) }];
         let given = RoutingTable { given: 1, nodes, ..RoutingTable::default() };
-        let view = given.with(Routes { shards, ..Routes::default() });
+        let view = given.with(Routes { cluster: "a".into(), shards, ..Routes::default() });
         let [(_, balancer), (_, owner)] = &view.nodes[..] else { panic!("two nodes") };
         let name = StreamName::new("s").unwrap();
 
@@ -198,6 +214,22 @@ mod tests {
         owner.mark_unreachable("refused");
         let refreshed = view.with(view.routes.clone());
         assert!(Arc::ptr_eq(&refreshed.pick(&name, None), balancer));
+    }
+
+    #[test]
+    fn a_loopback_url_in_the_map_is_followed_only_if_the_cluster_was_reached_on_loopback() {
+        let is_followed = |given: &str, url: &str| {
+            let nodes = Vec::from_iter(node(given.into(), &Config::default()));
+            let shards = vec![ShardRoute { start: 0, url: Some(url.into()) }];
+            let routes = Routes { cluster: "a".into(), shards, ..Routes::default() };
+            let view = RoutingTable { given: 1, nodes, ..RoutingTable::default() }.with(routes);
+            view.owner_url(&StreamName::new("s").unwrap()).is_some()
+        };
+        for host in ["127.0.0.1", "[::1]", "0.0.0.0", "localhost"] {
+            let url = format!("http://{host}:4437");
+            assert!(!is_followed("http://remote:4437", &url), "{url}");
+            assert!(is_followed("http://127.0.0.1:4000", &url), "{url}");
+        }
     }
 
     #[test]

@@ -22,8 +22,12 @@ pub fn start(
     cluster: &ClusterHandle,
     streams: impl IntoIterator<Item = (StreamName, Start)>,
 ) -> BoxStream<'static, TailEvent> {
-    let cursor =
-        |(name, from)| TailCursor { follow: Follow { name, from }, id: None, ended: false };
+    let cursor = |(name, from)| TailCursor {
+        follow: Follow { name, from },
+        id: None,
+        heard: false,
+        ended: false,
+    };
     let mut tails = Vec::new();
     for group in cluster.router.view().group(streams.into_iter().map(cursor), |p| &p.follow.name) {
         for cursors in group.chunks(MAX_ITEMS) {
@@ -41,6 +45,8 @@ pub fn start(
 struct TailCursor {
     follow: Follow,
     id: Option<StreamId>,
+    /// Whether the current response has had a delivery for the stream.
+    heard: bool,
     ended: bool,
 }
 
@@ -70,10 +76,12 @@ struct TailRequest {
     cluster: ClusterHandle,
     cursors: Vec<TailCursor>,
     unended: usize,
+    /// How many of the streams the current response has had no delivery for.
+    unheard: usize,
     response: Option<FrameReader>,
     /// The node that was last asked.
     node: Option<Arc<NodeClient>>,
-    /// The backoff, from a failure until the next delivery.
+    /// The backoff, from a failure until there is progress: news of a stream, or an answer for each.
     backoff: Option<CallBackoff>,
     final_errors: VecDeque<TailEvent>,
 }
@@ -82,7 +90,16 @@ impl TailRequest {
     fn new(cluster: ClusterHandle, cursors: Vec<TailCursor>) -> Self {
         let unended = cursors.len();
         let final_errors = VecDeque::new();
-        Self { cluster, cursors, unended, response: None, node: None, backoff: None, final_errors }
+        Self {
+            cluster,
+            cursors,
+            unended,
+            unheard: 0,
+            response: None,
+            node: None,
+            backoff: None,
+            final_errors,
+        }
     }
 
     async fn next(&mut self) -> Option<TailEvent> {
@@ -101,6 +118,8 @@ impl TailRequest {
             Some(response) => response,
             None => {
                 self.cursors.retain(|cursor| !cursor.ended);
+                self.cursors.iter_mut().for_each(|cursor| cursor.heard = false);
+                self.unheard = self.cursors.len();
                 let view = self.cluster.router.view();
                 let node = view.pick(&self.cursors[0].follow.name, self.node.as_ref());
                 self.node = Some(node.clone());
@@ -117,10 +136,11 @@ impl TailRequest {
             Err(error) if error.is_transient() => return Err(error),
             delivered => delivered,
         };
-        if let Some(backoff) = self.backoff.take() {
+        self.unheard -= usize::from(!std::mem::replace(&mut cursor.heard, true));
+        let event = cursor.advance(delivered);
+        if let Some(backoff) = self.backoff.take_if(|_| event.is_some() || self.unheard == 0) {
             backoff.succeed();
         }
-        let event = cursor.advance(delivered);
         self.unended -= usize::from(cursor.ended);
         Ok(event.map(|event| (cursor.follow.name.clone(), event)))
     }

@@ -1,5 +1,7 @@
 //! One of the workers that share a change feed, with the cluster keeping their position.
 
+use std::collections::VecDeque;
+
 use freshet_core::batch;
 use freshet_core::feed::{Assignment, CommitRequest, FeedEvent, FeedRequest, FeedStart};
 use futures::StreamExt;
@@ -20,6 +22,8 @@ pub struct FeedWorker {
     cluster: ClusterHandle,
     /// The next commit, with the last position that has been dealt with.
     commit: CommitRequest,
+    /// The later positions that have been returned, each with how much had been queued before it.
+    held_positions: VecDeque<(u64, String)>,
     with_records: bool,
     events: BoxStream<'static, Result<FeedEvent, Error>>,
     commit_due: Instant,
@@ -34,6 +38,7 @@ impl FeedWorker {
         Self {
             cluster,
             commit: join,
+            held_positions: VecDeque::new(),
             with_records,
             events: stream::pending().boxed(),
             commit_due: Instant::now(),
@@ -44,12 +49,37 @@ impl FeedWorker {
 
     /// The next event. After an error it may be called again, and joins the group anew.
     pub async fn next(&mut self) -> Result<FeedEvent, Error> {
-        self.next_event().await.inspect_err(|_| {
-            self.busy_commit = JoinSet::new();
-            self.commit.generation = None;
-            self.commit_due = Instant::now();
-            self.must_pause = true;
-        })
+        self.next_with_backlog(0, 0).await
+    }
+
+    /// Like [`Self::next`], for a worker that passes changes on through a queue, such as a pipe. In all
+    /// it has `queued` so much, in any unit, of which so much has been `taken`. A position is saved only
+    /// once all that was queued before it has been taken.
+    pub async fn next_with_backlog(&mut self, queued: u64, taken: u64) -> Result<FeedEvent, Error> {
+        self.release_positions(taken);
+        let event = self.next_event().await;
+        match &event {
+            Ok(FeedEvent::Position { position, .. }) => {
+                self.held_positions.pop_back_if(|(behind, _)| *behind == queued);
+                self.held_positions.push_back((queued, position.clone()));
+                self.release_positions(taken);
+            }
+            Ok(_) => {}
+            Err(_) => {
+                self.busy_commit = JoinSet::new();
+                self.events = stream::pending().boxed();
+                self.commit.generation = None;
+                self.commit_due = Instant::now();
+                self.must_pause = true;
+            }
+        }
+        event
+    }
+
+    fn release_positions(&mut self, taken: u64) {
+        while let Some((_, position)) = self.held_positions.pop_front_if(|(it, _)| *it <= taken) {
+            self.commit.position = Some(position);
+        }
     }
 
     async fn next_event(&mut self) -> Result<FeedEvent, Error> {
@@ -73,11 +103,7 @@ impl FeedWorker {
                 event = self.events.next() => event,
                 () = sleep_until(self.commit_due), if !is_committing => continue,
             };
-            let event = event.expect("a live feed ends only after an error")?;
-            if let FeedEvent::Position { position, .. } = &event {
-                self.commit.position = Some(position.clone());
-            }
-            return Ok(event);
+            return event.expect("a live feed ends only after an error");
         }
     }
 
@@ -96,6 +122,7 @@ impl FeedWorker {
             return;
         }
         self.commit.position = None;
+        self.held_positions.clear();
         let follow = |position| FeedRequest {
             prefix: self.commit.prefix.clone(),
             from: FeedStart::Position(position),
@@ -112,5 +139,6 @@ impl FeedWorker {
 async fn send_commit(cluster: ClusterHandle, commit: CommitRequest) -> Result<Assignment, Error> {
     let mut body = Vec::new();
     batch::encode(&commit, &mut body);
-    cluster.call_any(Method::POST, "/v1/feed/commit", body.into()).await
+    let answer = cluster.call_any(Method::POST, "/v1/feed/commit", body.into()).await;
+    answer.map_err(|failure| failure.error)
 }

@@ -140,13 +140,15 @@ impl IntoResponse for ApiError {
 /// The status and headers of a refusal.
 fn response_for(refusal: &Refusal) -> ResponseBuilder {
     let conflict = || ResponseBuilder::new(StatusCode::CONFLICT);
+    // The header tells a stream's absence from a proxy's lack of a route.
+    let absent = |status| ResponseBuilder::new(status).static_header(FRESHET_OUTCOME, "refused");
     let retry = |status, outcome| {
         ResponseBuilder::new(status)
             .static_header(RETRY_AFTER, RETRY_AFTER_S)
             .static_header(FRESHET_OUTCOME, outcome)
     };
     match *refusal {
-        Refusal::NotFound => ResponseBuilder::new(StatusCode::NOT_FOUND),
+        Refusal::NotFound => absent(StatusCode::NOT_FOUND),
         Refusal::Exists | Refusal::WrongContentType { .. } | Refusal::WriterSeqRegressed => {
             conflict()
         }
@@ -160,7 +162,7 @@ fn response_for(refusal: &Refusal) -> ResponseBuilder {
             ResponseBuilder::new(StatusCode::FORBIDDEN).number(PRODUCER_EPOCH, epoch)
         }
         Refusal::TooManyForks => conflict(),
-        Refusal::Gone => ResponseBuilder::new(StatusCode::GONE),
+        Refusal::Gone => absent(StatusCode::GONE),
         Refusal::EpochStartsLate | Refusal::BeyondRecord | Refusal::ForkTooDeep => {
             ResponseBuilder::new(StatusCode::BAD_REQUEST)
         }
@@ -168,7 +170,7 @@ fn response_for(refusal: &Refusal) -> ResponseBuilder {
             .number(PRODUCER_EXPECTED_SEQ, expected)
             .number(PRODUCER_RECEIVED_SEQ, received),
         Refusal::Trimmed { first } | Refusal::Lost { next: first, .. } => {
-            ResponseBuilder::new(StatusCode::GONE).offset(FRESHET_FIRST_OFFSET, first)
+            absent(StatusCode::GONE).offset(FRESHET_FIRST_OFFSET, first)
         }
         Refusal::BeyondTail { next } => {
             ResponseBuilder::new(StatusCode::BAD_REQUEST).offset(STREAM_NEXT_OFFSET, next)

@@ -14,6 +14,7 @@
 mod admin;
 mod auth;
 mod batch;
+mod cluster_id;
 mod compression;
 mod error;
 mod header;

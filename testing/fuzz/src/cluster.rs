@@ -60,7 +60,7 @@ fn plan(map: &mut ClusterMap, survey: &Heartbeats) {
 
 pub(crate) fn use_map(map: &ClusterMap) {
     assert_travels(map);
-    Routes::new(map, HashSeed(0));
+    Routes::new(String::new(), map, HashSeed(0));
     let edges = map.shards().iter().flat_map(|shard| [shard.id().0, shard.range.last.0]);
     for hash in edges.chain([0]).flat_map(|edge| [edge.wrapping_sub(1), edge]).map(NameHash) {
         assert!(map.shard_of(hash).range.contains(hash), "every hash has its shard");

@@ -7,6 +7,7 @@ use freshet_core::{Headers, Record, Seq};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
+use super::failures::FailureReport;
 use crate::Error;
 
 pub struct ProducerBuffer {
@@ -14,13 +15,14 @@ pub struct ProducerBuffer {
     pub bytes: u32,
     /// Has a permit for each free byte.
     pub room: Semaphore,
-    /// The first failure since the last flush.
-    pub first_error: Mutex<Option<Error>>,
+    /// The failures since the last flush ended. That flush replaces the report and does not empty it,
+    /// since other flushes may be waiting for the same records.
+    pub unreported: Mutex<FailureReport>,
 }
 
 impl ProducerBuffer {
-    pub fn first_error(&self) -> Option<Error> {
-        self.first_error.lock().clone()
+    pub fn new(bytes: u32) -> Self {
+        Self { bytes, room: Semaphore::new(bytes as usize), unreported: Mutex::default() }
     }
 }
 
@@ -50,16 +52,32 @@ impl QueuedRecord {
 
 /// The other end of a record's [`crate::Receipt`].
 pub struct ReceiptSender {
-    pub reply: oneshot::Sender<Result<Seq, Error>>,
+    /// `None` once the record is settled.
+    pub reply: Option<oneshot::Sender<Result<Seq, Error>>>,
     pub permit: BufferPermit,
+    /// The failures of the producer's clone that appended the record.
+    pub appender: FailureReport,
 }
 
 impl ReceiptSender {
     /// Resolves the receipt, and frees the record's share of the buffer.
-    pub fn settle(self, result: Result<Seq, Error>) {
+    pub fn settle(mut self, result: Result<Seq, Error>) {
+        self.reply_once(result);
+    }
+
+    fn reply_once(&mut self, result: Result<Seq, Error>) {
+        let Some(reply) = self.reply.take() else { return };
         if let Err(error) = &result {
-            self.permit.buffer.first_error.lock().get_or_insert_with(|| error.clone());
+            self.permit.buffer.unreported.lock().add(error);
+            self.appender.add(error);
         }
-        _ = self.reply.send(result);
+        _ = reply.send(result);
+    }
+}
+
+/// A record that is dropped unsettled, as when the dispatcher's runtime stops, has failed too.
+impl Drop for ReceiptSender {
+    fn drop(&mut self) {
+        self.reply_once(Err(Error::UNKNOWN));
     }
 }

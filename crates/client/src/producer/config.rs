@@ -43,7 +43,7 @@ impl ProducerConfig {
         }
     }
 
-    /// Creates a stream with its first record.
+    /// Creates a stream before its first record.
     pub fn or_create(self, expiry: Expiry) -> Self {
         Self { or_create: Some(expiry), ..self }
     }

@@ -12,7 +12,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use freshet_core::batch::Item;
-use freshet_core::stream::{Answer, Append, Op, ProducerId, Stamp};
+use freshet_core::stream::{Append, Create, Op, ProducerId, Settings, Stamp};
 use freshet_core::{LogPosition, StreamName};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinSet;
@@ -22,8 +22,7 @@ use super::ProducerConfig;
 use super::buffer::QueuedRecord;
 use super::stream_queue::StreamQueue;
 use super::window::CallWindow;
-use crate::Error;
-use crate::batch::send_to_owner;
+use crate::batch::{Attempts, send_to_owner};
 use crate::cluster::ClusterHandle;
 
 /// The items and the bytes at which a call is full. Several small calls keep more of a node's cores
@@ -44,7 +43,7 @@ struct SettledCall {
     owner: OwnerUrl,
     took: Duration,
     items: Vec<Item>,
-    results: Vec<Result<Answer, Error>>,
+    results: Vec<Attempts>,
 }
 
 pub struct Dispatcher {
@@ -107,16 +106,15 @@ impl Dispatcher {
     }
 
     fn take(&mut self, name: StreamName, record: QueuedRecord) {
-        if self.config.halt_on_failure
-            && let Some(error) = record.waiter.permit.buffer.first_error()
-        {
+        let unreported = || record.waiter.permit.buffer.unreported.lock().get();
+        if let Some(error) = self.config.halt_on_failure.then(unreported).flatten() {
             return record.waiter.settle(Err(error));
         }
         let stream_queue = self.stream_queues.entry(name.clone()).or_insert_with(|| {
             self.next_epoch += 1;
-            StreamQueue::new(self.next_epoch)
+            StreamQueue::new(self.next_epoch, self.config.or_create.is_some())
         });
-        let was_due = stream_queue.has_something_to_send();
+        let was_due = !stream_queue.is_empty() && stream_queue.has_something_to_send();
         stream_queue.push(record);
         if !was_due && stream_queue.has_something_to_send() {
             self.lingering.push(name);
@@ -174,6 +172,14 @@ impl Dispatcher {
             && let Some(name) = queue.pop_front()
         {
             let Some(stream_queue) = self.stream_queues.get_mut(&name) else { continue };
+            if let Some(expiry) = self.config.or_create
+                && stream_queue.begin_creation()
+            {
+                let content_type = self.config.content_type.clone();
+                let settings = Settings { content_type, expiry, retention: self.config.retention };
+                items.push(Item { name, op: Op::Create(Create { settings, ..Create::default() }) });
+                continue;
+            }
             let Some((counter, bodies)) = stream_queue.next_append() else { continue };
             if stream_queue.has_something_to_send() {
                 queue.push_back(name.clone());
@@ -186,8 +192,6 @@ impl Dispatcher {
                     epoch: stream_queue.epoch,
                     counter,
                 }),
-                or_create: self.config.or_create,
-                retention: self.config.retention,
                 ..Append::default()
             });
             bytes += op.bytes();
@@ -198,18 +202,23 @@ impl Dispatcher {
 
     fn finish(&mut self, SettledCall { owner, took, items, results }: SettledCall) {
         for (Item { name, op }, result) in items.into_iter().zip(results) {
-            // The queue that sent the append may have failed, and been replaced, since.
-            if let Op::Append(Append { stamp: Some(stamp), .. }) = op
-                && let Entry::Occupied(mut stream_queue) = self.stream_queues.entry(name)
-                && stream_queue.get().epoch == stamp.epoch
-            {
-                let was_due = stream_queue.get().has_something_to_send();
-                stream_queue.get_mut().answer(stamp.counter, result);
-                if stream_queue.get().is_empty() {
-                    stream_queue.remove();
-                } else if !was_due && stream_queue.get().has_something_to_send() {
-                    self.lingering.push(stream_queue.key().clone());
+            let Entry::Occupied(mut entry) = self.stream_queues.entry(name) else { continue };
+            let stream_queue = entry.get_mut();
+            let was_due = stream_queue.has_something_to_send();
+            match op {
+                Op::Create(_) => stream_queue.finish_creation(result),
+                Op::Append(Append { stamp: Some(stamp), .. })
+                    if stamp.epoch == stream_queue.epoch =>
+                {
+                    stream_queue.answer(stamp.counter, result);
                 }
+                // The queue that sent the append has failed, and been replaced, since.
+                _ => continue,
+            }
+            if stream_queue.is_empty() {
+                entry.remove();
+            } else if !was_due && stream_queue.has_something_to_send() {
+                self.lingering.push(entry.key().clone());
             }
         }
         let mut destination = self.destinations.remove(&owner).expect("it has this call in flight");

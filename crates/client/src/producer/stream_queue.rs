@@ -10,6 +10,7 @@ use freshet_core::stream::{Answer, Refusal};
 
 use super::buffer::{QueuedRecord, ReceiptSender};
 use crate::Error;
+use crate::batch::Attempts;
 
 /// The most appends in flight to one stream. A stream remembers the record numbers of this many of
 /// a producer's appends, so a retry is told its original numbers.
@@ -19,11 +20,21 @@ const APPEND_BYTES: usize = 256 << 10;
 
 pub struct StreamQueue {
     pub epoch: u64,
+    creation: CreationState,
     /// The records that are not yet part of an append.
     records: Vec<QueuedRecord>,
     /// The appends from the oldest that is not settled, whose counter is `front`.
     appends: VecDeque<PendingAppend>,
     front: u64,
+}
+
+/// How far a producer that creates streams has got with this one. No record is sent until the stream
+/// is known to exist: the retry of an append that created it would bring it back after an erasure.
+#[derive(PartialEq)]
+enum CreationState {
+    Due,
+    Sent,
+    Done,
 }
 
 /// An append that has a counter. Its records never change, since the stream deduplicates by
@@ -32,6 +43,8 @@ struct PendingAppend {
     bodies: Bodies,
     waiters: Vec<ReceiptSender>,
     state: AppendState,
+    /// Whether an attempt, in any call, may have stored it.
+    in_doubt: bool,
 }
 
 enum AppendState {
@@ -49,9 +62,10 @@ enum AppendState {
 }
 
 impl StreamQueue {
-    pub fn new(epoch: u64) -> Self {
+    pub fn new(epoch: u64, creates: bool) -> Self {
         Self {
             epoch,
+            creation: if creates { CreationState::Due } else { CreationState::Done },
             records: Vec::with_capacity(1),
             appends: VecDeque::with_capacity(1),
             front: 0,
@@ -67,7 +81,28 @@ impl StreamQueue {
     }
 
     pub fn has_something_to_send(&self) -> bool {
-        self.first_due().is_some() || !self.records.is_empty() && self.has_room()
+        self.creation == CreationState::Due
+            || self.first_due().is_some()
+            || !self.records.is_empty() && self.has_room()
+    }
+
+    /// Whether the stream's creation is to be sent now.
+    pub fn begin_creation(&mut self) -> bool {
+        let is_due = self.creation == CreationState::Due;
+        if is_due {
+            self.creation = CreationState::Sent;
+        }
+        is_due
+    }
+
+    /// Takes the result of the creation. A stream that exists with other settings will do.
+    pub fn finish_creation(&mut self, attempts: Attempts) {
+        self.creation = CreationState::Done;
+        if attempts.last != Err(Refusal::Exists.into())
+            && let Err(error) = attempts.result()
+        {
+            self.fail_all(&error);
+        }
     }
 
     fn first_due(&self) -> Option<usize> {
@@ -78,7 +113,9 @@ impl StreamQueue {
         let is_unimpeded = |append: &PendingAppend| {
             matches!(append.state, AppendState::Sent { .. } | AppendState::Stored)
         };
-        self.appends.len() < WINDOW && self.appends.iter().all(is_unimpeded)
+        self.creation == CreationState::Done
+            && self.appends.len() < WINDOW
+            && self.appends.iter().all(is_unimpeded)
     }
 
     /// The counter and the records of the append that is to be sent now, if any may be.
@@ -104,15 +141,21 @@ impl StreamQueue {
         let bodies = Bodies::from_records(self.records[..count].iter().map(QueuedRecord::record))
             .expect("records are checked when they are taken");
         let waiters = self.records.drain(..count).map(|queued| queued.waiter).collect();
-        self.appends.push_back(PendingAppend { bodies, waiters, state: AppendState::Due });
+        self.appends.push_back(PendingAppend {
+            bodies,
+            waiters,
+            state: AppendState::Due,
+            in_doubt: false,
+        });
         Some(self.appends.len() - 1)
     }
 
     /// Takes the result of the append with this counter. Once the oldest append has failed, all
     /// later records fail too, and the queue is empty.
-    pub fn answer(&mut self, counter: u64, result: Result<Answer, Error>) {
+    pub fn answer(&mut self, counter: u64, attempts: Attempts) {
         let append = &mut self.appends[(counter - self.front) as usize];
-        append.state = match result {
+        append.in_doubt |= attempts.in_doubt;
+        append.state = match attempts.last {
             Ok(Answer::Appended(ack)) => {
                 let first = ack.records.map(|records| records.start).ok_or(Error::UNKNOWN);
                 for (waiter, place) in append.waiters.drain(..).zip(0..) {
@@ -145,13 +188,18 @@ impl StreamQueue {
             let out_of_order = self.appends.iter_mut().filter(|append| is_out_of_order(append));
             out_of_order.for_each(|append| append.state = AppendState::Due);
         }
-        if let Some(PendingAppend { state: AppendState::Failed(error), .. }) = self.appends.front()
+        if let Some(PendingAppend { state: AppendState::Failed(error), in_doubt, .. }) =
+            self.appends.front()
         {
-            let error = error.clone();
-            let sent = self.appends.drain(..).flat_map(|append| append.waiters);
-            let unsent = self.records.drain(..).map(|record| record.waiter);
-            sent.chain(unsent).for_each(|waiter| waiter.settle(Err(error.clone())));
+            let error = if *in_doubt { Error::UNKNOWN } else { error.clone() };
+            self.fail_all(&error);
         }
+    }
+
+    fn fail_all(&mut self, error: &Error) {
+        let sent = self.appends.drain(..).flat_map(|append| append.waiters);
+        let unsent = self.records.drain(..).map(|record| record.waiter);
+        sent.chain(unsent).for_each(|waiter| waiter.settle(Err(error.clone())));
     }
 }
 
@@ -162,17 +210,16 @@ mod tests {
     use freshet_core::stream::Ack;
     use freshet_core::{Seq, StreamEpoch};
     use futures::FutureExt;
-    use tokio::sync::{Semaphore, oneshot};
+    use tokio::sync::oneshot;
 
     use super::*;
     use crate::producer::Receipt;
     use crate::producer::buffer::{BufferPermit, ProducerBuffer};
 
     fn push(queue: &mut StreamQueue) -> Receipt {
-        let buffer = ProducerBuffer { bytes: 1, room: Semaphore::new(0), first_error: None.into() };
+        let permit = BufferPermit { buffer: Arc::new(ProducerBuffer::new(1)), bytes: 1 };
         let (reply, receipt) = oneshot::channel();
-        let waiter =
-            ReceiptSender { reply, permit: BufferPermit { buffer: Arc::new(buffer), bytes: 1 } };
+        let waiter = ReceiptSender { reply: Some(reply), permit, appender: Default::default() };
         queue.push(QueuedRecord { headers: Default::default(), body: "x".into(), waiter });
         Receipt(receipt)
     }
@@ -183,7 +230,7 @@ mod tests {
 
     /// A queue with `N` appends of one record in flight.
     fn flying<const N: usize>() -> (StreamQueue, [Receipt; N]) {
-        let mut queue = StreamQueue::new(0);
+        let mut queue = StreamQueue::new(0, false);
         let receipts = std::array::from_fn(|counter| {
             let receipt = push(&mut queue);
             assert_eq!(sent(&mut queue), [counter as u64]);
@@ -192,14 +239,28 @@ mod tests {
         (queue, receipts)
     }
 
-    fn stored(at: u64) -> Result<Answer, Error> {
+    fn stored(at: u64) -> Attempts {
         let (records, epoch) = (Some(Seq(at)..Seq(at + 1)), StreamEpoch(1));
         let ack = Ack { records, duplicate: false, highest_counter: None, closed_at: None, epoch };
-        Ok(Answer::Appended(ack))
+        Attempts { last: Ok(Answer::Appended(ack)), in_doubt: false }
     }
 
-    fn gap() -> Result<Answer, Error> {
-        Err(Refusal::ProducerGap { expected: 0, received: 1 }.into())
+    fn refused(error: impl Into<Error>) -> Attempts {
+        Attempts { last: Err(error.into()), in_doubt: false }
+    }
+
+    fn gap() -> Attempts {
+        refused(Refusal::ProducerGap { expected: 0, received: 1 })
+    }
+
+    #[test]
+    fn an_append_that_goes_again_in_another_call_stays_in_doubt() {
+        let (mut queue, [_, second]) = flying::<2>();
+        queue.answer(1, Attempts { in_doubt: true, ..gap() });
+        queue.answer(0, stored(0));
+        assert_eq!(sent(&mut queue), [1]);
+        queue.answer(1, refused(Refusal::Unavailable));
+        assert_eq!(second.now_or_never(), Some(Err(Error::UNKNOWN)));
     }
 
     #[test]
@@ -238,7 +299,7 @@ mod tests {
     fn a_failure_takes_the_later_records_with_it_and_spares_the_earlier() {
         let (mut queue, receipts) = flying::<3>();
         let closed = Error::from(Refusal::Closed { next: Seq(8) });
-        queue.answer(1, Err(closed.clone()));
+        queue.answer(1, refused(closed.clone()));
         queue.answer(0, stored(7));
         let results = receipts.map(|receipt| receipt.now_or_never().unwrap());
         assert_eq!(results, [Ok(Seq(7)), Err(closed.clone()), Err(closed)]);

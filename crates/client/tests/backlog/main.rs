@@ -1,6 +1,7 @@
 //! What the client sends to a node that is slow, refuses, stops reading or freezes.
 
 mod node;
+mod outcomes;
 
 use std::time::Duration;
 

@@ -34,6 +34,8 @@ pub struct Node {
     calls: mpsc::UnboundedReceiver<Call>,
     /// How many tails have been opened. None of them ever delivers or ends.
     pub tails: watch::Receiver<u32>,
+    /// If set, the whole answer to each tail instead.
+    pub tail_frames: watch::Sender<Option<Vec<u8>>>,
     pub condition: watch::Sender<Condition>,
 }
 
@@ -47,6 +49,7 @@ pub struct Call {
 struct Handler {
     calls: mpsc::UnboundedSender<Call>,
     tails: watch::Sender<u32>,
+    tail_frames: watch::Receiver<Option<Vec<u8>>>,
 }
 
 type Endless = StreamBody<futures::stream::Pending<Result<Frame<Bytes>, Infallible>>>;
@@ -58,14 +61,15 @@ impl Node {
         let (call_sender, calls) = mpsc::unbounded_channel();
         let (tail_counter, tails) = watch::channel(0);
         let (condition, current) = watch::channel(Condition::Well);
-        let handler = Handler { calls: call_sender, tails: tail_counter };
+        let (tail_frames, frames) = watch::channel(None);
+        let handler = Handler { calls: call_sender, tails: tail_counter, tail_frames: frames };
         tokio::spawn(async move {
             for number in 0.. {
                 let (socket, _) = listener.accept().await.unwrap();
                 tokio::spawn(handler.clone().serve(socket, number == 0, current.clone()));
             }
         });
-        Self { address, calls, tails, condition }
+        Self { address, calls, tails, tail_frames, condition }
     }
 
     pub async fn client(&self, config: Config) -> Client {
@@ -106,6 +110,9 @@ impl Handler {
         let body = body.collect().await.unwrap().to_bytes();
         let response = match head.uri.path() {
             "/v1/map" => Response::new(serde_json::to_vec(&Routes::default()).unwrap()),
+            "/v1/tail" if let Some(frames) = &*self.tail_frames.borrow() => {
+                Response::new(frames.clone())
+            }
             "/v1/tail" => {
                 self.tails.send_modify(|tails| *tails += 1);
                 let endless = StreamBody::new(futures::stream::pending());
@@ -113,7 +120,8 @@ impl Handler {
             }
             _ => {
                 let (reply, response) = oneshot::channel();
-                let items = batch::decode(&body).unwrap();
+                let items =
+                    if body.is_empty() { Vec::new() } else { batch::decode(&body).unwrap() };
                 _ = self.calls.send(Call { headers: head.headers, items, reply });
                 response.await?
             }
@@ -142,14 +150,22 @@ impl Call {
             Ack { records, duplicate: false, highest_counter: None, closed_at: None, epoch }
         };
         let acks = self.appends().into_iter().map(ack);
-        let outcomes: Vec<Outcome> = acks.map(|ack| Ok(Answer::Appended(ack))).collect();
+        let outcomes = Vec::from_iter(acks.map(|ack| Ok(Answer::Appended(ack))));
+        self.answer(&outcomes);
+    }
+
+    pub fn answer(self, outcomes: &[Outcome]) {
         let mut body = Vec::new();
         batch::encode(&outcomes, &mut body);
         _ = self.reply.send(Response::new(body));
     }
 
     pub fn refuse(self) {
-        let refusal = Response::builder().status(StatusCode::TOO_MANY_REQUESTS).body(Vec::new());
-        _ = self.reply.send(refusal.unwrap());
+        self.answer_as_proxy(StatusCode::TOO_MANY_REQUESTS);
+    }
+
+    /// Answers with a status, and none of a node's headers.
+    pub fn answer_as_proxy(self, status: StatusCode) {
+        _ = self.reply.send(Response::builder().status(status).body(Vec::new()).unwrap());
     }
 }

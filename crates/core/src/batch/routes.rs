@@ -9,6 +9,9 @@ use crate::{HashSeed, LogPosition, StreamName};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct Routes {
+    /// The cluster's ID. A request that gives it in `Freshet-Cluster` is refused by any other cluster.
+    #[serde(default)]
+    pub cluster: String,
     pub position: LogPosition,
     #[serde(with = "hex")]
     #[cfg_attr(feature = "schema", schemars(with = "String"))]
@@ -28,7 +31,7 @@ pub struct ShardRoute {
 }
 
 impl Routes {
-    pub fn new(map: &ClusterMap, seed: HashSeed) -> Self {
+    pub fn new(cluster: String, map: &ClusterMap, seed: HashSeed) -> Self {
         let route = |shard: &Shard| {
             let owner = shard.owner().filter(|&node| map.is_live(node));
             ShardRoute {
@@ -37,7 +40,7 @@ impl Routes {
             }
         };
         let shards = map.shards().iter().map(route).collect();
-        Self { position: map.position, seed: seed.0, shards }
+        Self { cluster, position: map.position, seed: seed.0, shards }
     }
 
     /// Which of the shards holds `name`.
@@ -67,7 +70,7 @@ mod tests {
     #[test]
     fn a_client_finds_the_same_shard_as_a_node() {
         let (map, seed) = (ClusterMap::default(), HashSeed(u64::MAX - 1));
-        let sent = serde_json::to_string(&Routes::new(&map, seed)).unwrap();
+        let sent = serde_json::to_string(&Routes::new(String::new(), &map, seed)).unwrap();
         let routes: Routes = serde_json::from_str(&sent).unwrap();
         for name in (0..200).map(|n| StreamName::new(&n.to_string()).unwrap()) {
             let found = &routes.shards[routes.index_of(&name).unwrap()];

@@ -23,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::encoding::{BatchEncoding, RESULT_BYTES};
 use self::execute::{collect, submit, withhold_records};
 use crate::auth::{Access, Right};
+use crate::cluster_id::PublicClusterId;
 use crate::compression::ContentCoding;
 use crate::error::ApiError;
 use crate::records;
@@ -162,7 +163,8 @@ impl BatchCall {
             }
             Self::Map => {
                 access.may_see_map()?;
-                let routes = serde_json::to_vec(&Routes::new(&node.map(), node.seed()));
+                let cluster = PublicClusterId::of(node).as_str().to_owned();
+                let routes = serde_json::to_vec(&Routes::new(cluster, &node.map(), node.seed()));
                 response(json::MEDIA_TYPE).body(routes.expect("routes are plain data"))
             }
         })

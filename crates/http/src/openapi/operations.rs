@@ -26,7 +26,7 @@ const ERRORS: &[(u16, &str, &str)] = &[
     (400, "Malformed, or past the stream's end.", "Stream-Next-Offset"),
     (401, "The token is missing, wrong or has expired.", ""),
     (403, "Beyond the token's scope, or the producer's epoch is stale.", "Producer-Epoch"),
-    (404, "No such stream.", ""),
+    (404, "No such stream.", "Freshet-Outcome"),
     (408, "The body took too long.", ""),
     (
         409,
@@ -36,11 +36,12 @@ const ERRORS: &[(u16, &str, &str)] = &[
     (
         410,
         "The offset is trimmed or lost, or the stream is deleted and has forks.",
-        "Freshet-First-Offset",
+        "Freshet-First-Offset Freshet-Outcome",
     ),
     (412, "The stream does not end at `Freshet-If-Next`.", "Stream-Next-Offset"),
     (413, "The body, or a record, is too large.", ""),
     (415, "The body is compressed, or of the wrong type.", ""),
+    (421, "The node is of another cluster than `Freshet-Cluster` names.", ""),
     (
         429,
         "The node is overloaded, or the subject is at a limit.",
@@ -179,10 +180,10 @@ struct Operation(Value);
 
 impl Operation {
     fn new(id: &str, summary: &str, parameters: &[&str]) -> Self {
-        let parameters = words(parameters).map(|name| reference("parameters", name));
-        let parameters = Value::from_iter(parameters);
+        let names = words(parameters).chain(["Freshet-Cluster"]);
+        let parameters = Value::from_iter(names.map(|name| reference("parameters", name)));
         Self(json!({"operationId": id, "summary": summary, "parameters": parameters}))
-            .fails(&[400, 401, 403, 429, 500, 503])
+            .fails(&[400, 401, 403, 421, 429, 500, 503])
     }
 
     fn takes(mut self, content: Value, required: bool) -> Self {

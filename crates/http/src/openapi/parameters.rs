@@ -44,6 +44,7 @@ const REQUEST_HEADERS: &[Definition] = &[
     ("Producer-Id", Text, "With its epoch and number, keeps a retry from being stored twice."),
     ("Producer-Epoch", Number, "Rises when the producer restarts, and fences its earlier self."),
     ("Producer-Seq", Number, "Counts the producer's appends in its epoch, from 0."),
+    ("Freshet-Cluster", Text, "The cluster that is meant, as its map names it."),
     ("Freshet-Create", Flag, "Create the stream if it does not exist."),
     ("Freshet-If-Next", Offset, "Append only if the stream ends here."),
     ("Freshet-Retention", Number, "A stream that this creates trims records at this many seconds."),

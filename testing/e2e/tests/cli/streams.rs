@@ -1,6 +1,7 @@
 //! What each command on a stream does, and what it says when it cannot.
 
 use freshet_client::{Client, Create, Item, Op, StreamName};
+use freshet_harness::{Cluster, ClusterOptions};
 use serde_json::{Value, json};
 
 use crate::shell::{Shell, failed, start, succeeded};
@@ -134,4 +135,23 @@ async fn the_completions_know_the_commands_and_their_flags() {
         let script = Shell::default().text(&format!("completions {shell}")).await;
         assert!(script.contains("drain") && script.contains("expires-at"), "{shell}");
     }
+}
+
+#[tokio::test]
+async fn a_command_never_acts_on_another_cluster_whose_url_the_map_gives() {
+    let (other, at_other) = start(1).await;
+    let advertised = format!("--url={}", other.state().nodes[0].url);
+    let node_flags = vec!["--threads=2".into(), advertised];
+    let options = ClusterOptions { nodes: 1, node_flags, ..<_>::default() };
+    let named = Cluster::start(options).await.unwrap();
+    let at_named = Shell::at(&named.state().nodes);
+    at_other.text("create s --type text").await;
+    succeeded(at_named.feed("append s --create --type text", "named\n").await);
+    assert_eq!(at_other.text("read s").await, "");
+    assert_eq!(at_named.text("read s").await, "named\n");
+    at_named.text("rm s").await;
+    at_named.refuses("info s", 3, "no such stream").await;
+    at_other.text("info s").await;
+    named.stop().await.unwrap();
+    other.stop().await.unwrap();
 }

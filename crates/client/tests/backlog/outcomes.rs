@@ -1,0 +1,97 @@
+//! The client reports success, or that nothing was stored, only if that is so.
+
+use std::time::Duration;
+
+use freshet_client::{
+    Chunk, Config, ContentType, Error, Expiry, Info, Op, ProducerConfig, Refusal, Seq, Start,
+    StreamName,
+};
+use freshet_core::batch::{self, Delivery};
+use futures::StreamExt;
+use http::StatusCode;
+use tokio::time::timeout;
+
+use crate::node::Node;
+use crate::{append, producer, send};
+
+#[tokio::test]
+async fn every_flush_that_waits_for_a_failed_record_reports_it() {
+    let mut node = Node::start().await;
+    let producer = producer(&node, Config::default(), 1).await;
+    let call = send(&producer, &mut node, "a").await;
+    let failing = async { call.answer(&[Err(Refusal::NotFound)]) };
+    let (first, second, ()) = tokio::join!(biased; producer.flush(), producer.flush(), failing);
+    assert_eq!([first, second], [Err(Refusal::NotFound.into()), Err(Refusal::NotFound.into())]);
+    assert_eq!(producer.flush().await, Ok(()));
+}
+
+#[tokio::test]
+async fn the_flush_of_another_clone_does_not_take_a_failure_from_its_appender() {
+    let mut node = Node::start().await;
+    let producer = producer(&node, Config::default(), 1).await;
+    send(&producer, &mut node, "a").await.answer(&[Err(Refusal::NotFound)]);
+    assert_eq!(producer.clone().flush().await, Err(Refusal::NotFound.into()));
+    assert_eq!(producer.flush().await, Err(Refusal::NotFound.into()));
+}
+
+#[tokio::test]
+async fn a_record_in_doubt_is_unknown_whatever_refuses_its_retry() {
+    let mut node = Node::start().await;
+    let producer = producer(&node, Config::default(), 1).await;
+    send(&producer, &mut node, "a").await.answer_as_proxy(StatusCode::BAD_GATEWAY);
+    node.next_call().await.answer(&[Err(Refusal::Damaged("a log".into()))]);
+    assert_eq!(producer.flush().await, Err(Error::UNKNOWN));
+}
+
+#[tokio::test]
+async fn a_producer_creates_a_stream_first_and_never_with_a_record() {
+    let mut node = Node::start().await;
+    let config = ProducerConfig::of(ContentType::JSON).or_create(Expiry::Never);
+    let producer = node.client(Config::default()).await.producer(config);
+    append(&producer, "a").await;
+    let first = node.next_call().await;
+    assert!(matches!(&first.items[0].op, Op::Create(create) if create.bodies.is_empty()));
+    first.answer(&[Err(Refusal::Exists)]);
+    let second = node.next_call().await;
+    assert!(matches!(&second.items[0].op, Op::Append(append) if append.or_create.is_none()));
+    second.acknowledge();
+    assert_eq!(producer.flush().await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_proxys_answer_to_a_fork_is_not_taken_for_the_streams() {
+    let mut node = Node::start().await;
+    let client = node.client(Config { patience: Duration::ZERO, ..Config::default() }).await;
+    let stream = client.stream("fork").unwrap();
+    let source = StreamName::new("source").unwrap();
+    let no_route = Error::Rejected { status: 404, message: String::new() };
+    for (status, error) in [(StatusCode::OK, Error::UNKNOWN), (StatusCode::NOT_FOUND, no_route)] {
+        let answering = async { node.next_call().await.answer_as_proxy(status) };
+        assert_eq!(tokio::join!(stream.fork_from(&source, None), answering).0, Err(error));
+    }
+}
+
+#[tokio::test]
+async fn a_tail_that_only_repeats_itself_ends_within_its_patience() {
+    let node = Node::start().await;
+    let info = Info {
+        id: Default::default(),
+        settings: ContentType::JSON.into(),
+        first: Seq(0),
+        next: Seq(0),
+        closed: false,
+        epoch: Default::default(),
+        activity: None,
+    };
+    let nothing_new = Chunk { info, start: Seq(0), spans: Vec::new() };
+    let mut frames = Vec::new();
+    batch::frame(&Delivery { index: 0, chunk: Ok(nothing_new) }, &mut frames);
+    batch::frame(&Delivery { index: 1, chunk: Err(Refusal::Unavailable) }, &mut frames);
+    node.tail_frames.send_replace(Some(frames));
+
+    let patience = Duration::from_millis(100);
+    let client = node.client(Config { patience, ..Config::default() }).await;
+    let tail = client.tail(["a", "b"].map(|name| (StreamName::new(name).unwrap(), Start::Oldest)));
+    let events = timeout(Duration::from_secs(20), tail.collect::<Vec<_>>()).await.unwrap();
+    assert_eq!(events.last().unwrap().1, Err(Refusal::Unavailable.into()));
+}
