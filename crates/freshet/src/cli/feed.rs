@@ -1,15 +1,18 @@
 //! `freshet feed`: the changes to every stream under a prefix, on standard output.
 
-use std::io::{BufWriter, Write, stdout};
+use std::io::{Write, stdout};
 
 use clap::Args;
-use freshet_client::{CommitRequest, FeedEvent, FeedRequest, StreamChange, StreamName};
-use futures::{StreamExt, TryStreamExt, stream};
+use freshet_client::{
+    CommitRequest, Error, FeedEvent, FeedRequest, FeedWorker, StreamChange, StreamName,
+};
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
 use serde_json::json;
 
 use super::connection::ConnectionFlags;
 use super::failure::CommandFailure;
-use super::output::{OutputFormat, stdout_closed};
+use super::output::{OutputFormat, stdout_closed, unread_stdout_bytes};
 use super::records::write_records;
 
 #[derive(Args)]
@@ -38,29 +41,50 @@ pub struct FeedFlags {
     connection: ConnectionFlags,
 }
 
+enum EventSource {
+    Whole(BoxStream<'static, Result<FeedEvent, Error>>),
+    Share(Box<FeedWorker>),
+}
+
+impl EventSource {
+    /// The next event, once so many bytes have been `printed`. A group's position never passes what is
+    /// still in the pipe, which is lost if its reader dies.
+    async fn next(&mut self, printed: u64) -> Result<Option<FeedEvent>, Error> {
+        match self {
+            Self::Whole(events) => events.try_next().await,
+            Self::Share(worker) => {
+                let taken = printed.saturating_sub(unread_stdout_bytes());
+                worker.next_with_backlog(printed, taken).await.map(Some)
+            }
+        }
+    }
+}
+
 pub async fn feed(flags: FeedFlags) -> anyhow::Result<()> {
     let client = flags.connection.open().await?;
     let prefix = flags.prefix.clone();
     let from = flags.from.clone().into();
     let mut events = match flags.group.clone().zip(flags.worker.clone()) {
-        None => client.feed(FeedRequest {
+        None => EventSource::Whole(client.feed(FeedRequest {
             prefix,
             from,
             records: flags.records,
             live: Some(!flags.once),
-        }),
+        })),
         Some((group, worker)) => {
             let join = CommitRequest { from, ..CommitRequest::join(group, prefix, worker) };
-            let worker = client.feed_worker(join, flags.records);
-            stream::unfold(worker, |mut worker| async { Some((worker.next().await, worker)) })
-                .boxed()
+            EventSource::Share(client.feed_worker(join, flags.records).into())
         }
     };
     let printing = async {
-        let mut out = BufWriter::with_capacity(64 << 10, stdout());
-        while let Some(event) = events.try_next().await.map_err(CommandFailure::from)? {
-            flags.print(event, &mut out)?;
-            out.flush()?;
+        let mut printed = 0;
+        let mut lines = Vec::new();
+        while let Some(event) = events.next(printed).await.map_err(CommandFailure::from)? {
+            lines.clear();
+            flags.print(event, &mut lines)?;
+            stdout().write_all(&lines)?;
+            stdout().flush()?;
+            printed += lines.len() as u64;
         }
         Ok(())
     };
@@ -82,7 +106,7 @@ impl FeedFlags {
                     (false, true) => format!("{:>10}  closed   {name}", next.0),
                     (false, false) => format!("{:>10}  open     {name}", next.0),
                 };
-                self.format.print(described, text)?;
+                writeln!(out, "{}", if self.format.json { described.to_string() } else { text })?;
             }
             FeedEvent::Position { position, up_to_date } if self.format.json => {
                 writeln!(out, "{}", json!({"position": position, "up_to_date": up_to_date}))?;

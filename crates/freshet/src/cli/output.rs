@@ -9,6 +9,8 @@ use clap_complete::Shell;
 use freshet_client::Timestamp;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{FileType, fstat};
+use rustix::io::ioctl_fionread;
 use serde_json::Value;
 
 use crate::timing;
@@ -71,6 +73,12 @@ pub async fn stdout_closed() {
     if !tokio::task::spawn_blocking(watch).await.unwrap_or(false) {
         std::future::pending().await
     }
+}
+
+/// How much of standard output its reader has not taken yet, if it is a pipe.
+pub fn unread_stdout_bytes() -> u64 {
+    let is_pipe = fstat(stdout()).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_fifo());
+    if is_pipe { ioctl_fionread(stdout()).unwrap_or(u64::MAX) } else { 0 }
 }
 
 pub fn time(Timestamp(ms): Timestamp) -> String {

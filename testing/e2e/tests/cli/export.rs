@@ -6,8 +6,10 @@ use std::path::Path;
 use parquet::file::reader::SerializedFileReader;
 use parquet::record::RowAccessor;
 use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::time::timeout;
 
-use crate::shell::{start, succeeded};
+use crate::shell::{PATIENCE, finish, start, succeeded};
 
 /// Each record's stream, number and body, sorted.
 fn parquet_rows(file: &Path) -> Vec<(String, i64, Vec<u8>)> {
@@ -57,5 +59,59 @@ async fn an_export_is_whole_at_first_and_then_has_only_what_is_new() {
     );
     assert_eq!(sorted_lines(shell.text("feed orders/ --records --once").await), lines);
     assert!(shell.text("feed orders/2 --once").await.ends_with("         1  open     orders/2\n"));
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn an_interrupted_export_replaces_no_file_and_repeats_no_record() {
+    let (cluster, shell) = start(1).await;
+    let directory = tempfile::tempdir().unwrap();
+    let path = |name: &str| directory.path().join(name);
+    let export = format!("export --to {}", directory.path().display());
+    let row = |number, body: &str| ("s".to_owned(), number, body.as_bytes().to_vec());
+    succeeded(shell.feed("append s --create --type json", "0").await);
+
+    // An export that cannot save its position gives no file a name.
+    fs::create_dir(path("_export.json.tmp")).unwrap();
+    assert!(!shell.feed(&export, "").await.status.success());
+    assert!(!path("part-000001.parquet").exists());
+    fs::remove_dir(path("_export.json.tmp")).unwrap();
+    shell.text(&export).await;
+
+    // As if it had died after saving its position, beside a file that the position does not count.
+    fs::rename(path("part-000001.parquet"), path("_part-000001.parquet.tmp")).unwrap();
+    fs::write(path("part-000002.parquet"), "kept").unwrap();
+    succeeded(shell.feed("append s", "1").await);
+    shell.text(&export).await;
+    assert_eq!(parquet_rows(&path("part-000001.parquet")), [row(0, "0")]);
+    assert_eq!(fs::read(path("part-000002.parquet")).unwrap(), b"kept");
+    assert_eq!(parquet_rows(&path("part-000003.parquet")), [row(1, "1")]);
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_group_gets_again_what_was_still_in_the_pipe_when_its_reader_died() {
+    let (cluster, shell) = start(1).await;
+    succeeded(shell.feed("append orders/1 --create --type json", "1").await);
+    let feed = "feed orders/ --records --group billing --worker a";
+    let mut unread = shell.spawn(feed);
+    // Each commit is a record of the group's stream. The first joins, and later ones have positions.
+    timeout(PATIENCE, async {
+        let mut commits = 0;
+        while commits < 4 {
+            let info = shell.feed("info billing --json", "").await.stdout;
+            let info = serde_json::from_slice::<Value>(&info).unwrap_or_default();
+            commits = info["next"].as_u64().unwrap_or(0);
+        }
+    })
+    .await
+    .unwrap();
+    drop(unread.stdout.take());
+    succeeded(finish(unread).await);
+
+    let mut successor = shell.spawn(feed);
+    let mut lines = BufReader::new(successor.stdout.take().unwrap()).lines();
+    let line = timeout(PATIENCE, lines.next_line()).await.expect("the record comes again");
+    assert!(line.unwrap().unwrap().contains("orders/1"));
     cluster.stop().await.unwrap();
 }

@@ -16,7 +16,7 @@ use freshet_client::{FeedEvent, FeedRequest};
 use futures::TryStreamExt;
 use serde_json::json;
 
-use self::part::{FileFormat, PartFile};
+use self::part::{FileFormat, PartFile, publish_parts};
 use self::state::ExportState;
 use super::connection::ConnectionFlags;
 use super::failure::CommandFailure;
@@ -53,6 +53,8 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
         state.prefix
     );
 
+    state.files = publish_parts(&flags.to, state.files)?;
+
     let from = state.position.clone();
     let request = FeedRequest { prefix: flags.prefix, from, records: true, live: Some(false) };
     let mut events = client.feed(request);
@@ -68,7 +70,11 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
                 }
                 let part = match &mut open_part {
                     Some(part) => part,
-                    None => open_part.insert(PartFile::create(&flags.to, flags.file_format)?),
+                    None => open_part.insert(PartFile::create(
+                        &flags.to,
+                        state.files + 1,
+                        flags.file_format,
+                    )?),
                 };
                 part.write(&change)?;
                 bar.inc(change.next - change.first());
@@ -78,14 +84,15 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
                 if !is_full && !up_to_date {
                     continue;
                 }
-                // After a crash between these steps, the next export replaces the file.
                 if let Some(part) = open_part.take() {
                     state.files += 1;
-                    part.finish(state.files)?;
+                    part.finish()?;
                     directory.sync_all()?;
                 }
                 state.position = position.into();
                 state.save(&flags.to)?;
+                directory.sync_all()?;
+                publish_parts(&flags.to, state.files)?;
             }
             FeedEvent::DeletionsForgotten => {}
         }
