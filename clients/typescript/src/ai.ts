@@ -47,8 +47,11 @@ export async function storeAnswer(options: {
 
   async function* records(): AsyncGenerator<ChatRecord> {
     try {
+      let isFirst = true;
       for await (const chunk of answer) {
-        const needsId = chunk.type === "start" && chunk.messageId === undefined;
+        if (isFirst && chunk.type !== "start") yield { turn, chunk: { type: "start", messageId } };
+        isFirst = false;
+        const needsId = chunk.type === "start" && !chunk.messageId;
         yield { turn, chunk: needsId ? { ...chunk, messageId } : chunk };
       }
     } catch (error) {
@@ -118,8 +121,13 @@ export class FreshetChatTransport<
     this.#turnsLeftOut.delete(chatId);
     for (const [turn, { message, chunks, done }] of turns) {
       put(message);
-      if (turn === lastTurn && !done) this.#turnsLeftOut.set(chatId, turn);
-      else await assemble(message, chunks).then((answer) => answer && put(answer));
+      if (turn === lastTurn && !done) {
+        this.#turnsLeftOut.set(chatId, turn);
+        continue;
+      }
+      const answer = await assemble(message, chunks);
+      // An answer that was stored without an ID must not pass for a repeat of another such.
+      if (answer) put({ ...answer, id: answer.id || `turn-${turn}` });
     }
     return messages;
   }

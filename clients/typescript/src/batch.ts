@@ -1,7 +1,14 @@
 // `POST /v1/batch`: sends items, and retries those that are safe to retry.
 
 import type { Cluster } from "./cluster.js";
-import { afterDoubt, type ErrorFields, FreshetError, hasCode, isTransient } from "./error.js";
+import {
+  afterDoubt,
+  type ErrorFields,
+  foreignAnswer,
+  FreshetError,
+  hasCode,
+  isTransient,
+} from "./error.js";
 
 /**
  * What an item does, which decides its fate when an attempt's outcome is unknown. A close, a trim
@@ -9,10 +16,18 @@ import { afterDoubt, type ErrorFields, FreshetError, hasCode, isTransient } from
  */
 export type Effect = "none" | "idempotent" | "destructive";
 
-type ItemResult<Reply> = { error: ErrorFields } | Record<string, Reply>;
+/** What came of all attempts at an item. */
+export interface Attempts<Reply> {
+  last: Reply | FreshetError;
+  /** Whether some attempt may have changed the stream. */
+  inDoubt: boolean;
+}
+
+/** The kinds of result, other than `error`, that a node gives an item. */
+const REPLY_KINDS = ["created", "found", "appended", "read", "deleted"];
 
 /**
- * Sends items, each in JSON, and returns their results in order. Items for one stream must be
+ * Sends items, each in JSON, and returns what came of them, in order. Items for one stream must be
  * appends of one producer, whose counters keep them in order through retries.
  */
 export async function sendBatch<Reply>(
@@ -20,22 +35,23 @@ export async function sendBatch<Reply>(
   items: string[],
   effect: Effect,
   signal?: AbortSignal,
-): Promise<(Reply | FreshetError)[]> {
-  const results: (Reply | FreshetError)[] = [];
+): Promise<Attempts<Reply>[]> {
+  const results: Attempts<Reply>[] = [];
   const backoff = cluster.backoff();
-  let open = items.map((json, index) => ({ json, index, inDoubt: false }));
+  let open = items.map((json, index) => ({ json, index }));
   do {
     const body = `[${open.map((item) => item.json).join(",")}]`;
+    const turn = cluster.urlTurn;
     const outcomes = await attempt<Reply>(cluster, body, open.length, signal);
-    open = open.filter((item, place) => {
-      const outcome = outcomes[place]!;
-      item.inDoubt ||= effect !== "none" && hasCode(outcome, "unknown");
-      results[item.index] =
-        item.inDoubt && outcome instanceof FreshetError ? afterDoubt(outcome) : outcome;
-      return isTransient(outcome) && !(item.inDoubt && effect === "destructive");
+    open = open.filter(({ index }, place) => {
+      const last = outcomes[place]!;
+      cluster.moveOnAfter(last, turn);
+      const inDoubt = results[index]?.inDoubt || (effect !== "none" && hasCode(last, "unknown"));
+      results[index] = { last, inDoubt };
+      return isTransient(last) && !(inDoubt && effect === "destructive");
     });
   } while (open.length > 0 && (await backoff.pause(signal)));
-  if (!results.some(isTransient)) backoff.succeed();
+  if (!results.some(({ last }) => isTransient(last))) backoff.succeed();
   return results;
 }
 
@@ -46,9 +62,10 @@ export async function sendItem<Reply>(
   effect: Effect,
   signal?: AbortSignal,
 ): Promise<Reply> {
-  const [result] = await sendBatch<Reply>(cluster, [JSON.stringify(item)], effect, signal);
-  if (result instanceof FreshetError) throw result;
-  return result!;
+  const [attempts] = await sendBatch<Reply>(cluster, [JSON.stringify(item)], effect, signal);
+  const { last, inDoubt } = attempts!;
+  if (last instanceof FreshetError) throw inDoubt ? afterDoubt(last) : last;
+  return last;
 }
 
 async function attempt<Reply>(
@@ -58,14 +75,13 @@ async function attempt<Reply>(
   signal?: AbortSignal,
 ): Promise<(Reply | FreshetError)[]> {
   try {
-    const request = { method: "POST", path: "/v1/batch", body, signal } as const;
-    const results = await cluster.call<ItemResult<Reply>[]>(request);
-    if (results?.length !== count) {
-      throw new FreshetError({ code: "unknown", message: "results are missing" });
-    }
-    return results.map((result) =>
-      "error" in result ? new FreshetError(result.error as ErrorFields) : Object.values(result)[0]!,
-    );
+    const results = await cluster.call({ method: "POST", path: "/v1/batch", body, signal });
+    if (!Array.isArray(results) || results.length !== count) throw foreignAnswer();
+    return results.map((result) => {
+      if (result?.error?.code) return new FreshetError(result.error as ErrorFields);
+      const kind = REPLY_KINDS.find((each) => result?.[each]);
+      return kind ? result[kind] : foreignAnswer();
+    });
   } catch (error) {
     if (error instanceof FreshetError) return Array(count).fill(error);
     throw error;

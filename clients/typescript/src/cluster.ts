@@ -1,8 +1,15 @@
 // Requests to a cluster: the choice of URL, the token, timeouts, and what a failure means.
 
-import { afterDoubt, type ErrorCode, FreshetError, hasCode, isTransient } from "./error.js";
+import {
+  afterDoubt,
+  type ErrorCode,
+  foreignAnswer,
+  FreshetError,
+  hasCode,
+  isTransient,
+} from "./error.js";
 import { Backoff, RetryBudget } from "./retry.js";
-import { DEFAULT_PATIENCE_MS, RESPONSE_TIMEOUT_MS } from "./timing.js";
+import { DEFAULT_PATIENCE_MS, RESPONSE_TIMEOUT_MS, sleep } from "./timing.js";
 
 export interface ClientOptions {
   /** A load balancer, or some nodes. The client stays with one until a request to it fails. */
@@ -28,14 +35,24 @@ const MAX_CALLS = 64;
 /** The most new tokens for one request. A short-lived one can expire while a failover holds it up. */
 const MAX_RENEWALS = 3;
 
+/** What a bearer token is made of, by RFC 6750. */
+const TOKEN_SYNTAX = /^[\w.~+/-]*=*$/;
+
+/** What a status means from anybody. A proxy answers 404 while it has no route, as in a deployment. */
 const CODES_BY_STATUS: Record<number, ErrorCode> = {
   401: "unauthorized",
   403: "forbidden",
-  404: "not_found",
+  404: "unavailable",
   408: "unavailable",
   409: "exists",
-  410: "gone",
+  410: "unavailable",
   429: "overloaded",
+};
+/** The statuses that mean more with a node's `Freshet-Outcome: refused`. */
+const REFUSALS_BY_STATUS: Record<number, ErrorCode> = {
+  404: "not_found",
+  410: "gone",
+  503: "unavailable",
   507: "store_full",
 };
 
@@ -45,13 +62,27 @@ export class Cluster {
   readonly #budget = new RetryBudget();
   readonly #waitingCalls: (() => void)[] = [];
   #calls = 0;
-  #urlIndex = 0;
+  #urlTurn = 0;
   #token: Promise<string | undefined> | undefined;
 
   constructor(options: ClientOptions) {
     this.#options = options;
     this.#urls = [options.url].flat().map((url) => new URL(url).href.replace(/\/$/, ""));
     if (this.#urls.length === 0) throw new TypeError("give at least one URL");
+    if (typeof options.token === "string") checkToken(options.token);
+  }
+
+  /** How often the client has moved on to its next URL. */
+  get urlTurn(): number {
+    return this.#urlTurn;
+  }
+
+  /**
+   * Moves on to the next URL if a request of this `turn` had an outcome that another node may not give.
+   * After `overloaded` the client stays, since any other node would only relay to this one.
+   */
+  moveOnAfter(outcome: unknown, turn: number): void {
+    if (hasCode(outcome, "unavailable", "unknown") && this.#urlTurn === turn) this.#urlTurn++;
   }
 
   backoff(): Backoff {
@@ -105,7 +136,8 @@ export class Cluster {
 
   #currentToken(): Promise<string | undefined> {
     const { token } = this.#options;
-    const get = async () => (typeof token === "function" ? token() : token);
+    const get = async () =>
+      checkToken(typeof token === "function" ? await callTokenFunction(token) : token);
     return (this.#token ??= get().catch((cause) => {
       this.#token = undefined;
       const message = `the token function failed: ${cause}`;
@@ -115,11 +147,11 @@ export class Cluster {
 
   async *#exchange(request: NodeRequest, token: string | undefined): AsyncGenerator<string> {
     const { method, path, body, signal } = request;
-    const urlIndex = this.#urlIndex;
-    const url = this.#urls[urlIndex];
+    const turn = this.#urlTurn;
+    const url = this.#urls[turn % this.#urls.length];
     const headers = new Headers(request.headers);
     headers.set("prefer", `wait=${RESPONSE_TIMEOUT_MS / 1000}`);
-    if (token) headers.set("authorization", `Bearer ${token.trim()}`);
+    if (token) headers.set("authorization", `Bearer ${token}`);
     if (body) headers.set("content-type", "application/json");
 
     signal?.throwIfAborted();
@@ -136,6 +168,8 @@ export class Cluster {
       const init = { method, headers, body, signal: controller.signal };
       const response = await inTime(send(url + path, init));
       if (!response.ok) throw rejection(response, await inTime(response.text()));
+      // The answer to a PUT has no body by which to tell that it is a node's.
+      if (method === "PUT" && !response.headers.has("freshet-stream-epoch")) throw foreignAnswer();
       const reader = response.body?.getReader();
       const decoder = new TextDecoder();
       while (reader) {
@@ -146,10 +180,7 @@ export class Cluster {
     } catch (cause) {
       signal?.throwIfAborted();
       const error = cause instanceof FreshetError ? cause : noAnswer(`${url}`, cause);
-      // After `overloaded` the client stays, since any other node would only relay to this one.
-      if (hasCode(error, "unavailable", "unknown") && this.#urlIndex === urlIndex) {
-        this.#urlIndex = (urlIndex + 1) % this.#urls.length;
-      }
+      this.moveOnAfter(error, turn);
       throw error;
     } finally {
       signal?.removeEventListener("abort", abort);
@@ -167,9 +198,26 @@ export function parseJson<T>(text: string): T {
   }
 }
 
+/** Calls the token function, for which every request waits, and gives up if it is silent for too long. */
+async function callTokenFunction(get: () => string | Promise<string>): Promise<string> {
+  const answered = new AbortController();
+  const silence = sleep(RESPONSE_TIMEOUT_MS, answered.signal).then(() => {
+    throw new Error("it gave no answer");
+  });
+  return Promise.race([(async () => get())(), silence]).finally(() => answered.abort());
+}
+
+/** Returns the token without the space around it, or throws if it is something else, such as a page. */
+function checkToken(text: string | undefined): string | undefined {
+  const token = text?.trim();
+  if (token && !TOKEN_SYNTAX.test(token)) throw new TypeError("give a token, and nothing else");
+  return token;
+}
+
 function rejection({ status, headers }: Response, text: string): FreshetError {
-  const serverError = headers.get("freshet-outcome") === "refused" ? "unavailable" : "unknown";
-  const code = CODES_BY_STATUS[status] ?? (status >= 500 ? serverError : "invalid");
+  const refusal =
+    headers.get("freshet-outcome") === "refused" ? REFUSALS_BY_STATUS[status] : undefined;
+  const code = refusal ?? CODES_BY_STATUS[status] ?? (status >= 500 ? "unknown" : "invalid");
   return new FreshetError({ code, message: `status ${status}: ${text.trim()}` });
 }
 

@@ -57,14 +57,21 @@ export function isTransient(error: unknown): error is FreshetError {
 }
 
 /**
- * The error to report for a change that an earlier attempt may have made. Only an answer from the
- * stream itself ends that doubt, and the codes here are given before the stream is asked.
+ * The error to report for a change that an earlier attempt may have made. Only a success ends that
+ * doubt: a refusal may be given before the stream is asked, or by a later stream of the same name.
  */
 export function afterDoubt(error: FreshetError): FreshetError {
-  const codes: ErrorCode[] = ["overloaded", "unavailable", "invalid", "unauthorized", "forbidden"];
-  if (!codes.includes(error.code)) return error;
+  if (error.code === "unknown") return error;
   const message = `the change may have been stored; its last retry failed: ${error.message}`;
   return new FreshetError({ code: "unknown", message }, { cause: error });
+}
+
+/** The error for a success that did not come from a node, but from a proxy or another server. */
+export function foreignAnswer(): FreshetError {
+  return new FreshetError({
+    code: "unknown",
+    message: "the answer is not a node's; check the URL",
+  });
 }
 
 export function streamReplaced(): FreshetError {

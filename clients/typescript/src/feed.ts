@@ -47,14 +47,16 @@ const FILTER_STREAMS = 100_000;
 
 /** Drops what a feed repeats after a failure, for the streams that have changed most recently. */
 export class RepeatFilter {
-  #recent = new Map<string, Omit<Change, "stream" | "records">>();
-  #older = new Map<string, Omit<Change, "stream" | "records">>();
+  #recent = new Map<string, Pick<Change, "next" | "closed" | "deleted">>();
+  #older = new Map<string, Pick<Change, "next" | "closed" | "deleted">>();
 
   /** What is new in the change, if anything is. */
   news<T>(change: Change<T>): Change<T> | undefined {
     const { stream, id, next, closed, deleted } = change;
-    const seen = this.#recent.get(stream) ?? this.#older.get(stream);
-    if (seen?.id === id) {
+    // A repeat goes through every stream that has had the name, so each is remembered by itself.
+    const key = `${id} ${stream}`;
+    const seen = this.#recent.get(key) ?? this.#older.get(key);
+    if (seen) {
       const isNew = deleted || next > seen.next || (closed && !seen.closed);
       if (seen.deleted || !isNew) return undefined;
       change.records = change.records.filter((record) => record.seq >= seen.next);
@@ -63,7 +65,7 @@ export class RepeatFilter {
       this.#older = this.#recent;
       this.#recent = new Map();
     }
-    this.#recent.set(stream, { id, next, closed, deleted });
+    this.#recent.set(key, { next, closed, deleted });
     return change;
   }
 }
@@ -92,7 +94,8 @@ export async function* feedEvents<T>(
     const body = JSON.stringify({ prefix, from, records, live });
     return { method: "POST", path: "/v1/feed", body, signal };
   };
-  for await (const line of resumingLines<FeedLine>(cluster, request)) {
+  const isProgress = ({ position }: FeedLine) => position !== undefined && position !== from;
+  for await (const line of resumingLines(cluster, request, isProgress)) {
     if (line.error) throw new FreshetError(line.error);
     if (line.change) {
       const change = filter.news(decodeChange<T>(line.change));

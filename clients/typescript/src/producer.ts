@@ -19,7 +19,7 @@ import { DEFAULT_LINGER_MS, DEFAULT_SLOW_CALL_MS } from "./timing.js";
 
 /** The settings other than `contentType` are for the streams that the producer creates. */
 export interface ProducerOptions extends StreamSettings {
-  /** Create a stream with its first record, if it does not exist. */
+  /** Create a stream before its first record, if it does not exist. */
   create?: boolean;
   /** How long a record waits for others to share its call: 5 ms by default. */
   lingerMs?: number;
@@ -45,8 +45,19 @@ const RECORD_OVERHEAD_BYTES = 1024;
 
 interface CallItem {
   queue: StreamQueue;
-  append: Append;
+  /** The stream's creation has none. */
+  append?: Append;
   json: string;
+}
+
+/** The one error that stands for some failed records: the first, unless a later one may be stored. */
+class FailureReport {
+  constructor(public error?: FreshetError) {}
+
+  add(error: FreshetError): void {
+    if (!this.error || (error.code === "unknown" && this.error.code !== "unknown"))
+      this.error = error;
+  }
 }
 
 export class Producer<T = unknown> {
@@ -59,6 +70,10 @@ export class Producer<T = unknown> {
   readonly #due = new Set<StreamQueue>();
   readonly #unsettled = new Set<Promise<number>>();
   readonly #waitingForRoom: (() => void)[] = [];
+  /** The failures of `append` since the last flush ended. */
+  #unreported = new FailureReport();
+  /** The failures that each flush under way is to report. */
+  readonly #flushes = new Set<FailureReport>();
   readonly #maxWindow: number;
   #window: number;
   #callsInFlight = 0;
@@ -81,7 +96,7 @@ export class Producer<T = unknown> {
    * durable. If a record fails, so do those that are queued behind it then. Later ones start afresh.
    */
   async append(stream: string, value: T, options: AppendOptions = {}): Promise<number> {
-    return this.#enqueue(stream, value, options);
+    return this.#enqueue(stream, value, options, (error) => this.#unreported.add(error));
   }
 
   /**
@@ -113,9 +128,17 @@ export class Producer<T = unknown> {
     while (this.#freeBytes <= 0) await new Promise<void>((go) => this.#waitingForRoom.push(go));
   }
 
-  /** Resolves when every record so far is settled. Each one's own promise says how. */
+  /**
+   * Waits until every record so far is settled. It rejects if a record fails meanwhile, or if an
+   * `append` has failed that no flush had reported when this one began.
+   */
   async flush(): Promise<void> {
+    const report = new FailureReport(this.#unreported.error);
+    this.#flushes.add(report);
     await Promise.allSettled(this.#unsettled);
+    this.#flushes.delete(report);
+    this.#unreported = new FailureReport();
+    if (report.error) throw report.error;
   }
 
   /** Queues a record. `onFailure` is called at once, before any later record can be queued. */
@@ -123,7 +146,7 @@ export class Producer<T = unknown> {
     stream: string,
     value: T,
     { headers }: AppendOptions,
-    onFailure?: (error: FreshetError) => void,
+    onFailure: (error: FreshetError) => void,
   ): Promise<number> {
     const { json, headersJson, bytes } = encodeRecord(value, this.#isJson, headers);
     const queue = this.#queueOf(stream);
@@ -132,7 +155,8 @@ export class Producer<T = unknown> {
         this.#freeBytes += bytes + RECORD_OVERHEAD_BYTES;
         this.#unsettled.delete(stored);
         if (typeof result === "number") return resolve(result);
-        onFailure?.(result);
+        onFailure(result);
+        for (const report of this.#flushes) report.add(result);
         reject(result);
       };
       queue.push({ json, headersJson, bytes, settle });
@@ -154,7 +178,7 @@ export class Producer<T = unknown> {
     let queue = this.#queues.get(stream);
     if (!queue) {
       checkName(stream);
-      queue = new StreamQueue(stream, ++this.#lastEpoch);
+      queue = new StreamQueue(stream, ++this.#lastEpoch, this.#options.create ?? false);
       this.#queues.set(stream, queue);
     }
     return queue;
@@ -175,20 +199,27 @@ export class Producer<T = unknown> {
     for (const queue of this.#due) {
       if (items.length === CALL_ITEMS || bytes >= CALL_BYTES) break;
       this.#due.delete(queue);
-      const append = queue.nextAppend();
-      if (!append) continue;
+      const item = this.#nextItem(queue);
+      if (!item) continue;
       this.#due.add(queue);
-      const json = this.#encodeItem(queue, append);
-      items.push({ queue, append, json });
-      bytes += json.length;
+      items.push(item);
+      bytes += item.json.length;
     }
     return items;
   }
 
-  #encodeItem({ stream, epoch }: StreamQueue, { counter, records }: Append): string {
+  #nextItem(queue: StreamQueue): CallItem | undefined {
+    if (queue.beginCreation()) {
+      const create = { stream: queue.stream, ...encodeSettings(this.#options) };
+      return { queue, json: JSON.stringify({ create }) };
+    }
+    const append = queue.nextAppend();
+    return append && { queue, append, json: this.#encodeAppend(queue, append) };
+  }
+
+  #encodeAppend({ stream, epoch }: StreamQueue, { counter, records }: Append): string {
     const producer = { id: this.#id, epoch, seq: counter };
-    const { create } = this.#options;
-    const fields = JSON.stringify({ stream, producer, create, ...encodeSettings(this.#options) });
+    const fields = JSON.stringify({ stream, producer, content_type: this.#options.contentType });
     const bodies = records.map((record) => record.json).join(",");
     const headers = records.some((record) => record.headersJson)
       ? `"headers":[${records.map((record) => record.headersJson ?? "null").join(",")}],`
@@ -202,10 +233,11 @@ export class Producer<T = unknown> {
     const texts = items.map((item) => item.json);
     const results = await sendBatch<Appended>(this.#cluster, texts, "idempotent").catch((cause) => {
       const error = new FreshetError({ code: "unknown", message: `${cause}` }, { cause });
-      return items.map(() => error);
+      return items.map(() => ({ last: error, inDoubt: true }));
     });
     items.forEach(({ queue, append }, place) => {
-      queue.finish(append, results[place]!);
+      if (append) queue.finish(append, results[place]!);
+      else queue.finishCreation(results[place]!);
       if (!queue.isEmpty) this.#due.add(queue);
       else if (this.#queues.get(queue.stream) === queue) this.#queues.delete(queue.stream);
     });

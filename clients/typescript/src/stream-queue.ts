@@ -3,7 +3,8 @@
 // A queue lasts only while it has records, and each gets a producer epoch above all before it. So
 // counters start at 0 every time, and a producer keeps nothing about a stream that is idle.
 
-import { FreshetError, hasCode, streamReplaced } from "./error.js";
+import type { Attempts } from "./batch.js";
+import { afterDoubt, FreshetError, hasCode, streamReplaced } from "./error.js";
 import type { EncodedRecord } from "./records.js";
 
 /** The most appends in flight to a stream, which remembers the record numbers of this many. */
@@ -28,6 +29,8 @@ export interface Append {
   state: "due" | "sent" | "overtook" | "stored" | FreshetError;
   /** Whether every earlier append had been acknowledged when this one was sent. */
   wasOldest: boolean;
+  /** Whether an attempt, in any call, may have stored it. */
+  inDoubt: boolean;
 }
 
 /** The result of an append. `first` is null only for a duplicate that is older than `MAX_APPENDS`. */
@@ -41,11 +44,19 @@ export class StreamQueue {
   /** The appends from the oldest that is not settled. */
   readonly #appends: Append[] = [];
   #nextCounter = 0;
+  /**
+   * How far a producer that creates streams has got with this one. No record is sent until the stream
+   * is known to exist: the retry of an append that created it would bring it back after an erasure.
+   */
+  #creation: "due" | "sent" | "done";
 
   constructor(
     readonly stream: string,
     readonly epoch: number,
-  ) {}
+    creates: boolean,
+  ) {
+    this.#creation = creates ? "due" : "done";
+  }
 
   get isEmpty(): boolean {
     return this.#records.length === 0 && this.#appends.length === 0;
@@ -55,8 +66,22 @@ export class StreamQueue {
     this.#records.push(record);
   }
 
+  /** Whether the stream's creation is to be sent now. */
+  beginCreation(): boolean {
+    const isDue = this.#creation === "due";
+    if (isDue) this.#creation = "sent";
+    return isDue;
+  }
+
+  /** Takes the result of the creation. A stream that exists with other settings will do. */
+  finishCreation({ last, inDoubt }: Attempts<unknown>): void {
+    this.#creation = "done";
+    if (last instanceof FreshetError && last.code !== "exists") this.#failAll(last, inDoubt);
+  }
+
   /** The append that is to be sent now, if any may be. */
   nextAppend(): Append | undefined {
+    if (this.#creation !== "done") return;
     const append = this.#appends.find(({ state }) => state === "due") ?? this.#joinRecords();
     if (append) {
       append.state = "sent";
@@ -82,14 +107,16 @@ export class StreamQueue {
       records,
       state: "due",
       wasOldest: false,
+      inDoubt: false,
     };
     this.#appends.push(append);
     return append;
   }
 
   /** Takes an append's result. Once the oldest has failed, all later records fail with it. */
-  finish(append: Append, result: Appended | FreshetError): void {
+  finish(append: Append, { last: result, inDoubt }: Attempts<Appended>): void {
     if (!this.#appends.includes(append)) return;
+    append.inDoubt ||= inDoubt;
     if (result instanceof FreshetError) {
       const isGap = hasCode(result, "producer_gap", "epoch_starts_late");
       // Only a later stream of the same name can have forgotten what was acknowledged.
@@ -111,8 +138,13 @@ export class StreamQueue {
         if (later.state === "overtook") later.state = "due";
       }
     } else if (oldest instanceof FreshetError) {
-      const sent = this.#appends.splice(0).flatMap(({ records }) => records);
-      for (const record of sent.concat(this.#records.splice(0))) record.settle(oldest);
+      this.#failAll(oldest, this.#appends[0]!.inDoubt);
     }
+  }
+
+  #failAll(error: FreshetError, inDoubt: boolean): void {
+    const failure = inDoubt ? afterDoubt(error) : error;
+    const sent = this.#appends.splice(0).flatMap(({ records }) => records);
+    for (const record of sent.concat(this.#records.splice(0))) record.settle(failure);
   }
 }

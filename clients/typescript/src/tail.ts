@@ -88,11 +88,18 @@ export async function* tail<T>(
   }
   if (cursors.size === 0) return;
 
+  // The streams that the current response has had no line for.
+  let unheard = new Set<string>();
+  const isProgress = ({ stream, read }: TailLine) => {
+    unheard.delete(stream);
+    return !read || read.next > read.first || unheard.size === 0;
+  };
   const request = (): NodeRequest => {
+    unheard = new Set(cursors.keys());
     const body = JSON.stringify(Array.from(cursors.values(), (cursor) => cursor.position));
     return { method: "POST", path: "/v1/tail", body, signal };
   };
-  for await (const { stream, read, error } of resumingLines<TailLine>(cluster, request)) {
+  for await (const { stream, read, error } of resumingLines(cluster, request, isProgress)) {
     const result = cursors.get(stream)!.advance(read ?? new FreshetError(error!));
     const failure = result instanceof FreshetError ? result : undefined;
     if (failure && !onEnd) throw failure;
@@ -107,28 +114,33 @@ export async function* tail<T>(
 
 /**
  * Yields the lines of a response that should not end. When it does end, or a line has a transient
- * error, this asks again with a new `request()`.
+ * error, this asks again with a new `request()`. Its patience lasts from a failure until a line that
+ * `isProgress`, since a node may answer each request with what it has said before, and then fail.
  */
 export async function* resumingLines<Line extends { error?: ErrorFields }>(
   cluster: Cluster,
   request: () => NodeRequest,
+  isProgress: (line: Line) => boolean,
 ): AsyncGenerator<Line> {
-  // The backoff lasts from a failure until the next line.
   let backoff: Backoff | undefined;
   for (;;) {
     const attempt = request();
+    const turn = cluster.urlTurn;
     try {
       for await (const text of splitLines(cluster.open(attempt))) {
         attempt.signal?.throwIfAborted();
         const line = parseJson<Line>(text);
         const error = line.error && new FreshetError(line.error);
         if (isTransient(error)) throw error;
-        backoff?.succeed();
-        backoff = undefined;
+        if (isProgress(line)) {
+          backoff?.succeed();
+          backoff = undefined;
+        }
         yield line;
       }
       throw new FreshetError({ code: "unavailable", message: "the node ended its response" });
     } catch (error) {
+      cluster.moveOnAfter(error, turn);
       backoff ??= cluster.backoff();
       if (!isTransient(error) || !(await backoff.pause(attempt.signal))) throw error;
     }

@@ -100,6 +100,19 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     for (const each of [chat, early, late]) assert.deepEqual(each.texts, ["Q", "before after"]);
   });
 
+  await t.test("answers without a start chunk are all there after a reload", async () => {
+    const chat = await open("startless");
+    for (const text of ["A", "B"]) {
+      const answer = say(text.toLowerCase());
+      await answer.next();
+      answers.push(answer);
+      await chat.sendMessage({ text });
+    }
+    const reloaded = await open("startless");
+    assert.deepEqual(reloaded.texts, ["A", "a", "B", "b"]);
+    assert.equal(reloaded.messages[1].id, chat.messages[1].id);
+  });
+
   await t.test("a model's failure reaches the page without its details", async () => {
     answers.push(say("half", () => Promise.reject(new Error("secret"))));
     const chat = await open("failed");

@@ -19,7 +19,12 @@ const faults = {
   cutResponse: async (forward) => new Response((await (await forward()).text()).slice(0, 9)),
   // A node holds an append for 2 s for its predecessor, and then refuses it.
   holdRequest: (forward) => sleep(2500).then(forward),
+  noRoute: async () => new Response("no route", { status: 404 }),
+  answer: (body) => async () => Response.json(body),
 };
+
+/** The result or the line with which a node refuses an item or a stream. */
+const refusal = (code) => ({ error: { code, message: code } });
 
 const cases = {
   async "a stream goes from its creation to its deletion"({ client }) {
@@ -83,7 +88,8 @@ const cases = {
     const names = range(2500).map((number) => `many/${1000 + number}`);
     const producer = client.producer({ create: true });
     await Promise.all(names.map((name) => producer.append(name, name)));
-    assert.equal(requests.length, 3);
+    // Three calls create the streams, and three append.
+    assert.equal(requests.length, 6);
 
     const unseen = new Set(names);
     for await (const { stream, value } of client.tail(names)) {
@@ -97,9 +103,10 @@ const cases = {
 
   async "a producer stores each record once and in order through every fault"({ client, plan }) {
     const { none, refuse, loseRequest, loseResponse, cutResponse, holdRequest } = faults;
+    await Promise.all([client.create("faulty/a"), client.create("faulty/b")]);
     plan.push(holdRequest, none, loseResponse, refuse, none, loseRequest, cutResponse);
     plan.push(none, none, loseResponse, loseResponse, refuse);
-    const producer = client.producer({ create: true, lingerMs: 1 });
+    const producer = client.producer({ lingerMs: 1 });
     const receipts = [];
     for (const number of range(100)) {
       receipts.push(producer.append("faulty/a", number), producer.append("faulty/b", number));
@@ -129,8 +136,9 @@ const cases = {
     assert.deepEqual(results, ["invalid", "invalid", "invalid", "not_found", 0]);
   },
 
-  async "a failure says whether the record may be stored"({ connect, plan }) {
-    const producer = connect({ patienceMs: 100 }).producer({ create: true });
+  async "a failure says whether the record may be stored"({ client, connect, plan }) {
+    await client.create("doubt");
+    const producer = connect({ patienceMs: 100 }).producer();
     plan.push(...Array(50).fill(faults.refuse));
     await assert.rejects(producer.append("doubt", 1), { code: "overloaded" });
     plan.unshift(faults.loseResponse);
@@ -237,6 +245,102 @@ const cases = {
     await assert.rejects(expired.producer().append("any", large), { code: "unauthorized" });
     const narrow = connect({ token: cluster.token({ read: ["mine/"] }) });
     await assert.rejects(values(narrow.tail("yours")), { code: "forbidden" });
+  },
+
+  async "every flush that covers a failed record rejects"({ client }) {
+    const producer = client.producer();
+    const ignore = () => {};
+    producer.append("unflushable", 1).catch(ignore);
+    const flushes = [producer.flush(), producer.flush()];
+    await Promise.all(flushes.map((flush) => assert.rejects(flush, { code: "not_found" })));
+    await producer.flush();
+    await producer.append("unflushable", 1).catch(ignore);
+    await assert.rejects(producer.flush(), { code: "not_found" });
+  },
+
+  async "a proxy's answer is never taken for a node's"({ connect, plan }) {
+    const client = connect({ patienceMs: 0 });
+    await client.create("proxied");
+    plan.push(faults.noRoute);
+    await assert.rejects(client.delete("proxied"), { code: "unavailable" });
+    plan.push(faults.answer([{ status: "ok" }]));
+    await assert.rejects(client.delete("proxied"), { code: "unknown" });
+    plan.push(faults.noRoute, faults.answer({}));
+    for (const code of ["unavailable", "unknown"]) {
+      await assert.rejects(client.fork("proxied/fork", { source: "proxied" }), { code });
+    }
+  },
+
+  async "a record in doubt is unknown, whatever refuses its retry"({ client, plan }) {
+    await client.create("doubted");
+    for (const code of ["damaged", "store_full", "stale_producer", "not_found"]) {
+      plan.push(faults.loseResponse, faults.answer([refusal(code)]));
+      await assert.rejects(client.producer().append("doubted", 1), { code: "unknown" });
+    }
+  },
+
+  async "a retry does not bring back a stream that was deleted"({
+    client,
+    connect,
+    requests,
+    plan,
+  }) {
+    const deleteAfterTheRecord = async (forward) => {
+      if (!requests.at(-1).includes("secret")) return forward();
+      await (await forward()).text();
+      plan.length = 0;
+      await connect().delete("erased");
+      throw new TypeError("fetch failed");
+    };
+    plan.push(deleteAfterTheRecord, deleteAfterTheRecord);
+    const stored = client.producer({ create: true }).append("erased", "secret");
+    await assert.rejects(stored, { code: "unknown" });
+    await assert.rejects(client.info("erased"), { code: "not_found" });
+  },
+
+  async "calls, tails and feeds leave a node that is cut off"({ cluster, client, connect }) {
+    await client.producer({ create: true }).append("leaving/a", 1);
+    await client.close("leaving/a");
+    const cutOff = async (url, init) => {
+      if (!url.startsWith("http://cut-off")) return fetch(url, init);
+      const line = JSON.stringify({ stream: "leaving/a", ...refusal("unavailable") });
+      return url.endsWith("batch")
+        ? Response.json([refusal("unavailable")])
+        : new Response(`${line}\n`);
+    };
+    const url = ["http://cut-off", ...cluster.urls];
+    const fresh = () => connect({ url, fetch: cutOff, patienceMs: 10_000 });
+    await fresh().info("leaving/a");
+    assert.deepEqual(await values(fresh().tail("leaving/a")), [1]);
+    assert.notDeepEqual(await values(fresh().feed("leaving/", { live: false })), []);
+  },
+
+  async "a tail or a feed that only repeats itself ends within its patience"({ connect }) {
+    const page = { id: "1.0", first: 0, next: 0, records: [], timestamps_ms: [], closed: false };
+    const repeating = (line) => {
+      const lines = [line, { stream: "b", ...refusal("unavailable") }];
+      const fetch = async () => new Response(lines.map((it) => `${JSON.stringify(it)}\n`).join(""));
+      return connect({ fetch, patienceMs: 100 });
+    };
+    const options = { signal: AbortSignal.timeout(20_000) };
+    const tail = repeating({ stream: "a", read: page }).tail(["a", "b"], options);
+    await assert.rejects(values(tail), { code: "unavailable" });
+    const feed = repeating({ position: "same" }).feed("", options);
+    await assert.rejects(values(feed), { code: "unavailable" });
+  },
+
+  async "a feed repeats nothing of a name that has been used twice"({ connect, plan }) {
+    const change = (id, deleted) => ({ change: { stream: "twice", id, next: 1, deleted } });
+    const changes = [change("1.0", false), change("1.0", true), change("1.1", false)];
+    const answer = (lines) => async () =>
+      new Response(lines.map((it) => `${JSON.stringify(it)}\n`).join(""));
+    plan.push(answer(changes), answer([...changes, { position: "end", up_to_date: true }]));
+    assert.equal((await values(connect().feed("twice", { live: false }))).length, 3);
+  },
+
+  async "an error page from the token function is not kept"({ cluster, connect }) {
+    const answers = ["<html>\r\n502 Bad Gateway\r\n</html>", cluster.token()];
+    await connect({ token: () => answers.shift() }).create("after a bad token");
   },
 };
 
