@@ -213,7 +213,8 @@ class Asyncio(IsolatedAsyncioTestCase):
         for name in names:
             await producer.append(name, name)
         await producer.flush()
-        self.assertEqual(len(self.network.requests), 3)
+        # Three calls create the streams, and three append.
+        self.assertEqual(len(self.network.requests), 6)
 
         unseen = set(names)
         async for record in self.client.tail(names):
@@ -223,9 +224,10 @@ class Asyncio(IsolatedAsyncioTestCase):
         self.assertEqual([stream.name async for stream in self.client.list("many/")], names)
 
     async def test_a_producer_stores_each_record_once_and_in_order_through_every_fault(self):
+        await asyncio.gather(self.client.create("faulty/a"), self.client.create("faulty/b"))
         self.network.plan += [rig.hold_request, rig.no_fault, rig.lose_response, rig.refuse]
         self.network.plan += [rig.no_fault, rig.lose_request, rig.cut_response, rig.lose_response]
-        producer = self.client.producer(create=True, linger=0.001)
+        producer = self.client.producer(linger=0.001)
         receipts = []
         for number in range(100):
             receipts += [await producer.append(name, number) for name in ("faulty/a", "faulty/b")]
@@ -236,7 +238,8 @@ class Asyncio(IsolatedAsyncioTestCase):
         self.assertEqual(await self.read("faulty/b"), list(range(100)))
 
     async def test_a_failure_says_whether_the_record_may_be_stored(self):
-        producer = (await self.connect(token=mint(), patience=0.1)).producer(create=True)
+        await self.client.create("doubt")
+        producer = (await self.connect(token=mint(), patience=0.1)).producer()
         self.network.plan += [rig.refuse] * 50
         with fails_with("overloaded"):
             await producer.append_all("doubt", [1])

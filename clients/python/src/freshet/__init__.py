@@ -4,6 +4,7 @@ from ._client import AsyncFreshet, AsyncProducer
 from ._dispatcher import ProducerOptions
 from ._error import FreshetError
 from ._feed import Change, ChangeOptions
+from ._json import UnparsedJson
 from ._plain import Freshet, Producer
 from ._records import ListedStream, Record, StreamInfo, StreamSettings
 from ._tail import Start
@@ -22,4 +23,5 @@ __all__ = [
     "Start",
     "StreamInfo",
     "StreamSettings",
+    "UnparsedJson",
 ]

@@ -1,10 +1,11 @@
 """`POST /v1/batch`: sends items, and retries those that are safe to retry."""
 
 import json
+from dataclasses import dataclass
 from typing import Any, Literal
 
 from ._cluster import Cluster, Request
-from ._error import FreshetError, after_doubt, parse_error
+from ._error import FreshetError, after_doubt, foreign_answer, parse_error
 
 # What an item does, which decides what follows an attempt whose outcome is unknown. A close, a trim
 # or a deletion is destructive: it is not sent again, since the name may be a later stream's by then.
@@ -12,9 +13,21 @@ Effect = Literal["none", "idempotent", "destructive"]
 
 Result = dict[str, Any] | FreshetError
 
+# The kinds of result, other than `error`, that a node gives an item.
+_REPLY_KINDS = ("created", "found", "appended", "read", "deleted")
 
-async def send_batch(cluster: Cluster, items: list[str], effect: Effect) -> list[Result]:
-    """Sends items, each in JSON, and returns their results in order.
+
+@dataclass(frozen=True, slots=True)
+class Attempts:
+    """What came of all attempts at an item."""
+
+    last: Result
+    in_doubt: bool
+    """Whether some attempt may have changed the stream."""
+
+
+async def send_batch(cluster: Cluster, items: list[str], effect: Effect) -> list[Attempts]:
+    """Sends items, each in JSON, and returns what came of them, in order.
 
     Items for one stream must be appends of one producer, whose counters keep them in order.
     """
@@ -23,31 +36,31 @@ async def send_batch(cluster: Cluster, items: list[str], effect: Effect) -> list
     backoff = cluster.backoff()
     to_send = list(range(len(items)))
     while True:
+        turn = cluster.url_turn
         outcomes = await _attempt(cluster, [items[index] for index in to_send])
         sent, to_send = to_send, []
         for index, outcome in zip(sent, outcomes):
             results[index] = outcome
             if not isinstance(outcome, FreshetError):
                 continue
+            cluster.move_on_after(outcome, turn)
             if outcome.code == "unknown" and effect != "none":
                 in_doubt.add(index)
-            if index in in_doubt:
-                results[index] = after_doubt(outcome)
             if outcome.is_transient and not (index in in_doubt and effect == "destructive"):
                 to_send.append(index)
         if not to_send or not await backoff.pause():
             break
     if not any(isinstance(it, FreshetError) and it.is_transient for it in results.values()):
         backoff.succeed()
-    return list(results.values())
+    return [Attempts(last, index in in_doubt) for index, last in results.items()]
 
 
 async def send_item(cluster: Cluster, item: dict[str, Any], effect: Effect) -> dict[str, Any]:
     """Sends one item, and raises if it fails."""
-    [result] = await send_batch(cluster, [json.dumps(item)], effect)
-    if isinstance(result, FreshetError):
-        raise result
-    return result
+    [attempts] = await send_batch(cluster, [json.dumps(item)], effect)
+    if isinstance(attempts.last, FreshetError):
+        raise after_doubt(attempts.last) if attempts.in_doubt else attempts.last
+    return attempts.last
 
 
 async def _attempt(cluster: Cluster, items: list[str]) -> list[Result]:
@@ -55,6 +68,15 @@ async def _attempt(cluster: Cluster, items: list[str]) -> list[Result]:
         results = await cluster.call(Request("POST", "/v1/batch", f"[{','.join(items)}]"))
     except FreshetError as error:
         return [error] * len(items)
-    if len(results) != len(items):
-        return [FreshetError("unknown", "results are missing")] * len(items)
-    return [parse_error(it["error"]) if "error" in it else it.popitem()[1] for it in results]
+    if not isinstance(results, list) or len(results) != len(items):
+        return [foreign_answer()] * len(items)
+    return [_parse_result(result) for result in results]
+
+
+def _parse_result(result: Any) -> Result:
+    match list(result.items()) if isinstance(result, dict) else None:
+        case [("error", {"code": _, "message": _} as fields)]:
+            return parse_error(fields)
+        case [(kind, dict() as reply)] if kind in _REPLY_KINDS:
+            return reply
+    return foreign_answer()

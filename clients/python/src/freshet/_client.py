@@ -16,6 +16,7 @@ from ._cluster import Cluster, Request, Token
 from ._dispatcher import Dispatcher, ProducerOptions, RecordSequence
 from ._error import FreshetError
 from ._feed import Change, ChangeOptions, RepeatFilter, feed_events
+from ._process import ProcessLocal
 from ._records import (
     Headers,
     ListedStream,
@@ -37,8 +38,12 @@ _ABSENT = ("not_found", "gone")
 class AsyncProducer:
     """Appends records to any number of streams, each once and in order."""
 
-    def __init__(self, dispatcher: Dispatcher) -> None:
-        self._dispatcher = dispatcher
+    def __init__(self, dispatchers: ProcessLocal[Dispatcher]) -> None:
+        self._dispatchers = dispatchers
+
+    @property
+    def _dispatcher(self) -> Dispatcher:
+        return self._dispatchers.get()
 
     async def append(
         self, stream: str, value: Any, *, headers: Headers | None = None
@@ -49,7 +54,7 @@ class AsyncProducer:
         are queued behind it then. Later ones start afresh.
         """
         receipt = asyncio.get_running_loop().create_future()
-        on_settled = partial(self._dispatcher.resolve, receipt)
+        on_settled = partial(self._dispatcher.resolve, asyncio.current_task(), receipt)
         await self._enqueue(self._dispatcher.encode(stream, value, headers, on_settled))
         return receipt
 
@@ -73,8 +78,12 @@ class AsyncProducer:
         await self._dispatcher.finish(sequence)
 
     async def flush(self) -> None:
-        """Waits for every record so far, and raises the first failed `append` since the last flush."""
-        await self._dispatcher.flush()
+        """Waits until every record so far is settled.
+
+        It raises if a record fails meanwhile, if an `append` has failed that no flush had reported when
+        this one began, or if one of this task's or thread's own has failed since its last flush.
+        """
+        await self._dispatcher.flush(asyncio.current_task())
 
     async def _enqueue(self, record: QueuedRecord, sequence: RecordSequence | None = None) -> None:
         while not self._dispatcher.try_reserve(record):
@@ -88,6 +97,9 @@ class AsyncFreshet:
     `url` is a load balancer, or some nodes. `token` is a token, or a function that gets one, which is
     called again whenever a node refuses the last. A call or a broken tail is retried for `patience`
     seconds. `transport` takes httpx's settings for TLS and proxies.
+
+    After `fork()` the child has connections and producer IDs of its own. That cannot be so for a
+    `transport` that the parent has used, so then the child's calls raise.
     """
 
     def __init__(
@@ -99,8 +111,7 @@ class AsyncFreshet:
         transport: httpx.AsyncBaseTransport | None = None,
     ) -> None:
         self._cluster = Cluster(url, token, patience, transport)
-        self._on_close = AsyncExitStack()
-        self._on_close.push_async_callback(self._cluster.aclose)
+        self._on_close: ProcessLocal[AsyncExitStack] = ProcessLocal(AsyncExitStack)
 
     async def __aenter__(self) -> Self:
         return self
@@ -110,11 +121,12 @@ class AsyncFreshet:
 
     async def aclose(self) -> None:
         """Flushes the client's producers, makes its workers leave, and closes its connections."""
-        await self._on_close.aclose()
+        async with aclosing(self._cluster):
+            await self._on_close.get().aclose()
 
     def producer(self, **options: Unpack[ProducerOptions]) -> AsyncProducer:
         """Makes a producer. Streams remember the producers that wrote to them, so keep one."""
-        return AsyncProducer(self._dispatcher(options))
+        return AsyncProducer(ProcessLocal(partial(self._dispatcher, options)))
 
     async def create(self, stream: str, **settings: Unpack[StreamSettings]) -> StreamInfo:
         """Creates a stream. It is no error if the stream exists with the same settings."""
@@ -178,7 +190,7 @@ class AsyncFreshet:
                 elif on_position and inspect.isawaitable(saved := on_position(event)):
                     await saved
 
-    def work(
+    async def work(
         self,
         prefix: str,
         *,
@@ -196,8 +208,10 @@ class AsyncFreshet:
         """
         member = GroupWorker(self._cluster, prefix, group, worker, lease, options)
         # Python does not close a generator when its loop is left, so this may have to.
-        self._on_close.push_async_callback(member.leave)
-        return member.changes()
+        self._on_close.get().push_async_callback(member.leave)
+        async with aclosing(member.changes()) as changes:
+            async for change in changes:
+                yield change
 
     async def close_stream(self, stream: str) -> None:
         """Ends a stream for good. Records that a producer has not yet stored are refused."""
@@ -243,7 +257,7 @@ class AsyncFreshet:
 
     def _dispatcher(self, options: ProducerOptions) -> Dispatcher:
         dispatcher = Dispatcher(self._cluster, options)
-        self._on_close.push_async_callback(dispatcher.flush)
+        self._on_close.get().push_async_callback(dispatcher.flush)
         return dispatcher
 
     async def _list_pages(self, prefix: str) -> AsyncGenerator[Iterable[ListedStream], None]:

@@ -2,7 +2,7 @@
 
 import asyncio
 import inspect
-import json
+import re
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass, field
@@ -11,7 +11,9 @@ from typing import Any
 import httpx
 
 from . import _timing
-from ._error import FreshetError, after_doubt
+from ._error import FreshetError, after_doubt, foreign_answer
+from ._json import parse_json
+from ._process import ProcessLocal, current_process
 from ._retry import Backoff, RetryBudget
 
 Token = str | Callable[[], str | Awaitable[str]]
@@ -21,16 +23,21 @@ _MAX_CALLS = 64
 # The most new tokens for one request. A short-lived one can expire while a failover holds it up.
 _MAX_RENEWALS = 3
 
+# What a bearer token is made of, by RFC 6750.
+_TOKEN_SYNTAX = re.compile(r"[\w.~+/-]*=*", re.ASCII)
+
+# What a status means from anybody. A proxy answers 404 while it has no route, as in a deployment.
 _CODES_BY_STATUS = {
     401: "unauthorized",
     403: "forbidden",
-    404: "not_found",
+    404: "unavailable",
     408: "unavailable",
     409: "exists",
-    410: "gone",
+    410: "unavailable",
     429: "overloaded",
-    507: "store_full",
 }
+# The statuses that mean more with a node's `Freshet-Outcome: refused`.
+_REFUSALS_BY_STATUS = {404: "not_found", 410: "gone", 503: "unavailable", 507: "store_full"}
 
 
 @dataclass
@@ -39,6 +46,20 @@ class Request:
     path: str
     json: str | None = None
     headers: dict[str, str] = field(default_factory=dict)
+
+
+class _Connections:
+    """One process's connections to the cluster, and the locks of its requests."""
+
+    def __init__(self, transport: httpx.AsyncBaseTransport | None) -> None:
+        self.calls = asyncio.Semaphore(_MAX_CALLS)
+        self.renewing = asyncio.Lock()
+        self.http = httpx.AsyncClient(
+            headers={"prefer": f"wait={_timing.RESPONSE_TIMEOUT}"},
+            timeout=httpx.Timeout(_timing.RESPONSE_TIMEOUT, connect=_timing.CONNECT_TIMEOUT),
+            limits=httpx.Limits(max_connections=None, max_keepalive_connections=None),
+            transport=transport,
+        )
 
 
 class Cluster:
@@ -52,23 +73,29 @@ class Cluster:
         self._urls = [each.rstrip("/") for each in ([url] if isinstance(url, str) else url)]
         if not self._urls or not all(it.startswith(("http://", "https://")) for it in self._urls):
             raise ValueError("give at least one URL, such as http://127.0.0.1:4437")
-        self._url_index = 0
+        # How often the client has moved on to its next URL.
+        self.url_turn = 0
         self._get_token = token if callable(token) else None
-        self._token = None if callable(token) else token
+        self._token = None if callable(token) else _check_token(token)
         self._renewals = 0
-        self._renewing = asyncio.Lock()
         self._patience = patience
         self._budget = RetryBudget()
-        self._calls = asyncio.Semaphore(_MAX_CALLS)
-        self._http = httpx.AsyncClient(
-            headers={"prefer": f"wait={_timing.RESPONSE_TIMEOUT}"},
-            timeout=httpx.Timeout(_timing.RESPONSE_TIMEOUT, connect=_timing.CONNECT_TIMEOUT),
-            limits=httpx.Limits(max_connections=None, max_keepalive_connections=None),
-            transport=transport,
-        )
+        self._connections = ProcessLocal(lambda: _Connections(transport))
+        self._has_own_transport = transport is not None
+        # The process that has made requests through the caller's own transport, if any has.
+        self._transport_user: tuple[int, int] | None = None
 
     async def aclose(self) -> None:
-        await self._http.aclose()
+        if self._transport_user in (None, current_process()):
+            await self._connections.get().http.aclose()
+
+    def move_on_after(self, error: FreshetError, turn: int) -> None:
+        """Moves on to the next URL if a request of this `turn` had an error that another node may not.
+
+        After `overloaded` the client stays, since any other node would only relay to this one.
+        """
+        if error.code in ("unavailable", "unknown") and self.url_turn == turn:
+            self.url_turn += 1
 
     def backoff(self) -> Backoff:
         return Backoff(self._budget, self._patience)
@@ -90,7 +117,7 @@ class Cluster:
 
     async def call(self, request: Request) -> Any:
         """Makes a request once, and returns its response's JSON. The response to a PUT has none."""
-        async with self._calls:
+        async with self._connections.get().calls:
             body = b"".join([piece async for piece in self.open(request)])
         return None if request.method == "PUT" else parse_json(body)
 
@@ -112,57 +139,70 @@ class Cluster:
 
     async def _renew_token(self, renewals_seen: int) -> None:
         """Gets a new token. Requests that were refused together share one renewal."""
-        async with self._renewing:
+        async with self._connections.get().renewing:
             if self._get_token is None or self._renewals != renewals_seen:
                 return
             try:
-                # The function may block, so it is called on another thread.
-                token = await asyncio.to_thread(self._get_token)
-                self._token = await token if inspect.isawaitable(token) else token
+                async with asyncio.timeout(_timing.RESPONSE_TIMEOUT):
+                    # The function may block, so it is called on another thread.
+                    token = await asyncio.to_thread(self._get_token)
+                    self._token = _check_token(await token if inspect.isawaitable(token) else token)
             except Exception as error:
                 message = f"the token function failed: {error!r}"
                 raise FreshetError("unavailable", message) from error
             self._renewals += 1
 
+    def _claim_transport(self) -> None:
+        """Raises if the caller's own transport may hold the connections of another process."""
+        if self._transport_user not in (None, current_process()):
+            raise RuntimeError(
+                "this transport was used before fork(); make a new client and transport"
+            )
+        self._transport_user = current_process()
+
     async def _exchange(self, request: Request) -> AsyncGenerator[bytes, None]:
-        url_index = self._url_index
-        url = self._urls[url_index]
+        if self._has_own_transport:
+            self._claim_transport()
+        turn = self.url_turn
+        url = self._urls[turn % len(self._urls)]
         headers = dict(request.headers)
         if self._token:
-            headers["authorization"] = f"Bearer {self._token.strip()}"
+            headers["authorization"] = f"Bearer {self._token}"
         if request.json:
             headers["content-type"] = "application/json"
         try:
-            async with self._http.stream(
+            async with self._connections.get().http.stream(
                 request.method, url + request.path, headers=headers, content=request.json
             ) as response:
-                if response.is_success:
+                # The answer to a PUT has no body by which to tell that it is a node's.
+                is_foreign = (
+                    request.method == "PUT" and "freshet-stream-epoch" not in response.headers
+                )
+                if response.is_success and not is_foreign:
                     async for piece in response.aiter_bytes():
                         yield piece
                     return
                 await response.aread()
-            error = _rejection(response)
+            error = foreign_answer() if response.is_success else _rejection(response)
         except httpx.RequestError as cause:
             was_not_sent = isinstance(cause, httpx.ConnectError | httpx.ConnectTimeout)
             code = "unavailable" if was_not_sent else "unknown"
             error = FreshetError(code, f"{url} did not answer: {cause!r}")
-        # After `overloaded` the client stays, since any other node would only relay to this one.
-        if error.code in ("unavailable", "unknown") and self._url_index == url_index:
-            self._url_index = (url_index + 1) % len(self._urls)
+        self.move_on_after(error, turn)
         raise error
 
 
-def parse_json(text: bytes) -> Any:
-    """Parses a node's JSON. A proxy can cut a response short with no other sign that it has."""
-    try:
-        return json.loads(text)
-    except ValueError as error:
-        raise FreshetError("unknown", "the response was cut short") from error
+def _check_token(text: str | None) -> str | None:
+    """The token without the space around it. Raises if it is something else, such as a page."""
+    token = text and text.strip()
+    if token and not _TOKEN_SYNTAX.fullmatch(token):
+        raise ValueError("give a token, and nothing else")
+    return token
 
 
 def _rejection(response: httpx.Response) -> FreshetError:
     status = response.status_code
-    was_refused = response.headers.get("freshet-outcome") == "refused"
-    server_error = "unavailable" if was_refused else "unknown"
-    code = _CODES_BY_STATUS.get(status, server_error if status >= 500 else "invalid")
+    code = _CODES_BY_STATUS.get(status, "unknown" if status >= 500 else "invalid")
+    if response.headers.get("freshet-outcome") == "refused":
+        code = _REFUSALS_BY_STATUS.get(status, code)
     return FreshetError(code, f"status {status}: {response.text.strip()}")

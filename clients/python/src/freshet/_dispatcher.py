@@ -15,6 +15,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Coroutine
 from time import monotonic
 from typing import Any
+from weakref import WeakKeyDictionary
 
 from . import _timing
 from ._batch import send_batch
@@ -31,12 +32,15 @@ _MIN_WINDOW = 2
 # The memory charged for a queued record besides its body.
 _RECORD_OVERHEAD_BYTES = 1024
 
+# An item of a call: its stream's queue, its append unless it is the creation, and its JSON.
+_CallItem = tuple[StreamQueue, Append | None, str]
+
 
 class ProducerOptions(StreamSettings, total=False):
     """The settings other than `content_type` are for the streams that the producer creates."""
 
     create: bool
-    """Create a stream with its first record, if it does not exist."""
+    """Create a stream before its first record, if it does not exist."""
     linger: float
     """How many seconds a record waits for others to share its call: 0.005 by default."""
     max_in_flight: int
@@ -45,6 +49,19 @@ class ProducerOptions(StreamSettings, total=False):
     """A call that takes more seconds than this halves the calls in flight: 0.5 by default."""
     buffer_bytes: int
     """How much may be unacknowledged before `append` waits: 64 MiB by default."""
+
+
+class FailureReport:
+    """The one error that stands for some failed records: the first, unless a later one may be stored."""
+
+    def __init__(self) -> None:
+        self.error: FreshetError | None = None
+
+    def add(self, error: FreshetError | None) -> None:
+        if self.error is None or (
+            error and error.code == "unknown" and self.error.code != "unknown"
+        ):
+            self.error = error
 
 
 class RecordSequence:
@@ -69,8 +86,8 @@ class Dispatcher:
         self._options = options
         content_type = options.get("content_type", "application/json")
         self._is_json = bool(re.match(r"application/json\s*(;|$)", content_type, re.IGNORECASE))
-        shared_fields = {"create": options.get("create", False), **encode_settings(options)}
-        self._shared_fields = json.dumps(shared_fields)[1:-1]
+        self._content_type_json = json.dumps(content_type)
+        self._settings = encode_settings(options)
         self._id = secrets.token_hex(10)
         self._last_epoch = 0
         self._queues: dict[str, StreamQueue] = {}
@@ -79,7 +96,12 @@ class Dispatcher:
         self._unsettled: set[QueuedRecord] = set()
         self._free_bytes = max(options.get("buffer_bytes", 64 << 20), 1)
         self._free_bytes_lock = threading.Lock()
-        self._first_failure: FreshetError | None = None
+        # The failures of `append` since the last flush ended.
+        self._unreported = FailureReport()
+        # The same for each thread or task that has appended, since its own last flush.
+        self._unreported_by_caller: WeakKeyDictionary[object, FailureReport] = WeakKeyDictionary()
+        # The failures that each flush under way is to report.
+        self._flushes: set[FailureReport] = set()
         self._max_window = max(options.get("max_in_flight", 32), 1)
         self._window = self._max_window
         self._calls_in_flight = 0
@@ -98,11 +120,15 @@ class Dispatcher:
         return QueuedRecord(stream, *encode_record(value, self._is_json, headers), on_settled)
 
     def resolve(
-        self, receipt: asyncio.Future[int] | concurrent.futures.Future[int], outcome: Outcome
+        self,
+        caller: object,
+        receipt: asyncio.Future[int] | concurrent.futures.Future[int],
+        outcome: Outcome,
     ) -> None:
-        """Settles the future that `append` returned, and keeps the first failure for `flush`."""
+        """Settles the future that `append` returned to a thread or task, and keeps a failure for `flush`."""
         if isinstance(outcome, FreshetError):
-            self._first_failure = self._first_failure or outcome
+            self._unreported.add(outcome)
+            self._unreported_by_caller.setdefault(caller, FailureReport()).add(outcome)
         if receipt.cancelled():
             return
         if isinstance(outcome, FreshetError):
@@ -133,7 +159,10 @@ class Dispatcher:
         queue = self._queues.get(record.stream)
         if queue is None:
             self._last_epoch += 1
-            queue = self._queues[record.stream] = StreamQueue(record.stream, self._last_epoch)
+            creates = self._options.get("create", False)
+            queue = self._queues[record.stream] = StreamQueue(
+                record.stream, self._last_epoch, creates
+            )
         queue.records.append(record)
         self._unsettled.add(record)
         self._due[queue] = None
@@ -148,15 +177,27 @@ class Dispatcher:
         if sequence.failure:
             raise sequence.failure
 
-    async def flush(self) -> None:
-        awaited = set(self._unsettled)
-        while awaited := awaited & self._unsettled:
-            await self._call_finished.wait()
-        failure, self._first_failure = self._first_failure, None
-        if failure:
-            raise failure
+    async def flush(self, caller: object = None) -> None:
+        """Waits for every record so far, for a thread or task, or else for the client's closing."""
+        report = FailureReport()
+        report.add(self._unreported.error)
+        self._flushes.add(report)
+        try:
+            awaited = set(self._unsettled)
+            while awaited := awaited & self._unsettled:
+                await self._call_finished.wait()
+        finally:
+            self._flushes.remove(report)
+        self._unreported = FailureReport()
+        if caller and (own := self._unreported_by_caller.pop(caller, None)):
+            report.add(own.error)
+        if report.error:
+            raise report.error
 
     def _settle(self, record: QueuedRecord, outcome: Outcome) -> None:
+        if isinstance(outcome, FreshetError):
+            for report in self._flushes:
+                report.add(outcome)
         with self._free_bytes_lock:
             self._free_bytes += record.size + _RECORD_OVERHEAD_BYTES
         self._unsettled.discard(record)
@@ -194,20 +235,25 @@ class Dispatcher:
             self._calls_in_flight += 1
             self._spawn(self._send(items))
 
-    def _next_call(self) -> list[tuple[StreamQueue, Append, str]]:
-        """Takes an append from each stream in turn, until they make a full call."""
-        items: list[tuple[StreamQueue, Append, str]] = []
+    def _next_call(self) -> list[_CallItem]:
+        """Takes an item from each stream in turn, until they make a full call."""
+        items: list[_CallItem] = []
         size = 0
         while self._due and len(items) < _CALL_ITEMS and size < _CALL_BYTES:
             queue, _ = self._due.popitem(last=False)
-            if append := queue.next_append():
-                self._due[queue] = None
-                text = self._encode_item(queue, append)
-                items.append((queue, append, text))
-                size += len(text)
+            append = queue.next_append()
+            if append:
+                text = self._encode_append(queue, append)
+            elif queue.begin_creation():
+                text = json.dumps({"create": {"stream": queue.stream, **self._settings}})
+            else:
+                continue
+            self._due[queue] = None
+            items.append((queue, append, text))
+            size += len(text)
         return items
 
-    def _encode_item(self, queue: StreamQueue, append: Append) -> str:
+    def _encode_append(self, queue: StreamQueue, append: Append) -> str:
         producer = f'{{"id":"{self._id}","epoch":{queue.epoch},"seq":{append.counter}}}'
         bodies = ",".join(record.json for record in append.records)
         headers = ""
@@ -216,17 +262,19 @@ class Dispatcher:
             headers = f'"headers":[{objects}],'
         return (
             f'{{"append":{{"stream":{json.dumps(queue.stream)},"producer":{producer},{headers}'
-            f'"{"records" if self._is_json else "base64"}":[{bodies}],{self._shared_fields}}}}}'
+            f'"{"records" if self._is_json else "base64"}":[{bodies}],'
+            f'"content_type":{self._content_type_json}}}}}'
         )
 
-    async def _send(self, items: list[tuple[StreamQueue, Append, str]]) -> None:
+    async def _send(self, items: list[_CallItem]) -> None:
         sent_at = monotonic()
         try:
             results = await send_batch(self._cluster, [text for *_, text in items], "idempotent")
         finally:
             self._calls_in_flight -= 1
         for (queue, append, _), result in zip(items, results):
-            for record, outcome in queue.finish(append, result):
+            settled = queue.finish(append, result) if append else queue.finish_creation(result)
+            for record, outcome in settled:
                 self._settle(record, outcome)
             if not queue.is_empty:
                 self._due[queue] = None

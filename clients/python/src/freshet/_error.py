@@ -2,9 +2,6 @@
 
 from typing import Any
 
-# The codes that are given before the stream itself has been asked.
-_UNANSWERED = ("overloaded", "unavailable", "invalid", "unauthorized", "forbidden")
-
 
 class FreshetError(Exception):
     """A failed call. After `unknown` a change may have been stored. After any other code it was not.
@@ -36,10 +33,19 @@ def parse_error(fields: dict[str, Any]) -> FreshetError:
 
 
 def after_doubt(error: FreshetError) -> FreshetError:
-    """The error to report for a change that an earlier attempt may have made."""
-    if error.code not in _UNANSWERED:
+    """The error to report for a change that an earlier attempt may have made.
+
+    Only a success ends that doubt: a refusal may be given before the stream is asked, or by a later
+    stream of the same name.
+    """
+    if error.code == "unknown":
         return error
     return FreshetError("unknown", f"the change may be stored; its last retry failed: {error}")
+
+
+def foreign_answer() -> FreshetError:
+    """The error for a success that did not come from a node, but from a proxy or another server."""
+    return FreshetError("unknown", "the answer is not a node's; check the URL")
 
 
 def stream_replaced() -> FreshetError:

@@ -44,15 +44,16 @@ class RepeatFilter:
     """Drops what a feed repeats after a failure, for the streams that have changed most recently."""
 
     def __init__(self) -> None:
-        # For each name: the stream's ID, its next number, and whether it is closed and deleted.
-        self._recent: dict[str, tuple[str, int, bool, bool]] = {}
-        self._older: dict[str, tuple[str, int, bool, bool]] = {}
+        # For each stream's name and ID: its next number, and whether it is closed and deleted.
+        self._recent: dict[tuple[str, str], tuple[int, bool, bool]] = {}
+        self._older: dict[tuple[str, str], tuple[int, bool, bool]] = {}
 
     def news(self, change: Change) -> Change | None:
         """What is new in the change, if anything is."""
-        seen = self._recent.get(change.stream) or self._older.get(change.stream)
-        if seen and seen[0] == change.id:
-            _, seen_next, was_closed, was_deleted = seen
+        # A repeat goes through every stream that has had the name, so each is remembered by itself.
+        key = (change.stream, change.id)
+        if seen := self._recent.get(key) or self._older.get(key):
+            seen_next, was_closed, was_deleted = seen
             is_new = change.deleted or change.next > seen_next or (change.closed and not was_closed)
             if was_deleted or not is_new:
                 return None
@@ -60,7 +61,7 @@ class RepeatFilter:
         if len(self._recent) >= _FILTER_STREAMS:
             self._older = self._recent
             self._recent = {}
-        self._recent[change.stream] = (change.id, change.next, change.closed, change.deleted)
+        self._recent[key] = (change.next, change.closed, change.deleted)
         return change
 
 
@@ -80,7 +81,10 @@ async def feed_events(
     def request() -> Request:
         return Request("POST", "/v1/feed", json.dumps(body))
 
-    async with aclosing(resuming_lines(cluster, request)) as lines:
+    def is_progress(line: dict[str, Any]) -> bool:
+        return "position" in line and line["position"] != body["from"]
+
+    async with aclosing(resuming_lines(cluster, request, is_progress)) as lines:
         async for line in lines:
             if "error" in line:
                 raise parse_error(line["error"])

@@ -4,13 +4,13 @@ Records are encoded on the caller's thread, and are read a page at a time, so th
 for the other over a single record. The methods are documented at `AsyncFreshet` and `AsyncProducer`.
 """
 
-import asyncio
 import atexit
+import multiprocessing.util
 import threading
-from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Iterable, Sequence
+from collections.abc import Callable, Generator, Iterable, Sequence
 from concurrent.futures import Future
 from functools import partial
-from typing import Any, Self, TypeVar, Unpack
+from typing import Any, Self, Unpack
 
 import httpx
 
@@ -19,61 +19,35 @@ from ._client import AsyncFreshet
 from ._cluster import Token
 from ._dispatcher import Dispatcher, ProducerOptions, RecordSequence
 from ._feed import Change, ChangeOptions, RepeatFilter, feed_events
+from ._loop_thread import LoopThread
+from ._process import ProcessLocal
 from ._records import Headers, ListedStream, Record, StreamInfo, StreamSettings
 from ._stream_queue import QueuedRecord
 from ._tail import OnEnd, Start, TailSources
-
-T = TypeVar("T")
-
-
-class _LoopThread:
-    """An event loop on a thread of its own, and blocking calls into it."""
-
-    def __init__(self) -> None:
-        self.loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self._serve, name="freshet", daemon=True)
-        self._stopping = asyncio.Event()
-        self._thread.start()
-
-    def _serve(self) -> None:
-        # The runner cancels what is left at the end, which wakes the threads that wait for it.
-        with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
-            runner.run(self._stopping.wait())
-
-    def stop(self) -> None:
-        self.loop.call_soon_threadsafe(self._stopping.set)
-        self._thread.join()
-
-    def run(self, work: Coroutine[Any, Any, T]) -> T:
-        future = asyncio.run_coroutine_threadsafe(work, self.loop)
-        try:
-            return future.result()
-        finally:
-            # After Ctrl-C, the work is still going on.
-            future.cancel()
-
-    def iterate(self, items: AsyncGenerator[T, None]) -> Generator[T, None, None]:
-        """Yields the items. If they are dropped unfinished, the event loop closes their generator."""
-
-        async def next_item() -> T | None:
-            return await anext(items, None)
-
-        while (item := self.run(next_item())) is not None:
-            yield item
 
 
 class Producer:
     """Appends records to any number of streams, each once and in order. Threads may share it."""
 
-    def __init__(self, thread: _LoopThread, dispatcher: Dispatcher) -> None:
-        self._thread = thread
-        self._dispatcher = dispatcher
+    def __init__(
+        self, threads: ProcessLocal[LoopThread], dispatchers: ProcessLocal[Dispatcher]
+    ) -> None:
+        self._threads = threads
+        self._dispatchers = dispatchers
+
+    @property
+    def _thread(self) -> LoopThread:
+        return self._threads.get()
+
+    @property
+    def _dispatcher(self) -> Dispatcher:
+        return self._dispatchers.get()
 
     def append(self, stream: str, value: Any, *, headers: Headers | None = None) -> Future[int]:
         """Queues a record. The future gives its number once it is durable."""
         receipt: Future[int] = Future()
         receipt.set_running_or_notify_cancel()
-        on_settled = partial(self._dispatcher.resolve, receipt)
+        on_settled = partial(self._dispatcher.resolve, threading.current_thread(), receipt)
         self._enqueue(self._dispatcher.encode(stream, value, headers, on_settled))
         return receipt
 
@@ -90,7 +64,7 @@ class Producer:
         self._thread.run(self._dispatcher.finish(sequence))
 
     def flush(self) -> None:
-        self._thread.run(self._dispatcher.flush())
+        self._thread.run(self._dispatcher.flush(threading.current_thread()))
 
     def _enqueue(self, record: QueuedRecord, sequence: RecordSequence | None = None) -> None:
         while not self._dispatcher.try_reserve(record):
@@ -110,9 +84,13 @@ class Freshet:
         transport: httpx.AsyncBaseTransport | None = None,
     ) -> None:
         self._client = AsyncFreshet(url, token=token, patience=patience, transport=transport)
-        self._thread = _LoopThread()
+        self._threads = ProcessLocal(LoopThread)
         # The thread is a daemon, so without this the end of the program would drop queued records.
         atexit.register(self.close)
+
+    @property
+    def _thread(self) -> LoopThread:
+        return self._threads.get()
 
     def __enter__(self) -> Self:
         return self
@@ -122,7 +100,7 @@ class Freshet:
 
     def close(self) -> None:
         """Flushes the client's producers, makes its workers leave, and closes its connections."""
-        if self._thread.loop.is_closed():
+        if not self._threads.is_made() or self._thread.loop.is_closed():
             return
         atexit.unregister(self.close)
         try:
@@ -131,7 +109,20 @@ class Freshet:
             self._thread.stop()
 
     def producer(self, **options: Unpack[ProducerOptions]) -> Producer:
-        return Producer(self._thread, self._client._dispatcher(options))
+        return Producer(self._threads, ProcessLocal(partial(self._dispatcher, options)))
+
+    def _dispatcher(self, options: ProducerOptions) -> Dispatcher:
+        dispatcher = self._client._dispatcher(options)
+        thread = self._thread
+
+        def flush() -> None:
+            if not thread.loop.is_closed():
+                thread.run(dispatcher.flush())
+
+        # A child of `multiprocessing` ends without `atexit`, but runs these.
+        if multiprocessing.parent_process():
+            multiprocessing.util.Finalize(None, flush, exitpriority=0)
+        return dispatcher
 
     def create(self, stream: str, **settings: Unpack[StreamSettings]) -> StreamInfo:
         return self._thread.run(self._client.create(stream, **settings))
@@ -181,7 +172,7 @@ class Freshet:
         **options: Unpack[ChangeOptions],
     ) -> Generator[Change, None, None]:
         changes = self._client.work(prefix, group=group, worker=worker, lease=lease, **options)
-        return self._thread.iterate(changes)
+        yield from self._thread.iterate(changes)
 
     def close_stream(self, stream: str) -> None:
         self._thread.run(self._client.close_stream(stream))

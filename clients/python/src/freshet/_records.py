@@ -45,7 +45,7 @@ class Record:
     timestamp_ms: int
     """When the record was stored, by its owner's clock, in milliseconds since 1970."""
     value: Any
-    """The parsed value in a JSON stream, and `bytes` in any other."""
+    """The parsed value in a JSON stream, or else an `UnparsedJson`; and `bytes` in any other."""
     headers: Headers
 
 

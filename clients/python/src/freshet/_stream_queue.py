@@ -8,8 +8,8 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Literal
 
-from ._batch import Result
-from ._error import FreshetError, stream_replaced
+from ._batch import Attempts
+from ._error import FreshetError, after_doubt, stream_replaced
 
 # The most appends in flight to a stream, which remembers the record numbers of this many.
 _MAX_APPENDS = 32
@@ -46,10 +46,12 @@ class Append:
     effect only once it is the oldest, since an earlier append may yet succeed."""
     was_oldest: bool = False
     """Whether every earlier append had been acknowledged when this one was sent."""
+    in_doubt: bool = False
+    """Whether an attempt, in any call, may have stored it."""
 
 
 class StreamQueue:
-    def __init__(self, stream: str, epoch: int) -> None:
+    def __init__(self, stream: str, epoch: int, creates: bool) -> None:
         self.stream = stream
         self.epoch = epoch
         # The records that are not yet part of an append.
@@ -57,13 +59,31 @@ class StreamQueue:
         # The appends from the oldest that is not settled.
         self._appends: list[Append] = []
         self._next_counter = 0
+        # How far a producer that creates streams has got with this one. No record is sent until the
+        # stream is known to exist: the retry of an append that created it would undo an erasure.
+        self._creation: Literal["due", "sent", "done"] = "due" if creates else "done"
 
     @property
     def is_empty(self) -> bool:
         return not self.records and not self._appends
 
+    def begin_creation(self) -> bool:
+        """Whether the stream's creation is to be sent now."""
+        is_due = self._creation == "due"
+        if is_due:
+            self._creation = "sent"
+        return is_due
+
+    def finish_creation(self, attempts: Attempts) -> Iterator[tuple[QueuedRecord, Outcome]]:
+        """Like `finish`, for the creation. A stream that exists with other settings will do."""
+        self._creation = "done"
+        if isinstance(attempts.last, FreshetError) and attempts.last.code != "exists":
+            yield from self._fail_all(attempts.last, attempts.in_doubt)
+
     def next_append(self) -> Append | None:
         """The append that is to be sent now, if any may be."""
+        if self._creation != "done":
+            return None
         append = next((it for it in self._appends if it.state == "due"), None)
         append = append or self._join_records()
         if append:
@@ -89,13 +109,15 @@ class StreamQueue:
         del self.records[:count]
         return self._appends[-1]
 
-    def finish(self, append: Append, result: Result) -> Iterator[tuple[QueuedRecord, Outcome]]:
+    def finish(self, append: Append, attempts: Attempts) -> Iterator[tuple[QueuedRecord, Outcome]]:
         """Takes an append's result, and yields the records that it settles.
 
         Once the oldest append has failed, all later records fail with it.
         """
         if append not in self._appends:
             return
+        append.in_doubt |= attempts.in_doubt
+        result = attempts.last
         if isinstance(result, FreshetError):
             append.state = result
             if result.code in ("producer_gap", "epoch_starts_late"):
@@ -120,8 +142,11 @@ class StreamQueue:
                 if later.state == "overtook":
                     later.state = "due"
         elif isinstance(oldest, FreshetError):
-            for record in self.drain():
-                yield record, oldest
+            yield from self._fail_all(oldest, self._appends[0].in_doubt)
+
+    def _fail_all(self, error: FreshetError, in_doubt: bool) -> list[tuple[QueuedRecord, Outcome]]:
+        failure = after_doubt(error) if in_doubt else error
+        return [(record, failure) for record in self.drain()]
 
     def drain(self) -> list[QueuedRecord]:
         """Removes every record that is not settled."""

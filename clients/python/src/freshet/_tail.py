@@ -8,8 +8,9 @@ from datetime import datetime
 from typing import Any, TypedDict
 
 from ._batch import Result, send_batch
-from ._cluster import Cluster, Request, parse_json
+from ._cluster import Cluster, Request
 from ._error import FreshetError, parse_error, stream_replaced
+from ._json import parse_json
 from ._records import Record, decode_records, encode_time
 
 
@@ -82,7 +83,8 @@ class _Cursor:
 async def read(cluster: Cluster, stream: str, start: Start) -> AsyncGenerator[Delivery, None]:
     cursor = _Cursor(stream, start)
     while True:
-        [page] = await send_batch(cluster, [json.dumps({"read": cursor.position})], "none")
+        [attempts] = await send_batch(cluster, [json.dumps({"read": cursor.position})], "none")
+        page = attempts.last
         yield cursor.advance(page)
         if isinstance(page, FreshetError) or page["up_to_date"]:
             return
@@ -97,10 +99,19 @@ async def tail(
     if not cursors:
         return
 
+    # The streams that the current response has had no line for.
+    unheard: set[str] = set()
+
+    def is_progress(line: dict[str, Any]) -> bool:
+        unheard.discard(line["stream"])
+        return "error" in line or line["read"]["next"] > line["read"]["first"] or not unheard
+
     def request() -> Request:
+        unheard.clear()
+        unheard.update(cursors)
         return Request("POST", "/v1/tail", json.dumps([it.position for it in cursors.values()]))
 
-    async with aclosing(resuming_lines(cluster, request)) as lines:
+    async with aclosing(resuming_lines(cluster, request, is_progress)) as lines:
         async for line in lines:
             page = parse_error(line["error"]) if "error" in line else line["read"]
             delivery = cursors[line["stream"]].advance(page)
@@ -113,27 +124,30 @@ async def tail(
 
 
 async def resuming_lines(
-    cluster: Cluster, request: Callable[[], Request]
+    cluster: Cluster, request: Callable[[], Request], is_progress: Callable[[dict[str, Any]], bool]
 ) -> AsyncGenerator[dict[str, Any], None]:
     """Yields the lines of a response that should not end.
 
-    When it does end, or a line has a transient error, this asks again with a new `request()`.
+    When it does end, or a line has a transient error, this asks again with a new `request()`. Its
+    patience lasts from a failure until a line that `is_progress`, since a node may answer each request
+    with what it has said before, and then fail.
     """
-    # The backoff lasts from a failure until the next line.
     backoff = None
     while True:
+        turn = cluster.url_turn
         try:
             async with aclosing(_split_lines(cluster.open(request()))) as texts:
                 async for text in texts:
                     line = parse_json(text)
                     if "error" in line and parse_error(line["error"]).is_transient:
                         raise parse_error(line["error"])
-                    if backoff:
+                    if is_progress(line) and backoff:
                         backoff.succeed()
-                    backoff = None
+                        backoff = None
                     yield line
             raise FreshetError("unavailable", "the node ended its response")
         except FreshetError as error:
+            cluster.move_on_after(error, turn)
             backoff = backoff or cluster.backoff()
             if not error.is_transient or not await backoff.pause():
                 raise

@@ -1,0 +1,212 @@
+"""The client reports only what has happened, and never stalls in silence."""
+
+import asyncio
+import json
+import subprocess
+import sys
+import textwrap
+from concurrent.futures import ThreadPoolExecutor
+from unittest import IsolatedAsyncioTestCase, TestCase
+
+import httpx
+import rig
+from rig import NODES, URL, FaultyTransport, mint
+from test_client import fails_with, values
+
+from freshet import AsyncFreshet, Freshet
+
+
+def answer(status, *lines):
+    """The fault that answers with these lines of JSON, in a node's place."""
+
+    async def fault(_):
+        return httpx.Response(status, content="".join(json.dumps(it) + "\n" for it in lines))
+
+    return fault
+
+
+def refusal(code):
+    return {"error": {"code": code, "message": code}}
+
+
+def run_program(text, url=URL):
+    """Runs a program that has `url` and `token`, and fails unless it ends well and says nothing."""
+    start = f"import asyncio, multiprocessing, os, freshet; url, token = {url!r}, {mint()!r}\n"
+    command = [sys.executable, "-W", "ignore", "-c", start + textwrap.dedent(text)]
+    ended = subprocess.run(command, check=False, capture_output=True, text=True, timeout=60)
+    assert (ended.returncode, ended.stderr) == (0, ""), ended.stderr
+
+
+class Plain(TestCase):
+    def setUp(self):
+        self.client = self.connect()
+
+    def connect(self, url=URL, **options):
+        self.network = FaultyTransport()
+        options = {"token": mint, "transport": self.network, **options}
+        return self.enterContext(Freshet(url, **options))
+
+    def test_forked_processes_share_no_producer_id_connection_or_thread(self):
+        run_program("""
+            import signal
+            producer = freshet.Freshet(url, token=token).producer(create=True)
+            producer.append("forked/plain", 0).result()
+
+            def work(number):
+                signal.alarm(30)
+                producer.append("forked/plain", number)
+
+            for number in (1, 2):
+                child = multiprocessing.get_context("fork").Process(target=work, args=[number])
+                child.start()
+                child.join()
+            producer.append("forked/plain", 3).result()
+        """)
+        self.assertEqual(values(self.client.read("forked/plain")), [0, 1, 2, 3])
+
+    def test_forked_processes_share_no_producer_id_with_asyncio_either(self):
+        run_program("""
+            producer = freshet.AsyncFreshet(url, token=token).producer(create=True)
+            is_parent = bool(os.fork() and os.wait())
+            asyncio.run(producer.append_all("forked/asyncio", [is_parent]))
+        """)
+        self.assertEqual(values(self.client.read("forked/asyncio")), [False, True])
+
+    def test_a_transport_that_the_parent_has_used_is_refused_in_the_child(self):
+        run_program("""
+            import httpx, signal
+            client = freshet.Freshet(url, token=token, transport=httpx.AsyncHTTPTransport())
+            client.create("forked/transport")
+            if os.fork() == 0:
+                signal.alarm(30)
+                try:
+                    client.info("forked/transport")
+                except RuntimeError as error:
+                    raise SystemExit("fork()" not in str(error))
+                raise SystemExit(1)
+            assert os.wait()[1] == 0
+            client.info("forked/transport")
+        """)
+
+    def test_queued_records_are_stored_at_exit_with_a_host_name_and_a_token_function(self):
+        program = """
+            client = freshet.Freshet(url, token=lambda: token, patience=10)
+            client.producer(create=True, linger=1).append("at exit", 1)
+        """
+        run_program(program, NODES[0]["url"].replace("127.0.0.1", "localhost"))
+        self.assertEqual(values(self.client.read("at exit")), [1])
+
+    def test_the_flush_of_another_thread_does_not_take_a_failure_from_its_appender(self):
+        producer = self.client.producer()
+        producer.append("missing", 1)
+        with ThreadPoolExecutor(1) as other, fails_with("not_found"):
+            other.submit(producer.flush).result()
+        with fails_with("not_found"):
+            producer.flush()
+        producer.flush()
+
+    def test_a_proxys_answer_is_never_taken_for_a_nodes(self):
+        client = self.connect(patience=0)
+        client.create("proxied")
+        for fault, code in [(answer(404), "unavailable"), (answer(200, [{"a": {}}]), "unknown")]:
+            self.network.plan.append(fault)
+            with fails_with(code):
+                client.delete("proxied")
+            self.network.plan.append(fault)
+            with fails_with(code):
+                client.fork("proxied/fork", source="proxied")
+        with fails_with("not_found"):
+            client.fork("proxied/fork", source="missing")
+
+    def test_a_record_in_doubt_is_unknown_whatever_refuses_its_retry(self):
+        self.client.create("doubted")
+        for code in ("damaged", "store_full", "stale_producer", "not_found"):
+            self.network.plan += [rig.lose_response, answer(200, [refusal(code)])]
+            with fails_with("unknown"):
+                self.client.producer().append_all("doubted", [1])
+
+    def test_a_retry_does_not_bring_back_a_stream_that_was_deleted(self):
+        async def delete_after_the_record(forward):
+            if b"secret" not in self.network.requests[-1]:
+                return await forward()
+            await (await forward()).aread()
+            self.network.plan.clear()
+            await asyncio.to_thread(self.client.delete, "erased")
+            raise httpx.ReadError("lost")
+
+        self.network.plan += [delete_after_the_record] * 2
+        with fails_with("unknown"):
+            self.client.producer(create=True).append_all("erased", ["secret"])
+        with fails_with("not_found"):
+            self.client.info("erased")
+
+    def test_calls_tails_and_feeds_leave_a_node_that_is_cut_off(self):
+        class CutOff(httpx.AsyncHTTPTransport):
+            async def handle_async_request(self, request):
+                if request.url.host != "cut-off":
+                    return await super().handle_async_request(request)
+                if request.url.path == "/v1/batch":
+                    return await answer(200, [refusal("unavailable")])(None)
+                return await answer(200, {"stream": "leaving/a", **refusal("unavailable")})(None)
+
+        def fresh():
+            return self.connect(["http://cut-off", URL], transport=CutOff(), patience=10)
+
+        self.client.producer(create=True).append_all("leaving/a", [1])
+        fresh().close_stream("leaving/a")
+        self.assertEqual(values(fresh().tail("leaving/a")), [1])
+        self.assertTrue(list(fresh().feed("leaving/", live=False))[-1].closed)
+
+    def test_a_feed_repeats_nothing_of_a_name_that_has_been_used_twice(self):
+        fields = {"stream": "twice", "next": 1, "closed": False}
+        history = [("1.0", False), ("1.0", True), ("1.1", False)]
+        changes = [{"change": {**fields, "id": id, "deleted": deleted}} for id, deleted in history]
+        end = {"position": "end", "up_to_date": True}
+        self.network.plan += [answer(200, *changes), answer(200, *changes, end)]
+        self.assertEqual(len(list(self.client.feed("twice", live=False))), 3)
+
+    def test_a_record_that_python_cannot_parse_holds_up_no_other(self):
+        client = self.connect(patience=0)
+        huge = [b"9" * 5000, b"[" * 100_000 + b"]" * 100_000]
+        usual = {"records": [1, {"records": 0}], "text": '"records":[,]\\'}
+        body = b"[%b,%b,%b]" % (huge[0], json.dumps(usual, separators=",:").encode(), huge[1])
+        headers = {"authorization": f"Bearer {mint()}", "stream-closed": "true"}
+        headers["content-type"] = "application/json"
+        httpx.put(f"{URL}/v1/stream/huge/a", headers=headers, content=body).raise_for_status()
+
+        def from_feed():
+            for change in client.feed("huge/", live=False):
+                yield from change.records
+
+        for records in (client.read("huge/a"), client.tail("huge/a"), from_feed()):
+            number, parsed, nested = values(records)
+            self.assertTrue([number.text, nested.text] == huge)
+            self.assertEqual(parsed, usual)
+
+    def test_an_error_page_from_the_token_function_is_not_kept(self):
+        answers = [mint(), "<html>\r\n502 Bad Gateway\r\n</html>"]
+        self.connect(token=answers.pop, patience=10).create("after a bad token")
+
+
+class Asyncio(IsolatedAsyncioTestCase):
+    async def asyncSetUp(self):
+        self.network = FaultyTransport()
+        client = AsyncFreshet(URL, token=mint(), transport=self.network, patience=0.1)
+        self.client = await self.enterAsyncContext(client)
+
+    async def test_every_flush_that_waits_for_a_failed_record_raises(self):
+        producer = self.client.producer()
+        receipt = await producer.append("missing", 1)
+        waits = asyncio.gather(receipt, producer.flush(), producer.flush(), return_exceptions=True)
+        self.assertEqual([error and error.code for error in await waits], ["not_found"] * 3)
+
+    async def test_a_tail_or_a_feed_that_only_repeats_itself_ends_within_its_patience(self):
+        page = {"id": "1.0", "first": 0, "next": 0, "closed": False}
+        page |= {"records": [], "timestamps_ms": []}
+        for line, reading in [
+            ({"stream": "a", "read": page}, self.client.tail(["a", "b"])),
+            ({"position": "same", "up_to_date": False}, self.client.feed("")),
+        ]:
+            self.network.plan[:] = [answer(200, line, refusal("unavailable"))] * 100
+            with fails_with("unavailable"):
+                await anext(reading)
