@@ -1,0 +1,51 @@
+// What the settings in deploy/ do with a change whose node fails, against stand-ins for nodes.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { text } from "node:stream/consumers";
+import { test } from "node:test";
+
+import { range, startHaproxy, startNginx } from "./rig.js";
+
+/** Three servers that keep each change that they get. They hang up on those to a path with "fatal". */
+async function startStandIns(t) {
+  const changes = [];
+  const servers = range(3).map(() =>
+    createServer(async (request, response) => {
+      const body = await text(request);
+      if (request.method === "GET") return response.end();
+      changes.push(`${request.method} ${request.url} ${body}`);
+      if (request.url.includes("fatal")) response.destroy();
+      else response.end();
+    }),
+  );
+  await Promise.all(servers.map((server) => once(server.listen(0, "127.0.0.1"), "listening")));
+  const stop = (server) => server.close().closeAllConnections();
+  t.after(() => servers.forEach(stop));
+  const urls = servers.map((server) => `http://127.0.0.1:${server.address().port}`);
+  const nodes = urls.map((url) => ({ admin_url: url }));
+  return { urls, nodes, changes, stopOne: () => stop(servers[1]) };
+}
+
+for (const [name, startBalancer] of Object.entries({ HAProxy: startHaproxy, nginx: startNginx })) {
+  for (const method of ["DELETE", "PUT", "POST"]) {
+    const body = method === "DELETE" ? "" : "record";
+
+    test(`${name} never sends a ${method} again that a node has had`, async (t) => {
+      const cluster = await startStandIns(t);
+      const url = await startBalancer(t, cluster);
+      const response = await fetch(`${url}/fatal`, { method, body }).catch(() => undefined);
+      assert.ok(!response?.ok);
+      assert.deepEqual(cluster.changes, [`${method} /fatal ${body}`]);
+    });
+
+    test(`${name} passes a ${method} on whole if a node refuses its connection`, async (t) => {
+      const cluster = await startStandIns(t);
+      const url = await startBalancer(t, cluster);
+      cluster.stopOne();
+      for (const _ of range(4)) assert.ok((await fetch(`${url}/a%2Fb`, { method, body })).ok);
+      assert.deepEqual(cluster.changes, Array(4).fill(`${method} /a%2Fb ${body}`));
+    });
+  }
+}
