@@ -1,7 +1,8 @@
 """An httpx transport that makes each `append()` of PyPI's `durable-streams` happen exactly once.
 
 That package has no producer and never retries. This adds producer headers to each append, and sends
-it again after a 429, a 5xx, a broken connection or a timeout. It returns every other answer as it is.
+it again after a 429, a 5xx, a broken connection or a timeout. It returns every other answer as it is,
+unless that could pass for a success that no node has confirmed.
 """
 
 import logging
@@ -32,24 +33,43 @@ class ProducerTransport(httpx.HTTPTransport):
     def __init__(self, patience_s=300, **options):
         super().__init__(**options)
         self._patience_s = patience_s
-        self._id = self._pid = None
+        self._options = options
+        self._id = uuid.uuid4().hex
         self._epoch = 0
         self._one_at_a_time = threading.Lock()
+        # A forked process needs a transport of its own. With its parent's ID its appends would pass
+        # for retries, and on its parent's connections each would read the other's answers.
+        self._by_process = {os.getpid(): self}
 
     def handle_request(self, request):
+        if os.getpid() not in self._by_process:
+            self._by_process.setdefault(os.getpid(), ProducerTransport(self._patience_s, **self._options))
+        return self._by_process[os.getpid()]._handle(request)
+
+    def close(self):
+        if own := self._by_process.get(os.getpid()):
+            httpx.HTTPTransport.close(own)
+
+    def __exit__(self, *_):
+        self.close()
+
+    def _handle(self, request):
         if request.method != "POST":
             return super().handle_request(request)
         with self._one_at_a_time:
-            # A forked process needs its own ID, or its appends would pass for its parent's retries.
-            if self._pid != os.getpid():
-                self._id, self._pid = uuid.uuid4().hex, os.getpid()
             # Each append is the first of a new epoch. So there is no counter to keep for each
             # stream, and an append that has failed leaves no gap before the next.
             self._epoch += 1
             request.headers["Producer-Id"] = self._id
             request.headers["Producer-Epoch"] = str(self._epoch)
             request.headers["Producer-Seq"] = "0"
-            return self._send_with_retries(request)
+            response = self._send_with_retries(request)
+        # httpx would follow these redirects with a GET, and take the read's answer for the append's.
+        is_unconfirmed = response.is_success and "Producer-Epoch" not in response.headers
+        if is_unconfirmed or response.status_code in (301, 302, 303):
+            advice = f"status {response.status_code} is not a node's answer; check the URL"
+            raise httpx.RemoteProtocolError(advice, request=request)
+        return response
 
     def _send_with_retries(self, request):
         deadline = time.monotonic() + self._patience_s

@@ -2,7 +2,8 @@
 //
 // It sends a request again after a 429, a 5xx, a broken connection or a timeout, until the request's
 // signal is aborted. It returns every other answer as it is, because the producer acts on some of
-// them: a 409 tells it that a batch has overtaken another, and must go again.
+// them: a 409 tells it that a batch has overtaken another, and must go again. But it throws for
+// those that the producer would misread.
 
 const FIRST_BACKOFF_MS = 100;
 const LONGEST_BACKOFF_MS = 5_000;
@@ -19,13 +20,36 @@ export function retryingFetch({
   onRetry = console.warn,
   timeoutMs = 30_000,
 } = {}) {
+  // For each stream, producer and epoch, the highest counter that has been acknowledged.
+  const acknowledged = new Map();
+
   return async (url, options = {}) => {
     // This throws for a malformed request, which no retry would mend.
     const { headers } = new Request(url, { ...options, signal: null });
     // Without producer headers, a second attempt could store the records twice.
     if (!headers.has("Producer-Id")) return fetch(url, options);
 
-    for (let backoffMs = FIRST_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, LONGEST_BACKOFF_MS)) {
+    const producer = `${headers.get("Producer-Epoch")} ${headers.get("Producer-Id")} ${url}`;
+    const highest = () => acknowledged.get(producer) ?? -1;
+    const highestBefore = highest();
+    const response = await fetchWithRetries(url, options);
+    if (response.status === 409) await checkGap(response, highestBefore);
+    if (response.ok) {
+      // After a 301 or a 302, `fetch` has made the request a GET, and this is the answer to a read.
+      if (!response.headers.has("Producer-Epoch")) {
+        throw new Error(`no node has confirmed the append to ${url}; does that URL redirect?`);
+      }
+      acknowledged.set(producer, Math.max(highest(), Number(headers.get("Producer-Seq"))));
+    }
+    return response;
+  };
+
+  async function fetchWithRetries(url, options) {
+    for (
+      let backoffMs = FIRST_BACKOFF_MS;
+      ;
+      backoffMs = Math.min(2 * backoffMs, LONGEST_BACKOFF_MS)
+    ) {
       let retryAfterMs = 0;
       let reason;
       try {
@@ -40,7 +64,16 @@ export function retryingFetch({
       onRetry(`retrying an append to ${url}: ${reason}`.trim());
       await sleep(retryAfterMs + Math.random() * backoffMs, options.signal);
     }
-  };
+  }
+}
+
+/** Throws unless a 409 is for a gap that a batch in flight will fill. The producer resends after any. */
+async function checkGap(response, highestAcknowledged) {
+  const expected = response.headers.get("Producer-Expected-Seq");
+  if (expected !== null && Number(expected) > highestAcknowledged) return;
+  const message =
+    expected === null ? await response.text() : "the stream was deleted, and another has its name";
+  throw Object.assign(new Error(message.trim()), { status: 409 });
 }
 
 /** One attempt. The answer is read whole, since a connection can also break in its body. */

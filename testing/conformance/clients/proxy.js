@@ -18,6 +18,7 @@ export const faults = {
     await forward();
     response.writeHead(status).end();
   },
+  redirect: (status, url) => async (_, response) => response.writeHead(status, { Location: url() }).end(),
   hangUp: async (_, response) => response.destroy(),
   storeThenHangUp: async (forward, response) => {
     await forward();

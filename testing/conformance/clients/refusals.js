@@ -31,7 +31,7 @@ async function faultyStream(context, plan, onAttempt) {
   await stock.DurableStream.create({ url: direct, contentType: "application/json" });
   const proxy = await startProxy(context, [cluster.balancer_url], plan, onAttempt);
   const stored = async () => (await stock.stream({ url: direct, live: false })).json();
-  return { url: proxy + path, stored };
+  return { url: proxy + path, direct, stored };
 }
 
 function post(fetch, url, headers, signal) {
@@ -77,6 +77,34 @@ const cases = {
     const records = await stored();
     assert.ok(records.length < RECORDS.length);
     assert.deepEqual(records, RECORDS.slice(0, records.length));
+  },
+
+  async "neither recipe takes the read that follows a redirect for its append's success"(t) {
+    const npm = await faultyStream(t, { 0: faults.redirect(301, () => npm.direct) });
+    await assert.rejects(writeWithNpm(npm.url, [1]), /redirect/);
+    const python = await faultyStream(t, { 0: faults.redirect(301, () => python.direct) });
+    const following = (code) => code.replace("transport=", "follow_redirects=True, transport=");
+    assert.equal(await writeWithPython(python.url, [1], following), 1);
+  },
+
+  async "npm's recipe fails once its stream has been closed, or deleted and made again"(t) {
+    const close = (url) => fetch(url, { method: "POST", headers: { "Stream-Closed": "true" } });
+    const replace = async (url) => {
+      await fetch(url, { method: "DELETE" });
+      await stock.DurableStream.create({ url, contentType: "application/json" });
+    };
+    for (const interfere of [close, replace]) {
+      const { url, direct, stored } = await faultyStream(t, {});
+      async function* records() {
+        yield 0;
+        while ((await stored()).length === 0);
+        yield 1;
+        while ((await stored()).length === 1);
+        await interfere(direct);
+        yield 2;
+      }
+      await assert.rejects(writeWithNpm(url, records()), { status: 409 });
+    }
   },
 
   async "the wrapper waits for Retry-After, in seconds or as a date"(t) {
@@ -141,6 +169,20 @@ is_parent = os.fork() and os.wait()
 DurableStream(url, content_type="application/json", client=client).append(bool(is_parent))`;
     assert.equal(await writeWithPython(url, [], forking), 0);
     assert.deepEqual(await stored(), [false, true]);
+  },
+
+  async "Python's transport gives a forked process connections of its own"(t) {
+    const { url, stored } = await faultyStream(t, {});
+    const forking = (code) => `${code}
+import os
+def own_address():
+    return client.post(url, json=1).extensions["network_stream"].get_extra_info("client_addr")
+parents = own_address()
+if os.fork() == 0:
+    os._exit(own_address() == parents)
+sys.exit(os.wait()[1] != 0)`;
+    assert.equal(await writeWithPython(url, [], forking), 0);
+    assert.deepEqual(await stored(), [1, 1]);
   },
 
   async "Python's client stops at one 429 without the transport"(t) {
