@@ -1,0 +1,17 @@
+# Bug 39: `flush()` succeeded for a record that had failed
+
+**How it showed.** Sixteen Python threads each appended and flushed while the node was down. One flush raised, and 15 returned.
+Rust's did the same, and TypeScript's never rejected.
+
+**Cause.** A producer had one slot for a failure, which the first flush emptied.
+
+**Fix.** Each flush has a report of its own. It begins with what no flush has reported, and takes in whatever fails while it waits. `unknown` outranks
+other codes, which would say that nothing was stored. Another flush may have come and gone between a caller's append and its flush, so failures are
+also kept for each thread or task in Python, and for each clone in Rust. A Rust record that is dropped unsettled now counts as failed.
+
+**What is left.** TypeScript has no notion of a caller, and Rust cannot tell tasks that share one clone. There a flush that begins after another
+has reported a failure succeeds, and only the record's own promise or receipt tells. Failing every later flush would make a long-lived producer useless.
+
+**Tests.** Those with "flush" in their names in `crates/client/tests/backlog/outcomes.rs`, `clients/python/tests/test_outcomes.py` and `clients/typescript/test/client.test.js`.
+
+**Cost.** TypeScript's `flush()` can now reject.

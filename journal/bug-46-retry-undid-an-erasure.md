@@ -1,0 +1,25 @@
+# Bug 46: A producer's retry brought back an erased stream
+
+**How it showed.** An append with `create` was stored, its answer was lost, and the stream was erased. The retry made the stream again, with the record.
+
+**Cause.** All three producers sent `create` with every append.
+
+**Fix.** A stream's queue begins with a bare create, and its appends never create. Dropping `create` only from retries would be free, but then a first attempt
+that never arrived could not be told from an erased one, and every new stream's record would fail in a failover. For a caller's own items, Rust does drop it from a retry,
+and does not repeat a create that has records.
+
+**What is left.** If somebody else creates the name again before the retry, the record is stored there too. Ruling that out needs the stream's ID in an append,
+which would break deployed clients' binary batches.
+
+**Tests.** "A retry does not bring back a stream that was deleted" in TypeScript and Python, `a_producer_creates_a_stream_first_and_never_with_a_record`
+and `no_retry_can_create_a_stream_with_records_that_may_have_been_erased`.
+
+**Cost.** One more item and call whenever a producer with `create` takes up an idle stream. The median of 40 TypeScript appends, one at a time, to three nodes with the
+stand-in store, on a busy machine, in three alternating runs:
+
+| | Before | After |
+|---|---|---|
+| A new stream | 117, 124, 99 ms | 206, 199, 199 ms |
+| One that exists | 96, 99, 94 ms | 101, 92, 113 ms |
+
+Throughput was not measured. The published figures for producers that create streams are from before this.
