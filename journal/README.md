@@ -172,6 +172,20 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ### Clients
 
+- [Bug 38: Python after `fork()`](bug-38-python-after-fork.md)
+- [Bug 39: `flush()` succeeded for a record that had failed](bug-39-flush-hid-failures.md)
+- [Bug 40: Commands went to another cluster](bug-40-calls-went-to-another-cluster.md)
+- [Bug 41: nginx sent a DELETE again](bug-41-nginx-resent-a-delete.md)
+- [Bug 42: A proxy's answer passed for a node's](bug-42-proxys-answers.md)
+- [Bug 43: A stored record was reported as not stored](bug-43-doubt-ended-by-a-refusal.md)
+- [Bug 44: Python dropped queued records at exit](bug-44-python-at-exit.md)
+- [Bug 45: `freshet feed` committed unread lines, and `export` replaced a file](bug-45-feed-pipe-and-export.md)
+- [Bug 46: A producer's retry brought back an erased stream](bug-46-retry-undid-an-erasure.md)
+- [Bug 47: A chat lost turns, and a feed repeated a reused name](bug-47-chat-history-and-feed-repeats.md)
+- [Bug 49: Clients stayed with a node that was cut off](bug-49-clients-stayed-with-a-cut-node.md)
+- [Bug 50: The Rust client locked itself out of a node](bug-50-rust-client-locked-out.md)
+- [Bug 51: One valid record stalled Python's readers](bug-51-python-stalled-on-a-record.md)
+- [Bug 52: The npm recipe resent for ever, and one bad token ended a client](bug-52-endless-409-and-bad-token.md)
 
 ### Handoffs and load
 

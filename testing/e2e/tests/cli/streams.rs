@@ -143,7 +143,8 @@ async fn a_command_never_acts_on_another_cluster_whose_url_the_map_gives() {
     let advertised = format!("--url={}", other.state().nodes[0].url);
     let node_flags = vec!["--threads=2".into(), advertised];
     let options = ClusterOptions { nodes: 1, node_flags, ..<_>::default() };
-    let named = Cluster::start(options).await.unwrap();
+    let mut named = Cluster::start(options).await.unwrap();
+    named.wait_balanced().await.unwrap();
     let at_named = Shell::at(&named.state().nodes);
     at_other.text("create s --type text").await;
     succeeded(at_named.feed("append s --create --type text", "named\n").await);
