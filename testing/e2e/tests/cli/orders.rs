@@ -1,6 +1,10 @@
 //! An operator's orders are carried out, and stay so.
 
+use axum::Router;
+use axum::http::{StatusCode, Uri};
+use axum::routing::get;
 use serde_json::Value;
+use tokio::net::TcpListener;
 
 use crate::shell::{Shell, start, succeeded};
 
@@ -69,5 +73,26 @@ async fn a_drained_node_only_relays_until_it_is_weighed_again() {
     shell.text(&format!("cluster weigh {drained} 1")).await;
     cluster.wait_balanced().await.unwrap();
     assert!(cluster.view(0).await.unwrap().nodes.iter().all(|node| node.shards > 0));
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_proxys_answer_to_an_order_passes_neither_for_success_nor_for_a_refusal() {
+    let (cluster, _) = start(1).await;
+    for (status, code, advice) in [
+        (StatusCode::MOVED_PERMANENTLY, 1, "status 301"),
+        (StatusCode::BAD_GATEWAY, 7, "may have been made"),
+    ] {
+        let node = cluster.state().nodes[0].admin_url.clone();
+        let answer = move |status, uri: Uri| (status, [("location", format!("{node}{uri}"))]);
+        let to_reads = answer.clone();
+        let routes = get(async move |uri| to_reads(StatusCode::TEMPORARY_REDIRECT, uri))
+            .post(async move |uri| answer(status, uri));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, Router::new().fallback(routes)).into_future());
+        let shell = Shell { variables: vec![("FRESHET_ADMIN", url)] };
+        shell.refuses("cluster purge", code, advice).await;
+    }
     cluster.stop().await.unwrap();
 }

@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use freshet_client::explain_tls;
 use reqwest::header::AUTHORIZATION;
+use reqwest::redirect::{Action, Attempt, Policy};
 use reqwest::{Certificate, Method, StatusCode, Url};
 use serde::Deserialize;
 use serde_json::Value;
@@ -33,7 +34,10 @@ pub struct AdminClient {
 
 impl AdminClient {
     pub fn new(flags: AdminFlags) -> Result<Self> {
-        let mut http = reqwest::Client::builder().no_proxy().timeout(timing::ADMIN_REQUEST_TIMEOUT);
+        let mut http = reqwest::Client::builder()
+            .redirect(Policy::custom(keep_method))
+            .no_proxy()
+            .timeout(timing::ADMIN_REQUEST_TIMEOUT);
         if let Some(token) = flags.common.token()? {
             http = http.default_headers([(AUTHORIZATION, token.header())].into_iter().collect());
         }
@@ -120,9 +124,17 @@ impl AdminClient {
         body: &str,
     ) -> Result<(StatusCode, String)> {
         let mut errors = Vec::new();
+        let mut in_doubt = false;
         for base in &self.flags.admin {
-            match self.ask(base, method.clone(), path, query, body).await {
-                Ok((StatusCode::SERVICE_UNAVAILABLE, why)) => {
+            let answer = self.ask(base, method.clone(), path, query, body).await;
+            in_doubt |= !method.is_safe() && is_lost(&answer);
+            match answer {
+                Ok((
+                    StatusCode::BAD_GATEWAY
+                    | StatusCode::SERVICE_UNAVAILABLE
+                    | StatusCode::GATEWAY_TIMEOUT,
+                    why,
+                )) => {
                     errors.push(format!("{base}: {}", why.trim()));
                 }
                 Ok((StatusCode::NOT_FOUND, _)) if method == Method::GET => {
@@ -135,7 +147,12 @@ impl AdminClient {
                 }),
             }
         }
-        Err(CommandFailure::unanswered(&errors.join("; "), "--admin").into())
+        let errors = errors.join("; ");
+        if in_doubt {
+            let advice = format!("no answer came ({errors}), and the change may have been made");
+            return Err(FailureCode::Unknown.because(advice).into());
+        }
+        Err(CommandFailure::unanswered(&errors, "--admin").into())
     }
 
     async fn ask(
@@ -151,6 +168,25 @@ impl AdminClient {
         url.path_segments_mut().ok().context("it is no URL")?.pop_if_empty().extend(path);
         let response = self.http.request(method, url).body(body.to_owned()).send().await?;
         Ok((response.status(), response.text().await?))
+    }
+}
+
+/// Follows only the redirects that keep a request's method. Any other would turn an order into a GET,
+/// whose success would pass for the order's.
+fn keep_method(attempt: Attempt) -> Action {
+    match attempt.status() {
+        StatusCode::TEMPORARY_REDIRECT | StatusCode::PERMANENT_REDIRECT => {
+            Policy::default().redirect(attempt)
+        }
+        _ => attempt.stop(),
+    }
+}
+
+/// Whether a node may have got a request whose answer did not arrive.
+fn is_lost(answer: &Result<(StatusCode, String)>) -> bool {
+    match answer {
+        Ok((status, _)) => matches!(*status, StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT),
+        Err(error) => error.downcast_ref::<reqwest::Error>().is_some_and(|it| !it.is_connect()),
     }
 }
 
