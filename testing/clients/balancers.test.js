@@ -8,6 +8,9 @@ import { test } from "node:test";
 
 import { range, startHaproxy, startNginx } from "./rig.js";
 
+// Each balancer adds a listener, which ends it with this process.
+process.setMaxListeners(20);
+
 /** Three servers that keep each change that they get. They hang up on those to a path with "fatal". */
 async function startStandIns(t) {
   const changes = [];

@@ -16,13 +16,13 @@ use crate::node_client::{NodeClient, RequestFailure};
 const ITEM_BYTES: usize = 1400;
 
 /// What came of all attempts at an item.
-pub struct Attempts {
+pub struct ItemAttempts {
     pub last: Result<Answer, Error>,
     /// Whether some attempt may have changed the stream.
     pub in_doubt: bool,
 }
 
-impl Attempts {
+impl ItemAttempts {
     /// The item's result. Only a success ends a doubt: a refusal may be given before the stream is
     /// asked, or by a later stream of the same name.
     pub fn result(self) -> Result<Answer, Error> {
@@ -47,7 +47,7 @@ pub async fn send(
     let settled = join_all(groups.into_iter().map(|group| async {
         let (indexes, items): (Vec<_>, Vec<_>) = group.into_iter().unzip();
         let attempts = send_to_owner(cluster, &items).await;
-        indexes.into_iter().zip(attempts.into_iter().map(Attempts::result))
+        indexes.into_iter().zip(attempts.into_iter().map(ItemAttempts::result))
     }));
     results.extend(settled.await.into_iter().flatten());
     results.sort_by_key(|(index, _)| *index);
@@ -55,7 +55,7 @@ pub async fn send(
 }
 
 /// Sends valid items that have one owner, in as many requests as it takes, one after another.
-pub async fn send_to_owner(cluster: &ClusterHandle, mut items: &[Item]) -> Vec<Attempts> {
+pub async fn send_to_owner(cluster: &ClusterHandle, mut items: &[Item]) -> Vec<ItemAttempts> {
     let mut results = Vec::with_capacity(items.len());
     while !items.is_empty() {
         let (request, rest) = items.split_at(items_that_fit(items));
@@ -68,7 +68,7 @@ pub async fn send_to_owner(cluster: &ClusterHandle, mut items: &[Item]) -> Vec<A
 async fn send_with_retries(
     cluster: &ClusterHandle,
     items: &[Item],
-) -> impl Iterator<Item = Attempts> {
+) -> impl Iterator<Item = ItemAttempts> {
     let mut entries = Vec::from_iter(items.iter().map(BatchEntry::new));
     let mut backoff = cluster.backoff();
     let mut failed = None;
@@ -168,8 +168,8 @@ impl<'a> BatchEntry<'a> {
         }
     }
 
-    fn finish(self) -> Attempts {
-        Attempts { last: self.result, in_doubt: self.in_doubt }
+    fn finish(self) -> ItemAttempts {
+        ItemAttempts { last: self.result, in_doubt: self.in_doubt }
     }
 }
 

@@ -22,7 +22,7 @@ use super::ProducerConfig;
 use super::buffer::QueuedRecord;
 use super::stream_queue::StreamQueue;
 use super::window::CallWindow;
-use crate::batch::{Attempts, send_to_owner};
+use crate::batch::{ItemAttempts, send_to_owner};
 use crate::cluster::ClusterHandle;
 
 /// The items and the bytes at which a call is full. Several small calls keep more of a node's cores
@@ -43,7 +43,7 @@ struct SettledCall {
     owner: OwnerUrl,
     took: Duration,
     items: Vec<Item>,
-    results: Vec<Attempts>,
+    results: Vec<ItemAttempts>,
 }
 
 pub struct Dispatcher {

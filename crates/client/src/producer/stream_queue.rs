@@ -10,7 +10,7 @@ use freshet_core::stream::{Answer, Refusal};
 
 use super::buffer::{QueuedRecord, ReceiptSender};
 use crate::Error;
-use crate::batch::Attempts;
+use crate::batch::ItemAttempts;
 
 /// The most appends in flight to one stream. A stream remembers the record numbers of this many of
 /// a producer's appends, so a retry is told its original numbers.
@@ -96,7 +96,7 @@ impl StreamQueue {
     }
 
     /// Takes the result of the creation. A stream that exists with other settings will do.
-    pub fn finish_creation(&mut self, attempts: Attempts) {
+    pub fn finish_creation(&mut self, attempts: ItemAttempts) {
         self.creation = CreationState::Done;
         if attempts.last != Err(Refusal::Exists.into())
             && let Err(error) = attempts.result()
@@ -152,7 +152,7 @@ impl StreamQueue {
 
     /// Takes the result of the append with this counter. Once the oldest append has failed, all
     /// later records fail too, and the queue is empty.
-    pub fn answer(&mut self, counter: u64, attempts: Attempts) {
+    pub fn answer(&mut self, counter: u64, attempts: ItemAttempts) {
         let append = &mut self.appends[(counter - self.front) as usize];
         append.in_doubt |= attempts.in_doubt;
         append.state = match attempts.last {
@@ -239,24 +239,24 @@ mod tests {
         (queue, receipts)
     }
 
-    fn stored(at: u64) -> Attempts {
+    fn stored(at: u64) -> ItemAttempts {
         let (records, epoch) = (Some(Seq(at)..Seq(at + 1)), StreamEpoch(1));
         let ack = Ack { records, duplicate: false, highest_counter: None, closed_at: None, epoch };
-        Attempts { last: Ok(Answer::Appended(ack)), in_doubt: false }
+        ItemAttempts { last: Ok(Answer::Appended(ack)), in_doubt: false }
     }
 
-    fn refused(error: impl Into<Error>) -> Attempts {
-        Attempts { last: Err(error.into()), in_doubt: false }
+    fn refused(error: impl Into<Error>) -> ItemAttempts {
+        ItemAttempts { last: Err(error.into()), in_doubt: false }
     }
 
-    fn gap() -> Attempts {
+    fn gap() -> ItemAttempts {
         refused(Refusal::ProducerGap { expected: 0, received: 1 })
     }
 
     #[test]
     fn an_append_that_goes_again_in_another_call_stays_in_doubt() {
         let (mut queue, [_, second]) = flying::<2>();
-        queue.answer(1, Attempts { in_doubt: true, ..gap() });
+        queue.answer(1, ItemAttempts { in_doubt: true, ..gap() });
         queue.answer(0, stored(0));
         assert_eq!(sent(&mut queue), [1]);
         queue.answer(1, refused(Refusal::Unavailable));
