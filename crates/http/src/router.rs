@@ -15,7 +15,6 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::auth::{Access, AuthResult, Authentication, Authenticator, ConnectionAuthCache};
-use crate::cluster_id::PublicClusterId;
 use crate::error::ApiError;
 use crate::response::{ResponseBody, ResponseBuilder};
 use crate::subscriptions::{
@@ -26,7 +25,7 @@ use crate::timing::PREFLIGHT_MAX_AGE_S;
 use crate::transport::{
     self, ConnectionHandler, CountedConnection, RequestContext, RequestHandler, Upload,
 };
-use crate::{AllowedHosts, AllowedOrigins, Port, batch, openapi, streams, tenancy};
+use crate::{AllowedHosts, AllowedOrigins, Port, batch, cluster_id, openapi, streams, tenancy};
 
 /// Serves clients until `closing` is cancelled, and then until their requests are answered.
 pub async fn serve(port: Port, node: Node, webhooks: WebhookTargets, closing: CancellationToken) {
@@ -41,7 +40,6 @@ pub async fn serve(port: Port, node: Node, webhooks: WebhookTargets, closing: Ca
         SubscriptionService::new(node.clone(), tenants.clone(), webhooks, closing.clone());
     let _takeover = AbortOnDropHandle::new(tokio::spawn(take_over_forever(subscriptions.clone())));
     let router = ClientRouter {
-        cluster: PublicClusterId::of(&node),
         node: node.clone(),
         subscriptions,
         auth_cache,
@@ -66,7 +64,6 @@ pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
     closed.cancel();
     let router = ClientRouter {
         subscriptions: SubscriptionService::new(node.clone(), None, WebhookTargets::Public, closed),
-        cluster: PublicClusterId::of(&node),
         node,
         auth_cache: ConnectionAuthCache::new(None),
         connection: CountedConnection::default(),
@@ -80,7 +77,6 @@ pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
 /// The handler of the clients' port. Each connection has a clone.
 #[derive(Clone)]
 struct ClientRouter {
-    cluster: PublicClusterId,
     node: Node,
     subscriptions: Arc<SubscriptionService>,
     auth_cache: ConnectionAuthCache,
@@ -104,7 +100,7 @@ enum ParsedRequest {
 impl ClientRouter {
     /// Checks the request's cluster, host, origin and token, and parses it.
     fn admit(&self, head: &Parts, access: AuthResult) -> Result<(ParsedRequest, Access), ApiError> {
-        self.cluster.admit(head)?;
+        cluster_id::admit(head, &self.node)?;
         self.hosts.admit(head)?;
         self.origins.admit(head)?;
         // Browsers send no token with a CORS preflight.

@@ -23,7 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::encoding::{BatchEncoding, RESULT_BYTES};
 use self::execute::{collect, submit, withhold_records};
 use crate::auth::{Access, Right};
-use crate::cluster_id::PublicClusterId;
+use crate::cluster_id;
 use crate::compression::ContentCoding;
 use crate::error::ApiError;
 use crate::records;
@@ -163,7 +163,7 @@ impl BatchCall {
             }
             Self::Map => {
                 access.may_see_map()?;
-                let cluster = PublicClusterId::of(node).as_str().to_owned();
+                let cluster = cluster_id::of(node);
                 let routes = serde_json::to_vec(&Routes::new(cluster, &node.map(), node.seed()));
                 response(json::MEDIA_TYPE).body(routes.expect("routes are plain data"))
             }
