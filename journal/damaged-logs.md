@@ -47,6 +47,8 @@ The recovery's own listing stays, since a gap that is found before the failover 
 
 ## What it does not do
 
+Since [bug 7](bug-07-long-gaps.md), the audit is needed only if the writer's last heartbeats or progress reports are lost as well.
+
 - Between a failover and its audit, streams are served without the lost records. Such a log can never be replayed.
 - A log that is restored oldest first can look whole in between, if no heartbeat and no surviving object tells of its later part.
 - The audit looks only beyond the fences. If a log's last objects were missing [unnoticed](../docs/promises.md#what-is-assumed), and are

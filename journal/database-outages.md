@@ -45,3 +45,5 @@ load needs 4 GiB.
 The last row is the price. The dead writer leaves 120 s of WAL, 3.4 million appends, and the two survivors replay it while they take
 its load and more tailers than their memory allows. That run's read-back was not finished in its 45 s. We did not measure a kill
 of this cluster without an outage, so we cannot say how much of the 62 s is the long WAL's. The second option would remove that part.
+
+Since [bug 54](bug-54-failover-after-an-outage.md), a recovery commits the installed checkpoints, and replays only what follows them.

@@ -11,8 +11,15 @@ use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_i
 
 use crate::common::{LATENCY_BUCKETS, VALID_METRIC};
 
-const FOLDERS: [&str; 6] =
-    [keys::LOG, keys::COOKIES, keys::RUNS, keys::STREAMS, keys::MARKERS, keys::CLAIMS];
+const FOLDERS: [&str; 7] = [
+    keys::LOG,
+    keys::COOKIES,
+    keys::RUNS,
+    keys::STREAMS,
+    keys::MARKERS,
+    keys::CLAIMS,
+    keys::PROGRESS,
+];
 
 /// A store whose every attempt is counted and timed.
 pub struct Metered<S>(pub S);

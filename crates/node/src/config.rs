@@ -195,8 +195,8 @@ impl NodeConfig {
         self.share(memory::WAL).min(1 << 30)
     }
 
-    /// The most bytes of WAL in checkpoints that wait for a commit. They take no memory, but a
-    /// recovery would have to replay them, at a speed that follows its node's memory.
+    /// The bytes of WAL in checkpoints that may wait for a commit, before appends are held back. They
+    /// take no memory, but a rebuild would have to replay them.
     pub(crate) fn uncommitted_bytes(&self) -> usize {
         4 * self.log_bytes()
     }

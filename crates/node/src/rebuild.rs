@@ -19,7 +19,8 @@ use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{LostWalEnd, RunReader};
 use freshet_storage::markers::{MarkerBody, ProgressMarker, Root, Roots};
 use freshet_storage::wal::{
-    BatchRange, LogStores, RecoveryBudget, SealedLog, StoreOpener, WalRecovery, audit,
+    BatchRange, LogStores, ProgressReport, RecoveryBudget, SealedLog, StoreOpener, WalRecovery,
+    audit,
 };
 use freshet_storage::{ObjectIdAllocator, ReadError, RetryingStore, Store, claim};
 use futures::{StreamExt, TryStreamExt};
@@ -260,7 +261,8 @@ impl Replayer {
         let shards = Vec::from_iter(roots.iter().map(free_shard));
         let lease = ObjectIdAllocator::on_behalf_of(node, bucket.host().random()).lease();
         let log = WalKeys { node, window };
-        let sealed = SealedLog { log, trim, reported: trim, report_age: Duration::ZERO };
+        let reported = ProgressReport::latest(bucket, node).await.durable.max(trim);
+        let sealed = SealedLog { log, trim, reported, report_age: Duration::ZERO };
         let mut recovery = WalRecovery::open(&buckets, budget, sealed).await;
         while let Some(range) = recovery.next_range(config.largest_checkpoint_bytes()).await? {
             let BatchRange { mut batches, end } = range;

@@ -33,6 +33,8 @@ pub(crate) enum ReplayScope {
 /// One attempt to turn a sealed node's WAL into checkpoints.
 pub(crate) struct WalReplay {
     pub sealed: SealedLog,
+    /// The uncommitted tables that hold the batches before the trim point in `sealed`.
+    pub reused: Vec<TableRow>,
     pub buckets: WalBuckets,
     pub lease: Arc<ObjectIdLease>,
     /// The batch from which an operator has accepted the loss of the WAL. A gap from there on counts
@@ -125,7 +127,7 @@ impl WalReplay {
 /// committed together.
 async fn checkpoint_in_ranges(
     context: &Arc<NodeContext>,
-    WalReplay { sealed, buckets, lease, .. }: &WalReplay,
+    WalReplay { sealed, reused, buckets, lease, .. }: &WalReplay,
     scope: ReplayScope,
 ) -> Result<(Vec<TableRow>, Result<BatchNo, WalGap>), DecodeError> {
     let mut recovery = WalRecovery::open(buckets, &context.recovery_budget, *sealed).await;
@@ -150,6 +152,7 @@ async fn checkpoint_in_ranges(
     if tables.is_empty() {
         context.bucket_check.check().await;
     }
+    tables.extend_from_slice(reused);
     Ok((tables, recovery.outcome()))
 }
 

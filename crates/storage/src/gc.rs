@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshet_core::cluster::ClusterMap;
 use freshet_core::{BatchNo, HashRange, HashSeed, NodeEpoch, ObjectId};
 use freshet_meta::{EpochRow, MetadataSnapshot, Wanted};
-use futures::future::{OptionFuture, join, join_all, join3};
+use futures::future::{OptionFuture, join, join_all, join4};
 
 use crate::keys::{self, WalKeys};
 use crate::lsm::{Manifest, RunReader, Scan};
@@ -56,9 +56,11 @@ impl InventoryPages {
         }
         let markers = OptionFuture::from(has_slots.then(|| ProgressMarker::list(&self.bucket)));
         let slots = self.slots.next(SLOTS_PER_PAGE);
-        let (markers, slots, runs) =
-            join3(markers, slots, self.runs.next(self.runs_per_page)).await;
-        Some(Inventory { markers: markers.unwrap_or_default(), slots, runs, log_folder: None })
+        let reports = OptionFuture::from(has_slots.then(|| self.bucket.list_all(keys::PROGRESS)));
+        let (markers, reports, slots, runs) =
+            join4(markers, reports, slots, self.runs.next(self.runs_per_page)).await;
+        let (markers, reports) = (markers.unwrap_or_default(), reports.unwrap_or_default());
+        Some(Inventory { markers, reports, slots, runs, log_folder: None })
     }
 
     /// A log bucket is one page, since it may list in no order. One that is down is passed over.
@@ -72,6 +74,7 @@ impl InventoryPages {
                 (markers, Some(slots)) => {
                     return Some(Inventory {
                         markers,
+                        reports: Vec::new(),
                         slots,
                         runs: Vec::new(),
                         log_folder: Some(folder),
@@ -86,9 +89,10 @@ impl InventoryPages {
     }
 }
 
-/// One page of a sweep: some run objects, and some WAL slots with all markers.
+/// One page of a sweep: some run objects, and some WAL slots with all markers and progress reports.
 pub struct Inventory {
     pub markers: Vec<ProgressMarker>,
+    reports: Vec<ListedObject>,
     slots: Vec<ListedObject>,
     runs: Vec<ListedObject>,
     /// Where the slots are, if not in the main store.
@@ -151,6 +155,16 @@ impl Inventory {
                 if roots.need_object(object) { &mut orphans.held } else { &mut orphans.delete };
             list.push(key.clone());
         }
+
+        let is_finished = |node| {
+            snapshot.epoch(node).is_none()
+                && !kept_logs.contains(&node)
+                && roots.need_wal_from(node).is_none()
+        };
+        let reports = self.reports.iter().map(|listed| listed.key.clone());
+        orphans.delete.extend(
+            reports.filter(|key| keys::parse_progress_report(key).is_some_and(is_finished)),
+        );
 
         let obsolete = self
             .markers

@@ -3,6 +3,8 @@
 //! ```text
 //! claims/{generation}                                 whose bucket this is
 //! log/{node epoch}-{window}/{slot}                    write-ahead objects and fences
+//! progress/{node epoch}-{turn}                        progress reports
+//! seals/{node epoch}                                  notices of seals
 //! runs/{object}                                       checkpoints and parts of runs
 //! streams/{name hash}-{stream}-{object}               stream objects
 //! marks/{generation}-{node epoch}-{serial}-{shards}-{commits}-{position}-{fingerprint}
@@ -30,6 +32,7 @@ use sha2::{Digest, Sha256};
 pub const CLAIMS: &str = "claims/";
 pub const COOKIES: &str = "cookies/";
 pub const LOG: &str = "log/";
+pub const PROGRESS: &str = "progress/";
 pub const RUNS: &str = "runs/";
 pub const STREAMS: &str = "streams/";
 pub const MARKERS: &str = "marks/";
@@ -47,6 +50,11 @@ pub const CONTRACT: &str = "checks/contract/";
 /// chosen at random, since some stores take only one write a second for a key.
 pub(crate) fn probe(random: u64) -> String {
     format!("probes/{}", random % 1024)
+}
+
+/// The same for a test of the store's bandwidth.
+pub(crate) fn large_probe(random: u64) -> String {
+    format!("probes/large-{}", random % 16)
 }
 
 /// The key of an empty object that a node tries to overwrite, to test conditional writes. Few nodes
@@ -72,6 +80,13 @@ pub struct WalKeys {
 }
 
 impl WalKeys {
+    /// How many slots the writer may start beyond the durable prefix that it has told a
+    /// [witness](crate::wal::ProgressReport), and so how many a recovery must read. A heartbeat's worth
+    /// of batches fits beside a whole window.
+    pub fn reach(self) -> u64 {
+        u64::from(self.window) + 32
+    }
+
     pub fn folder(self) -> String {
         format!("{}{}/", log_prefix(self.node), self.window)
     }
@@ -91,6 +106,18 @@ impl WalKeys {
 /// What the keys of this node epoch's log begin with.
 pub fn log_prefix(node: NodeEpoch) -> String {
     format!("{LOG}{node}-")
+}
+
+pub(crate) fn progress_report(node: NodeEpoch, turn: u64) -> String {
+    format!("{PROGRESS}{node}-{turn}")
+}
+
+pub(crate) fn parse_progress_report(key: &str) -> Option<NodeEpoch> {
+    Some(NodeEpoch(key.strip_prefix(PROGRESS)?.split_once('-')?.0.parse().ok()?))
+}
+
+pub(crate) fn seal_notice(node: NodeEpoch) -> String {
+    format!("seals/{node}")
 }
 
 /// The folder of a log bucket that a cluster uses. A copy or a restore of the cluster has its seed and

@@ -30,11 +30,27 @@ pub const READ_MEMORY_WAIT: Duration = Patience::Waits.longest_wait();
 /// better spent on later objects, which carry its batch too. One has usually landed by then.
 pub const THROTTLED_WAL_PAUSE: Duration = Duration::from_millis(800);
 
+// WAL recovery
+
+/// How long the last key of a node's progress reports is waited for, once the others have answered.
+pub const LAST_PROGRESS_REPORT_WAIT: Duration = Duration::from_millis(200);
+/// How long a recovery waits for the last few reads of a round, before it looks for their batches in
+/// other objects. It is many times a healthy store's latency.
+pub const STRAGGLER_WAIT: Duration = Duration::from_millis(500);
+/// The longest that a recovery waits for its listing of the WAL, which leaves time for the failover.
+pub const LONGEST_WAL_LISTING_WAIT: Duration = Duration::from_secs(4);
+
 // Log buckets
 
 /// How long the last log bucket is still waited for, once a majority has answered. It is many times
 /// the latency of a healthy one, and a failover waits for it only if something seems to be missing.
 pub const LAST_LOG_BUCKET_WAIT: Duration = Duration::from_millis(200);
+/// How long the last log bucket is waited for before a WAL's end is fixed, or audited, without it. While
+/// a bucket is down, each round of fences takes this long.
+pub const LOG_BUCKET_DOWN_AFTER: Duration = Duration::from_secs(1);
+/// How long a joining node waits for the last log bucket, if the map has no cookie for that. The node
+/// then does without the bucket until it is restarted, so this outlasts a few failed attempts.
+pub const FIRST_COOKIE_WAIT: Duration = Duration::from_secs(3);
 /// How long a slot's requests go on after a majority has settled it. Cancelling one would close its
 /// connection. It is short, since the requests to a bucket that is down hold their objects in memory.
 pub const SLOT_REQUEST_LINGER: Duration = Duration::from_millis(200);

@@ -46,6 +46,8 @@ pub struct Observer {
     pub in_contact: Duration,
     /// How long the store has answered the observer's probes while other nodes reported stalls.
     pub store_healthy: Duration,
+    /// How long it has taken the observer's large probes promptly, while several WALs lagged.
+    pub store_has_bandwidth: Duration,
     /// Peers whose address refuses connections, or is answered by a different node.
     pub refused: BTreeSet<NodeEpoch>,
     /// Nodes whose heartbeats are late, but that have not failed a probe.
@@ -188,14 +190,16 @@ impl<'a> ClusterHealth<'a> {
         let outage = report.stalled.max(report.log_lag);
         let grace = (outage / 4).clamp(STORE_STALL_TIMEOUT / 2, STORE_STALL_TIMEOUT * 2)
             + heartbeat_interval(self.map);
-        // A store that is short of bandwidth delays every node's WAL, and a seal would not help.
-        let others_are_prompt = || {
+        // A store that is short of bandwidth delays every node's WAL, and a seal would not help. So
+        // if other WALs lag too, only the observer's own uploads can clear the store.
+        let is_store_prompt = || {
             let mut others = self.heartbeats.iter().filter(|&(&other, _)| other != node);
-            others.all(|(_, heartbeat)| heartbeat.report.log_lag < STORE_STALL_TIMEOUT)
+            self.observer.store_has_bandwidth > STORE_STALL_TIMEOUT
+                || others.all(|(_, heartbeat)| !heartbeat.report.is_lagging())
         };
         self.observer.store_healthy > grace.max(min_duration)
             && (report.stalled > STORE_STALL_TIMEOUT.max(min_duration)
-                || report.log_lag > WAL_STUCK_TIMEOUT && others_are_prompt())
+                || report.log_lag > WAL_STUCK_TIMEOUT && is_store_prompt())
     }
 }
 

@@ -13,8 +13,8 @@ use crate::{BatchNo, NameHash, NodeEpoch, Timestamp};
 /// balancer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeReport {
-    /// Whether the node has tried to reach its neighbours yet. Until it has, an empty `unreachable`
-    /// means nothing.
+    /// Whether the node may be given shards. It must have tried to reach its neighbours, since until
+    /// then an empty `unreachable` means nothing.
     pub settled: bool,
     /// Peers that have not answered for a while.
     pub unreachable: Vec<NodeEpoch>,
@@ -40,6 +40,11 @@ pub struct NodeReport {
 }
 
 impl NodeReport {
+    /// Whether the node's WAL is slower than on a healthy store.
+    pub fn is_lagging(&self) -> bool {
+        self.log_lag >= STORE_STALL_TIMEOUT
+    }
+
     /// Whether the node shows early signs of a stall, well before it could be sealed for one.
     pub fn may_be_stalled(&self) -> bool {
         self.stalled > STORE_STALL_TIMEOUT / 3

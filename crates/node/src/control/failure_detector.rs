@@ -156,6 +156,7 @@ impl FailureDetector {
             node: self.own,
             in_contact,
             store_healthy: self.store_probe.healthy_for(now),
+            store_has_bandwidth: self.store_probe.has_bandwidth_for(),
             refused: peers.refused(),
             maybe_alive: late.into_iter().filter(|&other| !peers.seems_gone(other)).collect(),
             recent_seals: failover.count_recent_seals(now),

@@ -78,7 +78,7 @@ impl Heartbeater {
         let mut failing = self.context.log_stores.failing_requests();
         failing.extend(self.owner.wal.buckets.losses());
         NodeReport {
-            settled,
+            settled: settled && !self.owner.refuser.is_refusing(),
             unreachable: self.relay.peers.unreachable(map),
             doubted: self.relay.peers.suspected(),
             stalled: self.owner.store_silence(),
@@ -93,10 +93,12 @@ impl Heartbeater {
     }
 
     /// The WAL's lag. While the node is busy, the store's answers may be waiting for a thread. So a
-    /// busy node reports that its WAL lags, but never that it is stuck, which would get it sealed.
+    /// busy node reports its WAL as stuck, which gets it sealed, only if the writer has had its turns.
     fn log_lag(&self) -> Duration {
         let lag = self.owner.wal.lag();
-        if self.context.pause_detector.is_busy() { lag.min(WAL_STUCK_TIMEOUT) } else { lag }
+        let is_excused =
+            self.context.pause_detector.is_busy() && !self.owner.wal.has_waited_in_vain();
+        if is_excused { lag.min(WAL_STUCK_TIMEOUT) } else { lag }
     }
 
     /// Sends one heartbeat. If that fails, returns only once the database answers again.
@@ -104,6 +106,7 @@ impl Heartbeater {
         let context = &self.context;
         let interval = heartbeat_interval(map);
         if context.metadata.write_heartbeat(self.owner.epoch, report).await.is_ok() {
+            self.owner.wal.note_witnessed(report.durable);
             let now = context.host.now();
             let mut contact = self.contact.lock();
             let unbroken = contact.filter(|it| now - it.last <= longest_heartbeat_gap(interval));

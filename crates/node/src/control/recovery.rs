@@ -7,13 +7,13 @@
 
 use std::sync::Arc;
 
-use freshet_core::NodeEpoch;
-use freshet_core::cluster::{ClusterMap, Command, Job, RecoveryOutcome, Shard, WalGap};
+use freshet_core::cluster::{ClusterMap, Command, Heartbeats, Job, RecoveryOutcome, Shard, WalGap};
+use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::Event;
 use freshet_meta::{EpochRow, TableRow, Wanted};
 use freshet_storage::ObjectIdAllocator;
 use freshet_storage::keys::WalKeys;
-use freshet_storage::wal::SealedLog;
+use freshet_storage::wal::{ProgressReport, SealedLog, post_seal_notice};
 use futures::future::join;
 
 use crate::context::NodeContext;
@@ -37,14 +37,15 @@ async fn try_to_recover(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(
     let Some(member) = map.members.get(&node) else { return Ok(()) };
     let shards: Arc<[Shard]> = map.shards_of(node).cloned().collect();
     // A node without shards has no entries to lose, so its WAL is neither fenced nor read.
-    let (tables, outcome) = if shards.is_empty() {
-        (Vec::new(), RecoveryOutcome::Unread)
+    let (tables, outcome, heartbeats) = if shards.is_empty() {
+        let heartbeats = context.metadata.read_heartbeats().await.unwrap_or_default();
+        (Vec::new(), RecoveryOutcome::Unread, heartbeats)
     } else {
+        post_seal_notice(&context.bucket, node);
         let wal = WalKeys { node, window: member.window };
-        replay_wal(context, &map, row, wal, shards.clone()).await?
+        replay_witnessed_wal(context, &map, row, wal, shards.clone()).await?
     };
 
-    let heartbeats = context.metadata.read_heartbeats().await.unwrap_or_default();
     let command = Command::Finish {
         node,
         new_owners: new_owners::choose(context, node, &heartbeats),
@@ -65,28 +66,67 @@ async fn try_to_recover(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(
     Ok(())
 }
 
+/// What a sealed node has told of its WAL, outside that WAL.
+struct Witnesses {
+    /// Those of all nodes.
+    heartbeats: Heartbeats,
+    report: ProgressReport,
+    /// The highest durable prefix that the node has stated. Its WAL cannot end before that.
+    durable: BatchNo,
+}
+
+impl Witnesses {
+    async fn read(context: &NodeContext, row: &EpochRow) -> Self {
+        let heartbeats = retry_until_answered(&context.host, || context.metadata.read_heartbeats());
+        let report = ProgressReport::latest(&context.bucket, row.node);
+        let (heartbeats, report) = join(heartbeats, report).await;
+        let last_heartbeat = heartbeats.get(&row.node);
+        let durable = last_heartbeat.map_or(row.trim, |heartbeat| heartbeat.report.durable);
+        Self { durable: durable.max(report.durable), heartbeats, report }
+    }
+}
+
+/// Replays the WAL, and again if its writer has meanwhile told of batches beyond the end that was found.
+/// The writer may run until it is fenced, and fences that fit into a gap do not stop it.
+async fn replay_witnessed_wal(
+    context: &Arc<NodeContext>,
+    map: &ClusterMap,
+    row: &EpochRow,
+    wal: WalKeys,
+    shards: Arc<[Shard]>,
+) -> Result<(Vec<TableRow>, RecoveryOutcome, Heartbeats), WalGap> {
+    let mut witnesses = Witnesses::read(context, row).await;
+    loop {
+        let known = witnesses.durable;
+        let (tables, outcome) = replay_wal(context, map, row, wal, &shards, witnesses).await?;
+        witnesses = Witnesses::read(context, row).await;
+        match outcome {
+            RecoveryOutcome::Ends(end) | RecoveryOutcome::Deferred { end, .. }
+                if witnesses.durable > end.max(known) => {}
+            _ => return Ok((tables, outcome, witnesses.heartbeats)),
+        }
+    }
+}
+
 /// Fences and reads the WAL. Returns the tables to commit, and where the WAL ends.
 async fn replay_wal(
     context: &Arc<NodeContext>,
     map: &ClusterMap,
     row: &EpochRow,
     wal: WalKeys,
-    shards: Arc<[Shard]>,
+    shards: &Arc<[Shard]>,
+    Witnesses { heartbeats, report, durable }: Witnesses,
 ) -> Result<(Vec<TableRow>, RecoveryOutcome), WalGap> {
     let node = wal.node;
     let job = Job::Recovery(node);
-    // The node's last heartbeat shows how long its WAL must at least be, so it is worth waiting for.
-    let heartbeats =
-        retry_until_answered(&context.host, || context.metadata.read_heartbeats()).await;
-    let last_heartbeat = heartbeats.get(&node);
-    let reported = last_heartbeat.map_or(row.trim, |heartbeat| heartbeat.report.durable);
-    let replay = WalReplay {
+    let mut replay = WalReplay {
         sealed: SealedLog {
             log: wal,
             trim: row.trim,
-            reported: map.jobs().gap(job).map_or(reported, |gap| gap.stated_end.max(reported)),
-            report_age: last_heartbeat.map(|heartbeat| heartbeat.age).unwrap_or_default(),
+            reported: map.jobs().gap(job).map_or(durable, |gap| gap.stated_end.max(durable)),
+            report_age: heartbeats.get(&node).map(|heartbeat| heartbeat.age).unwrap_or_default(),
         },
+        reused: Vec::new(),
         buckets: context.log_stores.buckets(&map.members[&node].log_buckets),
         lease: ObjectIdAllocator::on_behalf_of(node, context.host.random()).lease(),
         may_end_at: map.jobs().accepted_end(job),
@@ -98,12 +138,15 @@ async fn replay_wal(
         let (_, end) = replay.checkpoint(context, ReplayScope::Nothing).await?;
         return Ok((Vec::new(), RecoveryOutcome::Deferred { trim: row.trim, end }));
     }
+    let reused = report.reusable(&context.bucket, row.trim, shards).await;
+    replay.sealed.trim = reused.batches.end;
+    replay.reused = reused.tables.iter().map(|table| table.row(table.hashes.start)).collect();
     let announce_new_owners = async {
         if !replay.had_gap {
             new_owners::announce(context, node, &heartbeats).await;
         }
     };
-    let checkpoint = replay.checkpoint(context, ReplayScope::All(shards));
+    let checkpoint = replay.checkpoint(context, ReplayScope::All(shards.clone()));
     let (tables, end) = join(checkpoint, announce_new_owners).await.0?;
     Ok((tables, RecoveryOutcome::Ends(end)))
 }

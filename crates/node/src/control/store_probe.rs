@@ -4,11 +4,14 @@
 //! the store of bandwidth. A node probes in two cases. If its own requests go unanswered, it reports
 //! itself as stalled only once the probes fail too. If another node reports a stall, this node seals
 //! it only once its own probes have shown that the store works.
+//!
+//! If several WALs lag, the store may be short of bandwidth. A few nodes then upload large probes too.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::Heartbeats;
+use freshet_core::timing::late_after;
 use freshet_host::Instant;
 use futures::future::join;
 use parking_lot::Mutex;
@@ -16,9 +19,12 @@ use parking_lot::Mutex;
 use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::timing::control::{
-    PROBE_STORE_AFTER_OWN_SILENCE, PROBE_STORE_AFTER_PEER_STALL_FOR, STORE_PROBE_INTERVAL,
-    STORE_PROBE_TIMEOUT,
+    BANDWIDTH_PROBE_INTERVAL, PROBE_STORE_AFTER_OWN_SILENCE, PROBE_STORE_AFTER_PEER_STALL_FOR,
+    STORE_PROBE_INTERVAL, STORE_PROBE_TIMEOUT,
 };
+
+/// How many nodes upload large probes, which add to the load of a store that may be short already.
+const BANDWIDTH_PROBERS: usize = 2;
 
 pub(super) struct StoreProbe {
     context: Arc<NodeContext>,
@@ -27,16 +33,43 @@ pub(super) struct StoreProbe {
     healthy_since: Mutex<Option<Instant>>,
     /// When the heartbeats were last read, if they showed a node that may be stalled.
     stall_seen_at: Mutex<Option<Instant>>,
+    /// The same, if they showed that this node should probe the store's bandwidth.
+    lags_seen_at: Mutex<Option<Instant>>,
+    /// When the first and the last of an unbroken series of large probes succeeded.
+    large_probes: Mutex<Option<(Instant, Instant)>>,
 }
 
 impl StoreProbe {
     pub fn new(context: Arc<NodeContext>, owner: Arc<Owner>) -> Self {
-        Self { context, owner, healthy_since: Mutex::default(), stall_seen_at: Mutex::default() }
+        Self {
+            context,
+            owner,
+            healthy_since: Mutex::default(),
+            stall_seen_at: Mutex::default(),
+            lags_seen_at: Mutex::default(),
+            large_probes: Mutex::default(),
+        }
     }
 
     pub fn note_heartbeats(&self, heartbeats: &Heartbeats) {
         let has_stall = heartbeats.values().any(|heartbeat| heartbeat.report.may_be_stalled());
         *self.stall_seen_at.lock() = has_stall.then_some(self.context.host.now());
+        let must_probe = has_stall && self.is_bandwidth_prober(heartbeats);
+        *self.lags_seen_at.lock() = must_probe.then_some(self.context.host.now());
+    }
+
+    /// Whether several WALs lag, and this node is among the oldest healthy ones.
+    fn is_bandwidth_prober(&self, heartbeats: &Heartbeats) -> bool {
+        let lagging = heartbeats.values().filter(|it| it.report.is_lagging()).count();
+        let late_after = late_after(heartbeats.len());
+        let healthy =
+            heartbeats.iter().filter(|(_, it)| it.age < late_after && !it.report.is_lagging());
+        lagging > 1 && healthy.take(BANDWIDTH_PROBERS).any(|(&node, _)| node == self.owner.epoch)
+    }
+
+    /// For how long the store has taken every large probe promptly.
+    pub fn has_bandwidth_for(&self) -> Duration {
+        self.large_probes.lock().map_or(Duration::ZERO, |(first, last)| last - first)
     }
 
     /// For how long the store has answered every probe, and kept up with this node's own WAL.
@@ -45,6 +78,26 @@ impl StoreProbe {
     }
 
     pub async fn run_forever(self: Arc<Self>) -> ! {
+        join(self.probe_forever(), self.probe_bandwidth_forever()).await.0
+    }
+
+    async fn probe_bandwidth_forever(&self) -> ! {
+        let host = &self.context.host;
+        loop {
+            let is_recent = |at| host.now() - at < PROBE_STORE_AFTER_PEER_STALL_FOR;
+            let must_probe = self.lags_seen_at.lock().is_some_and(is_recent);
+            let probe = self.owner.wal.buckets.until_bandwidth_probed();
+            let is_prompt = must_probe && host.timeout(STORE_PROBE_TIMEOUT, probe).await.is_some();
+            {
+                let now = host.now();
+                let mut series = self.large_probes.lock();
+                *series = is_prompt.then(|| (series.map_or(now, |(first, _)| first), now));
+            }
+            host.sleep(BANDWIDTH_PROBE_INTERVAL).await;
+        }
+    }
+
+    async fn probe_forever(&self) -> ! {
         let NodeContext { host, bucket, .. } = &*self.context;
         loop {
             let is_recent = |at| host.now() - at < PROBE_STORE_AFTER_PEER_STALL_FOR;

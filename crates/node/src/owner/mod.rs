@@ -26,10 +26,14 @@ use freshet_admission::MemoryPool;
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::LogBuckets;
 use freshet_host::ThreadPool::{Background, Compute, Requests};
+use freshet_storage::wal::has_seal_notice;
 use futures::FutureExt;
 use futures::future::select_all;
 
-use self::jobs::{Adopter, Checkpointer, Compactor, GarbageCollector, Handoff, Purger};
+use self::jobs::{
+    Adopter, Checkpointer, Compactor, GarbageCollector, Handoff, ProgressReporter, Purger,
+    ShardRefuser,
+};
 use self::serve::{FeedServer, Lister, ReadBarrier, StreamServer};
 use self::shards::{Committer, Markers, OwnedShards};
 use self::wal::WalBuffer;
@@ -58,6 +62,7 @@ pub(crate) struct Owner {
     checkpointer: Arc<Checkpointer>,
     pub compactor: Arc<Compactor>,
     pub handoff: Arc<Handoff>,
+    pub refuser: Arc<ShardRefuser>,
     pub adopter: Arc<Adopter>,
 }
 
@@ -77,7 +82,8 @@ impl Owner {
         let compactor = Compactor::new(&context, &committer, &shards, &server, &gc);
         let handoff =
             Handoff::new(&context, &wal, &committer, &shards, &server, &gc, &checkpointer);
-        let adopter = Adopter::new(&context, &committer, &shards, &server, &markers);
+        let refuser = ShardRefuser::new(&context, &wal, &committer, &server, &handoff);
+        let adopter = Adopter::new(&context, &committer, &shards, &server, &markers, &refuser);
         Arc::new(Self {
             send_buffer_memory: MemoryPool::new(context.config.send_buffer_bytes()),
             context,
@@ -94,6 +100,7 @@ impl Owner {
             checkpointer,
             compactor,
             handoff,
+            refuser,
             adopter,
         })
     }
@@ -115,10 +122,12 @@ impl Owner {
         };
         let tasks = [
             host.spawn(Requests, wal::run_writer(context.clone(), wal.clone(), on_durable)),
+            host.spawn(Requests, ProgressReporter::new(context, wal, checkpointer).run()),
             host.spawn(Requests, self.barrier.clone().run()),
             host.spawn(Requests, serve::run_reorder_timeouts(server.clone())),
             host.spawn(Requests, adopter.clone().run_prefetching()),
             host.spawn(Requests, adopter.clone().run()),
+            host.spawn(Requests, self.refuser.clone().until_retired()),
             host.spawn(Requests, run_bucket_checks(context.clone(), self.epoch, wal.clone())),
             host.spawn(Compute, checkpoints),
             host.spawn(Compute, server.streams.clone().run_eviction()),
@@ -128,7 +137,7 @@ impl Owner {
             host.spawn(Background, gc.clone().run_sweeps()),
             host.spawn(Background, gc.clone().run_handovers()),
             host.spawn(Background, purger.run()),
-            host.spawn(Background, wait_for_rebuild(context.clone(), self.wal.clone())),
+            host.spawn(Background, wait_until_replaced(context.clone(), self.wal.clone())),
         ];
         tokio::select! {
             biased;
@@ -158,15 +167,20 @@ async fn run_bucket_checks(context: Arc<NodeContext>, epoch: NodeEpoch, wal: Arc
     context.bucket_check.check_forever(epoch, &wal.buckets, || wal.durable()).await
 }
 
-/// Returns, and so ends the epoch, once a rebuild has taken the bucket while the database is silent.
-/// The rebuild must read the WAL to its end to fence it, and might never catch up with a busy writer.
-async fn wait_for_rebuild(context: Arc<NodeContext>, wal: Arc<WalBuffer>) {
+/// Returns, and so ends the epoch, once the bucket shows what a silent database cannot tell: that the
+/// epoch is sealed, or that a rebuild has taken the bucket. Either must read the WAL to its end to fence
+/// it, and might never catch up with a busy writer. An idle one would keep its tails waiting.
+async fn wait_until_replaced(context: Arc<NodeContext>, wal: Arc<WalBuffer>) {
     loop {
         let before = wal.durable();
         context.host.sleep(BUCKET_CHECK_INTERVAL).await;
-        let is_writing_alone =
-            wal.durable() > before && context.map_watcher.silence() >= BUCKET_CHECK_INTERVAL;
-        if is_writing_alone && context.claims.is_taken_by_rebuild().await {
+        if context.database_silence() < BUCKET_CHECK_INTERVAL {
+            continue;
+        }
+        if has_seal_notice(&context.bucket, wal.keys.node).await {
+            return tracing::warn!("the bucket has a notice that this node is sealed");
+        }
+        if wal.durable() > before && context.claims.is_taken_by_rebuild().await {
             return tracing::warn!("the database is being rebuilt; taking no more appends");
         }
     }

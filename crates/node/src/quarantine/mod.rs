@@ -28,7 +28,7 @@ use self::isolation::Isolation;
 use crate::metadata::{MapWatcher, MetadataClient};
 use crate::timing::control::{
     CRASHED_JOB_RETRY_WAITS, JOB_OVERDUE_AFTER, JOB_POLL_INTERVAL, QUARANTINED_JOB_RETRY_WAIT,
-    STOPPED_JOB_RETRY_WAIT,
+    STOPPED_JOB_RETRY_WAIT, SUSPECT_RECOVERY_OVERDUE_AFTER,
 };
 
 /// The risky jobs of one process. It outlives node epochs, so that a node that was sealed by mistake
@@ -160,8 +160,13 @@ impl Quarantine {
         let reports = self.reports.clone();
         let jobs = jobs.to_vec();
         let isolation = isolation.take();
+        let is_suspect_recovery = isolation.is_some() && matches!(jobs[0], Job::Recovery(_));
         let report = async move {
-            let mut wait = JOB_OVERDUE_AFTER;
+            let mut wait = if is_suspect_recovery {
+                SUSPECT_RECOVERY_OVERDUE_AFTER
+            } else {
+                JOB_OVERDUE_AFTER
+            };
             host.sleep(wait).await;
             drop(isolation);
             loop {

@@ -100,6 +100,9 @@ pub const STOPPED_JOB_RETRY_WAIT: DoublingWait =
 /// A recovery or an adoption that takes longer than this is reported as overdue. By then the
 /// promised time for a handoff is well past.
 pub const JOB_OVERDUE_AFTER: Duration = Duration::from_secs(15);
+/// The same for a suspect recovery, which no other node may try until then. The next one still has
+/// time to finish within a handoff's 10 s.
+pub const SUSPECT_RECOVERY_OVERDUE_AFTER: Duration = Duration::from_secs(5);
 /// How often a job that waits for permission to run, or for its retry, looks at the map again.
 pub const JOB_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -152,6 +155,8 @@ pub const PROBE_STORE_AFTER_OWN_SILENCE: Duration = scaled(STORE_STALL_TIMEOUT, 
 pub const PROBE_STORE_AFTER_PEER_STALL_FOR: Duration = Duration::from_secs(3);
 /// The pause between probes, and between looks at whether there is a reason to probe.
 pub const STORE_PROBE_INTERVAL: Duration = scaled(STORE_STALL_TIMEOUT, 1, 8);
+/// The pause between large probes. Three fit between the first sign of a stuck WAL and its seal.
+pub const BANDWIDTH_PROBE_INTERVAL: Duration = scaled(STORE_STALL_TIMEOUT, 1, 2);
 /// How long a probe, or a write to the node's own WAL, may take for the store to count as healthy.
 pub const STORE_PROBE_TIMEOUT: Duration = scaled(STORE_STALL_TIMEOUT, 1, 2);
 // A node's first probe has its answer before the node would report itself as stalled.

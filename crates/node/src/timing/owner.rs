@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use super::control::DoublingWait;
+
 // The WAL writer.
 
 /// The baseline latency of S3 Standard, for which the next two timers are sized. On a faster store
@@ -20,6 +22,10 @@ pub const WAL_MAX_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a written WAL object adds its size to the carry budget. It is short, so that the budget
 /// follows the store's present bandwidth.
 pub const CARRY_CREDIT_LIFETIME: Duration = Duration::from_secs(1);
+
+/// How long a heartbeat or a commit must go unanswered before the owner writes progress reports, and the
+/// time between those. Each of their keys then gets one write a second, which all stores allow.
+pub const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 // Backpressure from the WAL.
 
@@ -94,6 +100,10 @@ pub const SHARD_LOAD_DOUBLING_TIME: Duration = Duration::from_secs(10);
 /// How long a planned move waits for the new owner to fill its caches. After that the shard is
 /// released anyway, so that a slow node cannot hold up a drain.
 pub const NEW_OWNER_READY_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long an adoption waits for a marker whose upload keeps failing, before its shards go to another
+/// node. That leaves the other node time to adopt them within a handoff's 10 s.
+pub const ADOPTION_MARKER_PATIENCE: DoublingWait =
+    DoublingWait { first: Duration::from_secs(3), longest: Duration::from_secs(60) };
 /// How long the database must have been silent before planned moves and splits are put off. They
 /// could not be committed, and would hold up the checkpoints that keep memory free.
 pub const DEFER_HANDOFFS_AFTER_SILENCE: Duration = Duration::from_millis(500);

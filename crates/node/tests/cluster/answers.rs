@@ -63,7 +63,7 @@ async fn an_owner_that_has_been_replaced_unawares_answers_nothing() {
         let rig = Rig::new();
         let (old, faults) = rig.start_faulty().await;
         create(&old, &name(0)).await;
-        let _cut = faults.hold("sql");
+        let _cut = ["sql", "get seals/"].map(|calls| faults.hold(calls));
         let new_owner = &rig.start(1).await[0];
         append(new_owner, &name(0), 0, "fresh").await;
         create(new_owner, &name(1)).await;
@@ -121,7 +121,8 @@ async fn a_batch_from_before_a_request_confirms_nothing_however_late_it_is_heard
     let rig = Rig::new();
     let (old, faults) = rig.start_faulty().await;
     create(&old, &name(0)).await;
-    let (_cut, landing) = (faults.hold("sql"), faults.hold_answers("put log/"));
+    let _cut = ["sql", "get seals/"].map(|calls| faults.hold(calls));
+    let landing = faults.hold_answers("put log/");
     let deletion = old.call(name(0), Op::Delete);
     landing.caught(1).await;
 

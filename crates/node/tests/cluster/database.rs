@@ -1,16 +1,19 @@
 //! How little a node asks of the database, and how it commits to it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_core::StreamName;
+use freshet_core::cluster::Command;
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_host::Event;
 use freshet_meta::{Database, Wanted};
 use freshet_node::Node;
 use futures::future::join_all;
 
+use crate::faults::Faults;
 use crate::rebuild::lose_and_rebuild;
-use crate::rig::{Rig, append, create, name, read_all, stamped};
+use crate::rig::{Rig, SKIPPED, append, create, history, name, read_all, stamped};
 
 #[tokio::test(start_paused = true)]
 async fn neither_the_database_nor_a_start_grows_with_the_streams() {
@@ -91,6 +94,107 @@ async fn an_owner_that_dies_with_uncommitted_checkpoints_loses_nothing() {
         assert_eq!(read_all(&rig.start(1).await[0], &name(0)).await.unwrap(), records);
         assert!(rig.verify().await.clean);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failover_after_an_outage_of_the_database_takes_under_ten_seconds() {
+    let mut rig = Rig::new();
+    rig.config.memory_bytes = 64 << 20;
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let _outage = faults.hold("sql");
+    let mut records = Vec::new();
+    for counter in 0..400 {
+        let noise = (0..4000).map(|_| format!("{:016x}", rig.host.random()));
+        records.push(String::from_iter(noise));
+        append(&node, &name(0), counter, records.last().unwrap()).await;
+    }
+    drop(node);
+
+    rig.config.memory_bytes = 16 << 20;
+    let slow = Faults::new(rig.store.clone(), rig.database.clone());
+    slow.delay_reads(Duration::from_millis(150));
+    let new_owner = rig.try_start_with(slow.clone(), slow).await.unwrap();
+    let since = rig.host.now();
+    rig.until("the failover", async || new_owner.gauges().shards > 0).await;
+    let outage = rig.host.now() - since;
+    assert!(outage < Duration::from_secs(10), "{outage:?}");
+    assert!(read_all(&new_owner, &name(0)).await.unwrap() == records);
+    rig.until("a sweep", async || rig.keys("progress/").await.is_empty()).await;
+    assert!(rig.verify().await.clean);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_that_fills_the_wal_leaves_less_than_a_checkpoint_to_replay() {
+    let mut rig = Rig::new();
+    rig.config.memory_bytes = 16 << 20;
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let (_outage, body) = (faults.hold("sql"), "x".repeat(10_000));
+    let mut stored = 0;
+    while node.call(name(0), stamped(stored, &body)).await.is_ok() {
+        stored += 1;
+    }
+    let checkpoint_slots = node.gauges().uncheckpointed_limit_bytes / 4 / body.len();
+    drop(node);
+
+    let (new_owner, faults) = rig.start_faulty().await;
+    let slots_read = BTreeSet::from_iter(faults.calls("get log/")).len();
+    assert!(slots_read < checkpoint_slots + 128, "{slots_read} slots were read");
+    assert_eq!(read_all(&new_owner, &name(0)).await.unwrap().len(), stored as usize);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_uncommitted_checkpoint_that_is_lost_is_made_again_from_the_wal() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    let _outage = faults.hold("sql commit");
+    create(&node, &name(0)).await;
+    let records = append_through_ten_checkpoints(&rig, &node).await;
+    drop(node);
+
+    rig.store.delete(&rig.keys("runs/").await[3..4]).await.unwrap();
+    assert_eq!(read_all(&rig.start(1).await[0], &name(0)).await.unwrap(), records);
+    assert!(rig.verify().await.clean);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resume_keeps_the_uncommitted_checkpoints_and_skips_the_numbers_after_them() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(5);
+    let (node, faults) = rig.start_faulty().await;
+    let _outage = faults.hold("sql");
+    create(&node, &name(0)).await;
+    let mut records = append_through_ten_checkpoints(&rig, &node).await;
+    append(&node, &name(0), 10, "lost").await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let dead = node.epoch().unwrap();
+    drop(node);
+    rig.store.delete(&rig.keys("log/").await).await.unwrap();
+
+    let new_owner = rig.try_start().await.unwrap();
+    rig.until("the stop", async || new_owner.map().has_stopped(dead)).await;
+    new_owner.propose(Command::Resume(dead)).await.unwrap();
+    rig.until("the recovery", async || !new_owner.map().has_stopped(dead)).await;
+    records.push(SKIPPED.to_owned());
+    assert_eq!(history(&new_owner, &name(0)).await, records);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_progress_report_names_a_stream_once_its_checkpoints_are_committed() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    let outage = faults.hold("sql commit");
+    create(&node, &name(0)).await;
+    append_through_ten_checkpoints(&rig, &node).await;
+    let is_named = async || {
+        let keys = rig.keys("progress/").await;
+        let reports = join_all(keys.iter().map(|key| rig.store.get(key, None))).await;
+        reports.iter().flatten().any(|it| String::from_utf8_lossy(it).contains("streams/0"))
+    };
+    assert!(is_named().await);
+    drop(outage);
+    rig.until("the name to go", async || !is_named().await).await;
 }
 
 #[tokio::test(start_paused = true)]

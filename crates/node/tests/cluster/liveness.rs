@@ -1,19 +1,21 @@
 //! A node that is short of CPU keeps its shards, and one that has hung loses them.
 
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::Timestamp;
-use freshet_core::stream::{Op, Refusal, Start};
+use freshet_core::stream::{Create, Op, Refusal, Start};
 use freshet_host::{Event, Host, Instant, Machine, Network, RealMachine, ThreadPool};
 use freshet_node::Node;
-use futures::future::BoxFuture;
+use freshet_storage::Store;
+use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::watch;
 
 use crate::faults::Faults;
-use crate::rig::{Rig, append, create, name, name_at, read_all, stamped};
+use crate::rig::{Rig, append, create, name, name_at, owns, read_all, stamped};
 
 /// A machine on which only the control pool runs while `is_starved` is set.
 struct Starvable {
@@ -61,11 +63,20 @@ impl Machine for Starvable {
 
 /// Two ordinary nodes, one that can be starved, and the switch that starves it.
 async fn cluster(rig: &mut Rig) -> (Vec<Node>, Node, watch::Sender<bool>) {
+    cluster_with(rig, rig.store.clone()).await
+}
+
+/// The same, where the node that can be starved uses `store`.
+async fn cluster_with(
+    rig: &mut Rig,
+    store: Arc<dyn Store>,
+) -> (Vec<Node>, Node, watch::Sender<bool>) {
     let others = rig.start(2).await;
     let (machine, is_starved) = (RealMachine::on_current_runtime(), watch::Sender::new(false));
     let own = Host::new(Starvable { machine, is_starved: is_starved.clone() });
     let shared = std::mem::replace(&mut rig.host, own);
-    let starvable = rig.start(1).await.remove(0);
+    let starvable = rig.try_start_with(store, rig.database.clone()).await.unwrap();
+    rig.until("balance", async || starvable.is_balanced()).await;
     rig.host = shared;
     (others, starvable, is_starved)
 }
@@ -135,6 +146,110 @@ async fn a_node_whose_log_alone_is_stuck_loses_its_shards_in_time() {
     create(&others[0], &name).await;
     let _stuck = faults.hold("put log/");
     append(&others[0], &name, 0, "stored by the next owner").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_nodes_whose_logs_are_stuck_lose_their_shards_in_time() {
+    for sound in [1, 3] {
+        let rig = Rig::new();
+        let others = rig.start(sound).await;
+        let stuck = [rig.start_faulty().await, rig.start_faulty().await];
+        rig.host.sleep(Duration::from_secs(5)).await;
+        let names = stuck.each_ref().map(|(node, _)| name_at(node));
+        let _holds = stuck.each_ref().map(|(_, faults)| faults.hold("put log/"));
+        let create = async |name| others[0].call(name, Op::Create(Create::default())).await;
+        for created in join_all(names.map(create)).await {
+            assert!(created.is_ok(), "{created:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writers_are_not_sealed_for_a_store_that_is_slow_for_the_standbys_too() {
+    let mut rig = Rig::new();
+    let writers = [rig.start_faulty().await, rig.start_faulty().await];
+    rig.config.weight = 0;
+    let (standby, standby_faults) = rig.start_faulty().await;
+    let members = standby.map().members.clone();
+    let _holds = writers.each_ref().map(|(_, faults)| faults.hold("put log/"));
+    let _large = standby_faults.hold("put probes/large");
+    let create = async |name| standby.call(name, Op::Create(Create::default())).await;
+    join_all(writers.each_ref().map(|(node, _)| create(name_at(node)))).await;
+    rig.host.sleep(Duration::from_secs(30)).await;
+    assert_eq!(standby.map().members, members);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_node_whose_log_is_stuck_loses_its_shards_in_time() {
+    let mut rig = Rig::new();
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let (others, busy, is_starved) = cluster_with(&mut rig, faults.clone()).await;
+    let name = name_at(&busy);
+    create(&others[0], &name).await;
+    let throttle = async {
+        loop {
+            is_starved.send_replace(true);
+            rig.host.sleep(Duration::from_millis(680)).await;
+            is_starved.send_replace(false);
+            rig.host.sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let fail_over = async {
+        rig.host.sleep(Duration::from_secs(3)).await;
+        let _stuck = faults.hold("put log/");
+        append(&others[0], &name, 0, "stored by the next owner").await;
+    };
+    tokio::select! {
+        biased;
+        () = fail_over => {}
+        _ = throttle => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shards_whose_adoption_hangs_go_to_another_node_in_time() {
+    let rig = Rig::new();
+    let mut nodes = rig.start(2).await;
+    let (broken, faults) = rig.start_faulty().await;
+    rig.host.sleep(Duration::from_secs(5)).await;
+    let dying = nodes.pop().unwrap();
+    let names = Vec::from_iter((0..100).map(name).filter(|name| owns(&dying, name)));
+    join_all(names.iter().map(|name| create(&nodes[0], name))).await;
+    let (epoch, _markers) = (broken.epoch(), faults.hold("put marks/"));
+    drop(dying);
+
+    for counter in 0..30 {
+        let since = rig.host.now();
+        join_all(names.iter().map(|name| append(&nodes[0], name, counter, "x"))).await;
+        assert!(counter == 0 || rig.host.now() - since < Duration::from_secs(1));
+        rig.host.sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(broken.epoch(), epoch, "it still serves the shards that it had");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_reaches_only_the_store_learns_of_its_seal_and_ends_its_tails() {
+    let rig = Rig::new();
+    let peer = rig.start(1).await.remove(0);
+    let wire = rig.intercept(&peer, "peer");
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let writer = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    let mut near = wire.accept().await.unwrap();
+    let mut far = wire.connect("peer").await.unwrap();
+    let name = tokio::select! {
+        biased;
+        () = rig.until("balance", async || writer.is_balanced()) => name_at(&writer),
+        _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("the link broke"),
+    };
+    let _black_hole = rig.intercept(&writer, "writer");
+    let _database = faults.hold("sql");
+    create(&writer, &name).await;
+    let mut tail = writer.tail(name, Start::Oldest);
+    tail.next().await.unwrap();
+
+    let ended = rig.host.timeout(Duration::from_secs(10), tail.next()).await;
+    assert_eq!(ended.map(Result::err), Some(Some(Refusal::Unavailable)));
+    assert!(!writer.is_ready());
 }
 
 #[tokio::test(start_paused = true)]

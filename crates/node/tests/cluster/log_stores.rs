@@ -40,6 +40,16 @@ impl LogStores {
         self.folders.lock().retain(|url, _| !url.starts_with(bucket));
     }
 
+    /// Deletes the bucket's last `count` WAL objects, and leaves its cookies.
+    pub async fn lose_last(&self, bucket: &str, count: usize) {
+        let slots = self.slots(bucket).await;
+        let keys = Vec::from_iter(slots.into_iter().rev().take(count).map(|it| it.key));
+        let folders = self.folders.lock().clone();
+        for (_, folder) in folders.iter().filter(|(url, _)| url.starts_with(bucket)) {
+            folder.delete(&keys).await.unwrap();
+        }
+    }
+
     /// The WAL objects and fences in the bucket.
     pub async fn slots(&self, bucket: &str) -> Vec<ListedObject> {
         let folders = self.folders.lock().clone();

@@ -341,6 +341,26 @@ async fn an_attempt_that_hangs_names_its_object_and_a_healthy_node_takes_over() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_suspect_recovery_that_hangs_is_taken_over_within_ten_seconds() {
+    let mut rig = Rig::new();
+    let (_, names) = kill_recoverers(&mut rig, 3).await;
+    let _hung = start_hanging_recoverer(&rig).await;
+    let healthy = rig.try_start().await.unwrap();
+    let outage = until_all_are_served(&rig, &healthy, &names).await;
+    assert!(outage < Duration::from_secs(10), "{outage:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 67")]
+async fn shards_that_were_quarantined_by_chance_are_served_within_ten_seconds() {
+    let mut rig = Rig::new();
+    let (_, names) = kill_recoverers(&mut rig, 7).await;
+    let healthy = rig.try_start().await.unwrap();
+    let outage = until_all_are_served(&rig, &healthy, &names).await;
+    assert!(outage < Duration::from_secs(10), "bug 67: they were away for {outage:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_log_that_cannot_even_be_fenced_is_quarantined_and_retried_without_an_operator() {
     let mut cluster = Supervisor::start(Rig::new(), 3).await;
     let node = cluster.node();

@@ -6,9 +6,10 @@ use freshet_core::NodeEpoch;
 use freshet_core::cluster::Job;
 use freshet_core::stream::Refusal;
 use freshet_host::Event;
+use freshet_storage::StoreError;
 
 use crate::faults::Faults;
-use crate::rig::{Rig, append, create, name, name_at, read_all};
+use crate::rig::{Rig, append, create, name, name_at, read_all, stamped};
 
 /// Starts a node that dies with a stream in three slots of its log, and in no checkpoint.
 async fn leave_a_log(rig: &mut Rig) -> NodeEpoch {
@@ -64,6 +65,30 @@ async fn the_damage_that_an_overtaken_sealer_sees_counts_for_nothing() {
     lose_a_slot(&rig).await;
     drop(reading);
     assert_eq!(read_all(&slow, &name(0)).await.unwrap(), ["a", "b"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sealed_node_does_not_report_damage_when_its_runs_are_collected() {
+    let rig = Rig::new();
+    let first = rig.start(1).await.remove(0);
+    create(&first, &name(0)).await;
+    append(&first, &name(0), 0, "a").await;
+    rig.until_trimmed().await;
+    let runs = rig.keys("runs/").await;
+    first.leave().await;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    faults.fail_reads("runs/", StoreError::Failed("500".to_owned()));
+    let sealed = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    rig.until("balance", async || sealed.is_balanced()).await;
+
+    let _unaware = faults.hold("sql catch up");
+    rig.seal(sealed.epoch().unwrap()).await;
+    rig.store.delete(&runs).await.unwrap();
+    faults.mend_reads();
+    let proposals = faults.calls("sql propose");
+    _ = read_all(&sealed, &name(0)).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    assert_eq!(faults.calls("sql propose"), proposals);
 }
 
 #[tokio::test(start_paused = true)]
@@ -135,6 +160,48 @@ async fn a_recovery_does_not_wait_for_a_listing_of_the_log() {
     let new_owner = rig.try_start_with(faults.clone(), faults).await.unwrap();
     rig.until("the recovery", async || !new_owner.map().members.contains_key(&dead)).await;
     assert_eq!(read_all(&new_owner, &name(0)).await.unwrap(), ["a", "b"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slot_whose_reads_fail_is_passed_over_only_if_another_object_carries_its_batch() {
+    for is_carried in [true, false] {
+        let mut rig = Rig::new();
+        rig.config.checkpoint_every = Duration::from_secs(3600);
+        let (node, faults) = rig.start_faulty().await;
+        create(&node, &name(0)).await;
+        let slot = "log/1-32/000000000001";
+        let _late = is_carried.then(|| faults.hold_answers("put log/1-32/000000000001"));
+        append(&node, &name(0), 0, "a").await;
+        append(&node, &name(0), 1, "b").await;
+        drop(node);
+
+        let faults = Faults::new(rig.store.clone(), rig.database.clone());
+        faults.fail_reads(slot, StoreError::Failed("500".to_owned()));
+        let new_owner = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+        if !is_carried {
+            assert_eq!(read_all(&new_owner, &name(0)).await, Err(Refusal::Unavailable));
+            faults.mend_reads();
+        }
+        assert_eq!(read_all(&new_owner, &name(0)).await.unwrap(), ["a", "b"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_cannot_hear_the_database_stops_although_its_recovery_is_far_behind() {
+    let mut rig = Rig::new();
+    let (writer, faults) = rig.start_faulty().await;
+    create(&writer, &name(0)).await;
+    let _cut = faults.hold("sql");
+    let _black_hole = rig.intercept(&writer, "writer");
+    let slow = Faults::new(rig.store.clone(), rig.database.clone());
+    let reading = slow.hold("get log/");
+    rig.config.weight = 0;
+    let _sealer = rig.try_start_with(slow.clone(), slow).await.unwrap();
+    reading.caught(1).await;
+
+    rig.host.sleep(Duration::from_secs(2)).await;
+    let appended = writer.call(name(0), stamped(0, "late")).await;
+    assert!(appended.is_err(), "{appended:?}");
 }
 
 #[tokio::test(start_paused = true)]

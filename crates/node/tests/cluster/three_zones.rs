@@ -7,6 +7,7 @@ use freshet_core::stream::{Answer, Append, Op, Refusal};
 use freshet_core::{Bodies, StreamName};
 use freshet_node::{Node, adopt_copy};
 
+use crate::faults::Faults;
 use crate::log_stores::ZONES;
 use crate::rebuild::lose_and_rebuild;
 use crate::rig::{Rig, SKIPPED, append, create, history, name_at, read_all, soon};
@@ -76,6 +77,119 @@ async fn nothing_is_lost_when_a_node_dies_with_a_bucket_that_had_one_of_two_copi
         }
         assert_eq!(read_all(&nodes[0], &name).await.unwrap(), ["first"]);
     }
+}
+
+/// Kills a node whose last append only "a" and "b" took, and has "a" lose that append's object.
+async fn leave_one_copy_of_the_last_object(rig: &Rig) -> StreamName {
+    let (node, faults) = rig.start_faulty().await;
+    let name = stream_at(&node).await;
+    let _silence = faults.hold("sql heartbeat");
+    rig.log_stores.take_down("c");
+    append(&node, &name, 1, "second").await;
+    append(&node, &name, 2, "third").await;
+    drop(node);
+    rig.host.sleep(Duration::from_secs(1)).await;
+    rig.log_stores.lose_last("a", 2).await;
+    rig.log_stores.bring_up("c", FAST);
+    name
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_hears_the_last_bucket_before_it_fixes_the_end() {
+    for latency_ms in [50, 400] {
+        let rig = rig_with(&ZONES);
+        let name = leave_one_copy_of_the_last_object(&rig).await;
+        rig.log_stores.bring_up("b", Duration::from_millis(latency_ms));
+        let read = read_all(&rig.try_start().await.unwrap(), &name).await;
+        assert_eq!(read.unwrap(), ["first", "second", "third"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_audit_finds_acknowledged_batches_in_a_bucket_that_the_recovery_did_not_hear() {
+    let rig = rig_with(&ZONES);
+    let name = leave_one_copy_of_the_last_object(&rig).await;
+    rig.log_stores.take_down("b");
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let finishing = faults.hold("sql finish");
+    let new_owner = rig.try_start_with(faults.clone(), faults).await.unwrap();
+    finishing.caught(1).await;
+    rig.log_stores.bring_up("b", FAST);
+    drop(finishing);
+    let is_stopped = async || matches!(read_all(&new_owner, &name).await, Err(Refusal::Damaged(_)));
+    rig.until("the stop", is_stopped).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_starts_while_a_bucket_is_down_after_a_clean_stop_or_a_rebuild() {
+    for is_rebuilt in [false, true] {
+        let rig = rig_with(&ZONES);
+        let node = rig.start(1).await.remove(0);
+        let name = stream_at(&node).await;
+        node.drain().await;
+        node.leave().await;
+        rig.log_stores.take_down("c");
+        if is_rebuilt {
+            lose_and_rebuild(&rig).await;
+        }
+        let node = soon(rig.start(1)).await.remove(0);
+        append(&node, &name, 1, "second").await;
+        rig.log_stores.bring_up("c", FAST);
+        append(&node, &name, 2, "third").await;
+        drop(node);
+        let read = read_all(&rig.start(1).await[0], &name).await;
+        assert_eq!(read.unwrap(), ["first", "second", "third"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_whose_buckets_were_emptied_joins_again_before_it_takes_shards() {
+    for (buckets, lost) in [(&ZONES[..], &["a", "b"][..]), (&["a"], &["a"])] {
+        let mut rig = rig_with(buckets);
+        rig.config.weight = 0;
+        let standby = rig.try_start().await.unwrap();
+        let node = standby.epoch().unwrap();
+        rig.host.sleep(Duration::from_secs(15)).await;
+        lost.iter().for_each(|bucket| rig.log_stores.empty(bucket));
+
+        let is_serving = async || {
+            let epoch = standby.epoch().unwrap_or(node);
+            if standby.map().free_shards().next().is_some() {
+                standby.propose(Command::SetWeight { node: epoch, weight: 1 }).await.unwrap();
+            }
+            standby.gauges().shards > 0
+        };
+        rig.until("an adoption", is_serving).await;
+        let name = stream_at(&standby).await;
+        rig.host.sleep(Duration::from_secs(5)).await;
+        assert_eq!(read_all(&standby, &name).await.unwrap(), ["first"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resume_keeps_all_that_was_written_to_a_bucket_after_it_was_emptied() {
+    let mut rig = rig_with(&["a"]);
+    let node = rig.try_start().await.unwrap();
+    // The node looks for its cookie at whole seconds from its start.
+    rig.host.sleep(Duration::from_millis(15_300)).await;
+    let (name, epoch) = (name_at(&node), node.epoch().unwrap());
+    rig.log_stores.empty("a");
+    create(&node, &name).await;
+    let mut records = Vec::from_iter(
+        (0..3).map(|_| String::from_iter((0..20_000).map(|_| format!("{:x}", rig.host.random())))),
+    );
+    for (counter, record) in (0..).zip(&records) {
+        append(&node, &name, counter, record).await;
+    }
+    drop(node);
+
+    rig.config.memory_bytes = 16 << 20;
+    let new_owner = rig.try_start().await.unwrap();
+    rig.until("the stop", async || new_owner.map().has_stopped(epoch)).await;
+    new_owner.propose(Command::Resume(epoch)).await.unwrap();
+    rig.until("a recovery", async || !new_owner.map().members.contains_key(&epoch)).await;
+    records.push(SKIPPED.to_owned());
+    assert!(history(&new_owner, &name).await == records);
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,11 +9,13 @@ use freshet_core::cluster::{Command, JobEvent};
 use freshet_core::stream::Refusal;
 use freshet_core::stream::fork::Fork;
 use freshet_core::{NodeEpoch, Seq};
-use freshet_node::Node;
+use freshet_meta::MemoryBackup;
+use freshet_node::{Node, RebuildConsent, RebuildError};
 use freshet_storage::{Put, StoreError};
 use futures::future::join_all;
 
 use crate::faults::Faults;
+use crate::rebuild::try_rebuild;
 use crate::rig::{Rig, SKIPPED, append, create, history, name, name_at, owns, read_all, stamped};
 
 /// Long enough for several sweeps, and for retries to have backed off as far as they do.
@@ -28,8 +30,14 @@ struct DeadLog {
 }
 
 impl DeadLog {
-    /// Without `heartbeats`, the database knows nothing of how far the log went.
+    /// Without `heartbeats`, nothing but the log itself tells how far it went.
     async fn of(records: usize, heartbeats: bool) -> Self {
+        let log = Self::with_progress_reports(records, heartbeats).await;
+        log.rig.store.delete(&log.rig.keys("progress/").await).await.unwrap();
+        log
+    }
+
+    async fn with_progress_reports(records: usize, heartbeats: bool) -> Self {
         let mut rig = Rig::new();
         rig.config.checkpoint_every = Duration::from_secs(3600);
         rig.config.sweep_every = Duration::from_secs(30);
@@ -222,9 +230,65 @@ async fn a_retry_does_not_take_a_log_for_whole_because_the_proof_of_its_gap_is_l
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_gap_stops_the_shards_before_they_are_served_however_slow_listings_are() {
+    for lost in [6..46, 6..190, 130..200] {
+        let log = DeadLog::with_progress_reports(200, false).await;
+        log.lose(lost.clone()).await;
+        let faults = log.faults();
+        let _listings = faults.hold("list log/");
+        let new_owner = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
+        let read = read_all(&new_owner, &name(0)).await;
+        assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
+
+        log.restore(lost).await;
+        assert_eq!(log.read_once_served(&new_owner).await, bodies(200));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_goes_no_further_than_a_recovery_would_look() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let _database = faults.hold("sql");
+    let reports = faults.hold("put progress/");
+    let mut counter = 0;
+    while node.call(name(0), stamped(counter, "x")).await.is_ok() {
+        counter += 1;
+        assert!(faults.calls("put log/").len() <= 65);
+    }
+    drop(reports);
+    append(&node, &name(0), counter, "x").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_all_that_was_written_during_an_outage_of_the_database_is_noticed() {
+    for is_database_lost in [false, true] {
+        let mut rig = Rig::new();
+        rig.config.checkpoint_every = Duration::from_secs(3600);
+        let (node, faults) = rig.start_faulty().await;
+        let _outage = faults.hold("sql");
+        create(&node, &name(0)).await;
+        append(&node, &name(0), 0, "paid").await;
+        rig.host.sleep(Duration::from_secs(1)).await;
+        drop(node);
+        rig.store.delete(&rig.keys("log/").await).await.unwrap();
+
+        if is_database_lost {
+            rig.database.restore(MemoryBackup::default());
+            let rebuilt = try_rebuild(&rig, RebuildConsent::default()).await;
+            assert!(matches!(rebuilt, Err(RebuildError::Gap(_))), "{rebuilt:?}");
+        } else {
+            let read = read_all(&rig.try_start().await.unwrap(), &name(0)).await;
+            assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_gap_that_is_found_after_the_failover_stops_the_shards_and_is_never_swept() {
-    let log = DeadLog::of(100, false).await;
-    log.lose(6..46).await;
+    let log = DeadLog::of(130, false).await;
+    log.lose(6..76).await;
     // The node that misses the gap dies before its listing is answered.
     let faults = log.faults();
     let _listings = faults.hold("list log/");
@@ -236,7 +300,7 @@ async fn a_long_gap_that_is_found_after_the_failover_stops_the_shards_and_is_nev
     let new_owner = log.start_until_stopped(log.faults()).await;
     log.rig.host.sleep(A_LONG_TIME).await;
     log.assert_reported(&new_owner, 6).await;
-    assert_eq!(log.intact(46..101).await, 55);
+    assert_eq!(log.intact(76..131).await, 55);
 
     new_owner.propose(Command::Resume(log.node)).await.unwrap();
     assert_eq!(log.read_once_served(&new_owner).await, bodies(5));
@@ -245,14 +309,14 @@ async fn a_long_gap_that_is_found_after_the_failover_stops_the_shards_and_is_nev
 
 #[tokio::test(start_paused = true)]
 async fn a_sweep_waits_for_an_audit_that_is_slow() {
-    let log = DeadLog::of(100, false).await;
-    log.lose(6..46).await;
+    let log = DeadLog::of(130, false).await;
+    log.lose(6..76).await;
     let faults = log.faults();
     let listings = faults.hold("list log/1-");
     let new_owner = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
     let sweeps = || faults.calls("list runs/").len();
     log.rig.until("two sweeps", async || sweeps() >= 2).await;
-    assert_eq!(log.intact(46..101).await, 55);
+    assert_eq!(log.intact(76..131).await, 55);
 
     drop(listings);
     log.rig.until("the stop", async || new_owner.map().has_stopped(log.node)).await;

@@ -1,24 +1,39 @@
-//! Auditing a recovered log: looking beyond its fences for objects that its recovery did not see.
+//! Auditing a recovered log: looking beyond its end for objects that its recovery did not see.
 
 use freshet_core::BatchNo;
 use freshet_core::cluster::FinishedLog;
 
-use super::{WalBucket, WalBuckets};
+use super::{Contents, WalBucket, WalBuckets};
 use crate::keys::{self, WalKeys};
 use crate::{RetryingStore, StorePriority, timing};
 
-/// Lists the slots that the writer could have started only after acknowledging more than was
-/// recovered. Returns a description of the loss if it has written any.
+/// Lists each bucket from the end that was recovered. Returns a description of the loss if an object
+/// there shows that the writer had acknowledged more.
 pub async fn audit(buckets: &WalBuckets, finished: &FinishedLog) -> Option<String> {
     let FinishedLog { node, window, end, .. } = *finished;
     let log = WalKeys { node, window };
-    let beyond_fences = end + u64::from(window);
-    let last = last_written(buckets, StorePriority::GarbageCollection, log, beyond_fences).await?;
+    let search = |bucket: WalBucket| async move {
+        proof_of_loss(&bucket.store.with_priority(StorePriority::GarbageCollection), log, end).await
+    };
+    let proofs = buckets.ask_all(timing::LOG_BUCKET_DOWN_AFTER, search).await;
+    let proof = proofs.into_iter().max().flatten()?;
     Some(format!(
         "{} was missing when its log was recovered, and {} shows that it had been acknowledged",
         log.slot(end),
-        log.slot(last)
+        log.slot(proof)
     ))
+}
+
+/// The bucket's last slot, if it was started when the batch `end` was durable. Every slot beyond the
+/// window was. Within the window, the object must say so: it may only have lost a race with the fences.
+async fn proof_of_loss(bucket: &RetryingStore, log: WalKeys, end: BatchNo) -> Option<BatchNo> {
+    let last = last_written_in(bucket, log, end + 1).await?;
+    if last >= end + u64::from(log.window) {
+        return Some(last);
+    }
+    let object = bucket.try_get(&log.slot(last), 0, None).await.ok()??;
+    let contents = Contents::parse(log.node, last, &object);
+    matches!(contents, Contents::Batches { durable, .. } if durable > end).then_some(last)
 }
 
 /// The last slot from `from` on that holds more than a fence, by a listing.

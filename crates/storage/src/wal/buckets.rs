@@ -109,13 +109,28 @@ impl WalBuckets {
         majority_of(self.count())
     }
 
+    pub(super) fn all(&self) -> impl Iterator<Item = &WalBucket> {
+        self.buckets.iter()
+    }
+
     /// The buckets that are not known to be lost.
     pub(super) fn remaining(&self) -> impl Iterator<Item = &WalBucket> {
         self.buckets.iter().filter(|bucket| !bucket.is_lost())
     }
 
-    pub(super) fn has_lost_majority(&self) -> bool {
+    /// Whether so many buckets are known to be lost that the WAL can take no more.
+    pub fn has_lost_majority(&self) -> bool {
         self.remaining().count() < self.majority()
+    }
+
+    /// Looks for the cookies, until a majority of the buckets has been found intact or cannot be.
+    pub async fn is_majority_intact(&self) -> bool {
+        let mut looks = FuturesUnordered::from_iter(self.all().map(WalBucket::is_intact));
+        let mut intact = 0;
+        while intact < self.majority() && !self.has_lost_majority() {
+            intact += usize::from(looks.next().await == Some(true));
+        }
+        !self.has_lost_majority()
     }
 
     /// The missing cookie of each lost bucket, in the form in which operators are shown failures.
@@ -124,7 +139,9 @@ impl WalBuckets {
             let Cookie { key, location, lost_at } = &**bucket.cookie.as_ref()?;
             Some(FailingRequest {
                 key: format!("{location}/{key}"),
-                error: "the bucket has been emptied; restart this node to use it again".to_owned(),
+                error: "the bucket has been emptied, or was down when this node joined; \
+                        restart this node to use it again"
+                    .to_owned(),
                 lasted: self.host().now() - *lost_at.get()?,
             })
         })
@@ -169,6 +186,17 @@ impl WalBuckets {
     pub async fn until_probed(&self) {
         let probe = async |bucket: WalBucket| {
             if bucket.cookie.is_some() && !bucket.store.probe().await {
+                std::future::pending().await
+            }
+        };
+        self.ask_all(Duration::ZERO, probe).await;
+    }
+
+    /// Returns once a majority has accepted [a large probe](RetryingStore::probe_bandwidth). It never
+    /// returns if the probes fail.
+    pub async fn until_bandwidth_probed(&self) {
+        let probe = async |bucket: WalBucket| {
+            if !bucket.store.probe_bandwidth().await {
                 std::future::pending().await
             }
         };

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use freshet_core::cluster::{ClusterMap, FailingRequest, LogBucket, LogBuckets};
+use freshet_core::{HashSeed, LogPosition};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -62,8 +63,11 @@ impl LogStores {
     /// Puts a cookie into each of these buckets, and returns what a new node epoch is to record.
     ///
     /// A node can join while a minority of them is down, with the cookies that `map` has for those.
-    /// An old cookie that has been lost is harmless, since it keeps its bucket from being counted.
+    /// If it has none, the node records a cookie that does not exist. Like one that has been lost, that
+    /// is harmless, since it keeps its bucket from being counted. Only a cluster's first node waits for
+    /// all, so that a wrong URL is noticed.
     pub async fn prepare(&self, urls: &[String], map: &ClusterMap) -> LogBuckets {
+        let host = self.main.host();
         let known = |url: &String| map.log_buckets().find(|it| it.url == *url).cloned();
         let mut buckets = Vec::from_iter(urls.iter().map(known));
         let create = async |(index, url): (usize, &String)| {
@@ -74,19 +78,24 @@ impl LogStores {
         let mut pending = FuturesUnordered::from_iter(urls.iter().enumerate().map(create));
         while !pending.is_empty() {
             let has_majority = urls.len() - pending.len() >= majority_of(urls.len());
-            let created = if has_majority && buckets.iter().all(Option::is_some) {
-                self.main
-                    .host()
-                    .timeout(timing::LAST_LOG_BUCKET_WAIT, pending.next())
-                    .await
-                    .flatten()
-            } else {
+            let created = if !has_majority || map.position == LogPosition(0) {
                 pending.next().await
+            } else if buckets.iter().all(Option::is_some) {
+                host.timeout(timing::LAST_LOG_BUCKET_WAIT, pending.next()).await.flatten()
+            } else {
+                host.timeout(timing::FIRST_COOKIE_WAIT, pending.next()).await.flatten()
             };
             let Some((index, bucket)) = created else { break };
             buckets[index] = Some(bucket);
         }
-        buckets.into_iter().flatten().collect()
+        let left_out = |url: &String| {
+            tracing::warn!(
+                url,
+                "a log bucket is down; restart this node to use it once it is back"
+            );
+            LogBucket { url: url.clone(), cookie: host.random() }
+        };
+        urls.iter().zip(buckets).map(|(url, it)| it.unwrap_or_else(|| left_out(url))).collect()
     }
 
     /// The cluster's folder in each log bucket that a WAL in `map` uses.

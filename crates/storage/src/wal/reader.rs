@@ -11,20 +11,23 @@ use freshet_core::BatchNo;
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::Entry;
 use freshet_host::{Task, ThreadPool};
-use futures::StreamExt;
+use futures::future::select_all;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 
 use super::WalBuckets;
 use super::budget::{RecoveryBudget, RecoveryReservation};
 use super::object::{Contents, PREAMBLE_BYTES, decode_batch};
 use super::visit::{FoundObject, ObjectSource, Visit, visit_slot};
-use crate::Unreadable;
 use crate::keys::WalKeys;
+use crate::{Unreadable, timing};
 
 /// The most slots that are read at once.
 pub(super) const PARALLEL_READS: u64 = 512;
 /// The most bytes that a first read asks for. Its timeout grows with this.
 const LARGEST_FIRST_READ: u64 = 2 << 20;
+/// The most reads that go on after their round. Each holds memory that the next round does not count.
+const MOST_STRAGGLERS: usize = 4;
 
 pub(super) struct WalReader {
     buckets: WalBuckets,
@@ -32,6 +35,8 @@ pub(super) struct WalReader {
     memory: RecoveryReservation,
     /// Visits that have been begun, and whose results have not been taken in.
     begun: FuturesUnordered<Task<Option<FoundObject>>>,
+    /// The reads that have outlasted their round, by slot. Each is dropped once its slot can add nothing.
+    stragglers: BTreeMap<BatchNo, Task<Option<FoundObject>>>,
     /// The first batch that has not been handed out. All that lies before it is forgotten.
     next: BatchNo,
     /// The first batch that, by all that has been read, the writer cannot have acknowledged.
@@ -77,6 +82,7 @@ impl WalReader {
             log,
             memory: budget.reserve().await,
             begun: FuturesUnordered::new(),
+            stragglers: BTreeMap::new(),
             next: from,
             end: least_end.max(from),
             stated_end: least_end,
@@ -166,6 +172,7 @@ impl WalReader {
         self.occupied.remove(&self.next);
         self.oversized.remove(&self.next);
         self.denials.remove(&self.next);
+        self.stragglers.remove(&self.next);
         self.next = self.next + 1;
     }
 
@@ -195,11 +202,58 @@ impl WalReader {
 
     /// The requests go on in the background, while the caller takes batches.
     pub fn begin_visits(&mut self, visits: Vec<(BatchNo, Visit)>) {
-        let Some(share) = self.room().checked_div(visits.len() as u64) else { return };
-        let limit = share.clamp(PREAMBLE_BYTES as u64, LARGEST_FIRST_READ);
+        let limit = self.first_read_bytes(visits.len());
         for (slot, visit) in visits {
             self.begun.push(self.spawn_visit(slot, visit, limit));
         }
+    }
+
+    /// Like [`visit`](Self::visit), but the last few visits become *stragglers* if they take long. One
+    /// key can fail for good, and other objects may carry all that it holds.
+    pub async fn visit_most(&mut self, visits: Vec<(BatchNo, Visit)>) -> bool {
+        let has_any = !visits.is_empty();
+        let limit = self.first_read_bytes(visits.len());
+        let begin = |(slot, visit)| (slot, self.spawn_visit(slot, visit, limit));
+        let mut unanswered = BTreeMap::from_iter(visits.into_iter().map(begin));
+        let needed = (unanswered.len() + self.stragglers.len()).saturating_sub(MOST_STRAGGLERS);
+        let host = self.buckets.host().clone();
+        let reads = unanswered.iter_mut().map(|(&slot, task)| task.map(move |found| (slot, found)));
+        let mut reads = FuturesUnordered::from_iter(reads);
+        let mut answered = Vec::new();
+        loop {
+            let read = if answered.len() < needed {
+                reads.next().await
+            } else {
+                host.timeout(timing::STRAGGLER_WAIT, reads.next()).await.flatten()
+            };
+            let Some((slot, found)) = read else { break };
+            answered.push(slot);
+            self.absorb(found);
+        }
+        drop(reads);
+        answered.iter().for_each(|slot| drop(unanswered.remove(slot)));
+        self.stragglers.extend(unanswered);
+        has_any
+    }
+
+    /// Waits for one straggler, unless the caller should take a batch first. Returns whether there
+    /// were any.
+    pub async fn wait_for_straggler(&mut self) -> bool {
+        if self.stragglers.is_empty() {
+            return false;
+        }
+        if !self.has_batch() {
+            let (found, index, _) = select_all(self.stragglers.values_mut()).await;
+            let slot = *self.stragglers.keys().nth(index).expect("it has just answered");
+            self.stragglers.remove(&slot);
+            self.absorb(found);
+        }
+        true
+    }
+
+    /// The most bytes that each of so many first reads may ask for.
+    fn first_read_bytes(&self, reads: usize) -> u64 {
+        (self.room() / reads.max(1) as u64).clamp(PREAMBLE_BYTES as u64, LARGEST_FIRST_READ)
     }
 
     fn spawn_visit(&self, slot: BatchNo, visit: Visit, bytes: u64) -> Task<Option<FoundObject>> {
@@ -260,17 +314,14 @@ impl WalReader {
         &mut self,
         mut reads: FuturesUnordered<impl Future<Output = Option<FoundObject>>>,
     ) {
-        while let Some(read) = reads.next().await {
-            if let Some((source, contents)) = read {
-                self.absorb(source, contents);
-            }
-        }
-        while self.batches.contains_key(&self.end) {
-            self.end = self.end + 1;
+        while let Some(found) = reads.next().await {
+            self.absorb(found);
         }
     }
 
-    fn absorb(&mut self, source: ObjectSource, contents: Option<Contents>) {
+    fn absorb(&mut self, found: Option<FoundObject>) {
+        let Some((source, contents)) = found else { return };
+        self.stragglers.remove(&source.slot);
         self.occupied.insert(source.slot);
         if source.bytes > 0 {
             self.last_written = self.last_written.max(Some(source.slot));
@@ -300,6 +351,9 @@ impl WalReader {
                     }
                 }
             }
+        }
+        while self.batches.contains_key(&self.end) {
+            self.end = self.end + 1;
         }
     }
 }

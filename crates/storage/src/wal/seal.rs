@@ -6,10 +6,10 @@
 //! to read that bucket, and not for another. Both ends lie past all that was acknowledged, but only the
 //! one that is committed may be shown.
 //!
-//! Damage must never pass for the end of the log. A run of lost objects is noticed if it begins before
-//! the durable prefix of the writer's last heartbeat, or if an object survives within [`READ_AHEAD`]
-//! slots of its start. A listing finds survivors at any distance, but is used only if it comes in time.
-//! What it would have found later is left to the [audit](super::audit()).
+//! Damage must never pass for the end of the log. The writer stays within [reach](WalKeys::reach) of a
+//! durable prefix that it has reported, and every slot up to there is read. So a run of lost objects is
+//! noticed if it begins before that prefix, or if any object survives it. In case the report is lost
+//! too, a listing looks further. If that is slow, it is left to the [audit](super::audit()).
 
 use std::ops::Range;
 use std::time::Duration;
@@ -25,14 +25,14 @@ use super::audit::last_written;
 use super::budget::RecoveryBudget;
 use super::reader::{PARALLEL_READS, WalReader};
 use super::visit::Visit;
-use crate::StorePriority;
 use crate::keys::WalKeys;
+use crate::{StorePriority, timing};
 
 /// How many slots past the end of the log are always looked at, however small its window is.
 const READ_AHEAD: u64 = 32;
 /// The listing is given the age of the writer's last heartbeat, divided by this. In an ordinary
-/// failover that is less than the fences take. After an outage the heartbeat proves little and the
-/// listing matters, and the wait adds little to the time that has passed already.
+/// failover that is less than the fences take. After an outage the database may have lost heartbeats,
+/// and the wait adds little to the time that has passed already.
 const LISTING_PATIENCE_DIVISOR: u32 = 16;
 
 /// What the database knows of a sealed node's log.
@@ -41,9 +41,10 @@ pub struct SealedLog {
     pub log: WalKeys,
     /// Every batch before this one is in a committed checkpoint.
     pub trim: BatchNo,
-    /// The durable prefix in the writer's last heartbeat. The log cannot end before it.
+    /// The durable prefix in the writer's last heartbeat or progress report. The log cannot end
+    /// before it.
     pub reported: BatchNo,
-    /// The age of that heartbeat.
+    /// The age of the writer's last heartbeat.
     pub report_age: Duration,
 }
 
@@ -84,7 +85,7 @@ impl WalRecovery {
         Self {
             sealed,
             unvisited: sealed.trim,
-            horizon: reader.end() + READ_AHEAD,
+            horizon: reader.end() + sealed.log.reach(),
             reader,
             rechecked: None,
             listing: SurvivorListing::NotBegun,
@@ -134,6 +135,7 @@ impl WalRecovery {
             || self.reader.fetch_known().await
             || self.read_ahead().await
             || self.fence().await
+            || self.reader.wait_for_straggler().await
             || self.recheck().await
             || self.consult_listing().await
     }
@@ -175,7 +177,7 @@ impl WalRecovery {
     async fn read_ahead(&mut self) -> bool {
         self.horizon = self.reading_goal();
         let slots = next_round(&mut self.unvisited, self.horizon, Visit::Read);
-        self.reader.visit(slots).await
+        self.reader.visit_most(slots).await
     }
 
     /// Takes every slot that the writer could still use, if the log ends where it seems to.
@@ -226,7 +228,8 @@ impl WalRecovery {
         let last_slot =
             async move { last_written(&buckets, StorePriority::Recovery, log, from).await };
         let host = self.reader.buckets().host();
-        let deadline = host.now() + self.sealed.report_age / LISTING_PATIENCE_DIVISOR;
+        let patience = self.sealed.report_age / LISTING_PATIENCE_DIVISOR;
+        let deadline = host.now() + patience.min(timing::LONGEST_WAL_LISTING_WAIT);
         SurvivorListing::Running { last_slot: host.spawn(ThreadPool::Compute, last_slot), deadline }
     }
 

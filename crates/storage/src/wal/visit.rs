@@ -4,6 +4,7 @@
 //! hold. To show that a slot holds nothing that counts takes a majority of intact buckets.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::BatchNo;
@@ -69,15 +70,14 @@ pub(super) async fn visit_slot(
             None => BucketAnswer::Free,
         }
     };
-    let mut pending = FuturesUnordered::from_iter(buckets.remaining().cloned().map(visit_bucket));
+    // A lost bucket is asked too, for the objects that it has taken since it was emptied.
+    let mut pending = FuturesUnordered::from_iter(buckets.all().cloned().map(visit_bucket));
     let mut tally = AnswerTally::default();
     while tally.object.is_none() && !pending.is_empty() {
-        let is_worth_waiting =
-            tally.damaged.is_some() || matches!(visit, Visit::Search | Visit::Fetch);
         let answer = if tally.intact < buckets.majority() {
             pending.next().await
-        } else if is_worth_waiting {
-            buckets.host().timeout(timing::LAST_LOG_BUCKET_WAIT, pending.next()).await.flatten()
+        } else if let Some(wait) = tally.wait_for_last_bucket(visit) {
+            buckets.host().timeout(wait, pending.next()).await.flatten()
         } else {
             None
         };
@@ -119,6 +119,20 @@ struct AnswerTally {
 }
 
 impl AnswerTally {
+    /// How long to wait for a copy that only the last bucket may have, if at all.
+    ///
+    /// Fences fix the end of the log. An acknowledged object is in two buckets, but one of them may have
+    /// lost it and taken the fence, so the last bucket is heard unless it seems to be down.
+    fn wait_for_last_bucket(&self, visit: Visit) -> Option<Duration> {
+        match visit {
+            Visit::Read | Visit::Fence if !self.closed.is_empty() => {
+                Some(timing::LOG_BUCKET_DOWN_AFTER)
+            }
+            Visit::Read | Visit::Fence if self.damaged.is_none() => None,
+            _ => Some(timing::LAST_LOG_BUCKET_WAIT),
+        }
+    }
+
     fn add(&mut self, answer: BucketAnswer) {
         match answer {
             BucketAnswer::Object(found) => return self.object = Some(found),

@@ -1,6 +1,6 @@
 //! Real nodes lose their database, and then some of them die.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -109,9 +109,12 @@ async fn one_node_recovers_every_log_of_an_outage_within_its_memory() -> Result<
     cluster.kill_together(&Vec::from_iter(0..NODES)).await?;
     cluster.sql().restart().await?;
     cluster.restart(0).await?;
+    let restarted = Instant::now();
     assert_eq!(Streams::at(&cluster, 0, 100).ask_all(Method::HEAD, "").await?, ends);
+    let outage = restarted.elapsed();
+    ensure!(outage < Duration::from_secs(10), "the streams were away for {outage:?}");
     let peak = peak_resident_bytes(cluster.state().nodes[0].pid)?;
-    println!("{} MiB of log was recovered in {} MiB", log_bytes >> 20, peak >> 20);
+    println!("{} MiB of log was recovered in {} MiB and {outage:?}", log_bytes >> 20, peak >> 20);
     ensure!(peak < MEMORY_BYTES, "the node took {} MiB", peak >> 20);
     cluster.stop().await
 }

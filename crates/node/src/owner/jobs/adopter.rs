@@ -19,6 +19,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use super::deferred_replay::replay_deferred;
+use super::refusal::ShardRefuser;
 use crate::context::NodeContext;
 use crate::owner::serve::StreamServer;
 use crate::owner::shards::{Committer, Markers, OwnedShard, OwnedShards, ShardSet};
@@ -33,6 +34,7 @@ pub(crate) struct Adopter {
     shards: Arc<OwnedShards>,
     server: Arc<StreamServer>,
     markers: Arc<Markers>,
+    refuser: Arc<ShardRefuser>,
     ready_for: Mutex<Vec<NameHash>>,
     /// Each expected shard's requests a second at its previous owner. Measured afresh, the requests
     /// that piled up during the handoff would make it look hot, and get shards moved in the middle
@@ -47,6 +49,7 @@ impl Adopter {
         shards: &Arc<OwnedShards>,
         server: &Arc<StreamServer>,
         markers: &Arc<Markers>,
+        refuser: &Arc<ShardRefuser>,
     ) -> Arc<Self> {
         Arc::new(Self {
             context: context.clone(),
@@ -54,6 +57,7 @@ impl Adopter {
             shards: shards.clone(),
             server: server.clone(),
             markers: markers.clone(),
+            refuser: refuser.clone(),
             ready_for: Mutex::default(),
             previous_loads: Mutex::default(),
         })
@@ -146,9 +150,12 @@ impl Adopter {
     }
 
     /// Adopts shards that the map `assigned_by` gives to this epoch. Returns them, whether they are
-    /// now owned or must be tried again.
+    /// now owned, have been refused, or must be tried again.
     async fn adopt(&self, shards: Vec<Shard>, assigned_by: Arc<ClusterMap>) -> Vec<Shard> {
         let Self { context, committer, server, .. } = self;
+        if self.refuser.refuse_if_wal_is_lost(&shards).await {
+            return shards;
+        }
         let inherited = shards.iter().filter(|shard| shard.inherited);
         let jobs = inherited.map(|shard| Job::Adoption(shard.id())).collect();
         let declared = context.quarantine.declare(jobs);
@@ -194,7 +201,8 @@ impl Adopter {
             self.markers.save(&snapshot).await;
             context.claims.is_still_held(&snapshot).await
         };
-        let (is_claim_current, ()) = join(marker, filters).await;
+        let marker = self.refuser.refuse_if_hung(&shards, marker);
+        let (Some(is_claim_current), ()) = join(marker, filters).await else { return shards };
         // The marker covers the current map, which must descend from the one that assigned the
         // shards. If the map has jumped too far ahead to tell, the adoption is tried again.
         let fingerprint = context.map().fingerprint_at(assigned_by.position);

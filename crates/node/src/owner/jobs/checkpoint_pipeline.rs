@@ -14,8 +14,8 @@ use futures::stream::FuturesOrdered;
 use super::checkpointer::{Checkpointer, InstalledCheckpoint, WrittenCheckpoint};
 use crate::context::NodeContext;
 
-/// The most checkpoints that wait for a commit, as they do while the database is down. Each adds a
-/// run to every shard, which nothing compacts.
+/// How many checkpoints may wait for a commit, as they do while the database is down, before appends
+/// are held back. Each adds a run to every shard, which nothing compacts.
 const MAX_UNCOMMITTED: usize = 64;
 
 pub(super) struct CheckpointPipeline {
@@ -48,17 +48,20 @@ impl CheckpointPipeline {
     /// Whether to start a checkpoint. One joins others only if it is of the largest size: smaller
     /// ones would mean more runs, and fewer streams large enough for objects of their own.
     fn is_due(&self) -> bool {
-        if self.uncommitted_bytes.len() >= MAX_UNCOMMITTED
-            || self.uncommitted_bytes.iter().sum::<usize>()
-                >= self.context.config.uncommitted_bytes()
-        {
-            return false;
-        }
         if self.writes.is_empty() {
-            return self.checkpointer.is_due(self.interval);
+            let interval = if self.is_over_limit() { Duration::MAX } else { self.interval };
+            return self.checkpointer.is_due(interval);
         }
         self.writes.len() < self.context.config.parallel_checkpoints()
             && self.checkpointer.has_largest_input()
+    }
+
+    /// Whether so much awaits a commit that the WAL must fill up. Checkpoints are still made of every
+    /// large backlog, so that a recovery has little to replay, but they keep their room in the WAL.
+    fn is_over_limit(&self) -> bool {
+        self.uncommitted_bytes.len() >= MAX_UNCOMMITTED
+            || self.uncommitted_bytes.iter().sum::<usize>()
+                >= self.context.config.uncommitted_bytes()
     }
 
     /// Starts the checkpoints that are due.
@@ -66,8 +69,13 @@ impl CheckpointPipeline {
         while self.is_due() {
             let checkpointer = self.checkpointer.clone();
             let input = checkpointer.next_input();
+            let keeps_room = self.is_over_limit();
             self.uncommitted_bytes.push_back(input.bytes);
-            let write = async move { checkpointer.write(input).await };
+            let write = async move {
+                let mut written = checkpointer.write(input).await;
+                written.keeps_room = keeps_room;
+                written
+            };
             self.writes.push_back(self.context.host.spawn(ThreadPool::Compute, write));
             self.interval = self.checkpointer.random_interval();
         }

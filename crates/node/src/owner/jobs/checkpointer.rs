@@ -17,12 +17,14 @@ use freshet_meta::{Commit, TableRow};
 use freshet_storage::ObjectIdLease;
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{Run, WrittenTable};
+use freshet_storage::wal::UncommittedCheckpoint;
+use parking_lot::Mutex;
 
 use super::gc::GarbageCollector;
 use crate::context::NodeContext;
 use crate::owner::serve::StreamServer;
 use crate::owner::shards::{Committer, OwnedShards, ShardSet};
-use crate::owner::wal::{CheckpointInput, WalBuffer};
+use crate::owner::wal::{CheckpointInput, WalBuffer, WalRoom};
 
 pub(crate) struct Checkpointer {
     context: Arc<NodeContext>,
@@ -31,12 +33,16 @@ pub(crate) struct Checkpointer {
     shards: Arc<OwnedShards>,
     server: Arc<StreamServer>,
     gc: Arc<GarbageCollector>,
+    /// The installed checkpoints that are not known to be committed, oldest first.
+    uncommitted: Mutex<Vec<UncommittedCheckpoint>>,
 }
 
 /// A checkpoint that is in the bucket, and has yet to be installed.
 pub(super) struct WrittenCheckpoint {
     input: CheckpointInput,
     tables: Vec<WrittenTable>,
+    /// Whether its batches count against the WAL's limit until its commit, to hold back appends.
+    pub keeps_room: bool,
     /// Keeps garbage collection away from its objects.
     lease: Arc<ObjectIdLease>,
 }
@@ -45,6 +51,7 @@ pub(super) struct WrittenCheckpoint {
 pub(super) struct InstalledCheckpoint {
     batches: Range<BatchNo>,
     rows: Vec<TableRow>,
+    kept_room: Option<WalRoom>,
     oldest_durable_at: Option<Instant>,
     lease: Arc<ObjectIdLease>,
 }
@@ -65,7 +72,17 @@ impl Checkpointer {
             shards: shards.clone(),
             server: server.clone(),
             gc: gc.clone(),
+            uncommitted: Mutex::default(),
         })
+    }
+
+    pub(super) fn uncommitted(&self) -> Vec<UncommittedCheckpoint> {
+        self.uncommitted.lock().clone()
+    }
+
+    /// The batch after the last one in those checkpoints.
+    pub(super) fn uncommitted_end(&self) -> Option<BatchNo> {
+        self.uncommitted.lock().last().map(|checkpoint| checkpoint.batches.end)
     }
 
     /// The configured interval with jitter, so that nodes which start together drift apart.
@@ -130,20 +147,24 @@ impl Checkpointer {
         let written = checkpoint.write(&context.bucket, &lease, &input.batches);
         let written = context.bucket_check.check_during(written).await;
         let tables = written.expect("a shard is released only with all of its entries");
-        WrittenCheckpoint { input, tables, lease }
+        WrittenCheckpoint { input, tables, keeps_room: false, lease }
     }
 
     /// Adds a checkpoint's runs to the manifests in memory, and frees its batches. All earlier ones
     /// must have been installed.
     pub(super) fn install(
         &self,
-        WrittenCheckpoint { mut input, tables, lease }: WrittenCheckpoint,
+        WrittenCheckpoint { mut input, tables, keeps_room, lease }: WrittenCheckpoint,
     ) -> InstalledCheckpoint {
         let Self { context, wal, shards, server, .. } = self;
         let batches = shards.current().checkpointed..input.end;
         let covered_end = batches.start + input.batches.len() as u64;
         assert_eq!(covered_end, input.end, "checkpoints must leave out no batch");
         let rows = tables.iter().map(|it| it.table.row(it.table.hashes.start)).collect();
+        self.uncommitted.lock().push(UncommittedCheckpoint {
+            batches: batches.clone(),
+            tables: tables.iter().map(|written| written.table.clone()).collect(),
+        });
         tables.iter().for_each(|written| context.run_reader.admit(written));
         server.change_shards(|set| {
             set.checkpointed = input.end;
@@ -154,8 +175,11 @@ impl Checkpointer {
         });
         let oldest_durable_at = input.oldest_durable_at;
         server.streams.free_checkpointed(&mut input.keys, input.end);
-        wal.free_checkpointed(input);
-        InstalledCheckpoint { batches, rows, oldest_durable_at, lease }
+        let mut kept_room = Some(wal.free_checkpointed(input));
+        if let Some(room) = kept_room.take_if(|_| !keeps_room) {
+            wal.give_back(room);
+        }
+        InstalledCheckpoint { batches, rows, kept_room, oldest_durable_at, lease }
     }
 
     /// Commits `checkpoints` atomically with `command`. All earlier ones must have been committed.
@@ -170,11 +194,13 @@ impl Checkpointer {
         let oldest_durable_at = checkpoints.iter().find_map(|it| it.oldest_durable_at);
         let mut add = Vec::new();
         let mut leases = Vec::new();
-        for InstalledCheckpoint { batches, rows, lease, .. } in checkpoints {
+        let mut kept_rooms = Vec::new();
+        for InstalledCheckpoint { batches, rows, kept_room, lease, .. } in checkpoints {
             assert_eq!(batches.start, *guard.trim_point, "checkpoints must be committed in order");
             *guard.trim_point = batches.end;
             add.extend(rows);
             leases.push(lease);
+            kept_rooms.extend(kept_room);
         }
         let trim_point = *guard.trim_point;
         if matches!(command, Some(Command::Release { .. })) {
@@ -191,8 +217,10 @@ impl Checkpointer {
                 oldest_durable_at.map(|at| context.host.now() - at).unwrap_or_default();
         };
         self.shards.change(show_commit, |_| {});
+        self.uncommitted.lock().retain(|checkpoint| checkpoint.batches.end > trim_point);
         drop(guard);
         drop(leases);
+        kept_rooms.into_iter().for_each(|room| wal.give_back(room));
 
         context.host.note(Event::Checkpointed);
         self.gc.add_keys((old_trim_point.0..trim_point.0).map(|slot| wal.keys.slot(BatchNo(slot))));

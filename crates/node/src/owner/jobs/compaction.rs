@@ -10,7 +10,7 @@ use freshet_core::codec::Versioned;
 use freshet_core::stream::fork::ForkRefCheck;
 use freshet_core::{LogicalTime, StreamName};
 use freshet_host::{Event, ThreadPool};
-use freshet_meta::Commit;
+use freshet_meta::{Commit, Wanted};
 use freshet_storage::ReadError;
 use freshet_storage::lsm::compaction::{Compaction, CompactionOutput};
 use freshet_storage::lsm::{Run, Table};
@@ -84,6 +84,10 @@ impl CompactionJob<'_> {
         attempt.complete();
         let result = match (&damage, self.strategy) {
             (Some(error), _) => {
+                // This ends the epoch if the inputs are gone only because it has been sealed.
+                self.committer
+                    .checked_snapshot(Wanted::Objects(self.committer.epoch, Vec::new()))
+                    .await;
                 tracing::error!(%error, %shard, "compacting around damage; see `freshet cluster status`");
                 CompactionResult::Damaged { through }
             }

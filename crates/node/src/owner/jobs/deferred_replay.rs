@@ -42,6 +42,7 @@ pub(super) async fn replay_deferred(
             // The end is known, so no listing need be waited for.
             report_age: Duration::ZERO,
         },
+        reused: Vec::new(),
         buckets: context.log_stores.buckets(&wal.log_buckets),
         lease: lease.clone(),
         may_end_at: map.jobs().accepted_end(job),

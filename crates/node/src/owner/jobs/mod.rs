@@ -3,7 +3,7 @@
 //! The [`Checkpointer`] flushes the WAL into runs, the [`Compactor`] compacts those runs, and the
 //! [`GarbageCollector`] deletes the objects that either has made obsolete. Shards arrive through
 //! the [`Adopter`], and split or leave through [`Handoff`]. The [`Purger`] hurries the first three
-//! when an operator asks.
+//! when an operator asks. The [`ProgressReporter`] tells the bucket what the database cannot be told.
 
 mod adopter;
 mod checkpoint_loop;
@@ -15,7 +15,9 @@ mod deferred_replay;
 mod gc;
 mod handoff;
 mod new_owner_wait;
+mod progress_reporter;
 mod purger;
+mod refusal;
 mod stagger;
 
 pub(super) use adopter::Adopter;
@@ -24,4 +26,6 @@ pub(super) use checkpointer::Checkpointer;
 pub(super) use compactor::Compactor;
 pub(super) use gc::GarbageCollector;
 pub(super) use handoff::Handoff;
+pub(super) use progress_reporter::ProgressReporter;
 pub(super) use purger::Purger;
+pub(super) use refusal::ShardRefuser;

@@ -6,6 +6,7 @@ use freshet_core::NameHash;
 use freshet_core::cluster::{Command, ShardLoad};
 use freshet_core::stream::Refusal;
 use freshet_host::{Event, watch};
+use freshet_meta::Wanted;
 use freshet_storage::ReadError;
 use parking_lot::Mutex;
 
@@ -119,10 +120,17 @@ impl OwnedShards {
             return tracker.note_failed_read(shard, owned.epoch, now);
         }
         tracker.record(shard, owned.epoch, None, now);
-        tracing::error!(%error, %shard, "a read has met damage; see `freshet cluster status`");
-        let damage = Some(error.to_string());
-        let report = Command::ReportDamage { node: self.committer.epoch, shard, damage };
+        let node = self.committer.epoch;
+        let error = error.to_string();
         let context = self.context.clone();
-        self.context.host.detach(async move { context.metadata.propose_and_wait(&report).await });
+        self.context.host.detach(async move {
+            // A node that has been sealed unawares finds its runs deleted by their new owners.
+            let snapshot = context.metadata.snapshot(&Wanted::Objects(node, Vec::new())).await;
+            if snapshot.epoch(node).is_some_and(|row| !row.is_sealed()) {
+                tracing::error!(%error, %shard, "a read has met damage; see `freshet cluster status`");
+                let report = Command::ReportDamage { node, shard, damage: Some(error) };
+                context.metadata.propose_and_wait(&report).await;
+            }
+        });
     }
 }

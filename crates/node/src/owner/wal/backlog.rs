@@ -60,6 +60,19 @@ pub(crate) struct CheckpointInput {
     memory: Vec<MemoryPermit>,
 }
 
+/// The part of the WAL's limit that some batches took, which may outlast the batches.
+#[must_use]
+pub(crate) struct WalRoom {
+    pub(super) bytes: usize,
+    _memory: Vec<MemoryPermit>,
+}
+
+impl CheckpointInput {
+    pub(super) fn into_room(self) -> WalRoom {
+        WalRoom { bytes: self.bytes, _memory: self.memory }
+    }
+}
+
 impl CheckpointBacklog {
     pub fn push(&mut self, batch: WalBatch, durable_at: Instant) {
         assert_eq!(batch.number, self.end, "batches must become durable in order");

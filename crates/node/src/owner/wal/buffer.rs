@@ -17,7 +17,7 @@ use freshet_storage::wal::WalBuckets;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use super::backlog::{CheckpointBacklog, CheckpointInput, DurableBatches};
+use super::backlog::{CheckpointBacklog, CheckpointInput, DurableBatches, WalRoom};
 use super::batch::{TenantCharge, WalBatch};
 use super::clock::WalClock;
 use crate::context::NodeContext;
@@ -47,6 +47,9 @@ const DOMINANT_TENANT_COST_LIMIT: usize = 1 << 20;
 const DOMINANCE_FACTOR: usize = 3;
 /// The size from which an append is a considerable part of that limit by itself.
 const LARGE_APPEND_BYTES: usize = DOMINANT_TENANT_COST_LIMIT / 16;
+/// The turns that the writer must have had with an overdue batch before that counts as stuck. A retry
+/// takes it one.
+const TURNS_BEFORE_STUCK: usize = 5;
 /// What a create costs besides its records, in bytes. Its entry is small, but the new stream's head
 /// takes memory from other streams, and CPU time in the checkpoint.
 pub(crate) const CREATE_COST: usize = 3 << 10;
@@ -65,8 +68,16 @@ pub(crate) struct WalBuffer {
     pub(super) batch_begun: Notify,
     /// The durable prefix: the number of the first batch that is not durable.
     durable: AtomicU64,
-    /// When that batch was cut, if it has been.
+    /// The highest durable prefix that a recovery would learn from a heartbeat or a progress report.
+    witnessed: AtomicU64,
+    /// Notified when that rises.
+    pub(super) witness_advanced: Notify,
+    /// Notified when the writer is [short of a witness](Self::until_short_of_witness).
+    witness_wanted: Notify,
+    /// When the first batch that is not durable was cut, if it has been.
     pub(super) oldest_in_flight_cut_at: Mutex<Option<Instant>>,
+    /// How often the writer has woken to find that batch overdue, and no answer from the store.
+    pub(super) turns_in_vain: AtomicUsize,
     /// The writer's schedule, while it is busy enough to cut a batch whenever one is due.
     pub(super) steady_schedule: Mutex<Option<CutSchedule>>,
     /// Whether the writer is sending the answers and updates of batches that have become durable.
@@ -117,7 +128,11 @@ impl WalBuffer {
             costs: MemoryPool::new(hard_limit),
             batch_begun: Notify::new(),
             durable: AtomicU64::new(0),
+            witnessed: AtomicU64::new(0),
+            witness_advanced: Notify::new(),
+            witness_wanted: Notify::new(),
             oldest_in_flight_cut_at: Mutex::default(),
+            turns_in_vain: AtomicUsize::new(0),
             steady_schedule: Mutex::default(),
             is_acknowledging: watch::Sender::default(),
             backlog: watch::Sender::default(),
@@ -144,6 +159,28 @@ impl WalBuffer {
         BatchNo(self.durable.load(Ordering::Acquire))
     }
 
+    /// Records that a recovery would learn of this durable prefix from outside the WAL.
+    pub fn note_witnessed(&self, durable: BatchNo) {
+        self.witnessed.fetch_max(durable.0, Ordering::Relaxed);
+        self.witness_advanced.notify_one();
+    }
+
+    /// The first slot that a recovery might not look at, and that the writer must therefore not start.
+    pub(super) fn reach_end(&self) -> BatchNo {
+        BatchNo(self.witnessed.load(Ordering::Relaxed)) + self.keys.reach()
+    }
+
+    fn is_short_of_witness(&self) -> bool {
+        self.durable() + u64::from(self.keys.window) > self.reach_end()
+    }
+
+    /// Waits until the writer cannot use its whole window without a newer witness.
+    pub async fn until_short_of_witness(&self) {
+        while !self.is_short_of_witness() {
+            self.witness_wanted.notified().await;
+        }
+    }
+
     /// When the next batches will be cut. `None` if that depends on when the next entry arrives.
     pub fn steady_schedule(&self) -> Option<CutSchedule> {
         let mut schedule = (*self.steady_schedule.lock())?;
@@ -167,12 +204,17 @@ impl WalBuffer {
         self.oldest_in_flight_cut_at.lock().map_or(Duration::ZERO, |cut| self.host.now() - cut)
     }
 
+    /// Whether the writer has had enough CPU time to show that its lag is the store's doing.
+    pub fn has_waited_in_vain(&self) -> bool {
+        self.turns_in_vain.load(Ordering::Relaxed) >= TURNS_BEFORE_STUCK
+    }
+
     /// How long the oldest durable batch has been waiting for a checkpoint to take it.
     pub fn checkpoint_lag(&self) -> Duration {
         self.backlog().map_or(Duration::ZERO, |(since, _)| self.host.now() - since)
     }
 
-    /// The bytes of the entries in batches that have been cut, and that no checkpoint holds.
+    /// The bytes of the entries in batches that have been cut, and whose room no checkpoint has given back.
     pub fn uncheckpointed_bytes(&self) -> usize {
         self.uncheckpointed_bytes.load(Ordering::Relaxed)
     }
@@ -222,6 +264,9 @@ impl WalBuffer {
     pub(super) fn set_durable(&self, durable: BatchNo) {
         let before = self.durable.swap(durable.0, Ordering::Release);
         assert!(before <= durable.0, "the durable prefix went back from {before} to {durable}");
+        if self.is_short_of_witness() {
+            self.witness_wanted.notify_one();
+        }
     }
 
     /// Queues the next batch for a checkpoint. It must be durable, and its answers sent.
@@ -276,11 +321,16 @@ impl WalBuffer {
         input
     }
 
-    /// Frees the batches of a checkpoint that has been installed.
-    pub fn free_checkpointed(&self, input: CheckpointInput) {
+    /// Frees the batches of a checkpoint that has been installed. They count against the WAL's limit
+    /// until their room is [given back](Self::give_back).
+    pub fn free_checkpointed(&self, input: CheckpointInput) -> WalRoom {
         self.unsent.lock().clock.forget_before(input.end);
         self.backlog.send_modify(|it| drop(it.uncheckpointed.drain(..input.batches.len())));
-        self.uncheckpointed_bytes.fetch_sub(input.bytes, Ordering::Relaxed);
+        input.into_room()
+    }
+
+    pub fn give_back(&self, room: WalRoom) {
+        self.uncheckpointed_bytes.fetch_sub(room.bytes, Ordering::Relaxed);
     }
 }
 

@@ -12,6 +12,6 @@ mod clock;
 mod lag_limit;
 mod writer;
 
-pub(super) use backlog::{CheckpointInput, DurableBatches};
+pub(super) use backlog::{CheckpointInput, DurableBatches, WalRoom};
 pub(super) use buffer::{CREATE_COST, OpenBatch, WalBuffer};
 pub(super) use writer::run_writer;

@@ -3,9 +3,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_core::stream::Entry;
+use freshet_core::timing::WAL_STUCK_TIMEOUT;
 use freshet_host::{Event, Instant};
 use freshet_storage::LogCapacity;
 use freshet_storage::timing::slow_transfer;
@@ -85,6 +87,8 @@ struct WriterConditions {
     hedge_after: Duration,
     /// A batch is not durable although no PUT is in flight, as happens after a torn upload.
     is_stranded: bool,
+    /// The next slot is too far beyond the last heartbeat or progress report for a recovery to find.
+    is_out_of_reach: bool,
 }
 
 impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
@@ -122,7 +126,10 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
                         Some(Landing::Landed) => self.advance_durable_prefix(&object),
                     }
                 }
-                Some(()) = timer => {}
+                Some(()) = timer => if self.wal.lag() > WAL_STUCK_TIMEOUT / 2 {
+                    self.wal.turns_in_vain.fetch_add(1, Relaxed);
+                },
+                () = self.wal.witness_advanced.notified(), if conditions.is_out_of_reach => {}
                 () = self.wal.batch_begun.notified() => {
                     // The batch is due already, so the writer has been idle.
                     if host.now() > self.schedule.next_cut {
@@ -151,15 +158,25 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let queueing = capacity.queueing_delay.unwrap_or_default().max(min_queueing);
         let hedge_after = scale_to_store(WAL_HEDGE_AFTER, &capacity) + transfer + queueing * 2;
         let is_stranded = has_no_puts && !self.window.is_empty();
-        WriterConditions { now, capacity, lag, has_backpressure, hedge_after, is_stranded }
+        let next_slot = self.window.durable() + self.in_flight.len() as u64;
+        let is_out_of_reach = next_slot >= self.wal.reach_end();
+        WriterConditions {
+            now,
+            capacity,
+            lag,
+            has_backpressure,
+            hedge_after,
+            is_stranded,
+            is_out_of_reach,
+        }
     }
 
     /// When to cut the next batch, be it for new entries or as a hedge. `None` if there is no need,
-    /// or no room in the window.
+    /// or the next slot may not be started yet.
     fn cut_due_at(&self, conditions: &WriterConditions) -> Option<Instant> {
         let is_awaited = self.in_flight.iter().any(|(_, batch)| !batch.is_empty());
         let due = match self.in_flight.back() {
-            _ if !self.window.has_room() => return None,
+            _ if !self.window.has_room() || conditions.is_out_of_reach => return None,
             _ if self.wal.has_full_batch() => conditions.now,
             _ if conditions.is_stranded || self.wal.has_work() => self.schedule.next_cut,
             Some((cut, _)) if is_awaited => {
@@ -230,6 +247,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         while let Some((cut_at, mut batch)) =
             self.in_flight.pop_front_if(|(_, it)| it.number < durable)
         {
+            self.wal.turns_in_vain.store(0, Relaxed);
             self.lag_limit.note_durable(host.now(), cut_at, batch.entry_bytes);
             if batch.number < object.slot {
                 host.note(Event::BatchCarried);

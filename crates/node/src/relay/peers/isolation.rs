@@ -38,8 +38,10 @@ impl IsolationDetector {
     pub fn update(&self, map: &ClusterMap) -> bool {
         let Self { context, peers, .. } = self;
         let own_epoch = peers.own_epoch();
+        // The link to itself ends with the node's epoch, which its map may never get to show.
         let serves_own_shards = || {
             map.shards_of(own_epoch).next().is_some()
+                && peers.link(own_epoch).is_some()
                 && context.bucket.stalled() < STORE_STALL_TIMEOUT
         };
         // A node that still reaches some peer may hear from it that the others have sealed it.

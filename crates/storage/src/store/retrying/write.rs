@@ -1,9 +1,11 @@
-//! PUTs and DELETEs. All but the health probe are retried until they succeed.
+//! PUTs and DELETEs. All but the health probes are retried until they succeed.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::{NodeEpoch, ObjectId};
+use freshet_host::ThreadPool;
+use tokio::sync::oneshot;
 
 use super::congestion::StoreRequest;
 use super::{RetryingStore, StorePriority};
@@ -108,6 +110,21 @@ impl RetryingStore {
             }
         }
         false
+    }
+
+    /// Uploads about as much as a busy WAL has in one object, once, for the caller to time. The object
+    /// is deleted again, even if the caller gives up.
+    pub async fn probe_bandwidth(&self) -> bool {
+        const BYTES: usize = 1 << 20;
+        let this = self.clone();
+        let (tell, is_stored) = oneshot::channel();
+        self.host.detach_on(ThreadPool::Store, async move {
+            let key = keys::large_probe(this.host.random());
+            let put = this.store.put(&key, vec![vec![0; BYTES].into()], Put::Overwrite);
+            _ = tell.send(this.host.timeout(timing::PROBE_TIMEOUT, put).await == Some(Ok(())));
+            this.host.timeout(timing::RARE_REQUEST_LINGER, this.delete(&[key])).await;
+        });
+        is_stored.await == Ok(true)
     }
 }
 

@@ -1,0 +1,136 @@
+//! Refusing shards that this epoch has been assigned and cannot serve, so that another node gets them.
+//!
+//! A shard that was never opened has no entries here, so it is released without a checkpoint. The
+//! epoch's heartbeats then ask for no more shards, until the cause is gone.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use freshet_core::cluster::{Command, NewOwner, Shard};
+use freshet_core::codec::Versioned;
+use freshet_core::timing::late_after;
+use freshet_meta::Commit;
+use freshet_storage::keys;
+use tokio::sync::Notify;
+
+use super::handoff::Handoff;
+use crate::context::NodeContext;
+use crate::new_owners;
+use crate::owner::serve::StreamServer;
+use crate::owner::shards::Committer;
+use crate::owner::wal::WalBuffer;
+use crate::timing::owner::ADOPTION_MARKER_PATIENCE;
+
+pub(crate) struct ShardRefuser {
+    context: Arc<NodeContext>,
+    wal: Arc<WalBuffer>,
+    committer: Arc<Committer>,
+    server: Arc<StreamServer>,
+    handoff: Arc<Handoff>,
+    /// How many adoptions are waiting for a marker whose upload keeps failing.
+    hung_markers: AtomicU32,
+    /// How many adoptions in a row have been given up for that. Each doubles the patience, or shards
+    /// would go round for ever on a store that is slow for every node.
+    given_up: AtomicU32,
+    wal_lost: Notify,
+}
+
+impl ShardRefuser {
+    pub fn new(
+        context: &Arc<NodeContext>,
+        wal: &Arc<WalBuffer>,
+        committer: &Arc<Committer>,
+        server: &Arc<StreamServer>,
+        handoff: &Arc<Handoff>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            context: context.clone(),
+            wal: wal.clone(),
+            committer: committer.clone(),
+            server: server.clone(),
+            handoff: handoff.clone(),
+            hung_markers: AtomicU32::new(0),
+            given_up: AtomicU32::new(0),
+            wal_lost: Notify::new(),
+        })
+    }
+
+    /// Whether the epoch should be given no shards.
+    pub fn is_refusing(&self) -> bool {
+        self.hung_markers.load(Relaxed) > 0 || self.wal.buckets.has_lost_majority()
+    }
+
+    /// Releases the shards if too many of the WAL's log buckets have been emptied, which a node that
+    /// writes nothing does not notice. Returns whether it did.
+    pub(super) async fn refuse_if_wal_is_lost(&self, shards: &[Shard]) -> bool {
+        if self.wal.buckets.is_majority_intact().await {
+            return false;
+        }
+        self.wal_lost.notify_one();
+        self.release(shards, Vec::new()).await;
+        true
+    }
+
+    /// Returns, and so ends the epoch, once its WAL is known to be lost and its shards have left. The
+    /// next epoch has new cookies. An epoch that ended with shards would have them stopped.
+    pub async fn until_retired(self: Arc<Self>) {
+        let NodeContext { host, map_watcher, .. } = &*self.context;
+        let node = self.committer.epoch;
+        self.wal_lost.notified().await;
+        tracing::warn!("this node's log buckets have been emptied; giving up its shards");
+        self.handoff.drain();
+        // An assignment that was decided on an older heartbeat may still be on its way.
+        host.sleep(late_after(self.context.map().members.len())).await;
+        map_watcher.wait_for(|map| map.shards_of(node).next().is_none()).await;
+    }
+
+    /// Waits for the `marker` of an adoption. Returns `None` if its upload kept failing, so that the
+    /// shards have meanwhile been released to other nodes.
+    pub(super) async fn refuse_if_hung<T>(
+        &self,
+        shards: &[Shard],
+        marker: impl Future<Output = T>,
+    ) -> Option<T> {
+        let NodeContext { host, bucket, .. } = &*self.context;
+        let mut marker = pin!(marker);
+        let patience = ADOPTION_MARKER_PATIENCE.doubled(self.given_up.load(Relaxed));
+        loop {
+            if let Some(saved) = host.timeout(patience, &mut marker).await {
+                self.given_up.store(0, Relaxed);
+                return Some(saved);
+            }
+            if let Some(reason) = bucket.longest_failing(keys::MARKERS)
+                && let Some(new_owners) = self.other_owners(shards).await
+            {
+                tracing::warn!(reason, "an adoption hangs; releasing its shards to other nodes");
+                self.given_up.fetch_add(1, Relaxed);
+                self.hung_markers.fetch_add(1, Relaxed);
+                self.release(shards, new_owners).await;
+                marker.await;
+                self.hung_markers.fetch_sub(1, Relaxed);
+                return None;
+            }
+        }
+    }
+
+    /// `None` if no other node is fit to take the shards.
+    async fn other_owners(&self, shards: &[Shard]) -> Option<Vec<NewOwner>> {
+        let heartbeats = self.context.metadata.read_heartbeats().await.ok()?;
+        let mut chosen = new_owners::choose(&self.context, self.committer.epoch, &heartbeats);
+        chosen.retain(|to| shards.iter().any(|shard| shard.id() == to.shard));
+        (!chosen.is_empty()).then_some(chosen)
+    }
+
+    async fn release(&self, shards: &[Shard], new_owners: Vec<NewOwner>) {
+        let ids = shards.iter().map(Shard::id).collect();
+        let command = Command::Release { node: self.committer.epoch, shards: ids, new_owners };
+        let commit = Commit { command: Some(command.to_bytes()), ..Commit::default() };
+        let position = self.committer.lock().await.commit(commit).await;
+        self.context.map_watcher.reach(position).await;
+        // This also dispatches the calls that wait for the shards, to be sent elsewhere.
+        self.server.change_shards(|set| {
+            set.arriving.retain(|manifest| shards.iter().all(|it| it.range != manifest.range));
+        });
+    }
+}

@@ -1,0 +1,114 @@
+//! Progress reports: what a WAL's writer puts into the main store while it cannot tell the database.
+//!
+//! A recovery needs a *witness* outside the WAL for how far the WAL went, or it would take lost objects
+//! for the end. Usually that is the writer's last heartbeat. A report stands in for it, and also for
+//! the commits that are waiting, so that the recovery need not replay their batches.
+//!
+//! Reports take turns in a few fixed keys, so that no listing is needed to find them. An upload can
+//! be torn, or land late on top of a newer one. So a writer relies only on what two reports say.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use freshet_core::cluster::Shard;
+use freshet_core::codec::Versioned;
+use freshet_core::{BatchNo, NodeEpoch};
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+
+use crate::lsm::Table;
+use crate::{Put, RetryingStore, StorePriority, frame, keys, timing};
+
+/// How many keys a node epoch's reports take turns in.
+pub const REPORT_KEYS: u64 = 4;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ProgressReport {
+    /// Counts the writer's reports.
+    pub serial: u64,
+    /// The writer's durable prefix.
+    pub durable: BatchNo,
+    /// Oldest first.
+    pub checkpoints: Vec<UncommittedCheckpoint>,
+}
+
+impl Versioned for ProgressReport {
+    const VERSION: u8 = 1;
+}
+
+/// A checkpoint that is in the bucket, and awaits its commit. Garbage collection spares its objects
+/// for as long as its writer's epoch is unfinished, since they are above that epoch's floor.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UncommittedCheckpoint {
+    pub batches: Range<BatchNo>,
+    pub tables: Vec<Table>,
+}
+
+impl ProgressReport {
+    pub async fn save(&self, bucket: &RetryingStore, node: NodeEpoch) {
+        let mut body = Vec::new();
+        frame::write(&mut body, |payload| payload.extend(self.to_bytes()));
+        let key = keys::progress_report(node, self.serial % REPORT_KEYS);
+        let bucket = bucket.with_priority(StorePriority::Recovery);
+        bucket.put(&key, &[body.into()], Put::Overwrite).await;
+    }
+
+    /// The latest sound report of `node`, or an empty one. One key that does not answer is left out.
+    pub async fn latest(bucket: &RetryingStore, node: NodeEpoch) -> Self {
+        let bucket = bucket.with_priority(StorePriority::Recovery);
+        let read = async |turn| {
+            let found =
+                bucket.try_get(&keys::progress_report(node, turn), 0, None).await.ok()??;
+            Self::from_bytes(&frame::read(&found)?).ok()
+        };
+        let mut reads = FuturesUnordered::from_iter((0..REPORT_KEYS).map(read));
+        let mut reports: Vec<_> = reads.by_ref().take(REPORT_KEYS as usize - 1).collect().await;
+        let last = bucket.host().timeout(timing::LAST_PROGRESS_REPORT_WAIT, reads.next()).await;
+        reports.extend(last.flatten());
+        reports.into_iter().flatten().max_by_key(|report| report.serial).unwrap_or_default()
+    }
+
+    /// Joins the checkpoints that a recovery can commit as they are: those that follow on from the
+    /// committed `trim` point, were written for the sealed node's `shards`, and are still in the bucket.
+    pub async fn reusable(
+        self,
+        bucket: &RetryingStore,
+        trim: BatchNo,
+        shards: &[Shard],
+    ) -> UncommittedCheckpoint {
+        let bucket = bucket.with_priority(StorePriority::Recovery);
+        let checkpoints =
+            Vec::from_iter(self.checkpoints.into_iter().filter(|it| it.batches.start >= trim));
+        let are_usable = join_all(checkpoints.iter().map(|it| it.is_usable(&bucket, shards))).await;
+        let mut joined = UncommittedCheckpoint { batches: trim..trim, tables: Vec::new() };
+        for (checkpoint, is_usable) in checkpoints.into_iter().zip(are_usable) {
+            if !is_usable || checkpoint.batches.start != joined.batches.end {
+                break;
+            }
+            joined.batches.end = checkpoint.batches.end;
+            joined.tables.extend(checkpoint.tables);
+        }
+        joined
+    }
+}
+
+impl UncommittedCheckpoint {
+    /// The shards differ only if the database has lost commands, such as a split.
+    async fn is_usable(&self, bucket: &RetryingStore, shards: &[Shard]) -> bool {
+        let has_shard = |table: &Table| {
+            shards.iter().any(|it| it.range == table.hashes && it.epoch == table.rank.epoch)
+        };
+        // The last byte of an object shows that it is neither lost nor cut short.
+        let is_present = async |tables: &[Table]| {
+            let last = &tables[tables.len() - 1];
+            let end = last.locate(last.index.range()).end;
+            let is_one_byte = |bytes: Bytes| (bytes.len() == 1).then_some(());
+            bucket.read(&last.object_key(), end - 1..end, is_one_byte).await.is_ok()
+        };
+        let objects = self.tables.chunk_by(|a, b| a.object == b.object);
+        self.tables.iter().all(has_shard)
+            && !join_all(objects.map(is_present)).await.contains(&false)
+    }
+}

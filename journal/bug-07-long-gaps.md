@@ -1,0 +1,23 @@
+# Bug 7: a long gap in a WAL passed for its end
+
+**How it showed.** The database was away, 40 WAL objects in a row were lost, and a listing took 4 s. The recovery committed, reads lacked
+95 acknowledged records, and their numbers were given out again. Putting the objects back no longer helped.
+
+**The cause.** Only the last heartbeat told a recovery how far to look, and without the database a writer went any distance beyond that.
+
+**The fix.** A writer starts no slot more than its window and 32 beyond a durable prefix that it has told a *witness*. That is an answered
+heartbeat, or else a progress report in `progress/`. A recovery reads both, and then every slot within that reach. It reads the witnesses
+again after its fences, because a writer that is still running may have gone on beyond a gap.
+
+Reports take turns in four keys, so that they are found without a listing, and no key gets more than one write a second as a rule. An upload
+can be torn or land late, so the writer relies only on what two reports say, and a recovery can do without one key.
+
+**The tests** are `a_long_gap_stops_the_shards_before_they_are_served_however_slow_listings_are` and
+`a_writer_goes_no_further_than_a_recovery_would_look`. The audit's two tests now delete the reports and lose 70 objects, since a gap of 40 no longer
+gets as far as the audit.
+
+**The cost.** A failover makes two more round trips to the store, with 8 GETs, and reads 32 more slots. While the database is silent, a writer
+makes four more PUTs a second, and its appends need the main store even if its WAL is in log buckets.
+
+**What is left.** The database does not flush heartbeats. If it loses the last ones as their writer dies, and a long gap covers all that is within
+reach of an older one, only the listing and the audit find it, as before.

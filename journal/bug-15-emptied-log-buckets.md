@@ -1,0 +1,17 @@
+# Bug 15: a standby acknowledged into log buckets that had been emptied
+
+**How it showed.** Long after its log bucket was emptied, a standby took shards, acknowledged for a second, and had them stopped. The
+`resume` then dropped those appends, although their objects were there.
+
+**The cause.** An idle node never looked for its cookies. And a recovery left out a bucket as soon as it found that bucket's cookie missing.
+
+**The fix.** An adoption first looks for the cookies. If too few are left, the node releases the shards unopened, hands off any others,
+and joins again with new cookies. It must not simply end its epoch, since the recovery would stop its shards.
+
+An idle *writer* can still acknowledge into an emptied bucket for a second. So a recovery now reads and fences emptied buckets too. What they
+lack proves nothing, but what they have is kept.
+
+**The tests** are `a_standby_whose_buckets_were_emptied_joins_again_before_it_takes_shards` and
+`a_resume_keeps_all_that_was_written_to_a_bucket_after_it_was_emptied`.
+
+**The cost.** With log buckets, an adoption takes one more round trip to them.
