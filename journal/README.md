@@ -168,6 +168,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 35: silent connections failed the probes, and kept new nodes out](bug-35-silent-connections.md)
 - [Bug 36: three ways past a revocation or a refusal](bug-36-past-a-revocation.md)
 - [Bug 58: a subscription on a standby that was cut off sent no wakes](bug-58-cut-off-dispatcher.md)
+- [Bug 21: a restored cluster accepted a later position of the original](bug-21-positions-after-a-restore.md)
+- [Bug 31: a forged feed position aborted a node](bug-31-forged-positions.md)
 
 ### Reads, tails and feeds; salvage and purges
 

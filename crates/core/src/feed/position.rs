@@ -200,10 +200,10 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::HashSeed;
     use crate::feed::FeedSigner;
+    use crate::{ClusterLife, HashSeed};
 
-    const SIGNER: FeedSigner = FeedSigner { seed: HashSeed(7), prefix: "orders/" };
+    const SIGNER: FeedSigner = FeedSigner { seed: HashSeed(7), life: None, prefix: "orders/" };
 
     fn segments(watermarks: &[(u64, u64)]) -> Vec<Segment> {
         let segment = |(index, &(epoch, time))| {
@@ -227,6 +227,16 @@ mod tests {
         assert_eq!(SIGNER.read_position(&text), Some(FeedPosition::start()));
         assert_eq!(FeedSigner { prefix: "orders", ..SIGNER }.read_position(&text), None);
         assert_eq!(FeedSigner { seed: HashSeed(8), ..SIGNER }.read_position(&text), None);
+    }
+
+    #[test]
+    fn a_position_is_read_only_in_its_own_life_and_the_seed_does_not_sign_one() {
+        let in_life = |number| FeedSigner { life: Some(ClusterLife::new(|| number)), ..SIGNER };
+        let start = FeedPosition::start();
+        let text = in_life(1).write_position(&start);
+        assert_eq!(in_life(1).read_position(&text), Some(start.clone()));
+        assert_eq!(in_life(2).read_position(&text), None);
+        assert_eq!(in_life(1).read_position(&SIGNER.write_position(&start)), None);
     }
 
     #[test]

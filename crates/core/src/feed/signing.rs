@@ -3,9 +3,9 @@
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use sha2::{Digest, Sha256};
 
-use super::FeedPosition;
-use crate::HashSeed;
+use super::{FeedPosition, GroupRecord};
 use crate::codec::Versioned;
+use crate::{ClusterLife, HashSeed};
 
 const SIGNATURE_BYTES: usize = 8;
 
@@ -14,18 +14,20 @@ const SIGNATURE_BYTES: usize = 8;
 #[derive(Clone, Copy)]
 pub struct FeedSigner<'a> {
     pub seed: HashSeed,
+    /// The secret that signs positions. `None` for a cluster from before there were any, whose clients
+    /// hold positions that are signed with the seed alone.
+    pub life: Option<ClusterLife>,
     pub prefix: &'a str,
 }
 
 impl FeedSigner<'_> {
-    pub fn sign(self, value: &impl Versioned) -> Vec<u8> {
-        let bytes = value.to_bytes();
-        [&bytes[..], &self.signature(&bytes)].concat()
+    /// Signs without the life, since a group's records are restored together with the streams.
+    pub fn write_record(self, record: &GroupRecord) -> Vec<u8> {
+        Self { life: None, ..self }.sign(record)
     }
 
-    pub fn verify<T: Versioned>(self, signed: &[u8]) -> Option<T> {
-        let (bytes, signature) = signed.split_last_chunk()?;
-        (self.signature(bytes) == *signature).then(|| T::from_bytes(bytes).ok())?
+    pub fn read_record(self, signed: &[u8]) -> Option<GroupRecord> {
+        Self { life: None, ..self }.verify(signed).filter(GroupRecord::is_valid)
     }
 
     pub fn write_position(self, position: &FeedPosition) -> String {
@@ -37,8 +39,20 @@ impl FeedSigner<'_> {
         self.verify(&signed).filter(FeedPosition::is_valid_from_client)
     }
 
+    fn sign(self, value: &impl Versioned) -> Vec<u8> {
+        let bytes = value.to_bytes();
+        [&bytes[..], &self.signature(&bytes)].concat()
+    }
+
+    fn verify<T: Versioned>(self, signed: &[u8]) -> Option<T> {
+        let (bytes, signature) = signed.split_last_chunk()?;
+        (self.signature(bytes) == *signature).then(|| T::from_bytes(bytes).ok())?
+    }
+
+    /// Only a quarter of the digest is shown, so it cannot be extended.
     fn signature(self, bytes: &[u8]) -> [u8; SIGNATURE_BYTES] {
-        let digest = Sha256::new()
+        let keyed = self.life.map_or_else(Sha256::new, |it| Sha256::new_with_prefix(it.to_bytes()));
+        let digest = keyed
             .chain_update(self.seed.0.to_le_bytes())
             .chain_update((self.prefix.len() as u64).to_le_bytes())
             .chain_update(self.prefix)

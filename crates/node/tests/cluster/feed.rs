@@ -17,6 +17,7 @@ use freshet_host::Event;
 use freshet_node::{Feed, Node};
 use futures::future::join_all;
 
+use crate::backups::Vault;
 use crate::rebuild::lose_and_rebuild;
 use crate::rig::{Rig, append, create, name, plan_shard, soon, stamped};
 
@@ -352,6 +353,25 @@ async fn a_position_or_a_group_of_another_prefix_is_refused() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_restored_cluster_refuses_the_originals_positions_and_keeps_its_groups() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    commit(node, "first", None).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    append(node, &name(0), 0, "not in the backup").await;
+    let later = catch_up(node, FeedStart::Start).await.position;
+
+    let (_restored_rig, restored) = vault.restore(&backup).await;
+    let query = FeedQuery { prefix: PREFIX.to_owned(), with_records: true };
+    let refused = restored.streams(Tenant::DEFAULT).feed(query, later.into()).await;
+    assert!(matches!(refused, Err(FeedError::BadPosition)));
+    let mut assignment = commit(&restored, "first", None).await;
+    assert_eq!(work(&restored, "first", &mut assignment).await, [(name(0), String::new())].into());
+}
+
 /// Appends records to the group's stream, as any client may that may commit.
 async fn append_to_group(node: &Node, records: &[Vec<u8>]) {
     let append = Append {
@@ -371,7 +391,8 @@ fn signed_commit(node: &Node, generation: u64, position: Option<FeedPosition>) -
         is_busy: false,
         is_leaving: false,
     };
-    FeedSigner { seed: node.seed(), prefix: PREFIX }.sign(&GroupRecord::Commit(commit))
+    FeedSigner { seed: node.seed(), life: None, prefix: PREFIX }
+        .write_record(&GroupRecord::Commit(commit))
 }
 
 #[tokio::test(start_paused = true)]

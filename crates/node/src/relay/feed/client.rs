@@ -6,7 +6,7 @@ use std::sync::Arc;
 use freshet_admission::{MemoryPermit, Priority, Tenant};
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::Command;
-use freshet_core::feed::StreamChange;
+use freshet_core::feed::{FeedSigner, StreamChange};
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_host::Instant;
 use parking_lot::Mutex;
@@ -50,6 +50,11 @@ impl FeedClient {
             waiters: Mutex::default(),
             next_tombstone_claim: Mutex::default(),
         })
+    }
+
+    pub(super) fn signer<'a>(&self, prefix: &'a str) -> FeedSigner<'a> {
+        let NodeContext { identity, claims, .. } = &*self.context;
+        FeedSigner { seed: identity.seed, life: claims.pairing().life, prefix }
     }
 
     /// Takes an owner's response to the poll with this serial. If the tenant has no memory for it, it is

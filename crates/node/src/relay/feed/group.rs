@@ -41,7 +41,7 @@ pub(crate) async fn commit(
     requester: Requester,
     request: &CommitRequest,
 ) -> Result<Assignment, FeedError> {
-    let signer = FeedSigner { seed: client.context.identity.seed, prefix: &request.prefix };
+    let signer = client.signer(&request.prefix);
     let stream = GroupStream { client, requester, request, signer };
     let record = GroupRecord::Commit(check(request, signer)?);
     let number = match stream.append(&record).await {
@@ -103,7 +103,7 @@ impl GroupStream<'_> {
     }
 
     fn bodies(&self, record: &GroupRecord) -> Result<Bodies, FeedError> {
-        Bodies::one(&self.signer.sign(record)).map_err(|_| FeedError::GroupFull)
+        Bodies::one(&self.signer.write_record(record)).map_err(|_| FeedError::GroupFull)
     }
 
     /// Creates the stream with its first snapshot, unless another worker has just done so.
@@ -182,7 +182,7 @@ impl GroupStream<'_> {
                 bytes += span.bytes();
                 for (body, number) in span.bodies.iter().zip(span.first.0..) {
                     self.take_turn(&mut records).await;
-                    match self.signer.verify(body).filter(GroupRecord::is_valid) {
+                    match self.signer.read_record(body) {
                         Some(GroupRecord::Commit(commit)) => {
                             commits.push((Seq(number), span.timestamp, commit));
                         }

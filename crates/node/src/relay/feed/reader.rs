@@ -8,9 +8,7 @@ use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, Tenant};
 use freshet_core::cluster::ClusterMap;
-use freshet_core::feed::{
-    FeedError, FeedPosition, FeedQuery, FeedSigner, FeedStart, Segment, StreamChange,
-};
+use freshet_core::feed::{FeedError, FeedPosition, FeedQuery, FeedStart, Segment, StreamChange};
 use freshet_core::stream::Refusal;
 use freshet_core::{HashRange, LogPosition, NodeEpoch, StreamEpoch};
 use freshet_host::Instant;
@@ -70,7 +68,7 @@ impl Feed {
         start: FeedStart,
     ) -> Result<Self, FeedError> {
         let host = client.context.host.clone();
-        let signer = FeedSigner { seed: client.context.identity.seed, prefix: &query.prefix };
+        let signer = client.signer(&query.prefix);
         let position = match &start {
             FeedStart::Start | FeedStart::Now => FeedPosition::start(),
             FeedStart::Position(text) => {
@@ -153,9 +151,7 @@ impl Feed {
 
     /// The position after all pages so far.
     pub fn position(&self) -> String {
-        let signer =
-            FeedSigner { seed: self.client.context.identity.seed, prefix: &self.query.prefix };
-        signer.write_position(&self.summary())
+        self.client.signer(&self.query.prefix).write_position(&self.summary())
     }
 
     /// Whether the pages so far hold every change that was acknowledged before the feed was opened.
