@@ -37,8 +37,6 @@ pub const LAST_PROGRESS_REPORT_WAIT: Duration = Duration::from_millis(200);
 /// How long a recovery waits for the last few reads of a round, before it looks for their batches in
 /// other objects. It is many times a healthy store's latency.
 pub const STRAGGLER_WAIT: Duration = Duration::from_millis(500);
-/// The longest that a recovery waits for its listing of the WAL, which leaves time for the failover.
-pub const LONGEST_WAL_LISTING_WAIT: Duration = Duration::from_secs(4);
 
 // Log buckets
 

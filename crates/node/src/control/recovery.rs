@@ -119,12 +119,14 @@ async fn replay_wal(
 ) -> Result<(Vec<TableRow>, RecoveryOutcome), WalGap> {
     let node = wal.node;
     let job = Job::Recovery(node);
+    let is_reported = report.serial > 0 && report.durable == durable;
+    let last_heartbeat = heartbeats.get(&node).filter(|_| !is_reported);
     let mut replay = WalReplay {
         sealed: SealedLog {
             log: wal,
             trim: row.trim,
             reported: map.jobs().gap(job).map_or(durable, |gap| gap.stated_end.max(durable)),
-            report_age: heartbeats.get(&node).map(|heartbeat| heartbeat.age).unwrap_or_default(),
+            report_age: last_heartbeat.map(|heartbeat| heartbeat.age).unwrap_or_default(),
         },
         reused: Vec::new(),
         buckets: context.log_stores.buckets(&map.members[&node].log_buckets),

@@ -114,11 +114,14 @@ async fn a_failover_after_an_outage_of_the_database_takes_under_ten_seconds() {
     rig.config.memory_bytes = 16 << 20;
     let slow = Faults::new(rig.store.clone(), rig.database.clone());
     slow.delay_reads(Duration::from_millis(150));
+    rig.host.sleep(Duration::from_secs(300)).await;
+    let listings = slow.hold("list log/");
     let new_owner = rig.try_start_with(slow.clone(), slow).await.unwrap();
     let since = rig.host.now();
     rig.until("the failover", async || new_owner.gauges().shards > 0).await;
     let outage = rig.host.now() - since;
     assert!(outage < Duration::from_secs(10), "{outage:?}");
+    drop(listings);
     assert!(read_all(&new_owner, &name(0)).await.unwrap() == records);
     rig.until("a sweep", async || rig.keys("progress/").await.is_empty()).await;
     assert!(rig.verify().await.clean);

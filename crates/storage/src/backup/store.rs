@@ -165,7 +165,9 @@ impl BackupStore {
 
 /// Whether the bucket holds nothing of a cluster or of backups, except perhaps these markers.
 pub(super) async fn is_empty_but_for(bucket: &RetryingStore, markers: &[ProgressMarker]) -> bool {
-    for folder in [keys::CLAIMS, keys::BACKUPS, keys::LOG, keys::RUNS, keys::STREAMS] {
+    for folder in
+        [keys::CLAIMS, keys::BACKUPS, keys::LOG, keys::PROGRESS, keys::RUNS, keys::STREAMS]
+    {
         if !bucket.all_pages(folder).next(1).await.is_empty() {
             return false;
         }

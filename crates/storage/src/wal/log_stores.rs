@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
+use freshet_core::LogPosition;
 use freshet_core::cluster::{ClusterMap, FailingRequest, LogBucket, LogBuckets};
-use freshet_core::{HashSeed, LogPosition};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;

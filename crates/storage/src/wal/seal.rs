@@ -25,8 +25,8 @@ use super::audit::last_written;
 use super::budget::RecoveryBudget;
 use super::reader::{PARALLEL_READS, WalReader};
 use super::visit::Visit;
+use crate::StorePriority;
 use crate::keys::WalKeys;
-use crate::{StorePriority, timing};
 
 /// How many slots past the end of the log are always looked at, however small its window is.
 const READ_AHEAD: u64 = 32;
@@ -44,7 +44,7 @@ pub struct SealedLog {
     /// The durable prefix in the writer's last heartbeat or progress report. The log cannot end
     /// before it.
     pub reported: BatchNo,
-    /// The age of the writer's last heartbeat.
+    /// The age of that heartbeat, which the database may not have kept. Zero for a progress report.
     pub report_age: Duration,
 }
 
@@ -228,8 +228,7 @@ impl WalRecovery {
         let last_slot =
             async move { last_written(&buckets, StorePriority::Recovery, log, from).await };
         let host = self.reader.buckets().host();
-        let patience = self.sealed.report_age / LISTING_PATIENCE_DIVISOR;
-        let deadline = host.now() + patience.min(timing::LONGEST_WAL_LISTING_WAIT);
+        let deadline = host.now() + self.sealed.report_age / LISTING_PATIENCE_DIVISOR;
         SurvivorListing::Running { last_slot: host.spawn(ThreadPool::Compute, last_slot), deadline }
     }
 
