@@ -180,6 +180,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 3: a batch tail opened its streams late](bug-03-batch-tail-opens-late.md): every stream is subscribed to at once, and only the reading of records takes turns.
 - [Bug 4: a long-poll skipped a record](bug-04-long-poll-skips-a-record.md): a live read keeps one tail while it waits for memory.
 - [Bug 10: a batch's read overtook its changes](bug-10-batch-read-out-of-order.md): a read of a stream that the batch changes is ordered as a change is.
+- [Bug 11: a purge confirmed records that were still there](bug-11-purge-confirms-too-much.md): it settles fork references, sweeps retired log buckets, and a directory syncs its deletions.
+- [Bug 64: purges hung, and a WAL stayed in a log bucket](bug-64-purges-hang.md): an idle owner commits its floor, a deleted bucket counts as swept, and log buckets are swept often.
 
 ### Clients
 

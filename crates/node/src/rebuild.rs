@@ -131,6 +131,7 @@ pub async fn rebuild(
     let position = reached.fold(old_end, LogPosition::max) + margin;
     let shards = roots.all().iter().map(free_shard).collect();
     let mut map = ClusterMap::rebuilt(position, shards);
+    roots.all().iter().for_each(|root| map.retire_log_buckets(&root.body.log_buckets));
     // Only the lost database knew whether a change feed was in use, so assume that one was.
     let now = retry_until_answered(&host, || database.time()).await;
     map.keeps_tombstones_until = now + replayer.config.feed_retention;

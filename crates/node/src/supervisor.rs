@@ -169,9 +169,10 @@ impl Supervisor {
         let serving = ServingEpoch { owner: owner.clone(), controller: controller.clone() };
         self.status.send_modify(|status| status.epoch = Some(serving));
         tracing::info!(%epoch, "joined the cluster");
+        let relay = self.relay.clone();
         tokio::select! {
             biased;
-            () = owner.run() => epoch,
+            () = owner.run(Box::new(move |check| relay.settle_fork_ref(check))) => epoch,
             never = controller.run_forever() => never,
         }
     }

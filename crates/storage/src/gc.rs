@@ -37,7 +37,7 @@ pub struct InventoryPages {
     runs: ListingPages,
     runs_per_page: usize,
     log_folders: Vec<LogFolder>,
-    /// Whether a log bucket has been passed over, because it could not be listed.
+    /// Whether a log bucket that may hold a WAL has been passed over, because it could not be listed.
     pub has_skipped: bool,
 }
 
@@ -47,6 +47,13 @@ impl InventoryPages {
         let slots = bucket.all_pages(keys::LOG);
         let runs = bucket.all_pages(keys::RUNS);
         Self { bucket, slots, runs, runs_per_page, log_folders, has_skipped: false }
+    }
+
+    /// Leaves out the main store.
+    pub fn only_log_buckets(mut self) -> Self {
+        self.slots.end();
+        self.runs.end();
+        self
     }
 
     pub async fn next(&mut self) -> Option<Inventory> {
@@ -68,7 +75,7 @@ impl InventoryPages {
         loop {
             let folder = self.log_folders.pop()?;
             let store = folder.store.with_priority(StorePriority::GarbageCollection);
-            let slots = store.list(keys::LOG, keys::LOG..keys::END);
+            let slots = store.list_all_unless_deleted(keys::LOG);
             let slots = store.host().timeout(timing::LOG_BUCKET_SWEEP_TIMEOUT, slots);
             match join(ProgressMarker::list(&self.bucket), slots).await {
                 (markers, Some(slots)) => {
@@ -82,7 +89,7 @@ impl InventoryPages {
                 }
                 (_, None) => {
                     tracing::warn!(folder.url, "a log bucket could not be listed");
-                    self.has_skipped = true;
+                    self.has_skipped |= !folder.is_cleared;
                 }
             }
         }
@@ -130,9 +137,19 @@ impl Inventory {
         let is_unreferenced = move |listed: &&ListedObject| {
             keys::parse_run_object(&listed.key).is_some_and(|it| !referenced.contains(&it))
         };
+        self.filled_slots()
+            .chain(self.runs.iter().filter(is_unreferenced))
+            .map(|listed| &listed.key)
+    }
+
+    /// Whether any of the listed WAL slots is more than an empty fence.
+    pub fn has_wal(&self) -> bool {
+        self.filled_slots().next().is_some()
+    }
+
+    fn filled_slots(&self) -> impl Iterator<Item = &ListedObject> {
         let slots = self.slots.iter().filter(|listed| listed.bytes > 0);
-        let slots = slots.filter(|listed| WalKeys::parse_slot(&listed.key).is_some());
-        slots.chain(self.runs.iter().filter(is_unreferenced)).map(|listed| &listed.key)
+        slots.filter(|listed| WalKeys::parse_slot(&listed.key).is_some())
     }
 
     pub fn bytes(&self) -> u64 {

@@ -69,9 +69,12 @@ pub enum Command {
         stage: PurgeStage,
         shards: Vec<(HashRange, StreamEpoch)>,
     },
+    /// A listing of this retired log bucket, begun with the map at `seen`, has found no WAL in it.
+    LogBucketCleared { url: String, seen: LogPosition },
 }
 
 impl Versioned for Command {
+    /// The log's fingerprints cover this byte, so a new last variant must not raise it.
     const VERSION: u8 = 9;
 }
 

@@ -1,6 +1,6 @@
 //! The cluster map: the state machine that the command log replicates.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use super::quarantine::{Job, JobEvent, JobStatus, JobTable, WalGap};
 use super::shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, Shard};
 use super::shard_table::ShardTable;
 use super::wal_audit::WalAudits;
-use crate::codec::Versioned;
+use crate::codec::{self, DecodeError, Versioned};
 use crate::{LogPosition, NameHash, NodeEpoch, Timestamp};
 
 /// How many finished nodes' WAL ends the map keeps. A relay needs a WAL's end only for a moment, to
@@ -36,10 +36,23 @@ pub struct ClusterMap {
     /// Until this time a change feed may be resumed, so compaction keeps recent tombstones.
     pub keeps_tombstones_until: Timestamp,
     purges: Purges,
+    /// The URLs of the log buckets that no member uses, and in which a WAL may be left. Each has the
+    /// position at which it went out of use.
+    retired_log_buckets: BTreeMap<String, LogPosition>,
 }
 
 impl Versioned for ClusterMap {
-    const VERSION: u8 = 8;
+    const VERSION: u8 = 9;
+
+    fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
+        if version != 8 {
+            return Err(DecodeError::Version(version));
+        }
+        // Version 8 ends before the list of retired log buckets, and an empty list is one zero.
+        let mut map: Self = codec::decode(&[bytes, &[0]].concat())?;
+        map.retire_log_buckets(&Vec::from_iter(map.log_buckets().cloned()));
+        Ok(map)
+    }
 }
 
 /// The damage to a WAL for which a shard is *stopped*: not served, because records may be missing.
@@ -58,6 +71,15 @@ impl ClusterMap {
     /// order and cover every hash.
     pub fn rebuilt(position: LogPosition, shards: Vec<Shard>) -> Self {
         Self { position, shards: ShardTable::new(shards), ..Self::default() }
+    }
+
+    /// Remembers those of the `buckets` that no member uses, until a sweep has found them cleared.
+    pub fn retire_log_buckets(&mut self, buckets: &[LogBucket]) {
+        for bucket in buckets {
+            if !self.log_buckets_in_use().any(|url| url == bucket.url) {
+                self.retired_log_buckets.insert(bucket.url.clone(), self.position);
+            }
+        }
     }
 }
 
@@ -148,6 +170,21 @@ impl ClusterMap {
         of_members.chain(of_finished).flat_map(|buckets| buckets.iter())
     }
 
+    /// The URLs of the log buckets that no member uses, and in which a WAL may be left.
+    pub fn retired_log_buckets(&self) -> impl Iterator<Item = &str> {
+        self.retired_log_buckets.keys().map(String::as_str)
+    }
+
+    /// The URLs of all log buckets that may hold a WAL.
+    pub fn uncleared_log_buckets(&self) -> BTreeSet<&str> {
+        self.log_buckets_in_use().chain(self.retired_log_buckets()).collect()
+    }
+
+    fn log_buckets_in_use(&self) -> impl Iterator<Item = &str> {
+        let buckets = self.members.values().flat_map(|member| member.log_buckets.iter());
+        buckets.map(|bucket| bucket.url.as_str())
+    }
+
     /// The finished nodes whose WALs the garbage collector must not delete yet.
     pub fn kept_logs(&self) -> BTreeSet<NodeEpoch> {
         let deferred = self.shards.iter().filter_map(|shard| Some(shard.deferred.as_ref()?.node));
@@ -211,6 +248,9 @@ impl ClusterMap {
         self.fingerprints.extend(&command.to_bytes());
         match command {
             Command::Join(member) => {
+                for bucket in member.log_buckets.iter() {
+                    self.retired_log_buckets.remove(&bucket.url);
+                }
                 self.members.insert(NodeEpoch(self.position.0), member.into());
             }
             Command::SetWeight { node, weight } => {
@@ -280,6 +320,9 @@ impl ClusterMap {
                 self.purges.advance(id, stage, &ranges, &self.shards);
             }
             Command::PurgeProgress { .. } => {}
+            Command::LogBucketCleared { url, seen } => {
+                self.retired_log_buckets.retain(|other, since| *other != url || *since > seen);
+            }
         }
     }
 
@@ -297,6 +340,7 @@ impl ClusterMap {
         }
         let Some(member) = self.members.remove(&node) else { return };
         let Member { window, ref log_buckets, .. } = *member;
+        self.retire_log_buckets(log_buckets);
         if let RecoveryOutcome::Ends(end) | RecoveryOutcome::Deferred { end, .. } = outcome {
             let log = FinishedLog { node, window, log_buckets: log_buckets.clone(), end };
             if matches!(outcome, RecoveryOutcome::Ends(_)) {
@@ -369,6 +413,14 @@ mod tests {
         let mut map = ClusterMap::default();
         sealed.iter().for_each(|&node| map.apply(Command::Seal(NodeEpoch(node))));
         map
+    }
+
+    #[test]
+    fn a_map_of_version_8_is_still_read() {
+        let map = after(&[1, 2]);
+        let bytes = map.to_bytes();
+        let old = [&[8], &bytes[1..bytes.len() - 1]].concat();
+        assert_eq!(ClusterMap::from_bytes(&old), Ok(map));
     }
 
     #[test]

@@ -42,7 +42,7 @@ pub struct Purge {
 /// shard that was compacted early could otherwise come to keep another's deleted records in the bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PurgeStage {
-    /// Each owner waits until the deletions are in committed runs.
+    /// Each owner drops the references of deleted forks, and waits until the deletions are in committed runs.
     Checkpoint,
     /// Each owner compacts the deleted records away, and deletes its unreferenced stream objects.
     Compaction,

@@ -28,8 +28,8 @@ pub enum TransactionKind {
 impl SqliteSession {
     /// Makes the file and the schema if need be. It blocks.
     pub fn open(path: &Path) -> Result<Self, Box<dyn Error + Send + Sync>> {
-        if let Some(folder) = path.parent() {
-            std::fs::create_dir_all(folder)?;
+        if let Some(folder) = std::path::absolute(path)?.parent() {
+            create_folder(folder)?;
         }
         let mut connection = Connection::open(path)?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
@@ -54,6 +54,14 @@ impl SqliteSession {
         let done = tokio::task::spawn_blocking(move || transact(&mut connection, kind, work));
         done.await.map_err(Unavailable::because)?.map_err(Unavailable::because)
     }
+}
+
+/// Makes the folder and those above it, durably.
+fn create_folder(folder: &Path) -> std::io::Result<()> {
+    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
+    create_folder(parent)?;
+    std::fs::create_dir_all(folder)?;
+    std::fs::File::open(parent)?.sync_all()
 }
 
 /// Puts the file in WAL mode. On a new file that upgrades a read lock, and if two connections do so

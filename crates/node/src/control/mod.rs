@@ -95,6 +95,8 @@ impl Controller {
         let _coordinator = host.spawn(ThreadPool::Compute, coordinator.run_forever());
         let _auditor = host.spawn(ThreadPool::Compute, auditor.run_forever());
         let _purges = host.spawn(ThreadPool::Background, sweeper.clone().finish_purges_forever());
+        let _log_buckets =
+            host.spawn(ThreadPool::Background, sweeper.clone().sweep_log_buckets_forever());
         let _sweeper = host.spawn(ThreadPool::Background, sweeper.run_forever());
         let _failure_detector = host.spawn(ThreadPool::Control, failure_detector);
         host.spawn(ThreadPool::Control, self.store_probe.clone().run_forever()).await

@@ -17,7 +17,7 @@ use freshet_storage::timing::LOG_BUCKET_SWEEP_TIMEOUT;
 use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::sweep_schedule::SweepSchedule;
-use crate::timing::control::{PURGE_SWEEP_PAUSE, SWEEP_DELAY};
+use crate::timing::control::{LONGEST_LOG_BUCKET_SWEEP_INTERVAL, PURGE_SWEEP_PAUSE, SWEEP_DELAY};
 
 #[derive(Clone)]
 pub(super) struct BucketSweeper {
@@ -48,6 +48,25 @@ impl BucketSweeper {
                 _ = context.map_watcher.wait_for(may_have_new_orphans) => {}
                 () = next_period => {}
             }
+        }
+    }
+
+    /// While this node is the coordinator, sweeps the log buckets, which takes only one listing of each.
+    /// An owner does not wait for a bucket that is down to delete its WAL, and one that has left
+    /// deletes nothing more.
+    pub async fn sweep_log_buckets_forever(self) -> ! {
+        let NodeContext { host, map_watcher, config, .. } = &*self.context;
+        let period = (config.reclaim_within / 4).min(LONGEST_LOG_BUCKET_SWEEP_INTERVAL);
+        let is_needed = |map: &ClusterMap| {
+            map.coordinator() == Some(self.owner.epoch) && !map.uncleared_log_buckets().is_empty()
+        };
+        let has_retired = |map: &ClusterMap| map.retired_log_buckets().next().is_some();
+        loop {
+            map_watcher.wait_for(is_needed).await;
+            host.timeout(period, map_watcher.wait_for(has_retired)).await;
+            host.sleep(period.min(SWEEP_DELAY)).await;
+            let map = self.context.map();
+            self.sweep_pages(self.pages(&map).only_log_buckets(), &map, |_, _| {}).await;
         }
     }
 
@@ -89,11 +108,24 @@ impl BucketSweeper {
     }
 
     /// Clears the orphans, and shows each page to `observe`. Returns whether it has seen every page.
-    async fn sweep(&self, mut observe: impl FnMut(&Inventory, &MetadataSnapshot)) -> bool {
+    async fn sweep(&self, observe: impl FnMut(&Inventory, &MetadataSnapshot)) -> bool {
+        let map = self.context.map();
+        self.sweep_pages(self.pages(&map), &map, observe).await
+    }
+
+    fn pages(&self, map: &ClusterMap) -> InventoryPages {
+        let NodeContext { bucket, log_stores, config, .. } = &*self.context;
+        InventoryPages::new(bucket, log_stores.known_to(map), config.tuning.runs_per_sweep_page)
+    }
+
+    /// Like [`Self::sweep`], for these `pages`. `before` is a map from before any of them was listed.
+    async fn sweep_pages(
+        &self,
+        mut pages: InventoryPages,
+        before: &ClusterMap,
+        mut observe: impl FnMut(&Inventory, &MetadataSnapshot),
+    ) -> bool {
         let context = &self.context;
-        let runs_per_page = context.config.tuning.runs_per_sweep_page;
-        let log_folders = context.log_stores.known_to(&context.map());
-        let mut pages = InventoryPages::new(&context.bucket, log_folders, runs_per_page);
         let began = context.host.now();
         let mut objects = 0;
         while let Some(inventory) = context.bucket_check.check_during(pages.next()).await {
@@ -103,6 +135,13 @@ impl BucketSweeper {
                 return false;
             };
             objects += cleared;
+            if let Some(folder) = inventory.log_folder.as_ref().filter(|_| !inventory.has_wal())
+                && before.retired_log_buckets().any(|url| url == folder.bucket)
+            {
+                let url = folder.bucket.clone();
+                let command = Command::LogBucketCleared { url, seen: before.position };
+                context.metadata.propose_and_wait(&command).await;
+            }
         }
         if objects > 0 {
             tracing::info!(objects, took = ?context.host.now() - began, "swept the bucket");

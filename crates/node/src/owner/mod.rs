@@ -32,7 +32,7 @@ use futures::future::select_all;
 
 use self::jobs::{
     Adopter, Checkpointer, Compactor, GarbageCollector, Handoff, ProgressReporter, Purger,
-    ShardRefuser,
+    SettleForkRef, ShardRefuser,
 };
 use self::serve::{FeedServer, Lister, ReadBarrier, StreamServer};
 use self::shards::{Committer, Markers, OwnedShards};
@@ -106,7 +106,7 @@ impl Owner {
     }
 
     /// Runs the owner's tasks until the epoch is over: it has been sealed, or can write no more.
-    pub async fn run(&self) {
+    pub async fn run(&self, settle_fork_ref: SettleForkRef) {
         let Self { context, wal, server, adopter, gc, checkpointer, handoff, .. } = self;
         let host = &context.host;
         let streams = server.streams.clone();
@@ -119,6 +119,7 @@ impl Owner {
             committer: self.committer.clone(),
             shards: self.shards.clone(),
             gc: gc.clone(),
+            settle_fork_ref,
         };
         let tasks = [
             host.spawn(Requests, wal::run_writer(context.clone(), wal.clone(), on_durable)),

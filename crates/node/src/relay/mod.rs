@@ -25,7 +25,10 @@ use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 
 use freshet_core::NodeEpoch;
+use freshet_core::stream::Refusal;
+use freshet_core::stream::fork::ForkRefCheck;
 use freshet_host::{Network, Task, ThreadPool};
+use futures::future::BoxFuture;
 
 pub use self::calls::OrderedCalls;
 use self::calls::{CallTable, DeferredCalls};
@@ -100,6 +103,12 @@ impl Relay {
             _deferred_calls: host.spawn(ThreadPool::Requests, deferred_calls.send_forever()),
             _fork_ref_checker: host.spawn(ThreadPool::Requests, fork_ref_checker.run_forever()),
         }
+    }
+
+    /// Drops a fork reference, unless a stream that clients can read still inherits through it.
+    pub fn settle_fork_ref(&self, check: ForkRefCheck) -> BoxFuture<'static, Result<(), Refusal>> {
+        let calls = self.calls.clone();
+        Box::pin(async move { forks::drop_ref_unless_needed(&calls, check).await.map(drop) })
     }
 
     /// Closes every link, and fails the calls that are waiting and all that come later.

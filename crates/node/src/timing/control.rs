@@ -181,6 +181,9 @@ pub const LONGEST_BALANCE_PAUSE: Duration = Duration::from_secs(20);
 /// The wait before each sweep of the bucket, so that its listing does not compete with the failover
 /// that called for it, and so that one sweep serves a series of failures.
 pub const SWEEP_DELAY: Duration = Duration::from_secs(10);
+/// The longest time between two sweeps of the log buckets, which is about how long a WAL stays in one that
+/// was down when its owner deleted that WAL.
+pub const LONGEST_LOG_BUCKET_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 /// The shortest pause between the sweeps with which a purge ends. Owners delete the objects that it waits for
 /// within a checkpoint interval or two.
 pub const PURGE_SWEEP_PAUSE: Duration = Duration::from_secs(2);

@@ -7,12 +7,14 @@ use freshet_core::cluster::{Plan, PurgeStage};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Append, Op, Refusal};
 use freshet_core::{Bodies, LogPosition, NodeEpoch, ObjectId, StreamId, StreamName};
+use freshet_meta::{Database, Wanted};
 use freshet_node::Node;
 use freshet_storage::{Put, keys};
 use futures::future::join_all;
 
 use crate::log_stores::ZONES;
-use crate::rig::{Rig, append, create, name, plan_shard, read_all, soon};
+use crate::rebuild::lose_and_rebuild;
+use crate::rig::{Rig, append, create, name, name_at, plan_shard, read_all, soon};
 
 fn named(name: &str) -> StreamName {
     StreamName::new(name).unwrap()
@@ -243,4 +245,112 @@ async fn a_purge_is_not_confirmed_while_a_log_bucket_cannot_be_listed() {
     assert!(!has_completed(node, id));
     rig.log_stores.bring_up("a", Duration::ZERO);
     rig.until("the purge", async || has_completed(node, id)).await;
+}
+
+async fn purge(rig: &Rig, node: &Node) {
+    let id = node.request_purge().await.unwrap();
+    rig.until("the purge", async || has_completed(node, id)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_removes_a_deleted_source_whose_references_a_crash_has_left_behind() {
+    let rig = Rig::new();
+    let nodes = rig.start(3).await;
+    let secrets = [secret(&rig), secret(&rig)];
+    for (family, secret) in ["doomed", "kept"].into_iter().zip(&secrets) {
+        let member = |depth: usize| format!("{family}/{depth}");
+        store(&nodes[0], named(&member(0)), secret).await;
+        for depth in 1..=4 {
+            fork(&nodes[0], &member(depth), &member(depth - 1)).await;
+            nodes[0].call(named(&member(depth - 1)), Op::Delete).await.unwrap();
+        }
+    }
+    rig.until_trimmed().await;
+    nodes[0].call(named("doomed/4"), Op::Delete).await.unwrap();
+    drop(nodes);
+
+    let node = &rig.start(2).await[0];
+    purge(&rig, node).await;
+    assert_eq!(keys_holding(&rig, &secrets[0]).await, [""; 0]);
+    assert_eq!(read_all(node, &named("kept/4")).await.unwrap().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_removes_an_upload_that_landed_late_in_a_nodes_last_checkpoint() {
+    let rig = Rig::new();
+    let nodes = rig.start(2).await;
+    let (drained, secret) = (&nodes[1], secret(&rig));
+    store(drained, name_at(drained), b"last").await;
+    drained.drain().await;
+    let node = drained.epoch().unwrap();
+    let snapshot = rig.database.metadata_snapshot(&Wanted::Epochs).await.unwrap();
+    let late = keys::run_object(ObjectId { node, serial: snapshot.epoch(node).unwrap().floor });
+    rig.store.put(&late, vec![secret.clone().into()], Put::IfAbsent).await.unwrap();
+    purge(&rig, &nodes[0]).await;
+    assert_eq!(keys_holding(&rig, &secret).await, [""; 0]);
+}
+
+fn with_log_buckets() -> Rig {
+    let mut rig = Rig::new();
+    rig.config.log_stores = ZONES.map(String::from).into();
+    rig
+}
+
+async fn has_wal(rig: &Rig, bucket: &str) -> bool {
+    rig.log_stores.slots(bucket).await.iter().any(|slot| slot.bytes > 0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_clears_the_log_buckets_that_no_node_uses_any_more() {
+    for is_rebuilt in [false, true] {
+        let mut rig = with_log_buckets();
+        rig.config.checkpoint_every = Duration::from_secs(5);
+        let old = rig.start(1).await.remove(0);
+        rig.config.log_stores.clear();
+        let node = if is_rebuilt {
+            store(&old, name(0), b"secret").await;
+            drop(old);
+            lose_and_rebuild(&rig).await;
+            rig.start(1).await.remove(0)
+        } else {
+            let node = rig.start(1).await.remove(0);
+            store(&old, name_at(&old), b"secret").await;
+            old.drain().await;
+            old.leave().await;
+            node
+        };
+        assert!(has_wal(&rig, "a").await);
+        purge(&rig, &node).await;
+        for bucket in ZONES {
+            assert!(!has_wal(&rig, bucket).await, "in {bucket}; rebuilt: {is_rebuilt}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retired_log_bucket_that_is_deleted_or_has_been_cleared_holds_up_no_purge() {
+    let mut rig = with_log_buckets();
+    store(&rig.start(1).await[0], name(0), b"secret").await;
+    rig.config.log_stores.clear();
+    let node = &rig.start(1).await[0];
+    rig.log_stores.delete("a");
+    purge(&rig, node).await;
+    rig.log_stores.take_down("b");
+    purge(&rig, node).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wal_leaves_a_log_bucket_that_was_down_within_the_time_for_reclaiming() {
+    let mut rig = with_log_buckets();
+    rig.config.reclaim_within = Duration::from_secs(60);
+    let node = &rig.start(1).await[0];
+    // The sweep that a new coordinator makes is over by then.
+    rig.host.sleep(Duration::from_secs(15)).await;
+    store(node, name(0), b"secret").await;
+    rig.until("the third copy", async || has_wal(&rig, "a").await).await;
+    rig.log_stores.take_down("a");
+    rig.host.sleep(Duration::from_secs(20)).await;
+    rig.log_stores.bring_up("a", Duration::ZERO);
+    rig.host.sleep(Duration::from_secs(40)).await;
+    assert!(!has_wal(&rig, "a").await);
 }

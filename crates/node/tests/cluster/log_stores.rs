@@ -1,6 +1,6 @@
 //! The rig's log buckets, which can go down, slow down and be emptied.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +20,7 @@ pub struct LogStores {
     folders: Mutex<BTreeMap<String, ObjectStoreBackend>>,
     /// By bucket: how long each request takes. With `None`, each fails.
     latencies: Mutex<BTreeMap<String, Option<Duration>>>,
+    deleted: Mutex<BTreeSet<String>>,
 }
 
 impl LogStores {
@@ -50,6 +51,10 @@ impl LogStores {
         }
     }
 
+    pub fn delete(&self, bucket: &str) {
+        self.deleted.lock().insert(bucket.to_owned());
+    }
+
     /// The WAL objects and fences in the bucket.
     pub async fn slots(&self, bucket: &str) -> Vec<ListedObject> {
         let folders = self.folders.lock().clone();
@@ -69,6 +74,9 @@ struct Folder {
 impl Folder {
     async fn reach(&self) -> Result<ObjectStoreBackend, StoreError> {
         let (bucket, _) = self.url.split_once('/').unwrap();
+        if self.stores.deleted.lock().contains(bucket) {
+            return Err(StoreError::NoBucket("404 NoSuchBucket".to_owned()));
+        }
         let latency = self.stores.latencies.lock().get(bucket).copied();
         let latency = latency.unwrap_or(Some(Duration::from_millis(5)));
         let latency = latency.ok_or(StoreError::Failed("the zone is down".to_owned()))?;

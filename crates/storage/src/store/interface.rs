@@ -79,6 +79,9 @@ pub enum StoreError {
     /// about the node's credentials, and one attempt cannot tell which.
     #[error("{0}")]
     Denied(String),
+    /// The answer to a listing says that the bucket itself does not exist.
+    #[error("{0}")]
+    NoBucket(String),
     #[error("{0}")]
     Failed(String),
 }

@@ -22,6 +22,10 @@ pub type StoreOpener = Arc<dyn Fn(&str) -> Arc<dyn Store> + Send + Sync>;
 pub struct LogFolder {
     pub url: String,
     pub store: RetryingStore,
+    /// The bucket's own URL, as the map has it.
+    pub bucket: String,
+    /// Whether the bucket is out of use, and a sweep has found no WAL in it since.
+    pub is_cleared: bool,
 }
 
 pub struct LogStores {
@@ -98,12 +102,17 @@ impl LogStores {
         urls.iter().zip(buckets).map(|(url, it)| it.unwrap_or_else(|| left_out(url))).collect()
     }
 
-    /// The cluster's folder in each log bucket that a WAL in `map` uses.
+    /// The cluster's folder in each log bucket that `map` knows of.
     pub fn known_to(&self, map: &ClusterMap) -> Vec<LogFolder> {
-        let urls = BTreeSet::from_iter(map.log_buckets().map(|bucket| &bucket.url));
-        urls.into_iter()
-            .map(|url| LogFolder { url: self.location(url), store: self.store(url) })
-            .collect()
+        let uncleared = map.uncleared_log_buckets();
+        let of_wals = map.log_buckets().map(|bucket| bucket.url.as_str());
+        let folder = |url| LogFolder {
+            url: self.location(url),
+            store: self.store(url),
+            bucket: url.to_owned(),
+            is_cleared: !uncleared.contains(url),
+        };
+        BTreeSet::from_iter(of_wals).union(&uncleared).copied().map(folder).collect()
     }
 
     /// [`RetryingStore::failing_requests`] of the main store and of each log bucket.

@@ -199,7 +199,11 @@ impl GarbageCollector {
     pub async fn run_sweeps(self: Arc<Self>) {
         let mut schedule = SweepSchedule::new(&self.context);
         loop {
+            let commits = self.committer.commits();
             let due = schedule.tick().await;
+            if self.committer.commits() == commits {
+                self.committer.commit_floor().await;
+            }
             // Not every commit leaves garbage here, and nothing else would start a round for it.
             if self.markers.is_behind() {
                 self.added.notify_one();

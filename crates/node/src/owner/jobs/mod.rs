@@ -27,5 +27,5 @@ pub(super) use compactor::Compactor;
 pub(super) use gc::GarbageCollector;
 pub(super) use handoff::Handoff;
 pub(super) use progress_reporter::ProgressReporter;
-pub(super) use purger::Purger;
+pub(super) use purger::{Purger, SettleForkRef};
 pub(super) use refusal::ShardRefuser;

@@ -6,7 +6,11 @@ use std::sync::Arc;
 
 use freshet_core::LogPosition;
 use freshet_core::cluster::{ClusterMap, Command, PurgeStage, Shard};
-use freshet_storage::lsm::compaction::PurgeGoal;
+use freshet_core::stream::Refusal;
+use freshet_core::stream::fork::ForkRefCheck;
+use freshet_storage::lsm::compaction::{PurgeGoal, costly_fork_refs};
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::gc::GarbageCollector;
 use crate::context::NodeContext;
@@ -14,12 +18,23 @@ use crate::owner::shards::{Committer, OwnedShard, OwnedShards};
 use crate::owner::wal::WalBuffer;
 use crate::timing::owner::PURGE_POLL_INTERVAL;
 
+/// The number of fork references that are checked at once.
+const PARALLEL_REF_CHECKS: usize = 256;
+/// About the most checks of fork references that are held. Each such page costs a scan of its shard.
+const REF_CHECKS_PER_PAGE: usize = 1 << 16;
+
+/// Drops a fork reference unless a stream that clients can read still inherits through it. It is the
+/// relay's work, since it takes other owners.
+pub(crate) type SettleForkRef =
+    Box<dyn Fn(ForkRefCheck) -> BoxFuture<'static, Result<(), Refusal>> + Send + Sync>;
+
 pub(crate) struct Purger {
     pub context: Arc<NodeContext>,
     pub wal: Arc<WalBuffer>,
     pub committer: Arc<Committer>,
     pub shards: Arc<OwnedShards>,
     pub gc: Arc<GarbageCollector>,
+    pub settle_fork_ref: SettleForkRef,
 }
 
 impl Purger {
@@ -33,9 +48,15 @@ impl Purger {
             let stage = purge.stage;
             let awaited = self.awaited_shards(&map, |shard| purge.awaits(shard));
             let done = match stage {
+                // No shard has a part in this stage. It may wait for this node's floor, and its marker.
+                PurgeStage::Sweep => {
+                    self.committer.commit_floor().await;
+                    self.gc.flush().await;
+                    awaited
+                }
                 _ if awaited.is_empty() => awaited,
-                PurgeStage::Checkpoint => self.await_checkpoint(awaited).await,
-                _ => self.compact_and_sweep(id, awaited).await,
+                PurgeStage::Checkpoint => self.checkpoint_deletions(awaited).await,
+                PurgeStage::Compaction => self.compact_and_sweep(id, awaited).await,
             };
             if !done.is_empty() {
                 let shards = done.iter().map(|shard| (shard.range(), shard.epoch)).collect();
@@ -61,13 +82,47 @@ impl Purger {
         self.shards.current().committed().open_shards().filter(is_wanted).cloned().collect()
     }
 
-    /// Returns the `shards` once all that the WAL has accepted so far is in committed runs.
-    async fn await_checkpoint(&self, shards: Vec<OwnedShard>) -> Vec<OwnedShard> {
+    /// Returns those of the `shards` whose deletions are in committed runs. That includes the dropping of
+    /// the references of deleted forks, which no node may have got round to.
+    async fn checkpoint_deletions(&self, shards: Vec<OwnedShard>) -> Vec<OwnedShard> {
+        self.await_checkpoint().await;
+        let mut settled = Vec::new();
+        for shard in shards {
+            if self.settle_fork_refs(&shard).await.is_some() {
+                settled.push(shard);
+            }
+        }
+        self.await_checkpoint().await;
+        settled
+    }
+
+    /// Settles each fork reference that keeps records in the shard's committed runs. Gives `None` if the
+    /// shard has moved, or a scan or a check has failed.
+    async fn settle_fork_refs(&self, shard: &OwnedShard) -> Option<()> {
+        let NodeContext { run_reader, identity, .. } = &*self.context;
+        let mut after = None;
+        loop {
+            let manifest = self.shards.current().committed().find_same(shard)?.manifest.clone();
+            let page =
+                costly_fork_refs(run_reader, identity.seed, &manifest, after, REF_CHECKS_PER_PAGE);
+            let checks = page.await.ok()?;
+            let is_last_page = checks.len() < REF_CHECKS_PER_PAGE;
+            after = checks.last().map(|check| check.source.clone());
+            let settle = |check| (self.settle_fork_ref)(check);
+            let checks = stream::iter(checks).map(Ok);
+            checks.try_for_each_concurrent(PARALLEL_REF_CHECKS, settle).await.ok()?;
+            if is_last_page {
+                return Some(());
+            }
+        }
+    }
+
+    /// Waits until all that the WAL has accepted so far is in committed runs.
+    async fn await_checkpoint(&self) {
         let end = self.wal.flush().await;
         while self.shards.current().trim_point < end {
             self.context.host.sleep(PURGE_POLL_INTERVAL).await;
         }
-        shards
     }
 
     /// Gives each shard its goal, which the compactor works towards. Sweeps the shards that have reached

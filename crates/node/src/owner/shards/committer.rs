@@ -22,6 +22,8 @@ pub(crate) struct Committer {
     /// The first batch that a recovery must replay. Its mutex is the commit lock.
     trim_point: Mutex<BatchNo>,
     commits: AtomicU64,
+    /// The floor of the object IDs, as the last commit recorded it.
+    committed_floor: AtomicU64,
     epoch_ended: Notify,
 }
 
@@ -33,6 +35,7 @@ impl Committer {
             object_ids: ObjectIdAllocator::new(epoch, context.host.random()),
             trim_point: Mutex::default(),
             commits: AtomicU64::new(0),
+            committed_floor: AtomicU64::new(0),
             epoch_ended: Notify::new(),
         })
     }
@@ -45,6 +48,14 @@ impl Committer {
     /// The number of commits that are known to have succeeded.
     pub fn commits(&self) -> u64 {
         self.commits.load(Relaxed)
+    }
+
+    /// Commits the floor, if it has moved. A commit records the floor while its own lease is held, so
+    /// until another follows, no sweep may delete an upload of that lease which has landed late.
+    pub async fn commit_floor(&self) {
+        if self.object_ids.floor() > self.committed_floor.load(Relaxed) {
+            self.lock().await.commit(Commit::default()).await;
+        }
     }
 
     /// Reads a snapshot of the metadata in which this epoch is live and has all of its commits.
@@ -99,6 +110,7 @@ impl CommitGuard<'_> {
         };
         let before = committer.commits.swap(commit.number, Relaxed);
         assert_eq!(before + 1, commit.number, "a node must make one commit at a time");
+        committer.committed_floor.store(commit.floor, Relaxed);
         position
     }
 }

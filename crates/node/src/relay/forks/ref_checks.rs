@@ -7,9 +7,9 @@ use freshet_admission::Tenant;
 use freshet_core::stream::Refusal;
 use freshet_core::stream::fork::{ForkRefCheck, ForkReply, ForkStep};
 use freshet_host::Event;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 
-use super::requests::fork_step;
+use super::requests::{fork_step, relatives};
 use crate::admission::Requester;
 use crate::relay::calls::CallTable;
 use crate::timing::relay::{FORK_REF_CHECK_PAUSE, FORK_REF_CHECK_PAUSE_AFTER_FAILURE};
@@ -61,4 +61,30 @@ pub(super) async fn drop_ref_unless_alive(
         calls.context.host.note(Event::ForkRefDropped);
     }
     Ok(is_alive)
+}
+
+/// Like [`drop_ref_unless_alive`], but a fork that is soft-deleted counts only if one of its own
+/// references is needed. So it goes down the forks until it meets one that clients can read, and drops
+/// the references of those that it finds no use for on the way.
+pub(crate) fn drop_ref_unless_needed(
+    calls: &CallTable,
+    check: ForkRefCheck,
+) -> BoxFuture<'_, Result<bool, Refusal>> {
+    let requester = Tenant::DEFAULT.into();
+    Box::pin(async move {
+        while drop_ref_unless_alive(calls, requester, &check).await? {
+            let step = ForkStep::ListRelatives { after: None, limit: 1 };
+            let fork = match relatives(calls, requester, &check.fork, step).await {
+                Ok(fork) if fork.id == check.id => fork,
+                Ok(_) | Err(Refusal::NotFound) => continue,
+                Err(refusal) => return Err(refusal),
+            };
+            let first_ref = fork.fork_refs.first().filter(|_| fork.is_soft_deleted);
+            let Some((id, fork_ref)) = first_ref else { return Ok(true) };
+            if drop_ref_unless_needed(calls, fork_ref.ref_check(&check.fork, *id)).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    })
 }

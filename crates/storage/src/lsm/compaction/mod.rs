@@ -15,7 +15,7 @@ use std::time::Duration;
 use freshet_core::stream::fork::ForkRefCheck;
 use freshet_core::{HashRange, HashSeed, StreamName};
 
-pub use self::purge::PurgeGoal;
+pub use self::purge::{PurgeGoal, costly_fork_refs};
 pub use self::spill_policy::SpillPolicy;
 pub use self::tiers::{DueCompaction, Tiers};
 use crate::lsm::{Run, RunReader, Table, TableSizes};

@@ -21,6 +21,18 @@ pub fn of_put(error: object_store::Error) -> StoreError {
     }
 }
 
+/// Classifies the error of a listing. A 404 counts only with the provider's own code for a missing
+/// bucket, since a proxy may answer with one too.
+pub fn of_list(error: object_store::Error) -> StoreError {
+    let text = error.to_string();
+    let names_bucket = ["NoSuchBucket", "ContainerNotFound"].iter().any(|code| text.contains(code));
+    if names_bucket && has_status(&error, &[404]) {
+        StoreError::NoBucket(text)
+    } else {
+        of_request(error)
+    }
+}
+
 /// Classifies the error of any other request.
 pub fn of_request(error: object_store::Error) -> StoreError {
     match error {

@@ -146,7 +146,7 @@ impl Store for ObjectStoreBackend {
             // Some stores ignore the key to start after, as Azure's emulator does.
             .try_filter(move |listed| future::ready(start < listed.key && listed.key < end))
             .take(most)
-            .map_err(errors::of_request);
+            .map_err(errors::of_list);
         let mut found: Vec<_> = self.run(found.try_collect()).await?;
         found.sort();
         found.truncate(limit);

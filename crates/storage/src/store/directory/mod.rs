@@ -8,7 +8,7 @@ mod missing;
 mod space;
 mod staging;
 
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -112,8 +112,17 @@ impl DirectoryFiles {
         Ok(found.into_sorted_vec())
     }
 
-    fn delete(&self, key: &str) -> io::Result<()> {
-        unless_missing(fs::remove_file(self.root.join(key))).map(drop)
+    /// Deletes the files durably, so that no power loss brings back what a purge has confirmed. The
+    /// folder of an absent file is synced too, since an earlier attempt may have stopped before that.
+    fn delete(&self, keys: &[String]) -> io::Result<()> {
+        let paths = Vec::from_iter(keys.iter().map(|key| self.root.join(key)));
+        for path in &paths {
+            unless_missing(fs::remove_file(path))?;
+        }
+        for folder in BTreeSet::from_iter(paths.iter().filter_map(|path| path.parent())) {
+            unless_missing(File::open(folder).and_then(|folder| folder.sync_all()))?;
+        }
+        Ok(())
     }
 }
 
@@ -159,7 +168,7 @@ impl Store for DirectoryStore {
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         let keys = keys.to_vec();
-        self.run(move |files| keys.iter().try_for_each(|key| files.delete(key))).await
+        self.run(move |files| files.delete(&keys)).await
     }
 
     fn space(&self) -> Space {
@@ -191,6 +200,18 @@ mod tests {
                 assert_ne!(listed.unwrap(), []);
             }
         });
+    }
+
+    /// A folder of procfs cannot be synced, which makes the attempt visible.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_deletion_succeeds_only_once_its_folder_is_synced() {
+        let root = tempfile::tempdir().unwrap();
+        let store = DirectoryStore::new(&root).unwrap();
+        let keys = ["runs/absent".to_owned()];
+        assert_eq!(store.delete(&keys).await, Ok(()));
+        std::os::unix::fs::symlink("/proc/self", root.path().join("runs")).unwrap();
+        assert!(store.delete(&keys).await.is_err());
     }
 
     #[tokio::test]

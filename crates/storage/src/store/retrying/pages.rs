@@ -34,6 +34,10 @@ impl ListingPages {
         self.unlisted.is_none()
     }
 
+    pub(crate) fn end(&mut self) {
+        self.unlisted = None;
+    }
+
     /// The next `limit` objects, in order. There are fewer only at the end.
     pub async fn next(&mut self, limit: usize) -> Vec<ListedObject> {
         let folder = self.folder;

@@ -11,7 +11,7 @@ use freshet_host::Event;
 use super::congestion::StoreRequest;
 use super::unreadable::get_if_present;
 use super::{ReadError, RetryingStore, Unreadable};
-use crate::{ListedObject, Store, keys, timing};
+use crate::{ListedObject, Store, StoreError, keys, timing};
 
 /// How many reads must return wrong bytes before the object counts as damaged. Bits can also flip
 /// in transit.
@@ -72,6 +72,17 @@ impl RetryingStore {
         let call = |store: Arc<dyn Store>| {
             let [folder, start, end] = [folder, keys.start, keys.end].map(str::to_owned);
             async move { store.list(&folder, &start..&end).await }
+        };
+        self.retry_forever(folder, StoreRequest::Bulk, call).await
+    }
+
+    /// Like [`Self::list_all`], but a bucket that has been deleted counts as empty.
+    pub(crate) async fn list_all_unless_deleted(&self, folder: &'static str) -> Vec<ListedObject> {
+        let call = |store: Arc<dyn Store>| async move {
+            match store.list(folder, folder..keys::END).await {
+                Err(StoreError::NoBucket(_)) => Ok(Vec::new()),
+                listed => listed,
+            }
         };
         self.retry_forever(folder, StoreRequest::Bulk, call).await
     }
