@@ -182,6 +182,11 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 10: a batch's read overtook its changes](bug-10-batch-read-out-of-order.md): a read of a stream that the batch changes is ordered as a change is.
 - [Bug 11: a purge confirmed records that were still there](bug-11-purge-confirms-too-much.md): it settles fork references, sweeps retired log buckets, and a directory syncs its deletions.
 - [Bug 64: purges hung, and a WAL stayed in a log bucket](bug-64-purges-hang.md): an idle owner commits its floor, a deleted bucket counts as swept, and log buckets are swept often.
+- [Bug 67: a tail outlived `expires_at`](bug-67-tail-outlives-expiry.md): a quiet tail reads again when that time has come.
+- [Bug 27: a tailed stream expired behind a broken link](bug-27-tailed-stream-behind-a-broken-link.md): the grace of readers lasts for as long as a live node cannot reach the owner.
+- [Bug 48: a burst of small values got 413](bug-48-burst-of-small-values.md): a body may hold 1,048,576 records, which is the most that the npm producer sends.
+- [Bug 22: a feed gave expired records](bug-22-feed-gives-expired-records.md): a feed that is catching up has the streams inspected that seem to have something due.
+- [Bug 59: abandoned commits ended a group](bug-59-group-dead-after-abandoned-commits.md): a snapshot is written by a task of its own, and a long stream is folded.
 
 ### Clients
 

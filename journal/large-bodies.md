@@ -18,5 +18,4 @@ split and not refused, because the protocol gives them no boundaries, and a refu
 The 8 MiB now count only the records' own bytes, and no longer their framing. The setting cannot go
 above that: the limits of batch calls and of links are sized for it.
 
-**Left.** An append holds at most 100,000 records. The npm producer fills 1 MiB with more than that if
-a burst's JSON values average 10 bytes or less; such a writer must lower its `maxBatchBytes`.
+A body may also hold [as many values as that producer can put into one](bug-48-burst-of-small-values.md).

@@ -17,8 +17,9 @@ use crate::error::ApiError;
 use crate::vectored::VectoredBytes;
 
 /// The most records in one body. Without a limit, splitting an array of one-digit numbers would
-/// take eight times its size in memory.
-const MAX_RECORDS: usize = Bodies::MAX_APPEND_RECORDS;
+/// take eight times its size in memory. The npm producer drops a batch that is refused, and by default
+/// sends one when its values have 1 MiB, so it can have this many.
+const MAX_RECORDS: usize = 1 << 20;
 /// The most records in a response that gives each its own number or time. Without a limit, a full
 /// chunk of the smallest records would grow twentyfold.
 const MAX_NUMBERED_RECORDS: usize = 1 << 16;
@@ -124,6 +125,10 @@ impl<'a> Visitor<'a> for ArrayElements {
     fn visit_seq<A: SeqAccess<'a>>(self, mut array: A) -> Result<Values<'a>, A::Error> {
         let mut values = Values::new();
         while let Some(value) = array.next_element::<&RawValue>()? {
+            if values.len() == MAX_RECORDS {
+                // Doubling for this last one would take 16 MiB more.
+                values.reserve_exact(1);
+            }
             if values.len() <= MAX_RECORDS {
                 values.push(value.get());
             }
@@ -280,6 +285,12 @@ mod tests {
     fn deep_nesting_does_not_overflow_the_stack() {
         let body = "[".repeat(400_000) + &"]".repeat(400_000);
         assert_eq!(records(body.as_bytes()).unwrap().len(), 1);
+    }
+
+    #[test]
+    fn the_fullest_batch_of_the_npm_producer_fits() {
+        let batch = format!("[{}0]", "0,".repeat((1 << 20) - 1));
+        assert_eq!(records(batch.as_bytes()).unwrap().len(), 1 << 20);
     }
 
     #[test]

@@ -79,7 +79,7 @@ class Claims(Script):
             await expect(f"the name {name[:8]} of {len(name)} bytes", [status], "PUT", name)
         for more, fine in ((0, True), (1, False)):
             await expect(f"8 MiB + {more}", [204 if fine else 413], "POST", "big", bytes(2**23 + more), CREATE | BYTES)
-            await expect(f"100,000 + {more} records", [204 if fine else 413], "POST", "many", [0] * (100_000 + more), CREATE)
+            await expect(f"1,048,576 + {more} records", [204 if fine else 413], "POST", "many", [0] * (2**20 + more), CREATE)
             long, high = producer_headers("i" * (256 + more), 0, 0), producer_headers("e", 2**53 - 1 + more, 0)
             await expect(f"a Producer-Id of 256 + {more}", [200 if fine else 400], "POST", "many", [0], long)
             await expect(f"an epoch of 2^53 - 1 + {more}", [200 if fine else 400], "POST", "many", [0], high)

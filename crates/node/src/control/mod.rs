@@ -25,8 +25,9 @@ use std::sync::Arc;
 
 use freshet_core::cluster::failover::expected_nodes;
 use freshet_core::cluster::failure_detector::{cluster_size, count_heartbeating};
-use freshet_core::cluster::{Heartbeats, writers};
+use freshet_core::cluster::{Heartbeat, Heartbeats, writers};
 use freshet_host::{Instant, ThreadPool};
+use futures::future::join;
 
 use self::auditor::WalAuditor;
 use self::coordinator::Coordinator;
@@ -40,6 +41,7 @@ use self::sweeper::BucketSweeper;
 use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::relay::Relay;
+use crate::timing::control::CUT_OFF_RELAY_CHECK_INTERVAL;
 
 /// Builds and runs the parts above, for one node epoch.
 pub(crate) struct Controller {
@@ -99,7 +101,22 @@ impl Controller {
             host.spawn(ThreadPool::Background, sweeper.clone().sweep_log_buckets_forever());
         let _sweeper = host.spawn(ThreadPool::Background, sweeper.run_forever());
         let _failure_detector = host.spawn(ThreadPool::Control, failure_detector);
-        host.spawn(ThreadPool::Control, self.store_probe.clone().run_forever()).await
+        let store_probe = host.spawn(ThreadPool::Control, self.store_probe.clone().run_forever());
+        join(store_probe, self.watch_for_cut_off_relays_forever()).await.0
+    }
+
+    /// Tells the owner for as long as some live node's heartbeat says that it cannot reach this one.
+    async fn watch_for_cut_off_relays_forever(&self) -> ! {
+        loop {
+            self.context.host.sleep(CUT_OFF_RELAY_CHECK_INTERVAL).await;
+            let map = self.context.map();
+            let is_cut_off = |(&node, heartbeat): (_, &Heartbeat)| {
+                map.is_live(node) && heartbeat.report.unreachable.contains(&self.owner.epoch)
+            };
+            if self.heartbeats().iter().any(is_cut_off) {
+                self.owner.server.note_relay_cut_off();
+            }
+        }
     }
 
     /// Every node's heartbeat, as this node last read them.

@@ -178,6 +178,8 @@ pub const BALANCE_PAUSE_AFTER_FAILOVER: Duration = Duration::from_secs(1);
 pub const GATHER_SHARDS_AFTER_FAILOVER: Duration = Duration::from_secs(15);
 /// The longest that moves for balance wait. A node that stays behind may need to give up shards.
 pub const LONGEST_BALANCE_PAUSE: Duration = Duration::from_secs(20);
+/// How often an owner looks for nodes that cannot reach it. It must learn of one within its readers' grace.
+pub const CUT_OFF_RELAY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The wait before each sweep of the bucket, so that its listing does not compete with the failover
 /// that called for it, and so that one sweep serves a series of failures.
 pub const SWEEP_DELAY: Duration = Duration::from_secs(10);

@@ -42,6 +42,11 @@ pub(crate) const PACER_LINGER: Duration = Duration::from_secs(3);
 /// How often a read that must not wait for an owner looks whether its owner is still within reach.
 pub(crate) const TAIL_ROUTE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
+/// The bounds of a quiet tail's wait before it asks whether its stream's `expires_at` has passed. The
+/// owner's clock may be behind, and this node's may be set forward.
+pub(crate) const SHORTEST_EXPIRY_WAIT: Duration = Duration::from_millis(500);
+pub(crate) const LONGEST_EXPIRY_WAIT: Duration = Duration::from_secs(3600);
+
 /// The mean pause before a tail repeats a read that was refused. Each pause is jittered by half.
 pub(crate) const TAIL_RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How long an interrupted reader has to subscribe again before the relay does so for it, and the

@@ -11,10 +11,13 @@ use freshet_core::feed::{
     Assignment, CommitRequest, FeedError, FeedPosition, FeedQuery, FeedSigner, FeedStart,
     GroupRecord, StreamChange, WorkerCommit,
 };
-use freshet_core::stream::{Append, ContentType, Create, Op};
+use freshet_core::stream::{
+    Answer, Append, ContentType, Create, Expiry, Op, Retention, Settings, Start,
+};
 use freshet_core::{Bodies, Seq, StreamName, codec};
 use freshet_host::Event;
 use freshet_node::{Feed, Node};
+use futures::FutureExt;
 use futures::future::join_all;
 
 use crate::backups::Vault;
@@ -422,4 +425,77 @@ async fn a_group_that_is_stuffed_with_copies_of_a_commit_is_read_in_turns_and_in
     })
     .await;
     assert!(pauses_with_memory > COPIES / 1000, "{pauses_with_memory}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_gives_no_record_past_its_retention_and_none_of_an_expired_stream() {
+    let second = Duration::from_secs(1);
+    // The records are in runs, with their streams in memory or not, or are still in the WAL.
+    for (checkpoint_every, idle_after) in
+        [(second / 5, second / 5), (second / 5, 60 * second), (60 * second, 60 * second)]
+    {
+        let mut rig = Rig::new();
+        (rig.config.checkpoint_every, rig.config.idle_after) = (checkpoint_every, idle_after);
+        let node = &rig.start(1).await[0];
+        let retention = Retention::from_secs(8).ok();
+        let expiry = Expiry::Idle { seconds: 4 };
+        let kinds = [
+            Settings { retention, ..Settings::default() },
+            Settings { expiry, ..Settings::default() },
+            Settings { expiry, ..Settings::default() },
+            Settings::default(),
+        ];
+        for (number, settings) in kinds.into_iter().enumerate() {
+            let create = Create { settings, ..Create::default() };
+            node.call(name(number), Op::Create(create)).await.unwrap();
+        }
+        let mut tail = node.tail(name(2), Start::Oldest);
+        tail.next().await.unwrap();
+        rig.host.sleep(second).await;
+        let after_creation = open(node, FeedStart::Now).await.position();
+        join_all((0..4).map(async |number| append(node, &name(number), 0, "old").await)).await;
+        rig.host.sleep(5 * second).await;
+        append(node, &name(0), 1, "new").await;
+        rig.host.sleep(5 * second).await;
+
+        for from in [after_creation, "start".to_owned()] {
+            let mut given = catch_up(node, from).await.summary();
+            given.retain(|_, text| !text.is_empty() && text != "deleted");
+            assert_eq!(given, summary([(0, "new"), (2, "old"), (3, "old")]));
+        }
+    }
+}
+
+async fn group_length(node: &Node) -> u64 {
+    match node.call(StreamName::new("groups/1").unwrap(), Op::Inspect).await {
+        Ok(Answer::Found(info)) => info.next - info.first,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_groups_stream_stays_short_although_every_commit_is_abandoned() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let joined = commit(node, "first", None).await;
+    for _ in 0..1000 {
+        assert!(commit(node, "first", Some(&joined)).now_or_never().is_none());
+        rig.host.sleep(Duration::from_millis(10)).await;
+    }
+    assert!(group_length(node).await < 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_goes_on_however_long_its_stream_has_become() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let joined = commit(node, "first", None).await;
+    let record = signed_commit(node, joined.generation, None);
+    let mebibyte = vec![record.clone(); (1 << 20) / record.len()];
+    for _ in 0..14 {
+        append_to_group(node, &mebibyte).await;
+    }
+    assert_eq!(commit(node, "first", Some(&joined)).await, joined);
+    rig.until("a snapshot", async || group_length(node).await < 64).await;
+    assert_eq!(commit(node, "first", Some(&joined)).await, joined);
 }

@@ -1,12 +1,16 @@
 //! A stream with a TTL lives while it is tailed, and for its TTL after that.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use freshet_core::StreamName;
-use freshet_core::cluster::Plan;
+use freshet_core::cluster::{Command, Plan};
 use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal, Settings, Start};
-use freshet_host::Event;
+use freshet_core::{NodeEpoch, StreamName};
+use freshet_host::{Connection, Event, Network};
 use freshet_node::{Node, Tail};
+use futures::future::{self, LocalBoxFuture};
+use futures::{FutureExt, StreamExt, stream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 
 use crate::rig::{Rig, append, name, name_at, owns, plan_shard, soon};
 use crate::wiretap::Wiretap;
@@ -229,4 +233,70 @@ async fn a_stream_that_stays_tailed_costs_no_log_entries() {
     let before = faults.calls("put log/").len();
     rig.host.sleep(LONG).await;
     assert_eq!(faults.calls("put log/").len(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_ends_when_its_streams_fixed_time_has_come() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let settings = Settings { expiry: Expiry::At(rig.host.wall() + TTL), ..Settings::default() };
+    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    let mut tail = tail(node, &name(0)).await;
+    let ended = rig.host.timeout(TTL + TTL / 4, tail.next()).await;
+    assert_eq!(ended, Some(Err(Refusal::NotFound)));
+}
+
+/// Passes on the connections to a node that `middle` has intercepted, but for those from `cut`.
+async fn carry_all_but(middle: &impl Network, cut: Option<NodeEpoch>) {
+    let carry = async |mut near: Connection| {
+        // A connection begins with a magic number and the dialer's epoch.
+        let start = [near.read_u64().await?, near.read_u64().await?];
+        if Some(NodeEpoch(start[1])) == cut {
+            std::future::pending::<()>().await;
+        }
+        let mut far = middle.connect("hidden").await?;
+        far.write_all(start.map(u64::to_be_bytes).as_flattened()).await?;
+        copy_bidirectional(&mut near, &mut far).await
+    };
+    let accepted = stream::repeat(()).then(async |()| middle.accept().await.unwrap());
+    accepted.for_each_concurrent(None, async |near| drop(carry(near).await)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tailed_stream_does_not_expire_however_long_its_relay_cannot_reach_the_owner() {
+    for moves_there in [false, true] {
+        let mut rig = Rig::new();
+        let far = rig.start(1).await.remove(0);
+        let middle = rig.intercept(&far, "hidden");
+        let carrying = async |cut, work: LocalBoxFuture<'_, ()>| {
+            future::select(pin!(carry_all_but(&middle, cut)), work).await;
+        };
+        let mut others = Vec::new();
+        let start = async {
+            others = rig.start(2).await;
+            rig.config.weight = 0;
+            others.extend(rig.start(1).await);
+        };
+        carrying(None, start.boxed_local()).await;
+        let (near, relay) = (&others[0], &others[2]);
+        let name = name_at(if moves_there { near } else { &far });
+        let mut tail = None;
+        let subscribe = async { tail = Some(create_and_tail(relay, &name).await) };
+        carrying(None, subscribe.boxed_local()).await;
+
+        let outage = async {
+            let shard = far.seed().hash(&name);
+            near.propose(Command::Pin { shard, node: far.epoch() }).await.unwrap();
+            rig.host.sleep(LONG).await;
+            assert!(owns(&far, &name) && relay.is_ready());
+            assert!(exists(&far, &name).await, "moves there: {moves_there}");
+        };
+        carrying(relay.epoch(), outage.boxed_local()).await;
+        let repaired = async {
+            assert_delivers(&mut tail.unwrap(), &far, &name).await;
+            rig.host.sleep(LONG / 2).await;
+            assert!(!exists(&far, &name).await);
+        };
+        carrying(None, repaired.boxed_local()).await;
+    }
 }

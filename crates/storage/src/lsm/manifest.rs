@@ -70,7 +70,7 @@ impl Manifest {
     }
 
     /// The one table of each run that could hold the row with this key, oldest first.
-    pub(super) fn tables_of(&self, key: &str) -> impl DoubleEndedIterator<Item = &Table> {
+    pub fn tables_of(&self, key: &str) -> impl DoubleEndedIterator<Item = &Table> {
         self.runs.iter().filter_map(move |run| run.table_of(key))
     }
 

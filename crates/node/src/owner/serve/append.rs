@@ -17,7 +17,7 @@ use freshet_host::Event;
 use super::fork_ref_memory::ForkRefMemory;
 use super::fork_refs::{check_first_fork_ref, check_sample_of_fork_refs};
 use super::pending_call::PendingCall;
-use super::presence::{PresenceTimers, usage};
+use super::presence::{PresenceTimers, RelayOutage, usage};
 use super::read::{RunRead, StreamReader};
 use super::read_barrier::ReadBarrier;
 use super::reorder::ReorderDeadlines;
@@ -38,6 +38,7 @@ pub(super) struct Sequencer {
     pub reader: StreamReader,
     pub reorder_deadlines: ReorderDeadlines,
     pub presence_timers: PresenceTimers,
+    pub relay_outage: RelayOutage,
 }
 
 impl Sequencer {
@@ -201,15 +202,16 @@ impl Sequencer {
         context: &Context,
     ) {
         if stream.head.deadline().is_some() {
-            let usage = usage(stream, kind, context.now);
+            let usage = usage(stream, kind, &self.relay_outage, context.now);
             if let Some(change) = stream::due_expiry_change(&stream.head, usage, context) {
                 if matches!(change, Change::Delete { .. } | Change::SoftDelete { .. }) {
                     self.context.host.note(Event::StreamExpired);
                 }
                 // One reader's return does not end the grace of others.
                 let tailed_until = stream.head.last_use().max(context.now);
+                let grace_end = stream.grace_end();
                 self.add_to_wal(stream, batch, stream.head.id, change);
-                self.presence_timers.track(stream, tailed_until, &self.context.host);
+                self.presence_timers.track(stream, tailed_until, grace_end, &self.context.host);
             }
         }
         if let Some(trim) = stream::due_retention_trim(&stream.head, context.now) {

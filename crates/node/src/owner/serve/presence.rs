@@ -5,9 +5,11 @@
 //!
 //! Readers that are there when the shard changes owner get a *grace*: a time in which to reconnect.
 //! The new owner does not know which streams they had, so it notes the end of the grace on the
-//! tables that hold any tailed stream, and commits that. Later owners do not extend it.
+//! tables that hold any tailed stream, and commits that. Later owners do not extend it. Only a
+//! [`RelayOutage`] does.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use freshet_core::stream::{Op, StreamUsage, TailState, Use};
 use freshet_core::{StreamName, Timestamp};
@@ -16,9 +18,43 @@ use parking_lot::Mutex;
 
 use super::stream::{ResidentStream, TailPresence};
 use crate::peer::wire::CallKind;
+use crate::timing::owner::READER_RECONNECT_GRACE;
+
+/// The latest time during which some live node could not reach this one, and a grace after it. That
+/// node's readers stay connected to it and wait, so any grace that was running lasts as long.
+#[derive(Default)]
+pub(crate) struct RelayOutage(Mutex<Range<Timestamp>>);
+
+impl RelayOutage {
+    /// Notes that some live node cannot reach this one `now`.
+    pub fn note(&self, now: Timestamp) {
+        let mut outage = self.0.lock();
+        let start = if now < outage.end { outage.start } else { now };
+        *outage = start..now + READER_RECONNECT_GRACE;
+    }
+
+    /// Like [`ResidentStream::tailed`], but with the readers that the outage may be keeping away.
+    fn tailed(&self, stream: &mut ResidentStream, now: Timestamp) -> TailState {
+        let tailed = stream.tailed(now);
+        if tailed == TailState::Now || stream.grace_end() == Timestamp(0) {
+            return tailed;
+        }
+        let Range { start, end } = self.0.lock().clone();
+        if stream.grace_end() < start || end <= now {
+            return tailed;
+        }
+        stream.count_as_tailed_until(end);
+        TailState::Now
+    }
+}
 
 /// How the stream is being used, given that a call of this kind has just arrived for it.
-pub(super) fn usage(stream: &mut ResidentStream, kind: &CallKind, now: Timestamp) -> StreamUsage {
+pub(super) fn usage(
+    stream: &mut ResidentStream,
+    kind: &CallKind,
+    outage: &RelayOutage,
+    now: Timestamp,
+) -> StreamUsage {
     let call = match kind {
         // A relay is renewing its subscription. Its reader was there all along, however long the
         // relay was cut off.
@@ -29,7 +65,7 @@ pub(super) fn usage(stream: &mut ResidentStream, kind: &CallKind, now: Timestamp
         CallKind::Do(Op::Inspect) | CallKind::Fork(_) | CallKind::Unsubscribe => Use::None,
         CallKind::Do(_) => Use::Once,
     };
-    StreamUsage { call, tailed: stream.tailed(now) }
+    StreamUsage { call, tailed: outage.tailed(stream, now) }
 }
 
 /// When to check again each stream that has a [`TailPresence`].
@@ -38,14 +74,20 @@ pub(super) struct PresenceTimers(Mutex<BTreeSet<(Instant, StreamName)>>);
 
 impl PresenceTimers {
     /// Starts or stops tracking the stream, according to its head. A stream that was not tracked
-    /// counts as tailed until `until`.
-    pub fn track(&self, stream: &mut ResidentStream, until: Timestamp, host: &Host) {
+    /// counts as tailed until `until`, and has this [`TailPresence::grace_end`].
+    pub fn track(
+        &self,
+        stream: &mut ResidentStream,
+        until: Timestamp,
+        grace_end: Timestamp,
+        host: &Host,
+    ) {
         match stream.head.ttl().filter(|_| stream.head.is_tailed()) {
             None => stream.presence = None,
             Some(_) if stream.presence.is_some() => {}
             Some(ttl) => {
                 let next_check = host.now() + ttl.linger();
-                stream.presence = Some(Box::new(TailPresence { until, next_check }));
+                stream.presence = Some(Box::new(TailPresence { until, grace_end, next_check }));
                 self.0.lock().insert((next_check, stream.name.clone()));
             }
         }

@@ -16,7 +16,7 @@ use hashbrown::hash_table::Entry::{Occupied, Vacant};
 use super::append::Sequencer;
 use super::cold_load::{ColdLoader, Loaded};
 use super::pending_call::PendingCall;
-use super::presence::PresenceTimers;
+use super::presence::{PresenceTimers, RelayOutage};
 use super::producer_cache::ProducerCache;
 use super::read::{RunRead, StreamReader};
 use super::read_barrier::ReadBarrier;
@@ -74,6 +74,7 @@ impl StreamServer {
             reader,
             reorder_deadlines: ReorderDeadlines::default(),
             presence_timers: PresenceTimers::default(),
+            relay_outage: RelayOutage::default(),
         };
         Arc::new(Self {
             context: context.clone(),
@@ -119,6 +120,11 @@ impl StreamServer {
                 }
             }
         });
+    }
+
+    /// Notes that some live node cannot reach this one, and so cannot tell it of its readers.
+    pub fn note_relay_cut_off(&self) {
+        self.sequencer.relay_outage.note(self.context.host.wall());
     }
 
     /// The number of cold streams whose heads are being loaded.

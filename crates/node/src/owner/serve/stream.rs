@@ -60,6 +60,8 @@ pub(super) struct Subscriber {
 pub(super) struct TailPresence {
     /// When a reader last left, or when the grace of readers that were cut off ends.
     pub until: Timestamp,
+    /// When the first grace of the readers that were last cut off ends, or zero if none were.
+    pub grace_end: Timestamp,
     /// When the stream's presence timer is due.
     pub next_check: Instant,
 }
@@ -213,7 +215,11 @@ impl ResidentStream {
     /// their readers are given time to reconnect.
     pub fn tailed(&mut self, now: Timestamp) -> TailState {
         if self.subscribers.iter().any(|subscriber| subscriber.relay.is_gone()) {
-            self.count_as_tailed_until(now + READER_RECONNECT_GRACE);
+            let grace_end = now + READER_RECONNECT_GRACE;
+            self.count_as_tailed_until(grace_end);
+            if let Some(presence) = &mut self.presence {
+                presence.grace_end = grace_end;
+            }
             self.subscribers.retain(|subscriber| !subscriber.relay.is_gone());
         }
         match &self.presence {
@@ -223,7 +229,17 @@ impl ResidentStream {
         }
     }
 
-    fn count_as_tailed_until(&mut self, time: Timestamp) {
+    /// When the grace of the readers that were last cut off ends, or zero if none were.
+    pub fn grace_end(&self) -> Timestamp {
+        match (&self.presence, self.head.tailed) {
+            (Some(presence), _) => presence.grace_end,
+            // The departure of readers is logged as a use, so only a grace lies beyond the last one.
+            (None, TailState::Until(end)) if end > self.head.touched => end,
+            (None, _) => Timestamp(0),
+        }
+    }
+
+    pub fn count_as_tailed_until(&mut self, time: Timestamp) {
         if let Some(presence) = &mut self.presence {
             presence.until = presence.until.max(time);
         }

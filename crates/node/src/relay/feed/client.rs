@@ -1,13 +1,13 @@
 //! What all of a node's feeds share: the table of polls in flight, and the claim on tombstones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, Priority, Tenant};
-use freshet_core::NodeEpoch;
 use freshet_core::cluster::Command;
 use freshet_core::feed::{FeedSigner, StreamChange};
 use freshet_core::stream::{Refusal, Shortage};
+use freshet_core::{NodeEpoch, StreamName};
 use freshet_host::Instant;
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
@@ -39,6 +39,8 @@ pub(crate) struct FeedClient {
     pub(super) calls: Arc<CallTable>,
     /// By the poll's serial.
     pub(super) waiters: Mutex<BTreeMap<u64, PollWaiter>>,
+    /// The groups for which a task of this node is writing a snapshot.
+    pub(super) snapshotting: Mutex<BTreeSet<StreamName>>,
     next_tombstone_claim: Mutex<Instant>,
 }
 
@@ -48,6 +50,7 @@ impl FeedClient {
             context: calls.context.clone(),
             calls,
             waiters: Mutex::default(),
+            snapshotting: Mutex::default(),
             next_tombstone_claim: Mutex::default(),
         })
     }

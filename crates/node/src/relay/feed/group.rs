@@ -1,5 +1,6 @@
 //! A worker's commit: appends it to its group's stream, and works out the group's state from that stream.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, cost};
@@ -18,10 +19,15 @@ use crate::admission::{NORMAL, Requester};
 use crate::peer::wire::CallKind;
 
 const MEDIA_TYPE: &str = "application/vnd.freshet.feed-group";
-/// The commit whose record's number is a multiple of this also writes a snapshot, and trims the stream.
+/// The commit whose record's number is a multiple of this has a snapshot written, and the stream trimmed.
+/// So has any commit that finds twice as many records, or that does not get as far as counting them.
 const SNAPSHOT_EVERY: u64 = 64;
-/// The most of a group's stream that is read. Only something other than commits can make it longer.
-const MAX_STREAM_BYTES: usize = 8 << 20;
+/// The most groups of which one node writes snapshots at a time.
+const MAX_SNAPSHOT_TASKS: usize = 256;
+/// The most that is read of a stream without a snapshot to build on, or of records that no node wrote.
+const MAX_UNUSABLE_BYTES: usize = 8 << 20;
+/// The least that a stored record takes besides its body.
+const FRAMING_BYTES: usize = 2;
 /// The records that are checked or applied in one turn on the CPU. A group's stream has fewer, unless a
 /// client has appended to it directly.
 const RECORDS_PER_TURN: usize = 256;
@@ -36,14 +42,37 @@ struct GroupStream<'a> {
     signer: FeedSigner<'a>,
 }
 
+/// A group's state, as its stream had it.
+struct GroupState {
+    group: Group,
+    /// The records that were read. The state includes all of them.
+    records: Range<Seq>,
+}
+
+/// Starts a task that writes a snapshot if one is due, when this is dropped and `is_armed`. So a worker
+/// that hangs up, or a commit that fails, cannot leave the stream to grow.
+struct SnapshotTrigger<'a> {
+    stream: &'a GroupStream<'a>,
+    is_armed: bool,
+}
+
+impl Drop for SnapshotTrigger<'_> {
+    fn drop(&mut self) {
+        if self.is_armed {
+            self.stream.start_snapshot();
+        }
+    }
+}
+
 pub(crate) async fn commit(
     client: &Arc<FeedClient>,
     requester: Requester,
     request: &CommitRequest,
 ) -> Result<Assignment, FeedError> {
-    let signer = client.signer(&request.prefix);
-    let stream = GroupStream { client, requester, request, signer };
+    let stream = GroupStream::new(client, requester, request);
+    let signer = stream.signer;
     let record = GroupRecord::Commit(check(request, signer)?);
+    let mut trigger = SnapshotTrigger { stream: &stream, is_armed: true };
     let number = match stream.append(&record).await {
         Err(FeedError::Refused(Refusal::NotFound)) => {
             stream.create().await?;
@@ -51,7 +80,9 @@ pub(crate) async fn commit(
         }
         appended => appended?,
     };
-    let (end, group) = stream.read().await?;
+    let GroupState { group, records } = stream.read().await?;
+    trigger.is_armed = number.0.is_multiple_of(SNAPSHOT_EVERY)
+        || records.end - records.start >= 2 * SNAPSHOT_EVERY;
     let workers = group.workers();
     let rebalance = group.is_rebalance_due(&request.worker);
     let (generation, position) = match group.assignment(&request.worker) {
@@ -61,12 +92,6 @@ pub(crate) async fn commit(
         // The lease has run out already.
         None => return Err(Refusal::Unavailable.into()),
     };
-    // If either step fails, a later commit makes up for it.
-    if number.0.is_multiple_of(SNAPSHOT_EVERY)
-        && stream.append(&GroupRecord::Snapshot { end, group }).await.is_ok()
-    {
-        let _ = stream.call(Op::Trim { before: end }).await;
-    }
     Ok(Assignment {
         generation,
         position: position.map(|it| signer.write_position(&it)),
@@ -97,7 +122,39 @@ fn content_type() -> ContentType {
     ContentType::new(MEDIA_TYPE).expect("the media type is valid")
 }
 
-impl GroupStream<'_> {
+impl<'a> GroupStream<'a> {
+    fn new(client: &'a Arc<FeedClient>, requester: Requester, request: &'a CommitRequest) -> Self {
+        let signer = client.signer(&request.prefix);
+        Self { client, requester, request, signer }
+    }
+
+    /// Starts a task for [`Self::snapshot_if_due`], unless this node is running one for the group. If
+    /// that fails, a later commit starts another.
+    fn start_snapshot(&self) {
+        let mut groups = self.client.snapshotting.lock();
+        if groups.len() >= MAX_SNAPSHOT_TASKS || !groups.insert(self.request.group.clone()) {
+            return;
+        }
+        drop(groups);
+        let client = self.client.clone();
+        let requester = self.requester.tenant.into();
+        let request = self.request.clone();
+        self.client.context.host.detach(async move {
+            let _ = GroupStream::new(&client, requester, &request).snapshot_if_due().await;
+            client.snapshotting.lock().remove(&request.group);
+        });
+    }
+
+    /// Writes a snapshot and trims the stream, unless another node has lately done so.
+    async fn snapshot_if_due(&self) -> Result<(), FeedError> {
+        let GroupState { group, records: Range { start, end } } = self.read().await?;
+        if end - start >= SNAPSHOT_EVERY / 2 {
+            self.append(&GroupRecord::Snapshot { end, group }).await?;
+            self.call(Op::Trim { before: end }).await?;
+        }
+        Ok(())
+    }
+
     async fn call(&self, op: Op) -> Outcome {
         self.client.calls.submit(self.requester, self.request.group.clone(), CallKind::Do(op)).await
     }
@@ -152,21 +209,24 @@ impl GroupStream<'_> {
         }
     }
 
-    /// The group's state, and the number of the first record that it does not include.
-    async fn read(&self) -> Result<(Seq, Group), FeedError> {
+    /// Reads the stream. The commits of a long one are folded into the snapshot a chunk at a time.
+    async fn read(&self) -> Result<GroupState, FeedError> {
         let mut commits = Vec::<(Seq, Timestamp, WorkerCommit)>::new();
         let mut snapshot = None::<(Seq, Group)>;
         let mut from = Start::Oldest;
-        let mut bytes = 0;
+        let mut start = None;
+        let mut unfolded_bytes = 0;
+        let mut foreign_bytes = 0;
         let mut records = 0;
         let mut memory = Vec::new();
-        let end = loop {
+        let Range { start, end } = loop {
             let chunk = match self.call(Op::read(from)).await {
                 Ok(Answer::Read(chunk)) => chunk,
                 Ok(_) => unreachable!("a read is answered with a chunk"),
                 // A later snapshot has been written, which makes up for the trimmed records.
                 Err(Refusal::Trimmed { .. }) => {
                     from = Start::Oldest;
+                    start = None;
                     continue;
                 }
                 // Without those commits the position is older, so changes are only given again.
@@ -178,8 +238,9 @@ impl GroupStream<'_> {
                 Err(refusal) => return Err(refusal.into()),
             };
             memory.push(self.reserve_for(&chunk)?);
+            let first = *start.get_or_insert(chunk.start);
             for span in &chunk.spans {
-                bytes += span.bytes();
+                unfolded_bytes += span.bytes();
                 for (body, number) in span.bodies.iter().zip(span.first.0..) {
                     self.take_turn(&mut records).await;
                     match self.signer.read_record(body) {
@@ -191,23 +252,43 @@ impl GroupStream<'_> {
                         {
                             snapshot = Some((end, group));
                         }
-                        _ => {}
+                        Some(GroupRecord::Snapshot { .. }) => {}
+                        None => foreign_bytes += FRAMING_BYTES + body.len(),
                     }
                 }
             }
             if chunk.is_up_to_date() {
-                break chunk.end();
-            } else if bytes > MAX_STREAM_BYTES {
+                break first..chunk.end();
+            }
+            // A snapshot that was written late may end before the records that are left.
+            if let Some((end, group)) = snapshot.as_mut().filter(|(end, _)| *end >= first) {
+                self.fold(group, *end, std::mem::take(&mut commits), &mut records).await;
+                *end = chunk.end();
+                memory.clear();
+                unfolded_bytes = 0;
+            }
+            if unfolded_bytes.max(foreign_bytes) > MAX_UNUSABLE_BYTES {
                 return Err(FeedError::NotThisGroup);
             }
             from = Start::At(chunk.end());
         };
-        let (start, mut group) = snapshot.ok_or(FeedError::NotThisGroup)?;
-        for (_, time, commit) in commits.iter().filter(|(number, ..)| *number >= start) {
-            self.take_turn(&mut records).await;
-            group.apply(commit, *time);
+        let (snapshot_end, mut group) = snapshot.ok_or(FeedError::NotThisGroup)?;
+        self.fold(&mut group, snapshot_end, commits, &mut records).await;
+        Ok(GroupState { group, records: start..end })
+    }
+
+    /// Applies the commits from the number `from` on, and counts them among the `records`.
+    async fn fold(
+        &self,
+        group: &mut Group,
+        from: Seq,
+        commits: Vec<(Seq, Timestamp, WorkerCommit)>,
+        records: &mut usize,
+    ) {
+        for (_, time, commit) in commits.into_iter().filter(|(number, ..)| *number >= from) {
+            self.take_turn(records).await;
+            group.apply(&commit, time);
         }
-        Ok((end, group))
     }
 
     /// Takes the memory for a chunk's records, once they are decoded.

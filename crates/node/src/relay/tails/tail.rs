@@ -6,6 +6,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_admission::Patience;
 use freshet_core::stream::{Answer, Chunk, Expiry, Info, Outcome, Read, Refusal, Start};
@@ -16,7 +17,9 @@ use super::subscriptions::Subscriptions;
 use crate::admission::Requester;
 use crate::peer::wire::{CallKind, Update};
 use crate::relay::calls::CallFuture;
-use crate::timing::relay::{TAIL_RETRY_PAUSE, TAIL_ROUTE_POLL_INTERVAL};
+use crate::timing::relay::{
+    LONGEST_EXPIRY_WAIT, SHORTEST_EXPIRY_WAIT, TAIL_RETRY_PAUSE, TAIL_ROUTE_POLL_INTERVAL,
+};
 
 /// Gives a stream's records in order, as they become durable.
 pub struct Tail {
@@ -80,12 +83,26 @@ impl Tail {
     /// Like [`Self::next`], but takes only pushed updates. Gives `None` as soon as a read is needed.
     pub async fn next_pushed(&mut self) -> Option<Chunk> {
         while self.is_caught_up {
-            let updates = poll_fn(|context| self.buffer.poll(context)).await;
+            let updates = self.updates().await;
             if let Some(chunk) = self.chunk_from(updates).and_then(|chunk| self.advance(chunk)) {
                 return Some(chunk);
             }
         }
         None
+    }
+
+    /// Waits for updates. Gives `None` if they may have a gap, or if the stream's fixed time of expiry
+    /// has come: an owner applies that only when a call arrives.
+    async fn updates(&self) -> Option<BufferedUpdates> {
+        let updates = poll_fn(|context| self.buffer.poll(context));
+        let Some(Expiry::At(deadline)) = self.info.as_ref().map(|info| info.settings.expiry) else {
+            return updates.await;
+        };
+        let host = &self.subscriptions.context.host;
+        let left = Duration::from_millis(deadline.0.saturating_sub(host.wall().0));
+        let wait = left.clamp(SHORTEST_EXPIRY_WAIT, LONGEST_EXPIRY_WAIT);
+        // Boxed, so that the readers of other streams carry no room for a timer.
+        Box::pin(host.timeout(wait, updates)).await.flatten()
     }
 
     /// Subscribes, and pins the stream and the start, without reading any record. From then on the

@@ -39,6 +39,13 @@ impl HeadRows<'_> {
         blocks.map(|address| address.block.raw_bytes as usize).sum()
     }
 
+    /// The sum of the rows alone, which lacks the fork references that are in pages.
+    pub fn without_fork_pages(self) -> StreamHead {
+        let mut sum = StreamHead::default();
+        self.rows.into_iter().for_each(|row| sum.absorb(row.head));
+        sum
+    }
+
     /// Fetches the pages, and then adds everything up without waiting again.
     pub async fn into_head(
         self,

@@ -1,26 +1,30 @@
 //! An owner's part of a change feed. Like a listing, it is computed from the runs and the durable WAL,
-//! so it takes no stream's lock and adds nothing to an append.
+//! so it adds nothing to an append.
 //!
 //! A cursor that is behind scans its shard's runs (`scan`), and then reads the WAL's batches that
-//! are still in memory (`wal_read`). One that keeps up reads only those.
+//! are still in memory (`wal_read`). One that keeps up reads only those. What is not
+//! fresh from the WAL may have expired (`expiry`).
 
+mod expiry;
 mod scan;
 mod view;
 mod wal_read;
 
 use std::sync::Arc;
 
-use freshet_admission::{FairQueue, MemoryPermit, MemoryPool, Patience, cost};
+use freshet_admission::{FairQueue, MemoryPermit, Patience, cost};
 use freshet_core::feed::StreamChange;
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_core::{HashRange, NodeEpoch, StreamEpoch};
 use freshet_host::ThreadPool;
 use futures::future::OptionFuture;
 
+use self::expiry::ExpiryFilter;
 use self::scan::RunScanner;
 use self::view::FeedView;
 use self::wal_read::read_wal;
 use super::read_barrier::ReadBarrier;
+use super::server::StreamServer;
 use crate::admission::NORMAL;
 use crate::context::NodeContext;
 use crate::owner::shards::OwnedShards;
@@ -42,7 +46,7 @@ pub(crate) struct FeedServer {
     wal: Arc<WalBuffer>,
     shards: Arc<OwnedShards>,
     barrier: Arc<ReadBarrier>,
-    waiting_memory: Arc<MemoryPool>,
+    server: Arc<StreamServer>,
     scans: FairQueue,
 }
 
@@ -53,7 +57,7 @@ impl FeedServer {
         wal: &Arc<WalBuffer>,
         shards: &Arc<OwnedShards>,
         barrier: &Arc<ReadBarrier>,
-        waiting_memory: &Arc<MemoryPool>,
+        server: &Arc<StreamServer>,
     ) -> Arc<Self> {
         Arc::new(Self {
             context: context.clone(),
@@ -61,7 +65,7 @@ impl FeedServer {
             wal: wal.clone(),
             shards: shards.clone(),
             barrier: barrier.clone(),
-            waiting_memory: waiting_memory.clone(),
+            server: server.clone(),
             scans: FairQueue::new(PARALLEL_SCANS),
         })
     }
@@ -72,7 +76,8 @@ impl FeedServer {
         if poll.cursors.iter().any(|cursor| cursor.hashes.last < cursor.hashes.start) {
             return caller.send(PeerResponse::Feed(serial, Err(Refusal::Unavailable)));
         }
-        let Some(mut memory) = self.waiting_memory.try_take(poll.tenant, poll_bytes(&poll), NORMAL)
+        let Some(mut memory) =
+            self.server.waiting_memory.try_take(poll.tenant, poll_bytes(&poll), NORMAL)
         else {
             return caller.send(PeerResponse::Feed(serial, Err(NO_MEMORY)));
         };
@@ -145,6 +150,15 @@ impl FeedServer {
             let change_bytes: usize = response.changes.iter().map(StreamChange::bytes).sum();
             self.reserve(memory, poll_bytes(&poll) + change_bytes)?;
 
+            if has_scanned || behind > 0 {
+                let filter = ExpiryFilter {
+                    server: &self.server,
+                    shards: &self.shards,
+                    tenant: poll.tenant,
+                };
+                filter.apply(&mut response.changes).await?;
+            }
+
             let has_news =
                 has_scanned || !response.changes.is_empty() || response.has_forgotten_deletions;
             if has_news || count_behind(&poll.cursors) < behind || host.now() >= deadline {
@@ -167,7 +181,8 @@ impl FeedServer {
         }
         // The poll's own memory must not count against it, or a small node would refuse every one.
         memory.resize(0);
-        *memory = self.waiting_memory.try_take(memory.tenant(), bytes, NORMAL).ok_or(NO_MEMORY)?;
+        *memory =
+            self.server.waiting_memory.try_take(memory.tenant(), bytes, NORMAL).ok_or(NO_MEMORY)?;
         Ok(())
     }
 

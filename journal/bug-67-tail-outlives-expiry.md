@@ -1,0 +1,12 @@
+# Bug 67: a tail outlived `expires_at`
+
+**How it showed.** A stream's `expires_at` passed while it was tailed. `/v1/tail` went on sending keep-alives, and never the stream's last line.
+
+**Cause.** An owner applies an expiry only when a call arrives, and has timers only for a TTL.
+
+**Fix.** A `Tail` of such a stream waits for updates only until that time, and then reads again. That call makes the owner log the deletion. The
+timer is the reader's, so it needs no state at the owner and survives every handoff. Long-polls and SSE have it too.
+
+**Test.** `a_tail_ends_when_its_streams_fixed_time_has_come`.
+
+**Cost.** A timer for each waiting reader of such a stream, and one read an hour while the stream is quiet.
