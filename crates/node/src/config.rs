@@ -69,6 +69,9 @@ pub struct Tuning {
     pub checkpoint_bytes: usize,
     /// About the most that one read returns.
     pub chunk_bytes: usize,
+    /// About the most of a run's directory that one GET fetches, when many cold streams need it.
+    /// Such a GET should take little longer than that of one block.
+    pub segment_bytes: usize,
     /// The most producers in a stream's head. The rest have rows of their own.
     pub inline_producers: usize,
     /// The most of those rows that a stream keeps in memory once a checkpoint holds them.
@@ -122,6 +125,7 @@ impl Default for Tuning {
             carry_bytes: 2 << 20,
             checkpoint_bytes: 32 << 20,
             chunk_bytes: 4 << 20,
+            segment_bytes: 256 << 10,
             inline_producers: 8,
             cached_producers: 256,
             sizes: TableSizes::default(),

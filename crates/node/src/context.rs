@@ -82,8 +82,9 @@ impl NodeContext {
             claims: claims.clone(),
             fatal: fatal.clone(),
         };
+        let run_reader = RunReader::new(bucket.clone(), config.cache_sizes());
         Ok(Arc::new(Self {
-            run_reader: Arc::new(RunReader::new(bucket.clone(), config.cache_sizes())),
+            run_reader: Arc::new(run_reader.with_segments(config.tuning.segment_bytes)),
             admission: Admission::new(&host, config.threads, config.client_memory()),
             recovery_budget: RecoveryBudget::new(config.recovery_bytes()),
             hasher: TableHasher::new(&host),

@@ -283,6 +283,7 @@ fn config() -> NodeConfig {
             carry_bytes: dice::pick(&[0, 200, 2000, 2 << 20]),
             checkpoint_bytes: dice::pick(&[4 << 10, 32 << 20]),
             chunk_bytes: dice::pick(&[256, 4096, 4 << 20]),
+            segment_bytes: Tuning::default().segment_bytes,
             inline_producers: dice::pick(&[0, 1, 8]),
             cached_producers: dice::pick(&[0, 0, 2, 256]),
             sizes: TableSizes {

@@ -232,6 +232,8 @@ async fn the_requests_that_piled_up_in_a_handoff_do_not_make_a_shard_look_hot() 
 async fn a_shards_filters_do_not_queue_behind_the_cold_streams_of_one_that_came_before() {
     let mut rig = Rig::new();
     rig.config.tuning.sizes.directory_block_bytes = 64;
+    // Each block has a GET of its own, so that they queue.
+    rig.config.tuning.segment_bytes = 0;
     // Put the heads in compacted runs of idle shards, whose directories are read only on demand.
     rig.config.reclaim_within = Duration::from_secs(1);
     let (owner, (new_owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
@@ -252,4 +254,30 @@ async fn a_shards_filters_do_not_queue_behind_the_cold_streams_of_one_that_came_
     reads.caught(256).await;
     plan_shard(&new_owner, &others[0], to_new_owner).await;
     assert!(rig.host.timeout(Duration::from_millis(500), reads.caught(257)).await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_handoff_needs_no_get_for_each_active_stream_that_lies_among_idle_ones() {
+    let mut rig = Rig::new();
+    // Put the heads in compacted runs whose directories, like those of millions of streams, are not
+    // prefetched and have more blocks than there are active streams.
+    rig.config.tuning.sizes.directory_block_bytes = 256;
+    rig.config.reclaim_within = Duration::from_secs(1);
+    let owner = rig.start(1).await.remove(0);
+    let mut names = Vec::from_iter((0..20_000).map(name));
+    names.sort();
+    for names in names.chunks(2000) {
+        join_all(names.iter().map(|name| create(&owner, name))).await;
+    }
+    rig.host.sleep(Duration::from_secs(70)).await;
+
+    drop(owner);
+    let (new_owner, faults) = rig.start_faulty().await;
+    faults.delay_reads(Duration::from_millis(90));
+    let active = Vec::from_iter(names.iter().step_by(10));
+    let before = faults.calls("get runs/").len();
+    join_all(active.iter().map(|name| append(&new_owner, name, 0, "next"))).await;
+    let gets = faults.calls("get runs/").len() - before;
+    assert_eq!(rig.host.count(Event::StreamLoaded), active.len() as u64);
+    assert!(gets < active.len() / 10, "{gets} GETs for {} streams", active.len());
 }

@@ -198,6 +198,8 @@ async fn all_nodes_agree_on_a_subjects_tenant_and_no_other_cluster_can_foresee_i
 async fn a_cold_load_does_not_wait_behind_a_flood_of_them_even_for_a_block_that_both_want() {
     let mut rig = Rig::new();
     rig.config.tuning.sizes.directory_block_bytes = 160;
+    // Each block has a GET of its own, so that they queue.
+    rig.config.tuning.segment_bytes = 0;
     rig.config.idle_after = Duration::from_secs(20);
     ShortStore::install(&mut rig);
     let node = rig.start(1).await.remove(0);

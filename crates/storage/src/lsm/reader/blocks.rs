@@ -1,7 +1,6 @@
 //! Fetching blocks for readers: through the cache, and with one GET for neighbours.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use freshet_admission::Tenant;
@@ -46,7 +45,7 @@ impl RunReader {
         addresses: &[BlockAddress],
         priority: StorePriority,
     ) -> Vec<Fetch<Bytes>> {
-        self.in_use.store(true, Relaxed);
+        self.note_use();
         let cached = addresses.iter().map_while(|address| self.blocks.get_ready(address.place()));
         let mut fetches = Vec::from_iter(cached);
         if fetches.len() == addresses.len() {

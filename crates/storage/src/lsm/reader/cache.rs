@@ -1,6 +1,7 @@
 //! A cache of things that may still be on their way, so that all who want one share its GET.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use foldhash::fast::FixedState;
 use freshet_admission::Tenant;
@@ -123,6 +124,11 @@ impl<T: Clone + Send + Sync + 'static> Loader<'_, T> {
         Some(fetch)
     }
 
+    /// How many of the things in these places are on their way.
+    pub fn count_in_flight(&self, places: Range<CacheKey>) -> usize {
+        self.flights.fetches.range(places).filter(|(_, flight)| flight.is_under_way()).count()
+    }
+
     /// Caches what `fetch` will bring, which is about `bytes`.
     pub fn expect(
         &mut self,
@@ -142,10 +148,15 @@ impl<T: Clone + Send + Sync + 'static> Loader<'_, T> {
     }
 }
 
+impl<T: Clone> Flight<T> {
+    fn is_under_way(&self) -> bool {
+        self.fetch.upgrade().is_some_and(|fetch| fetch.peek().is_none())
+    }
+}
+
 impl<T: Clone> Flights<T> {
     fn prune(&mut self) {
-        self.fetches
-            .retain(|_, flight| flight.fetch.upgrade().is_some_and(|fetch| fetch.peek().is_none()));
+        self.fetches.retain(|_, flight| flight.is_under_way());
         self.prune_at = 2 * self.fetches.len() + 64;
     }
 }

@@ -112,9 +112,14 @@ impl RunReader {
                 return Ok(found);
             }
             rest = &rest[addresses.len()..];
-            for block in
-                try_join_all(self.blocks(tenant, &addresses, StorePriority::Replay)).await?
-            {
+            let priority = StorePriority::Replay;
+            let blocks = match &addresses[..] {
+                [only] => {
+                    vec![self.directory_block(tenant, table, &index, only.block, priority).await?]
+                }
+                _ => try_join_all(self.blocks(tenant, &addresses, priority)).await?,
+            };
+            for block in blocks {
                 if found.collect(&block, query)?.is_break() {
                     return Ok(found);
                 }

@@ -225,10 +225,9 @@ impl RunReader {
         hash: NameHash,
         part: impl FnOnce(Row) -> Result<T, DecodeError>,
     ) -> Result<Option<T>, ReadError> {
-        let Some(block) = self.index(tenant, table).await?.block_of(key, hash) else {
-            return Ok(None);
-        };
-        let block = self.block_in(tenant, table, block, StorePriority::Load).await?;
+        let index = self.index(tenant, table).await?;
+        let Some(block) = index.block_of(key, hash) else { return Ok(None) };
+        let block = self.directory_block(tenant, table, &index, block, StorePriority::Load).await?;
         Ok(Row::find(&block, key)?.map(part).transpose()?)
     }
 

@@ -14,6 +14,7 @@ mod prefetch;
 mod read_memory;
 mod recent_writes;
 mod record_reader;
+mod segments;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -53,6 +54,8 @@ pub struct CacheSizes {
 pub struct RunReader {
     bucket: RetryingStore,
     pub(super) sizes: CacheSizes,
+    /// About the most of a directory that one GET fetches for many lookups. With 0, it is one block.
+    segment_bytes: usize,
     indexes: Cache<Arc<Index>>,
     blocks: Arc<Cache<Bytes>>,
     recent_writes: Mutex<RecentWrites>,
@@ -67,7 +70,21 @@ impl RunReader {
             (Cache::new(sizes.index_bytes), Cache::new(sizes.block_bytes).into());
         let read_memory = ReadMemory::new(sizes.reading_bytes);
         let (recent_writes, in_use) = Default::default();
-        Self { bucket, sizes, indexes, blocks, recent_writes, in_use, read_memory }
+        Self {
+            bucket,
+            sizes,
+            segment_bytes: 0,
+            indexes,
+            blocks,
+            recent_writes,
+            in_use,
+            read_memory,
+        }
+    }
+
+    /// Lets many lookups at once fetch a directory in segments of this size.
+    pub fn with_segments(self, segment_bytes: usize) -> Self {
+        Self { segment_bytes, ..self }
     }
 
     pub fn bucket(&self) -> &RetryingStore {
@@ -81,6 +98,10 @@ impl RunReader {
 
     pub fn cached_bytes(&self) -> u64 {
         self.indexes.bytes() + self.blocks.bytes() + self.recent_writes.lock().bytes() as u64
+    }
+
+    fn note_use(&self) {
+        self.in_use.store(true, Relaxed);
     }
 
     /// Lets go of all but the filters, if nothing has been used since the last call.
@@ -103,7 +124,7 @@ impl RunReader {
     }
 
     fn keep(&self, WrittenTable { table, index, .. }: &WrittenTable, origin: u64, bytes: &Bytes) {
-        self.in_use.store(true, Relaxed);
+        self.note_use();
         self.indexes.insert(table.place(), table.index.raw_bytes, index.clone());
         self.recent_writes.lock().insert(table.object, origin, bytes, self.sizes.fresh_bytes);
     }
