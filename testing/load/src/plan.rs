@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use freshet_client::Token;
 
-use crate::ClientKind;
+use crate::{ClientKind, scattered_name};
 
 /// The description of a load.
 #[derive(Clone, Debug)]
@@ -68,7 +68,7 @@ impl Plan {
 
     /// The name of a stream. Those written from the start are numbered by rank, busiest first.
     pub fn stream_name(&self, stream: u64) -> String {
-        format!("load-{:x}-{stream}", self.seed)
+        scattered_name(&format!("load-{:x}", self.seed), stream)
     }
 }
 

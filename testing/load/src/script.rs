@@ -231,6 +231,9 @@ impl Script {
             self.worker.judge(&stream, Reader::replay(&self.worker, &stream).await);
         };
         let at_once = self.worker.setup_concurrency();
-        stream::iter(self.streams()).for_each_concurrent(at_once, replay).await;
+        // Neighbours by name share blocks, which in any other order would be fetched again and again.
+        let mut streams = Vec::from_iter(self.streams());
+        streams.sort_by_cached_key(|stream| self.worker.plan().stream_name(stream.number));
+        stream::iter(streams).for_each_concurrent(at_once, replay).await;
     }
 }

@@ -129,7 +129,7 @@ impl Deliveries {
         let mut expected = Vec::new();
         while let Some(event) = self.stop.run_until_cancelled(worker.next()).await {
             let FeedEvent::Change(change) = event? else { continue };
-            let Some(stream) = number_of(&change.name) else { continue };
+            let Some(stream) = self.schedule.shelf.number_of(&change.name) else { continue };
             let index = stream.wrapping_sub(self.schedule.first_stream) as usize;
             let Some(next) = self.next.get(index) else { continue };
             let back = self.schedule.start + away;
@@ -166,7 +166,7 @@ async fn tail(client: Client, schedule: Schedule, streams: Vec<u64>) -> Result<L
         let chunk = chunk.with_context(|| format!("tailing {name}"))?;
         note_arrivals(
             &schedule,
-            number_of(&name).context("a stream's name")?,
+            schedule.shelf.number_of(&name).context("a stream's name")?,
             &chunk.spans,
             &mut latencies,
         );
@@ -179,8 +179,4 @@ fn note_arrivals(schedule: &Schedule, stream: u64, spans: &[Span], latencies: &m
     let numbers = spans.iter().flat_map(|span| span.first.0..span.end().0);
     let due = numbers.map(|number| schedule.due(stream, number));
     due.filter(|due| schedule.measured().contains(due)).for_each(|due| latencies.record(now - due));
-}
-
-fn number_of(name: &StreamName) -> Option<u64> {
-    name.as_str().split_once('/')?.0.parse().ok()
 }

@@ -45,8 +45,8 @@ impl Watch {
     pub async fn run(self, size: Size) -> Result<Report> {
         let mix = Mix { cold_streams: self.cold_streams, ..Mix::of(size) };
         let urls = Vec::from_iter(self.urls.iter().map(|url| url.trim_end_matches('/').to_owned()));
-        let prefix = format!("watch{:08x}", rand::random::<u32>());
-        let clients = Clients::start(&urls, &prefix, mix).await?;
+        let label = format!("watch{:08x}", rand::random::<u32>());
+        let clients = Clients::start(&urls, &label, mix).await?;
         let mut story = Story::default();
         story.phases.push((QUIET.to_owned(), clients.now()));
         sleep(self.quiet).await;

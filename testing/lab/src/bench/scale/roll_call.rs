@@ -9,6 +9,7 @@ use freshet_core::StreamName;
 use freshet_core::batch::{Routes, ShardRoute};
 use freshet_load::content::Framing;
 use freshet_load::protocol::{self, stream_uri};
+use freshet_load::scattered_name;
 use futures::future::try_join_all;
 use http::{Request, StatusCode};
 use tokio::time::{sleep, timeout};
@@ -31,7 +32,7 @@ impl RollCall {
         let lost = routes.shards.iter().filter(is_lost).count();
         ensure!(lost > 0, "the nodes to be killed have no shards");
 
-        let (mut streams, mut names) = (BTreeMap::new(), (0..).map(|n| format!("roll-{n}")));
+        let (mut streams, mut names) = (BTreeMap::new(), (0..).map(|n| scattered_name("roll", n)));
         while let Some(name) = names.next().filter(|_| streams.len() < lost) {
             let shard = routes.index_of(&StreamName::new(&name)?).context("no routes")?;
             if is_lost(&&routes.shards[shard]) {

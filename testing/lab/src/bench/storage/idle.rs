@@ -44,8 +44,7 @@ pub async fn run(IdleOptions { streams, samples, watch, rig }: IdleOptions) -> R
     ensure!(streams >= 11 * samples, "create at least 11 streams for each of --samples");
     rig.run(async |rig| {
         let idle = Shelf::new("idle", rig.seed);
-        let [histories, new] =
-            ["history", "new"].map(|kind| Shelf::new(kind, rig.seed).spaced(streams / samples));
+        let [histories, new] = ["history", "new"].map(|kind| Shelf::new(kind, rig.seed));
         let replacements = REPLACEMENTS.max(rig.nodes);
         let ready_when_empty = rig.replace_nodes(replacements).await?;
         let empty_bytes: u64 = rig.resident_bytes()?.iter().sum();

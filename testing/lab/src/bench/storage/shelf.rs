@@ -7,34 +7,31 @@ use freshet_client::{
     Answer, Append, Bodies, Chunk, Client, ContentType, Create, Error, Expiry, Item, Op, Producer,
     ProducerId, Seq, Settings, Stamp, Start, StreamName,
 };
-use freshet_load::{Content, Sizes};
+use freshet_load::{Content, Sizes, scattered_name};
 use futures::TryStreamExt;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Shelf {
     kind: &'static str,
     seed: u64,
-    spacing: u64,
 }
 
 impl Shelf {
     pub fn new(kind: &'static str, seed: u64) -> Self {
         Self {
             kind,
-            spacing: 1,
             seed: kind.bytes().fold(seed, |seed, byte| seed.rotate_left(7) ^ u64::from(byte)),
         }
     }
 
-    /// Puts the names this far apart among another shelf's. Neighbours in a run share blocks, and
-    /// so would warm each other.
-    pub fn spaced(self, spacing: u64) -> Self {
-        Self { spacing, ..self }
+    pub fn name(self, stream: u64) -> StreamName {
+        StreamName::new(&scattered_name(self.kind, stream)).expect("a plain name")
     }
 
-    pub fn name(self, stream: u64) -> StreamName {
-        StreamName::new(&format!("{}/{}", stream * self.spacing, self.kind))
-            .expect("a number and a word")
+    /// The number of the stream with this name, if it is of this shelf.
+    pub fn number_of(self, name: &StreamName) -> Option<u64> {
+        let number = name.as_str().rsplit_once('-')?.1.parse().ok()?;
+        (self.name(number) == *name).then_some(number)
     }
 
     pub fn content(self, stream: u64) -> Content {

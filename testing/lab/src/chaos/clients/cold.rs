@@ -7,6 +7,7 @@ use anyhow::Result;
 use freshet_checker::{Mark, Micros, Operation, Reply, View};
 use freshet_client::{Bodies, Client, ContentType, Create, Item, Op, StreamName};
 use freshet_core::batch::Routes;
+use freshet_load::scattered_name;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 
@@ -22,15 +23,15 @@ const BATCHES_IN_FLIGHT: usize = 16;
 
 #[derive(Clone)]
 pub struct ColdStreams {
-    prefix: Arc<str>,
+    family: Arc<str>,
     count: u64,
     created_by: Micros,
 }
 
 impl ColdStreams {
-    pub async fn create(wire: &Wire, urls: &[String], prefix: &str, count: u64) -> Result<Self> {
+    pub async fn create(wire: &Wire, urls: &[String], label: &str, count: u64) -> Result<Self> {
         let client = Client::connect(urls.iter().cloned()).await?;
-        let cold = Self { prefix: format!("{prefix}-{COLD}").into(), count, created_by: 0 };
+        let cold = Self { family: format!("{label}-{COLD}").into(), count, created_by: 0 };
         let batches = stream::iter((0..count).step_by(BATCH as usize)).map(|first| {
             let items = (first..count.min(first + BATCH)).map(|number| cold.item(number));
             let (client, items) = (client.clone(), Vec::from_iter(items));
@@ -61,7 +62,7 @@ impl ColdStreams {
     }
 
     fn name(&self, number: u64) -> StreamName {
-        StreamName::new(&format!("{}-{number}", self.prefix)).expect("a plain name")
+        StreamName::new(&scattered_name(&self.family, number)).expect("a plain name")
     }
 
     fn item(&self, number: u64) -> Item {

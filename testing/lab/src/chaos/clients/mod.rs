@@ -21,6 +21,7 @@ use freshet_checker::{Micros, Reply, Request};
 use freshet_core::StreamName;
 use freshet_core::batch::Routes;
 use freshet_load::protocol::Mode;
+use freshet_load::scattered_name;
 use futures::future::select_ok;
 use futures::{StreamExt, stream};
 use tokio::task::JoinSet;
@@ -78,13 +79,14 @@ pub struct Clients {
 }
 
 impl Clients {
-    /// Creates the streams, under names that begin with `prefix`, and sets the clients going.
-    pub async fn start(urls: &[String], prefix: &str, mix: Mix) -> Result<Self> {
+    /// Creates the streams, under names that contain `label`, and sets the clients going.
+    pub async fn start(urls: &[String], label: &str, mix: Mix) -> Result<Self> {
         let wire = Wire::new(urls.to_vec())?;
-        let cold = ColdStreams::create(&wire, urls, prefix, mix.cold_streams).await?;
+        let cold = ColdStreams::create(&wire, urls, label, mix.cold_streams).await?;
         let routes = Arc::new(routes(&wire, urls.len()).await?);
-        let name =
-            |kind: &str, number: usize| Arc::<str>::from(format!("{prefix}-{kind}-{number}"));
+        let name = |kind: &str, number: usize| {
+            Arc::<str>::from(scattered_name(&format!("{label}-{kind}"), number as u64))
+        };
         let busy = Vec::from_iter((0..mix.busy_streams).map(|rank| Busy::new(name("busy", rank))));
         let sentries = Vec::from_iter((0..routes.shards.len()).filter_map(|shard| {
             let shard_of = |name: &str| routes.index_of(&StreamName::new(name).ok()?);

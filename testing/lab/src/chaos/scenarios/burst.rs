@@ -9,6 +9,7 @@ use freshet_core::cluster::{Command, Plan, PlanChange};
 use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch, StreamEpoch};
 use freshet_harness::wait::wait_for;
+use freshet_load::scattered_name;
 use freshet_meta::{Database, WriteOutcome};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::JoinSet;
@@ -56,7 +57,8 @@ async fn stir(client: Client, streams: usize) -> Result<()> {
     for first in (0..streams).step_by(BATCH).cycle() {
         beat.tick().await;
         let item = |number| {
-            let name = StreamName::new(&format!("active-{number}")).expect("a plain name");
+            let name =
+                StreamName::new(&scattered_name("active", number as u64)).expect("a plain name");
             Item { name, op: Op::Append(append.clone()) }
         };
         let (client, items) = (client.clone(), Vec::from_iter((first..first + BATCH).map(item)));
