@@ -83,7 +83,6 @@ impl Load {
             stopped: CancellationToken::new(),
             all_stopped: Barrier::new(parts.iter().map(Vec::len).sum()),
             failed: CancellationToken::new(),
-            due: AtomicU64::new(0),
             acknowledged: AtomicU64::new(0),
             origin: (Instant::now(), SystemTime::now()),
         });
@@ -159,11 +158,6 @@ impl Load {
     /// How many appends have been acknowledged so far.
     pub fn acknowledged(&self) -> u64 {
         self.shared.acknowledged.load(Ordering::Relaxed)
-    }
-
-    /// How many records have become due and are not acknowledged.
-    pub fn backlog(&self) -> u64 {
-        self.shared.due.load(Ordering::Relaxed).saturating_sub(self.acknowledged())
     }
 
     /// Lets the load run for this long, or until an answer is wrong.

@@ -153,6 +153,10 @@ impl Reader {
         } else {
             tally.delivery.record(latency);
             tally.second(shared.unix_second(delivery.due)).delivery.record(latency);
+            if let Some(acknowledged) = delivery.acknowledged {
+                let longest = &mut tally.second(shared.unix_second(acknowledged)).tail_lag;
+                *longest = (now - acknowledged).max(*longest);
+            }
         }
     }
 }

@@ -9,7 +9,6 @@ use std::cell::{Cell, RefCell};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -136,7 +135,6 @@ impl Script {
             }
             if plan.workload != Workload::Creates {
                 worker.note_second(due, |second| second.due += u64::from(burst.records));
-                worker.shared.due.fetch_add(burst.records.into(), Ordering::Relaxed);
             }
             if worker.client_kind.queues() {
                 worker.note_second(Instant::now(), |it| it.offered += u64::from(burst.records));

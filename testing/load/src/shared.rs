@@ -22,7 +22,6 @@ pub struct Shared {
     pub all_stopped: Barrier,
     /// An answer was wrong, or the load was dropped. The workers leave at once.
     pub failed: CancellationToken,
-    pub due: AtomicU64,
     pub acknowledged: AtomicU64,
     /// One moment on both clocks.
     pub origin: (Instant, SystemTime),

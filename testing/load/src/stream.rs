@@ -89,7 +89,7 @@ struct Entry {
     first_sent: Option<Instant>,
     first_delivered: Option<Instant>,
     tailers_waiting: u32,
-    acknowledged: bool,
+    acknowledged: Option<Instant>,
     is_lost: bool,
 }
 
@@ -104,6 +104,8 @@ pub struct Sent {
 /// One record's arrival at one tailer.
 pub struct Delivery {
     pub due: Instant,
+    /// None if the tailer had the record before its writer had the answer.
+    pub acknowledged: Option<Instant>,
     /// For the last tailer to get the record: how long after the first.
     pub spread: Option<Duration>,
 }
@@ -139,7 +141,7 @@ impl PendingRecords {
             first_sent: None,
             first_delivered: None,
             tailers_waiting,
-            acknowledged: false,
+            acknowledged: None,
             is_lost: false,
         });
     }
@@ -173,7 +175,7 @@ impl PendingRecords {
         let sent = (self.settled..self.known.sent).zip(&self.open);
         let mut previous = None;
         sent.filter(move |(_, it)| {
-            !it.acknowledged && previous.replace(it.counter) != Some(it.counter)
+            it.acknowledged.is_none() && previous.replace(it.counter) != Some(it.counter)
         })
         .filter_map(|(record, _)| self.append_at(record))
     }
@@ -193,7 +195,7 @@ impl PendingRecords {
     /// Returns how many records were not lost already.
     pub fn lose_from(&mut self, append: Append) -> u64 {
         let later = self.open.range_mut((append.first - self.settled) as usize..);
-        let kept = later.filter(|entry| !entry.acknowledged && !entry.is_lost);
+        let kept = later.filter(|entry| entry.acknowledged.is_none() && !entry.is_lost);
         kept.map(|entry| entry.is_lost = true).count() as u64
     }
 
@@ -201,7 +203,7 @@ impl PendingRecords {
         self.known.acknowledged = self.known.acknowledged.max(record + 1);
         self.known.stream_epoch = self.known.stream_epoch.max(stream_epoch.unwrap_or(0));
         self.update(record, |entry| {
-            entry.acknowledged = true;
+            entry.acknowledged.get_or_insert_with(Instant::now);
             let first_sent = entry.first_sent.unwrap_or(entry.due);
             Sent { due: entry.due, first_sent, was_lost: entry.is_lost }
         })
@@ -211,7 +213,11 @@ impl PendingRecords {
         self.update(record, |entry| {
             let first = *entry.first_delivered.get_or_insert(now);
             entry.tailers_waiting -= 1;
-            Delivery { due: entry.due, spread: (entry.tailers_waiting == 0).then(|| now - first) }
+            Delivery {
+                due: entry.due,
+                acknowledged: entry.acknowledged,
+                spread: (entry.tailers_waiting == 0).then(|| now - first),
+            }
         })
     }
 
@@ -219,14 +225,18 @@ impl PendingRecords {
     pub fn oldest_debt(&self) -> Option<String> {
         let (entry, record) = (self.open.front()?, self.settled);
         Some(match entry.tailers_waiting {
-            _ if !entry.acknowledged => format!("record {record} was never acknowledged"),
+            _ if entry.acknowledged.is_none() => format!("record {record} was never acknowledged"),
             waiting => format!("record {record} was acknowledged, but {waiting} tailers lack it"),
         })
     }
 
     fn update<T>(&mut self, record: u64, change: impl FnOnce(&mut Entry) -> T) -> T {
         let result = change(&mut self.open[(record - self.settled) as usize]);
-        while self.open.pop_front_if(|old| old.acknowledged && old.tailers_waiting == 0).is_some() {
+        while self
+            .open
+            .pop_front_if(|old| old.acknowledged.is_some() && old.tailers_waiting == 0)
+            .is_some()
+        {
             self.settled += 1;
         }
         result

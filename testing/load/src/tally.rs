@@ -56,6 +56,8 @@ pub struct Second {
     pub ack: Latencies<2>,
     /// Of those appends, from then until a tailer had them.
     pub delivery: Latencies<2>,
+    /// The longest that a tailer waited for a record after its acknowledgement, which came in this second.
+    pub tail_lag: Duration,
     /// How many records were sent, retries included.
     pub attempts: u64,
     /// How many records the clients wanted to send: the attempts, or for clients that queue their
@@ -78,6 +80,7 @@ impl AddAssign for Second {
         self.due += other.due;
         self.ack += other.ack;
         self.delivery += other.delivery;
+        self.tail_lag = self.tail_lag.max(other.tail_lag);
         self.attempts += other.attempts;
         self.offered += other.offered;
         self.lost += other.lost;

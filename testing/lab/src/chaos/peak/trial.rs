@@ -179,21 +179,19 @@ impl Trial {
         &mut self,
         end_trouble: impl AsyncFnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
-        self.recover_within(|_| Some(RECOVERY_LIMIT), end_trouble).await
+        self.recover_within(RECOVERY_LIMIT, end_trouble).await
     }
 
-    /// The same with a `limit` that is worked out as the trouble ends. With none, the time that
-    /// latency takes is only reported.
+    /// The same with another `limit`.
     pub async fn recover_within(
         &mut self,
-        limit: impl FnOnce(&Self) -> Option<Duration>,
+        limit: Duration,
         end_trouble: impl AsyncFnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
         self.begin_phase("  afterwards", PhaseKind::Recovery).await;
-        let limit = limit(self);
-        self.record.phases.last_mut().expect("just begun").recovery_limit = limit;
+        self.record.phases.last_mut().expect("just begun").recovery_limit = Some(limit);
         end_trouble(self).await?;
-        let length = limit.unwrap_or(RECOVERY_LIMIT) + STAYS_NORMAL_FOR;
+        let length = limit + STAYS_NORMAL_FOR;
         self.run_phase_for(self.size.pick(Duration::from_secs(3), length)).await
     }
 

@@ -5,18 +5,20 @@ mod record;
 mod text;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use freshet_load::{ClientSummary, Tally};
 use serde::Serialize;
 
 pub use self::phase::PeakPhase;
 pub use self::record::{PhaseKind, PhaseStart, Record};
-use super::seals::Seal;
+use super::seals::{Injury, Seal};
 use crate::chaos::Size;
 
 /// P4's limit, which holds at every size and load.
 pub const UNAVAILABLE_LIMIT_S: f64 = 10.0;
+/// The promised time in which a tail gets an acknowledged record, while its owner is healthy.
+const TAIL_LAG_LIMIT: Duration = Duration::from_secs(2);
 /// How soon after some trouble latency must be normal, unless a scenario says otherwise.
 pub const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
 /// How far below the wanted part of their CPU the nodes may be. A lighter load would prove less.
@@ -103,6 +105,7 @@ impl PeakReport {
             tally,
             size: record.size,
         };
+        report.judge_tails(&record.injuries);
         // Besides a failure detector that sleeps, this catches a log whose words have changed.
         for injury in record.injuries {
             if !seals.iter().any(|seal| injury.explains(seal)) {
@@ -141,6 +144,22 @@ impl PeakReport {
         }
         let lag_ms = self.tally.lag.percentile_ms(99.0);
         self.figures.extend(lag_ms.map(|ms| ("generator_lag_p99_ms", ms)));
+    }
+
+    /// Holds tails to their promise, in the seconds in which every node was healthy. In the others,
+    /// the lab cannot tell whether a late tail's own node or its stream's owner was hurt.
+    fn judge_tails(&mut self, injuries: &[Injury]) {
+        let quiet = self.phases.iter().find(|phase| phase.kind == PhaseKind::Quiet);
+        let Some(from) = quiet.map(|phase| phase.unix_seconds.start) else { return };
+        let is_healthy = |unix_second: u64| {
+            let start = SystemTime::UNIX_EPOCH + Duration::from_secs(unix_second);
+            let end = start + Duration::from_secs(1) + TAIL_LAG_LIMIT;
+            injuries.iter().all(|injury| end < injury.time.start || injury.time.end < start)
+        };
+        let healthy = self.tally.timeline.range(from..).filter(|&(&second, _)| is_healthy(second));
+        let longest = healthy.map(|(_, second)| second.tail_lag).max().unwrap_or_default();
+        let limit = Limit::AtMost(TAIL_LAG_LIMIT.as_secs_f64());
+        self.target("from acknowledgement to tail (P3), s", longest.as_secs_f64(), limit);
     }
 
     pub fn has_passed(&self) -> bool {

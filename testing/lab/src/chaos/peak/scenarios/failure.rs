@@ -8,21 +8,14 @@ use freshet_load::Clients;
 use crate::chaos::Size;
 use crate::chaos::peak::calibration::calibrate;
 use crate::chaos::peak::rate::rate_factor;
-use crate::chaos::peak::report::{Limit, PeakReport, RECOVERY_LIMIT};
+use crate::chaos::peak::report::{Limit, PeakReport};
 use crate::chaos::peak::stage::Stage;
 use crate::chaos::peak::trial::{Harm, Trial};
 
 /// The longest that a stream may be unavailable while the survivors have room for the load.
 const UNAVAILABLE_LIMIT_S: f64 = 4.0;
-/// A nearly full cluster may take this many times what its spare capacity needs for the backlog.
-const BACKLOG_ALLOWANCE: f64 = 1.5;
-/// A cluster that has collapsed has a huge backlog, which must not excuse it.
-const LONGEST_BACKLOG_LIMIT: Duration = Duration::from_secs(60);
-
-/// Impatient clients alone can keep a nearly full cluster overloaded with their retries. This is
-/// the longest that they made a stream unavailable when nodes refused everybody early.
-const IMPATIENT_UNAVAILABLE_LIMIT_S: f64 = 26.0;
-/// Once their load falls to this part of the nodes' CPU, the overload must end by itself in time.
+/// Impatient clients alone can keep a nearly full cluster overloaded with their retries. Once their
+/// load falls to this part of the nodes' CPU, the overload must at least end by itself in time.
 const EASED_CPU: f64 = 0.6;
 const EASED_RECOVERY_LIMIT: Duration = Duration::from_secs(30);
 
@@ -65,12 +58,9 @@ impl FailureVariant {
         let is_retry_storm = self == Self::NearlyFull && stage.clients == Clients::Impatient;
         let mut trial = Trial::start(stage).await?;
         let outcome = self.play(&mut trial, is_retry_storm).await;
-        let limit_s = match self {
-            Self::NearlyFull => is_retry_storm.then_some(IMPATIENT_UNAVAILABLE_LIMIT_S),
-            Self::Busy | Self::ThirdLost => Some(UNAVAILABLE_LIMIT_S),
-        };
         let judge = async |report: &mut PeakReport| {
-            if let Some(limit) = limit_s.map(Limit::AtMost) {
+            if self != Self::NearlyFull {
+                let limit = Limit::AtMost(UNAVAILABLE_LIMIT_S);
                 report.target("longest unavailable, s", report.longest_unavailable_s, limit);
             }
             Ok(())
@@ -90,15 +80,6 @@ impl FailureVariant {
                 ("cut", Harm::Cut, size.seconds(6, 15)),
             ],
         };
-        let recovery_limit = |trial: &Trial| match self {
-            Self::NearlyFull if is_retry_storm => None,
-            Self::NearlyFull => Some(self.backlog_limit(trial)),
-            Self::Busy | Self::ThirdLost => Some(RECOVERY_LIMIT),
-        };
-        // The small size's load is too light for a storm, so it keeps P4's limit.
-        if is_retry_storm && size == Size::Full {
-            trial.expect_refusals();
-        }
         for (turn, (name, harm, time)) in faults.into_iter().enumerate() {
             trial.phase(name).await;
             let victims = match self {
@@ -107,7 +88,7 @@ impl FailureVariant {
             };
             trial.hurt(&victims, harm).await?;
             trial.run_phase_for(time).await?;
-            trial.recover_within(recovery_limit, Trial::mend).await?;
+            trial.recover(Trial::mend).await?;
         }
         if is_retry_storm {
             let ease = async |trial: &mut Trial| {
@@ -115,17 +96,8 @@ impl FailureVariant {
                 Ok(())
             };
             trial.phase("the load falls to 60%").await;
-            trial.recover_within(|_| Some(EASED_RECOVERY_LIMIT), ease).await?;
+            trial.recover_within(EASED_RECOVERY_LIMIT, ease).await?;
         }
         Ok(())
-    }
-
-    /// How soon latency must be normal, given the backlog of this moment. Shards must move back
-    /// even if there is no backlog, so it is never less than the usual limit.
-    fn backlog_limit(self, trial: &Trial) -> Duration {
-        let spare_per_s = trial.load.rate() * (rate_factor(self.cpu(), 1.0) - 1.0);
-        let needed_s = trial.load.backlog() as f64 / spare_per_s;
-        let limit = Duration::from_secs((BACKLOG_ALLOWANCE * needed_s) as u64);
-        limit.clamp(RECOVERY_LIMIT, LONGEST_BACKLOG_LIMIT)
     }
 }
