@@ -207,6 +207,11 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ### Handoffs and load
 
+- [Bug 53](bug-53-scattered-names.md): with real names, a handoff needed a GET for each active stream.
+- [Bug 61](bug-61-busy-failover.md), open: a failover's backlog delays healthy streams and their tails.
+- [Bug 62](bug-62-retry-storms.md), open: retries keep an overload alive.
+- [Bug 70](bug-70-mass-suite.md), open: the simulation fails with 30 nodes, and at peak with three log buckets.
+- [Bug 71](bug-71-loosened-tests.md), partly open: tests that were loosened after they failed.
 
 ### Tests
 

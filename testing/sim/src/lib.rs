@@ -77,10 +77,17 @@ impl Suite {
 }
 
 fn run_plan(seed: u64, plan: impl FnOnce() -> Plan + Send + 'static) -> (Verdict, Digest) {
+    simulate(seed, || scenario::play(plan()))
+}
+
+fn simulate<T: Send + 'static, F: Future<Output = Result<T, String>> + Send + 'static>(
+    seed: u64,
+    story: impl FnOnce() -> F + Send + 'static,
+) -> (Result<T, String>, Digest) {
     // A fresh thread has a fresh executor and dice, and no other seed's traces in any library.
     let thread = thread::Builder::new().name(format!("seed {seed}")).spawn(move || {
         world::dice::seed(seed);
-        let play = AssertUnwindSafe(|| executor::run(scenario::play(plan())));
+        let play = AssertUnwindSafe(|| executor::run(story()));
         let verdict = catch_unwind(play).unwrap_or_else(|panic| {
             let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
             Err(format!("panic: {}", text.or(panic.downcast_ref().cloned()).unwrap_or_default()))

@@ -18,7 +18,8 @@ use crate::{Fault, Tally, Verdict, copies, demands, disaster, nemesis, operator,
 /// A seed that lasts longer than this is stuck.
 const LONGEST: Duration = Duration::from_secs(1800);
 
-pub async fn play(plan: Plan) -> Verdict {
+/// Starts the plan's machines. No client runs yet.
+pub fn start(plan: Plan) -> Arc<Workload> {
     let cluster = Cluster::new(plan);
     let plan = &cluster.plan;
     tracing::info!("{plan:#?}");
@@ -31,6 +32,12 @@ pub async fn play(plan: Plan) -> Verdict {
         over: false.into(),
     });
     (0..plan.machines).for_each(|index| cluster.start(index));
+    workload
+}
+
+pub async fn play(plan: Plan) -> Verdict {
+    let workload = start(plan);
+    let (cluster, plan) = (&workload.cluster, &workload.cluster.plan);
     let lived = executor::timeout(LONGEST, live(&workload)).await;
     let lived = lived.unwrap_or_else(|| Err(format!("something still waits after {LONGEST:?}")));
 

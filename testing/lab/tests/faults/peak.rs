@@ -65,6 +65,11 @@ async fn failovers_need_no_prompt_listing_and_no_key_that_takes_many_writes() {
 
 #[tokio::test]
 async fn bursts_beyond_capacity_lose_nothing_and_get_nobody_sealed() {
+    passes(PeakScenario::Bursts(PeakOptions::default())).await;
+}
+
+#[tokio::test]
+async fn nor_do_bursts_in_which_every_client_times_out_and_retries() {
     passes(PeakScenario::Bursts(impatient())).await;
 }
 

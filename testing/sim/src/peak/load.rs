@@ -1,4 +1,4 @@
-//! An open-loop load of impatient clients behind a load balancer. Requests arrive at the same rate
+//! An open-loop load of clients behind a load balancer. Requests arrive at the same rate
 //! however the cluster is doing, and each that fails is tried again on another node.
 
 use std::ops::Range;
@@ -16,13 +16,30 @@ use crate::cluster::Server;
 use crate::world::dice;
 use crate::world::executor::{self, sleep, timeout};
 
-/// After this long, a client hangs up.
-const TIMEOUT: Duration = Duration::from_secs(3);
-const ATTEMPTS: usize = 3;
 const HEALTH_CHECK_EVERY: Duration = Duration::from_secs(2);
+
+/// How a load's clients wait and retry.
+pub struct RetryPolicy {
+    pub patience: Patience,
+    /// After this long, a client hangs up.
+    pub timeout: Duration,
+    pub attempts: usize,
+    /// The pause after a failed attempt.
+    pub backoff_ms: Range<u64>,
+}
+
+impl RetryPolicy {
+    pub const IMPATIENT: Self = Self {
+        patience: Patience::GivesUp,
+        timeout: Duration::from_secs(3),
+        attempts: 3,
+        backoff_ms: 50..1000,
+    };
+}
 
 pub struct Load {
     workload: Arc<Workload>,
+    policy: RetryPolicy,
     requests_per_s: AtomicU64,
     /// The nodes that were ready at the last health check.
     backends: Mutex<Vec<Server>>,
@@ -44,9 +61,15 @@ pub struct Service {
 }
 
 impl Load {
-    pub fn new(workload: Arc<Workload>, requests_per_s: u64) -> Arc<Self> {
+    pub fn new(workload: Arc<Workload>, requests_per_s: u64, policy: RetryPolicy) -> Arc<Self> {
         let (backends, requests) = Default::default();
-        Arc::new(Self { workload, requests_per_s: requests_per_s.into(), backends, requests })
+        Arc::new(Self {
+            workload,
+            policy,
+            requests_per_s: requests_per_s.into(),
+            backends,
+            requests,
+        })
     }
 
     pub fn set_rate(&self, requests_per_s: u64) {
@@ -96,13 +119,13 @@ impl Load {
         let Workload { clients, streams, .. } = &*self.workload;
         let stream = &streams[dice::below(streams.len())];
         let (is_read, mut last_tried) = (dice::percent(20), None);
-        for _ in 0..ATTEMPTS {
+        for _ in 0..self.policy.attempts {
             let mut backends = self.backends.lock().clone();
             backends.retain(|server| Some(server.machine) != last_tried);
             if backends.is_empty() {
                 return;
             }
-            let server = Server { patience: Patience::GivesUp, ..dice::pick(&backends) };
+            let server = Server { patience: self.policy.patience, ..dice::pick(&backends) };
             last_tried = Some(server.machine);
             let op = if is_read {
                 Op::read(Start::Last(1))
@@ -110,10 +133,10 @@ impl Load {
                 let (bodies, or_create) = (clients.bodies(1), Some(stream.expiry()));
                 Op::Append(Append { bodies, or_create, ..Append::default() })
             };
-            match timeout(TIMEOUT, clients.call(&server, &stream.name, op)).await {
+            match timeout(self.policy.timeout, clients.call(&server, &stream.name, op)).await {
                 None
                 | Some(Err(Refusal::Unknown | Refusal::Unavailable | Refusal::Overloaded(_))) => {
-                    sleep(dice::millis(50..1000)).await;
+                    sleep(dice::millis(self.policy.backoff_ms.clone())).await;
                 }
                 Some(_) => {
                     self.requests.lock()[place].latency = Some(executor::now() - arrived);

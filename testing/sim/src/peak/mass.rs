@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::{Either, join, select};
 
-use super::load::Load;
+use super::load::{Load, RetryPolicy};
 use super::trouble::{self, LAST_ANSWERS, STORE_BYTES_PER_S, WARM_UP, log_timeline, wait_balanced};
 use crate::clients::Workload;
 use crate::cluster::Cluster;
@@ -47,7 +47,8 @@ pub async fn suffer(failure: MassFailure, workload: &Arc<Workload>) -> Result<()
     wait_balanced(workload).await?;
     cluster.cores.iter().for_each(|core| core.set_slowdown(1));
     cluster.weather.store_bandwidth.set(Some(STORE_BYTES_PER_S * MACHINES as u64 / 2));
-    let load = Load::new(workload.clone(), REQUESTS_PER_S * MACHINES as u64);
+    let load =
+        Load::new(workload.clone(), REQUESTS_PER_S * MACHINES as u64, RetryPolicy::IMPATIENT);
     let background = join(load.run(), log_timeline(cluster, &load));
     let verdict = match select(pin!(endure(failure, cluster, &load)), pin!(background)).await {
         Either::Left((verdict, _)) => verdict,

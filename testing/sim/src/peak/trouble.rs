@@ -14,7 +14,7 @@ use std::time::Duration;
 use freshet_node::NodeConfig;
 use futures::future::{Either, join, select};
 
-use super::load::{Load, Service};
+use super::load::{Load, RetryPolicy, Service};
 use crate::clients::Workload;
 use crate::cluster::Cluster;
 use crate::plan::{Plan, Plot, Trouble};
@@ -23,7 +23,7 @@ use crate::world::{Mishaps, dice};
 use crate::{demands, nemesis};
 
 /// The load for each machine, and the store's bandwidth for each.
-const REQUESTS_PER_S: u64 = 120;
+pub(super) const REQUESTS_PER_S: u64 = 120;
 pub(super) const STORE_BYTES_PER_S: u64 = 400_000;
 /// `--writer-load`, scaled down. A real writer's default takes a third of a thread. Owning is a larger
 /// part of a request's cost here, so even this takes more of a core than that.
@@ -79,16 +79,28 @@ pub fn plan(trouble: Trouble) -> Plan {
 }
 
 pub async fn suffer(workload: &Arc<Workload>, trouble: Trouble) -> Result<(), String> {
+    suffer_on_store(workload, trouble, STORE_BYTES_PER_S).await.map(drop)
+}
+
+/// The same on a store with this bandwidth for each machine. Returns the service before the trouble,
+/// and after the recovery.
+pub(super) async fn suffer_on_store(
+    workload: &Arc<Workload>,
+    trouble: Trouble,
+    bytes_per_s: u64,
+) -> Result<[Service; 2], String> {
     let cluster = &workload.cluster;
     wait_balanced(workload).await?;
     let machines = cluster.plan.machines as u64;
-    cluster.weather.store_bandwidth.set(Some(STORE_BYTES_PER_S * machines));
-    let load = Load::new(workload.clone(), REQUESTS_PER_S * machines);
+    let bandwidth = bytes_per_s * machines;
+    cluster.weather.store_bandwidth.set(Some(bandwidth));
+    let load = Load::new(workload.clone(), REQUESTS_PER_S * machines, RetryPolicy::IMPATIENT);
     let background = join(load.run(), log_timeline(cluster, &load));
-    let verdict = match select(pin!(endure(cluster, &load, trouble)), pin!(background)).await {
-        Either::Left((verdict, _)) => verdict,
-        Either::Right(_) => unreachable!("the load never ends"),
-    };
+    let verdict =
+        match select(pin!(endure(cluster, &load, trouble, bandwidth)), pin!(background)).await {
+            Either::Left((verdict, _)) => verdict,
+            Either::Right(_) => unreachable!("the load never ends"),
+        };
     // What follows reads everything back at once, and asks only whether it is right.
     cluster.weather.store_bandwidth.set(None);
     cluster.cores.iter().for_each(|core| core.set_slowdown(0));
@@ -106,7 +118,12 @@ pub(super) async fn wait_balanced(workload: &Arc<Workload>) -> Result<(), String
     Ok(())
 }
 
-async fn endure(cluster: &Arc<Cluster>, load: &Load, trouble: Trouble) -> Result<(), String> {
+async fn endure(
+    cluster: &Arc<Cluster>,
+    load: &Load,
+    trouble: Trouble,
+    bandwidth: u64,
+) -> Result<[Service; 2], String> {
     sleep(WARM_UP).await;
     let quiet = Period::pass(cluster, MEASURED).await;
     if !UTILISATION.contains(&quiet.cpu) {
@@ -118,7 +135,7 @@ async fn endure(cluster: &Arc<Cluster>, load: &Load, trouble: Trouble) -> Result
     healthy.retain(|server| server.machine != victim || !matches!(trouble, Trouble::Blow(_)));
     let healthy: Vec<_> = healthy.iter().filter_map(|server| server.node.epoch()).collect();
 
-    inflict(cluster, load, trouble, victim).await;
+    inflict(cluster, load, trouble, victim, bandwidth).await;
     sleep(RECOVERY).await;
     let recovered = Period::pass(cluster, MEASURED).await;
     sleep(LAST_ANSWERS).await;
@@ -137,12 +154,18 @@ async fn endure(cluster: &Arc<Cluster>, load: &Load, trouble: Trouble) -> Result
     } else if median > before.median.mul_f64(SLACK) || p99 > HIGHEST_P99 {
         Err(format!("{after:.0?} came {RECOVERY:?} after it, and {before:.0?} before"))
     } else {
-        Ok(())
+        Ok([before, after])
     }
 }
 
-/// Returns when the trouble is over.
-async fn inflict(cluster: &Arc<Cluster>, load: &Load, trouble: Trouble, victim: usize) {
+/// Returns when the trouble is over, and the store has its usual `bandwidth`.
+async fn inflict(
+    cluster: &Arc<Cluster>,
+    load: &Load,
+    trouble: Trouble,
+    victim: usize,
+    bandwidth: u64,
+) {
     let (machines, over) = (cluster.plan.machines as u64, sleep(cluster.plan.storm));
     tracing::info!(target: "nemesis", victim, "{trouble:?}");
     match trouble {
@@ -153,9 +176,9 @@ async fn inflict(cluster: &Arc<Cluster>, load: &Load, trouble: Trouble, victim: 
             load.set_rate(REQUESTS_PER_S * machines);
         }
         Trouble::SlowStore => {
-            cluster.weather.store_bandwidth.set(Some(STORE_BYTES_PER_S * machines / 20));
+            cluster.weather.store_bandwidth.set(Some(bandwidth / 20));
             over.await;
-            cluster.weather.store_bandwidth.set(Some(STORE_BYTES_PER_S * machines));
+            cluster.weather.store_bandwidth.set(Some(bandwidth));
         }
         Trouble::SlowCore => {
             cluster.cores[victim].set_slowdown(5);
