@@ -127,6 +127,11 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 - [Bug 1](bug-01-wrong-clocks.md): a node with a wrong clock deleted streams.
 - [Bug 2](bug-02-stale-reads.md): a former primary, or a restored database, confirmed a replaced owner.
+- [Bug 12](bug-12-copies-that-pass-for-the-original.md): copies of the database and of the bucket passed for the original.
+- [Bug 13](bug-13-fences-without-conditions.md): a failover trusted fences in a store that had begun to overwrite.
+- [Bug 14](bug-14-checkpoint-in-swapped-bucket.md): a checkpoint in a swapped bucket was committed.
+- [Bug 23](bug-23-retention-before-acknowledgement.md): a retention trimmed a record before it was acknowledged.
+- [Bug 27](bug-27-missing-volume-and-adopt-copy.md): an empty cluster on a missing volume, and `adopt-copy` on a restarted original.
 
 ### The WAL and its recovery
 

@@ -1,4 +1,4 @@
-//! The name by which a database knows its bucket.
+//! The name by which a database knows its bucket, and the addresses by which it knows itself.
 //!
 //! It should differ for every copy of the bucket, and be the same on every node. An address does not
 //! always do both, so these functions leave out what is known to vary, and `--store-name` does the rest.
@@ -54,8 +54,19 @@ pub fn of_directory(directory: &Path, sqlite_file: Option<&Path>) -> io::Result<
     Ok(name.display().to_string())
 }
 
+/// The addresses of the database at `url`. A SQLite file whose bucket is named from its folder goes by
+/// its own name alone, since the two move together.
+pub fn database_addresses(url: &str, bucket_name: &str) -> anyhow::Result<Vec<String>> {
+    let Some(file) = freshet_meta::sqlite_path(url) else {
+        return Ok(freshet_meta::Postgres::addresses(url)?);
+    };
+    let file = resolve(file.as_ref())?;
+    let name = file.file_name().filter(|_| bucket_name.starts_with('.'));
+    Ok(vec![name.unwrap_or(file.as_os_str()).display().to_string()])
+}
+
 /// The full path without symbolic links, of which the last parts need not exist yet.
-fn resolve(path: &Path) -> io::Result<PathBuf> {
+pub fn resolve(path: &Path) -> io::Result<PathBuf> {
     let path = std::path::absolute(path)?;
     match (path.canonicalize(), path.parent(), path.file_name()) {
         (Err(_), Some(parent), Some(name)) => Ok(resolve(parent)?.join(name)),

@@ -60,6 +60,11 @@ pub struct ServeFlags {
     #[command(flatten)]
     pub locations: LocationFlags,
 
+    /// Fail if the database and the bucket are unused, as when their volume is missing, instead of
+    /// creating a cluster. Set it once the cluster exists
+    #[arg(long, env = "FRESHET_MUST_EXIST")]
+    must_exist: bool,
+
     /// A fast bucket for the write-ahead log alone, as for --store. Give three in different zones, of
     /// which one may fail, or else one [default: the log is in --store]
     #[arg(long, env = "FRESHET_LOG_STORE", value_name = "URL", value_delimiter = ',')]
@@ -183,6 +188,7 @@ impl ServeFlags {
         Ok(NodeConfig {
             url,
             peer_address,
+            must_exist: self.must_exist,
             log_stores: self.log_stores()?,
             zone: self.zone.clone().unwrap_or_default(),
             weight: self.weight,

@@ -1,6 +1,6 @@
 //! The `freshet` command.
 
-mod adopt_copy;
+mod adopt;
 mod allocator;
 mod aws;
 mod backup;
@@ -19,6 +19,7 @@ mod store;
 mod timing;
 mod tokens;
 mod verify;
+mod volume;
 
 use std::process::ExitCode;
 
@@ -50,7 +51,9 @@ enum TopLevelCommand {
     /// Test that a store behaves as Freshet needs, and measure its latency
     CheckStore(check_store::CheckStoreFlags),
     /// Make a cluster of its own out of a copy of a database and a copy of its bucket
-    AdoptCopy(adopt_copy::AdoptCopyFlags),
+    AdoptCopy(adopt::AdoptCopyFlags),
+    /// Give the bucket to its database at a new address, in place of the one at the old address
+    AdoptDatabase(flags::LocationFlags),
     /// Write a new database from the bucket alone, with every acknowledged record
     Rebuild(rebuild::RebuildFlags),
     /// Copy a running cluster as it is now to another bucket, or list, check and prune such backups
@@ -76,7 +79,8 @@ fn main() -> ExitCode {
         Some(TopLevelCommand::Token(flags)) => flags.run(),
         Some(TopLevelCommand::Verify(flags)) => verify::run(flags),
         Some(TopLevelCommand::CheckStore(flags)) => check_store::run(flags),
-        Some(TopLevelCommand::AdoptCopy(flags)) => adopt_copy::run(flags),
+        Some(TopLevelCommand::AdoptCopy(flags)) => adopt::copy(flags),
+        Some(TopLevelCommand::AdoptDatabase(flags)) => adopt::database(flags),
         Some(TopLevelCommand::Rebuild(flags)) => rebuild::run(flags),
         Some(TopLevelCommand::Backup(flags)) => backup::run(flags),
         Some(TopLevelCommand::Restore(flags)) => restore::run(*flags),

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde_json::json;
 
 use crate::backup::{BackupChoiceFlags, BackupPlaceFlags, describe_copy, host_on_all_cores};
+use crate::bucket_name::database_addresses;
 use crate::cli::{CommandFailure, ConnectionFlags, OutputFormat, with_progress};
 use crate::flags::LocationFlags;
 use crate::store::{self, StoreUser};
@@ -85,7 +86,8 @@ async fn restore_cluster(
     let locations = locations.resolve()?;
     let database = freshet_meta::open(&locations.sql).await.context("cannot use --sql")?;
     let (store, bucket_name) = store::open(&locations, StoreUser::Command).await?;
-    let config = NodeConfig { bucket_name, ..NodeConfig::default() };
+    let database_addresses = database_addresses(&locations.sql, &bucket_name)?;
+    let config = NodeConfig { bucket_name, database_addresses, ..NodeConfig::default() };
     let progress = BackupProgress::default();
     let restoring =
         freshet_node::restore(host, (backups, backup), store, database, config, progress.clone());

@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::info;
 
 use crate::allocator::purge_near_memory_limit;
+use crate::bucket_name::database_addresses;
 use crate::flags::{Locations, ServeFlags};
 use crate::listen::{listen, use_all_allowed_files};
 use crate::log_store;
@@ -33,6 +34,7 @@ pub fn run(flags: ServeFlags) -> anyhow::Result<()> {
 async fn run_node(flags: ServeFlags) -> anyhow::Result<()> {
     let mut stop = StopSignals::new()?;
     let locations = flags.locations.resolve()?;
+    crate::volume::check_is_mounted(&locations.sql)?;
     flags.security.check_exposure("--listen", flags.listen)?;
     flags.security.check_exposure("--admin-listen", flags.admin_listen)?;
     let security = flags.security.load()?;
@@ -111,7 +113,8 @@ async fn join(
         network: peers,
         database: freshet_meta::open(&sql).await.context("cannot use --sql")?,
     };
-    Ok(Node::start(environment, NodeConfig { bucket_name, ..config }).await?)
+    let database_addresses = database_addresses(&sql, &bucket_name)?;
+    Ok(Node::start(environment, NodeConfig { bucket_name, database_addresses, ..config }).await?)
 }
 
 /// SIGTERM and SIGINT, caught from the moment this is made.

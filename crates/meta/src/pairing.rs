@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Answered, Unavailable};
 
+/// The most addresses of the database that a pairing keeps.
+const MAX_ADDRESSES: usize = 64;
+
 /// The identity of one uninterrupted run of one database. A restore, a failover and a copy each get
 /// a new one, and so may an ordinary restart. While it stays the same, the database has lost
 /// nothing.
@@ -38,6 +41,9 @@ pub struct Pairing {
     pub peer_secret: [u64; 4],
     /// `None` in a cluster that was created with version 1 of this type.
     pub life: Option<ClusterLife>,
+    /// The addresses at which nodes have reached the database, oldest first. A copy of the database
+    /// differs from a restarted one only in this. It is empty until a node has recorded its own.
+    pub database_addresses: Vec<String>,
 }
 
 impl Versioned for Pairing {
@@ -53,6 +59,20 @@ impl Versioned for Pairing {
 impl Pairing {
     pub fn has_bucket(&self) -> bool {
         self.claim.generation > Generation(0)
+    }
+
+    /// Whether any of these is a recorded address of the database.
+    pub fn is_at_any(&self, addresses: &[String]) -> bool {
+        addresses.iter().any(|address| self.database_addresses.contains(address))
+    }
+
+    /// Records these addresses of the database, and returns whether any was new.
+    pub fn add_addresses(&mut self, addresses: &[String]) -> bool {
+        let recorded = &mut self.database_addresses;
+        let new = Vec::from_iter(addresses.iter().filter(|it| !recorded.contains(it)).cloned());
+        recorded.extend_from_slice(&new);
+        recorded.drain(..recorded.len().saturating_sub(MAX_ADDRESSES.max(addresses.len())));
+        !new.is_empty()
     }
 
     pub(crate) fn from_column(body: Option<Vec<u8>>) -> Answered<Self> {

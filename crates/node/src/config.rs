@@ -25,6 +25,10 @@ pub struct NodeConfig {
     pub peer_address: String,
     /// The name by which the database knows the bucket. All nodes share it; a copy has another.
     pub bucket_name: String,
+    /// The addresses at which this node reaches the database. A copy of it is at others.
+    pub database_addresses: Vec<String>,
+    /// Whether to fail, rather than create a cluster, if the database and the bucket are unused.
+    pub must_exist: bool,
     /// The URLs of the one or three buckets for this node's WAL. With none, it is in the main store.
     pub log_stores: Vec<String>,
     /// This node's failure domain. Writers are spread over the zones.
@@ -99,6 +103,8 @@ impl Default for NodeConfig {
             url: "http://127.0.0.1:4437".to_owned(),
             peer_address: "127.0.0.1:4439".to_owned(),
             bucket_name: "bucket".to_owned(),
+            database_addresses: Vec::new(),
+            must_exist: false,
             log_stores: Vec::new(),
             zone: String::new(),
             weight: 1,

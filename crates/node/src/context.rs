@@ -74,8 +74,7 @@ impl NodeContext {
             map_watcher: map_watcher.clone(),
             fatal: fatal.clone(),
         });
-        let claims =
-            Arc::new(BucketClaims::new(rollback_check.clone(), config.bucket_name.clone()));
+        let claims = Arc::new(BucketClaims::new(rollback_check.clone(), &config));
         let bucket_check = BucketCheck {
             host: host.clone(),
             bucket: bucket.clone(),

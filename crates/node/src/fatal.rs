@@ -43,7 +43,21 @@ pub enum Mismatch {
          address, add --store-name '{recorded}'"
     )]
     OtherName { given: String, recorded: String },
-    #[error("neither the database nor the bucket holds a cluster; check --sql and --store")]
+    #[error(
+        "this is not the bucket that the running nodes use, but looks like a copy of it: they do \
+         not find what this node has written. Check --store, --store-name and where the endpoint \
+         leads"
+    )]
+    NotPeersBucket,
+    #[error(
+        "this looks like a copy of the bucket's database: that one is at {recorded}, and this is at \
+         {given}. Nothing has been changed. Check --sql and --store. If this database is to take \
+         the other's place, stop every node and run `freshet adopt-database`"
+    )]
+    OtherDatabase { given: String, recorded: String },
+    #[error(
+        "neither the database nor the bucket holds a cluster; check --sql and --store, and that their volume is mounted"
+    )]
     NoCluster,
     #[error(
         "the database is behind the bucket ({0}): it was lost or restored from an older backup, or \
@@ -64,8 +78,8 @@ pub enum Mismatch {
     SameBucket(String),
     #[error(
         "this database is no copy: it is the one that uses {0}. Point --sql at its copy. To move \
-         the cluster itself to this bucket, stop every node, copy the bucket again, and restart \
-         the database first"
+         the cluster itself to this bucket, stop every node, copy the bucket again, restart \
+         the database, and add --same-address. Add that too for a copy at the original's address"
     )]
     OriginalDatabase(String),
 }

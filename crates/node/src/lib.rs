@@ -9,7 +9,7 @@
 //! them the shared services in `context`. Users of the crate start at [`Node`].
 
 mod admission;
-mod adopt_copy;
+mod adopt;
 mod config;
 mod context;
 mod control;
@@ -28,6 +28,7 @@ mod rebuild;
 mod relay;
 mod restore;
 mod restore_streams;
+mod same_bucket;
 mod streams;
 mod stripes;
 mod supervisor;
@@ -39,7 +40,7 @@ mod wait;
 mod wal_replay;
 
 pub use admission::Requester;
-pub use adopt_copy::adopt_copy;
+pub use adopt::{Adoption, adopt};
 pub use config::{NodeConfig, Tuning};
 pub use fatal::{Fatal, Mismatch};
 pub use node::{Environment, Gauges, Node};

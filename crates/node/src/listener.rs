@@ -17,7 +17,8 @@ use crate::peer::handshake::{self, Purpose};
 use crate::peer::packets::read_packets;
 use crate::peer::send_buffer::SendBuffer;
 use crate::peer::wire::{PeerRequest, PeerResponse};
-use crate::peer::{Caller, probe};
+use crate::peer::{Caller, probe, witness};
+use crate::timing::control::WITNESS_TIMEOUT;
 use crate::timing::relay::{LINK_IDLE_TIMEOUT, LINK_STALL_TIMEOUT, PEER_HANDSHAKE_TIMEOUT};
 
 /// Those of peers, and those that are still in their handshake.
@@ -75,6 +76,10 @@ async fn serve_connection(
     };
     match accepted.ok_or(io::ErrorKind::TimedOut)?? {
         (Purpose::Probe, _) => probe::answer(&context, connection).await,
+        (Purpose::Witness, _) => {
+            let answer = witness::answer(&context, connection);
+            context.host.timeout(WITNESS_TIMEOUT, answer).await.ok_or(io::ErrorKind::TimedOut)?
+        }
         (Purpose::Link, process) => {
             let serving = serve_link(owner, links, connection, process);
             context.host.spawn(ThreadPool::Requests, serving).await

@@ -87,15 +87,9 @@ impl Node {
     /// Waits for the database and the store, and returns once the node has joined.
     pub async fn start(environment: Environment, config: NodeConfig) -> Result<Self, Fatal> {
         let Environment { host, network, store, open_log_store, database } = environment;
-        let context = NodeContext::open(
-            host,
-            store,
-            open_log_store,
-            database,
-            config,
-            IfEmpty::CreateCluster,
-        )
-        .await?;
+        let if_empty = if config.must_exist { IfEmpty::Fail } else { IfEmpty::CreateCluster };
+        let context =
+            NodeContext::open(host, store, open_log_store, database, config, if_empty).await?;
         context.run_unjoined(context.claims.claim_bucket(Claimant::Starting)).await?;
         context.open_log_folder(&context.claims.pairing());
         let supervisor = Supervisor::new(context, network);

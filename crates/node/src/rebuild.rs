@@ -140,6 +140,7 @@ pub async fn rebuild(
         pairing: Pairing {
             claim,
             bucket_name: replayer.config.bucket_name.clone(),
+            database_addresses: replayer.config.database_addresses.clone(),
             peer_secret: std::array::from_fn(|_| host.random()),
             life,
         },

@@ -18,6 +18,7 @@ use crate::listener::listen_forever;
 use crate::metadata::ClusterClock;
 use crate::owner::Owner;
 use crate::relay::Relay;
+use crate::same_bucket;
 use crate::timing::control::{LEAVE_TIMEOUT, PROBATION};
 
 pub(crate) struct Supervisor {
@@ -160,6 +161,7 @@ impl Supervisor {
             self.save_first_marker(&owner),
             context.bucket_check.check_conditions(epoch)
         );
+        let _same_bucket = same_bucket::check(owner.clone(), self.network.clone()).await;
         let _local_link = host.spawn(ThreadPool::Requests, {
             let relay = self.relay.clone();
             let owner = owner.clone();
@@ -210,7 +212,7 @@ impl Supervisor {
             }
             owner.markers.save(&snapshot).await;
             if context.claims.is_still_held(&snapshot).await {
-                return;
+                return context.claims.record_addresses().await;
             }
         }
     }

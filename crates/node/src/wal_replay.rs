@@ -68,7 +68,8 @@ impl WalReplay {
         scope: ReplayScope,
     ) -> Result<(Vec<TableRow>, BatchNo), WalGap> {
         let replay = checkpoint_in_ranges(context, self, scope.clone());
-        match context.bucket_check.check_during(replay).await {
+        match context.bucket_check.check_fencing(self.sealed.log.node, &self.buckets, replay).await
+        {
             Ok((tables, Ok(end))) => Ok((tables, end)),
             Ok((tables, Err(gap))) if self.known_end.is_some_and(|end| end <= gap.from) => {
                 Ok((tables, gap.from))
@@ -148,10 +149,6 @@ async fn checkpoint_in_ranges(
         }
     }
     tables.extend(writes.map(|(written, _)| written).concat().await);
-    // The wrong bucket would show an empty WAL too, so check the bucket again after reading one.
-    if tables.is_empty() {
-        context.bucket_check.check().await;
-    }
     tables.extend_from_slice(reused);
     Ok((tables, recovery.outcome()))
 }
@@ -179,8 +176,7 @@ async fn write_checkpoint(
         shards: &shards,
         end,
     };
-    let write = checkpoint.write(&context.bucket, &lease, &batches);
-    let written = context.bucket_check.check_during(write).await;
+    let written = checkpoint.write(&context.bucket, &lease, &batches).await;
     let written = context.fatal.unwrap_or_stop(written).await;
     written.iter().map(|written| written.table.row(written.table.hashes.start)).collect()
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_core::stream::Op;
 use freshet_meta::{Incarnation, MemoryDatabase};
-use freshet_node::{Environment, Fatal, Node, NodeConfig, adopt_copy};
+use freshet_node::{Adoption, Environment, Fatal, Node, NodeConfig, adopt};
 use futures::FutureExt;
 use futures::future::join_all;
 
@@ -100,7 +100,7 @@ pub async fn drill(cluster: &Cluster, over: impl Future<Output = ()>) {
         if dice::percent(50) {
             config.bucket_name = COPY_NAME.to_owned();
             let Environment { host, store, open_log_store, database, .. } = world.clone();
-            adopt_copy(host, store, open_log_store, database, COPY_NAME)
+            adopt(host, store, open_log_store, database, config.clone(), Adoption::Copies)
                 .await
                 .expect("both are copies");
         }

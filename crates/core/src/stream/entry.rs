@@ -58,6 +58,13 @@ pub enum Change {
         at: Timestamp,
         tailed: TailState,
     },
+    /// Counts the retention of the records from `from` on anew, from `at`. They became durable too
+    /// late for their [cohort](super::Cohorts) to keep them for long enough.
+    Retain {
+        from: Seq,
+        at: Timestamp,
+        retention: Retention,
+    },
 }
 
 /// An atomic change that may create the stream, append records and close the stream, in that order.

@@ -126,6 +126,11 @@ impl StreamHead {
                 self.fork_links.get_or_insert_default().soft_deleted = Some(cleared);
                 return;
             }
+            &Change::Retain { from, at, retention } => {
+                self.cohorts.open(from, at, retention);
+                self.cohorts.trim(self.first);
+                return;
+            }
             Change::AddRef { fork, fork_ref } => {
                 let links = self.fork_links.get_or_insert_default();
                 links.add_fork_ref(*fork, ForkRef::clone(fork_ref));

@@ -51,12 +51,24 @@ impl Cohorts {
         self.0.last().is_some_and(|latest| time + retention.duration() <= latest.due)
     }
 
+    /// Whether the record `seq` is kept for the whole retention after `time`.
+    pub(super) fn keeps(&self, seq: Seq, time: Timestamp, retention: Retention) -> bool {
+        let cohort = self.0.iter().rfind(|cohort| cohort.first <= seq);
+        cohort.is_none_or(|cohort| time + retention.duration() <= cohort.due)
+    }
+
     pub(super) fn open(&mut self, first: Seq, time: Timestamp, retention: Retention) {
-        self.0.push(Cohort { first, due: time + retention.duration() * 17 / 16 });
+        self.push(Cohort { first, due: time + retention.duration() * 17 / 16 });
     }
 
     pub(super) fn absorb(&mut self, newer: Self) {
-        self.0.extend(newer.0);
+        newer.0.into_iter().for_each(|cohort| self.push(cohort));
+    }
+
+    /// Adds a cohort for all records from its first on, in place of any that began among them.
+    fn push(&mut self, cohort: Cohort) {
+        self.0.truncate(self.0.partition_point(|earlier| earlier.first < cohort.first));
+        self.0.push(cohort);
     }
 
     /// Begins a cohort at `first`, in place of any that a lost delta began. `later` are the cohorts

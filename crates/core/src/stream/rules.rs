@@ -57,9 +57,29 @@ pub enum Decision {
 /// [`due_expiry_change`](super::due_expiry_change).
 ///
 /// The trim carries the time of the last use, so that it does not count as a use and extend a TTL.
-pub fn due_retention_trim(head: &StreamHead, now: Timestamp) -> Option<Change> {
-    let before = || head.cohorts.kept_at(now).unwrap_or(head.next);
-    (head.trim_due()? <= now).then(|| Change::Trim { before: before(), at: head.touched })
+///
+/// It spares the records from `acknowledged` on, whose retention has not begun.
+pub fn due_retention_trim(head: &StreamHead, acknowledged: Seq, now: Timestamp) -> Option<Change> {
+    head.trim_due().filter(|&due| due <= now)?;
+    let before = head.cohorts.kept_at(now).unwrap_or(head.next).min(acknowledged);
+    (before > head.first || acknowledged == head.next)
+        .then_some(Change::Trim { before, at: head.touched })
+}
+
+/// The changes that make a TTL and a retention count from `now`, when the write of `span` has become
+/// durable. They were set from its timestamp, which is earlier by as long as the store took.
+pub fn due_renewals(
+    head: &StreamHead,
+    span: &Span,
+    now: Timestamp,
+) -> impl Iterator<Item = Change> + use<> {
+    let from = span.first.max(head.first);
+    let retention = head.settings().and_then(|settings| settings.retention);
+    let retain = retention
+        .filter(|&retention| from < span.end() && !head.cohorts.keeps(from, now, retention))
+        .map(|retention| Change::Retain { from, at: now.max(head.touched), retention });
+    let touch = head.ttl().filter(|ttl| now > head.touched + ttl.slack());
+    retain.into_iter().chain(touch.map(|_| Change::Touch { at: now }))
 }
 
 /// Decides what `op` does to the stream whose state is `head`.

@@ -61,7 +61,7 @@ impl Owner {
         if let Some(change) = due_expiry_change(&self.head, usage, &self.context(None)) {
             self.log(self.head.id, change);
         }
-        if let Some(trim) = due_retention_trim(&self.head, Timestamp(self.now_ms)) {
+        if let Some(trim) = due_retention_trim(&self.head, self.head.next, Timestamp(self.now_ms)) {
             self.log(self.head.id, trim);
         }
         let overflowed = op.producer().filter(|id| self.head.may_have_row_for(id));

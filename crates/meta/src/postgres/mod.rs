@@ -57,6 +57,11 @@ impl Postgres {
         })
     }
 
+    /// The address of the database on each of the URL's hosts. None has a secret in it.
+    pub fn addresses(url: &str) -> Result<Vec<String>, OpenError> {
+        Ok(Server::parse(url)?.iter().map(Server::database_address).collect())
+    }
+
     async fn guarded(&self, function: &str, arguments: &[&dyn Literal]) -> Answered<WriteOutcome> {
         Ok(match self.durable.write(&call(function, arguments)).await?.as_str() {
             "refused" => WriteOutcome::Refused,

@@ -86,6 +86,12 @@ impl Server {
         Ok((0..count).map(server).collect())
     }
 
+    /// Its address and the database's name, which together tell the database from its copies.
+    pub fn database_address(&self) -> String {
+        let database = self.config.get_dbname().or(self.config.get_user());
+        format!("{}/{}", self.name, database.unwrap_or_default())
+    }
+
     /// The settings for a new connection, with the password that the password file holds now.
     pub async fn current_config(&self) -> Answered<Config> {
         let mut config = self.config.clone();

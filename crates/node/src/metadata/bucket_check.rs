@@ -14,9 +14,7 @@ use futures::future::{join, join_all, join3};
 
 use super::claims::BucketClaims;
 use crate::fatal::{Fatal, FatalSignal};
-use crate::timing::control::{
-    BUCKET_CHECK_INTERVAL, BUCKET_CHECK_VALIDITY, CONDITION_CHECK_INTERVAL,
-};
+use crate::timing::control::{BUCKET_CHECK_INTERVAL, CONDITION_CHECK_INTERVAL};
 
 pub(crate) struct BucketCheck {
     pub host: Host,
@@ -33,14 +31,31 @@ impl BucketCheck {
     }
 
     /// Runs requests whose outcome counts only if they reached the cluster's bucket, such as reads
-    /// of a WAL, fences, or the upload of a run. The check runs concurrently and so costs no time,
-    /// unless the requests take so long that it has to be repeated afterwards.
+    /// of a WAL, fences, or the upload of a run. The bucket is checked beside them and again
+    /// afterwards, since it can be swapped at any moment, however quick they are.
     pub async fn check_during<T>(&self, requests: impl Future<Output = T>) -> T {
-        let begun = self.host.now();
         let (outcome, ()) = join(requests, self.check()).await;
-        if self.host.now() - begun > BUCKET_CHECK_VALIDITY {
-            self.check().await;
-        }
+        self.check().await;
+        outcome
+    }
+
+    /// Like [`check_during`](Self::check_during), for requests that fence the WAL of `node`. It also
+    /// tests conditional writes in the WAL's buckets: first, so that no fence overwrites a batch, and
+    /// afterwards, so that the WAL's writer overwrites no fence.
+    pub async fn check_fencing<T>(
+        &self,
+        node: NodeEpoch,
+        wal: &WalBuckets,
+        requests: impl Future<Output = T>,
+    ) -> T {
+        let check_conditions = async || {
+            if wal.ignore_conditions(node).await {
+                self.stop_for_conditions().await
+            }
+        };
+        join(check_conditions(), self.check()).await;
+        let outcome = requests.await;
+        join(check_conditions(), self.check()).await;
         outcome
     }
 
@@ -48,10 +63,14 @@ impl BucketCheck {
     /// change: Ceph 16 ignores the condition once a bucket's versioning is turned on.
     pub async fn check_conditions(&self, node: NodeEpoch) {
         if !self.bucket.honours_conditions(node).await {
-            // A bucket that is emptied during the test accepts both of its writes too.
-            self.check().await;
-            self.fatal.stop_node(Fatal::Unconditional).await
+            self.stop_for_conditions().await
         }
+    }
+
+    async fn stop_for_conditions(&self) -> ! {
+        // A bucket that is emptied during the test accepts both of its writes too.
+        self.check().await;
+        self.fatal.stop_node(Fatal::Unconditional).await
     }
 
     /// Repeats both checks, whenever the `durable` prefix of the node's WAL has grown. So an idle

@@ -11,6 +11,10 @@
 //!
 //! A node that relies on the old claim does the opposite: it saves a marker, and then looks for the
 //! next claim before it acts. So one of the two sees the other, as in Dekker's algorithm.
+//!
+//! That keeps every record, but lets an up-to-date copy of the database take over from a cluster that
+//! is silent. So the database also records its own addresses, and a new incarnation at another address
+//! gets the bucket only from running nodes, or by an operator's command.
 
 use std::sync::Arc;
 
@@ -27,8 +31,9 @@ use parking_lot::Mutex;
 use super::client::MetadataClient;
 use super::map_watcher::MapWatcher;
 use super::rollback_check::RollbackCheck;
+use crate::config::NodeConfig;
 use crate::fatal::{FatalSignal, Mismatch};
-use crate::timing::control::{CLAIM_CONTEST_PERIOD, CLAIM_POLL_INTERVAL};
+use crate::timing::control::{CLAIM_CONTEST_PERIOD, CLAIM_POLL_INTERVAL, UNKNOWN_ADDRESS_WAIT};
 
 /// How many of the oldest nodes poll the bucket for rival claims. They do so even when idle.
 const POLLING_NODES: usize = 3;
@@ -41,6 +46,8 @@ pub(crate) struct BucketClaims {
     bucket: RetryingStore,
     /// The name that this process was given for the bucket.
     bucket_name: String,
+    /// The addresses at which this process reaches the database.
+    database_addresses: Vec<String>,
     metadata: Arc<MetadataClient>,
     map_watcher: Arc<MapWatcher>,
     rollback_check: Arc<RollbackCheck>,
@@ -60,15 +67,18 @@ pub(crate) enum Claimant {
     Starting,
     /// `freshet adopt-copy`. It gives way too, and begins a new life under a new name and secret.
     AdoptCopy,
+    /// `freshet adopt-database`. It is like a starting node, but replaces the database's addresses.
+    AdoptDatabase,
 }
 
 impl BucketClaims {
     /// Works on the same bucket and database as `rollback_check`.
-    pub fn new(rollback_check: Arc<RollbackCheck>, bucket_name: String) -> Self {
+    pub fn new(rollback_check: Arc<RollbackCheck>, config: &NodeConfig) -> Self {
         Self {
             host: rollback_check.bucket.host().clone(),
             bucket: rollback_check.bucket.clone(),
-            bucket_name,
+            bucket_name: config.bucket_name.clone(),
+            database_addresses: config.database_addresses.clone(),
             metadata: rollback_check.metadata.clone(),
             map_watcher: rollback_check.map_watcher.clone(),
             fatal: rollback_check.fatal.clone(),
@@ -200,7 +210,12 @@ impl BucketClaims {
         match claimant {
             Claimant::Running => return self.check_is_in_bucket(*claim).await,
             Claimant::Starting if !snapshot.pairing.has_bucket() => {}
-            Claimant::Starting => self.check_pairing(&snapshot.pairing).await?,
+            Claimant::AdoptDatabase if !snapshot.pairing.has_bucket() => {
+                return Err(Mismatch::NoCluster);
+            }
+            Claimant::Starting | Claimant::AdoptDatabase => {
+                self.check_pairing(&snapshot.pairing).await?
+            }
             Claimant::AdoptCopy if *bucket_name == self.bucket_name => {
                 return Err(Mismatch::SameBucket(bucket_name.clone()));
             }
@@ -210,7 +225,42 @@ impl BucketClaims {
             Claimant::AdoptCopy => self.check_is_in_bucket(*claim).await?,
         }
         self.rollback_check.list_and_check().await;
+        if claimant == Claimant::Starting {
+            self.check_address(snapshot).await?;
+        }
         Ok(())
+    }
+
+    /// Fails for a new incarnation of the database at an address that no node has used, unless the
+    /// running nodes claim the bucket for it, and so show it to be theirs.
+    async fn check_address(&self, snapshot: &MetadataSnapshot) -> Result<(), Mismatch> {
+        let recorded = &snapshot.pairing.database_addresses;
+        let is_known = recorded.is_empty() || snapshot.pairing.is_at_any(&self.database_addresses);
+        if is_known || snapshot.has_claim() {
+            return Ok(());
+        }
+        let deadline = self.host.now() + UNKNOWN_ADDRESS_WAIT;
+        while self.host.now() < deadline {
+            self.host.sleep(CLAIM_POLL_INTERVAL).await;
+            if self.metadata.snapshot(NO_ROWS).await.has_claim() {
+                return Ok(());
+            }
+        }
+        let given = self.database_addresses.join(", ");
+        Err(Mismatch::OtherDatabase { given, recorded: recorded.join(", ") })
+    }
+
+    /// Adds this node's addresses of the database to those that the database has recorded.
+    pub async fn record_addresses(&self) {
+        let mut pairing = self.pairing();
+        while pairing.add_addresses(&self.database_addresses) {
+            // The copy in memory may lack the addresses of other nodes.
+            pairing = self.trusted_snapshot(NO_ROWS).await.0.pairing;
+            if pairing.add_addresses(&self.database_addresses) {
+                self.metadata.pair(pairing.claim.generation, &pairing).await;
+                pairing = self.trusted_snapshot(NO_ROWS).await.0.pairing;
+            }
+        }
     }
 
     /// Fails unless this is the bucket that the database is paired with, and not a copy of it.
@@ -274,13 +324,23 @@ impl BucketClaims {
         claim: BucketClaim,
     ) -> Option<Pairing> {
         self.rollback_check.list_and_check().await;
-        let pairing = if snapshot.pairing.has_bucket() && claimant != Claimant::AdoptCopy {
+        let mut pairing = if snapshot.pairing.has_bucket() && claimant != Claimant::AdoptCopy {
             Pairing { claim, ..snapshot.pairing.clone() }
         } else {
             let life = Some(ClusterLife::new(|| self.host.random()));
             let peer_secret = std::array::from_fn(|_| self.host.random());
-            Pairing { claim, bucket_name: self.bucket_name.clone(), peer_secret, life }
+            Pairing {
+                claim,
+                bucket_name: self.bucket_name.clone(),
+                database_addresses: Vec::new(),
+                peer_secret,
+                life,
+            }
         };
+        if claimant == Claimant::AdoptDatabase {
+            pairing.database_addresses.clear();
+        }
+        pairing.add_addresses(&self.database_addresses);
         self.metadata.pair(snapshot.generation(), &pairing).await;
         if self.metadata.snapshot(NO_ROWS).await.pairing != pairing {
             return None;

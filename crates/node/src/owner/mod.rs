@@ -108,8 +108,13 @@ impl Owner {
     pub async fn run(&self, settle_fork_ref: SettleForkRef) {
         let Self { context, wal, server, adopter, gc, checkpointer, handoff, .. } = self;
         let host = &context.host;
-        let streams = server.streams.clone();
-        let on_durable = move |key, entry: &_| streams.notify_subscribers(key, entry);
+        let on_durable = {
+            let server = server.clone();
+            move |key, entry: &_| {
+                serve::renew_deadlines(&server, key, entry);
+                server.streams.notify_subscribers(key, entry);
+            }
+        };
         let checkpoints =
             jobs::run_checkpoint_loop(context.clone(), checkpointer.clone(), handoff.clone());
         let purger = Purger {

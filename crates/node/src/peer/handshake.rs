@@ -22,6 +22,7 @@ use crate::context::NodeContext;
 pub(crate) enum Purpose {
     Link,
     Probe,
+    Witness,
 }
 
 impl Purpose {
@@ -29,6 +30,7 @@ impl Purpose {
     const fn magic(self) -> u64 {
         u64::from_be_bytes(match self {
             Self::Link => *b"freshetA",
+            Self::Witness => *b"fwitnes1",
             Self::Probe => *b"fprobe_3",
         })
     }
@@ -96,7 +98,9 @@ pub(crate) async fn accept(
     own: NodeEpoch,
 ) -> io::Result<(Purpose, u64)> {
     let hello @ [magic, _, wanted, process, ..]: Hello = read_words(connection).await?;
-    let purpose = [Purpose::Link, Purpose::Probe].into_iter().find(|it| it.magic() == magic);
+    let purpose = [Purpose::Link, Purpose::Probe, Purpose::Witness]
+        .into_iter()
+        .find(|it| it.magic() == magic);
     let purpose = purpose.ok_or_else(|| {
         io::Error::other("the caller does not speak this version of the peer protocol")
     })?;

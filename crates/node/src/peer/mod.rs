@@ -13,5 +13,6 @@ pub(crate) mod packets;
 pub(crate) mod probe;
 pub(crate) mod send_buffer;
 pub mod wire;
+pub(crate) mod witness;
 
 pub(crate) use caller::Caller;

@@ -59,10 +59,13 @@ pub const CLAIM_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// not depend on it. It only makes the running cluster win against a copy of its database.
 pub const CLAIM_CONTEST_PERIOD: Duration = Duration::from_secs(3);
 const _: () = assert!(CLAIM_CONTEST_PERIOD.as_millis() > 2 * CLAIM_POLL_INTERVAL.as_millis());
+/// How long a starting node, whose database is a new incarnation at an unknown address, waits for other
+/// nodes to claim the bucket for it. Those may be starting too, and so need a whole contest first.
+pub const UNKNOWN_ADDRESS_WAIT: Duration = CLAIM_CONTEST_PERIOD.saturating_mul(2);
 
-/// For how long a check of the bucket covers concurrent requests. Slower requests may have been
-/// retried through an outage, and the store that comes back from one may be another store.
-pub const BUCKET_CHECK_VALIDITY: Duration = Duration::from_millis(500);
+/// How long a joining node waits for a running one to find its marker in the bucket. After that it
+/// serves, since the others may be failing, and goes on asking.
+pub const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a node that is writing its WAL checks the bucket. Appends do not wait for the check,
 /// so this is how long they can be acknowledged from a bucket that was swapped under the node.
 pub const BUCKET_CHECK_INTERVAL: Duration = Duration::from_secs(1);

@@ -7,7 +7,7 @@ use freshet_core::codec::Versioned;
 use freshet_core::stream::{Answer, Op, Refusal};
 use freshet_core::{Generation, LogPosition, StreamName};
 use freshet_meta::{Database, Incarnation, Pairing, Wanted};
-use freshet_node::{Fatal, Mismatch, Node, adopt_copy};
+use freshet_node::{Adoption, Fatal, Mismatch, Node, adopt};
 use freshet_storage::{Put, keys};
 use futures::future::join_all;
 
@@ -65,15 +65,18 @@ impl Rig {
     }
 
     async fn adopt_with_database_of(&self, other: &Self) -> Result<(), Fatal> {
-        let (store, database) = (self.store.clone(), other.database.clone());
-        soon(adopt_copy(
-            self.host.clone(),
-            store,
-            self.log_stores.opener(),
-            database,
-            &self.config.bucket_name,
-        ))
-        .await
+        self.adopt(other, Adoption::Copies).await
+    }
+
+    async fn adopt(&self, database_of: &Self, adoption: Adoption) -> Result<(), Fatal> {
+        let (store, database) = (self.store.clone(), database_of.database.clone());
+        let (opener, config) = (self.log_stores.opener(), self.config.clone());
+        soon(adopt(self.host.clone(), store, opener, database, config, adoption)).await
+    }
+
+    /// Makes the nodes that start from now on reach their database at this address.
+    fn reach_database_at(&mut self, address: &str) {
+        self.config.database_addresses = vec![address.to_owned()];
     }
 
     async fn pairing(&self) -> Pairing {
@@ -326,4 +329,72 @@ async fn nothing_is_deleted_on_a_marker_that_lands_after_a_copy_has_claimed_the_
     assert!(is_behind(soon(owner.stopped()).await));
     drop(recovery);
     assert_eq!(read_all(&successor, &name(0)).await.unwrap(), ["precious"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_the_database_at_another_address_gets_the_bucket_only_by_a_command() {
+    let mut rig = Rig::new();
+    rig.reach_database_at("production");
+    let original = rig.start(1).await.remove(0);
+    create(&original, &name(0)).await;
+    append(&original, &name(0), 0, "precious").await;
+    drop(original);
+    let (copy, before) = (rig.copy().await, rig.keys(keys::CLAIMS).await);
+
+    rig.reach_database_at("drill");
+    let started = rig.start_with_database_of(&copy).await;
+    assert!(matches!(refusal(started), Mismatch::OtherDatabase { .. }));
+    assert_eq!(rig.keys(keys::CLAIMS).await, before);
+
+    rig.adopt(&copy, Adoption::Database).await.unwrap();
+    assert_eq!(copy.pairing().await.database_addresses, ["drill"]);
+    let successor = rig.start_with_database_of(&copy).await.unwrap();
+    assert_eq!(read_all(&successor, &name(0)).await.unwrap(), ["precious"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_database_needs_no_command_beside_running_nodes_or_at_any_address_in_use() {
+    let mut rig = Rig::new();
+    rig.reach_database_at("direct");
+    let first = rig.start(1).await;
+    rig.restart_database();
+    rig.reach_database_at("pooler");
+    drop((rig.start(1).await, first));
+
+    for address in ["pooler", "direct"] {
+        rig.restart_database();
+        rig.reach_database_at(address);
+        drop(rig.start(1).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn adopt_copy_takes_a_restarted_original_only_if_told_to() {
+    let mut original = Rig::new();
+    original.reach_database_at("production");
+    drop(original.start(1).await);
+    original.restart_database();
+    let (copy, pairing) = (original.copy_elsewhere().await, original.pairing().await);
+
+    let adopted = copy.adopt(&original, Adoption::Copies).await;
+    assert!(matches!(refusal(adopted), Mismatch::OriginalDatabase(_)));
+    assert_eq!(original.pairing().await, pairing);
+    copy.adopt(&original, Adoption::CopiesAtSameAddress).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_node_joins_running_ones_with_a_copy_of_their_bucket_that_has_its_name() {
+    let production = Production::start(1).await;
+    let copy = production.rig.copy().await;
+    let started = copy.start_with_database_of(&production.rig).await;
+    assert_eq!(refusal(started), Mismatch::NotPeersBucket);
+    production.assert_unharmed().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_cluster_must_exist_creates_none() {
+    let mut rig = Rig::new();
+    rig.config.must_exist = true;
+    assert_eq!(refusal(rig.try_start().await), Mismatch::NoCluster);
+    assert_eq!(rig.database.identity().await, Ok(None));
 }

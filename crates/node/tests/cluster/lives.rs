@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_core::cluster::Command;
-use freshet_node::{Node, RestoreError, adopt_copy};
+use freshet_node::{Adoption, Node, RestoreError, adopt};
 use freshet_storage::Put;
 use freshet_storage::backup::BackupError;
 
@@ -63,9 +63,16 @@ async fn a_second_adopted_copy_under_one_name_does_not_meet_the_first_ones_wal()
         let mut copy = rig.copy().await;
         copy.config.bucket_name = "copy".to_owned();
         let Rig { host, store, log_stores, database, .. } = &copy;
-        adopt_copy(host.clone(), store.clone(), log_stores.opener(), database.clone(), "copy")
-            .await
-            .unwrap();
+        adopt(
+            host.clone(),
+            store.clone(),
+            log_stores.opener(),
+            database.clone(),
+            copy.config.clone(),
+            Adoption::Copies,
+        )
+        .await
+        .unwrap();
         let node = copy.try_start().await.unwrap();
         assert!(read_all(&node, &name(0)).await.is_err());
         node.propose(Command::Resume(epoch)).await.unwrap();

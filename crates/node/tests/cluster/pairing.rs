@@ -202,6 +202,41 @@ async fn a_checkpoint_in_a_swapped_bucket_is_not_committed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_checkpoint_is_not_committed_if_the_bucket_is_swapped_during_a_quick_upload() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    let upload = faults.hold("put runs/");
+    let name = write_a_record(&node).await;
+    upload.caught(1).await;
+    rig.host.sleep(Duration::from_millis(10)).await;
+
+    faults.swap_store(empty_store());
+    drop(upload);
+    assert!(is_wrong_bucket(soon(node.stopped()).await));
+    assert_eq!(read_all(&rig.start(1).await[0], &name).await.unwrap(), ["paid"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_shard_changes_hands_on_fences_that_a_store_without_conditions_has_taken() {
+    for begins_while_fencing in [false, true] {
+        let rig = without_checkpoints();
+        let ((sealer, faults), owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
+        write_a_record(&owner).await;
+
+        let fences = begins_while_fencing.then(|| faults.hold("put log/"));
+        drop(owner);
+        if let Some(fences) = &fences {
+            fences.caught(1).await;
+        }
+        faults.ignore_conditions();
+        drop(fences);
+        assert_eq!(soon(sealer.stopped()).await, Fatal::Unconditional);
+        assert_eq!(faults.calls("sql finish"), [""; 0]);
+        assert_eq!(faults.calls("put log/").is_empty(), !begins_while_fencing);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_stops_acknowledging_appends_from_a_swapped_bucket() {
     let rig = without_checkpoints();
     let (node, faults) = rig.start_faulty().await;
@@ -211,6 +246,18 @@ async fn a_node_stops_acknowledging_appends_from_a_swapped_bucket() {
     faults.swap_store(empty_store());
     let _ = node.call(name, stamped(1, "astray")).await;
     assert!(is_wrong_bucket(soon(node.stopped()).await));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 26")]
+async fn not_even_the_first_append_to_a_swapped_bucket_is_acknowledged() {
+    let rig = without_checkpoints();
+    let (node, faults) = rig.start_faulty().await;
+    let name = write_a_record(&node).await;
+
+    faults.swap_store(empty_store());
+    let answer = node.call(name, stamped(1, "astray")).await;
+    assert!(answer.is_err(), "bug 26: {answer:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use freshet_core::Seq;
-use freshet_core::stream::{Create, Op, Retention, Settings};
+use freshet_core::stream::{Answer, Create, Expiry, Op, Retention, Settings};
 use freshet_node::Node;
 
-use crate::rig::{Rig, append, name, read_all};
+use crate::rig::{Rig, append, name, read_all, stamped};
 
 async fn create(node: &Node, retention_s: u64) {
     let retention = Retention::from_secs(retention_s).ok();
@@ -46,4 +46,38 @@ async fn neither_a_listing_nor_a_read_shows_old_records_that_no_compaction_has_f
     assert_eq!(node.list("", None, 1).await.unwrap().streams[0].first, Seq(1));
     rig.host.sleep(Duration::from_secs(12)).await;
     assert_eq!(read_all(node, &name(0)).await.unwrap(), ["young"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retention_and_a_ttl_count_from_the_acknowledgement_under_any_owner() {
+    let kinds = [
+        Settings { retention: Retention::from_secs(5).ok(), ..Settings::default() },
+        Settings { expiry: Expiry::Idle { seconds: 5 }, ..Settings::default() },
+    ];
+    for settings in kinds {
+        let rig = Rig::new();
+        let (node, faults) = rig.start_faulty().await;
+        node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+        let outage = faults.hold("put log/");
+        let mend = async {
+            rig.host.sleep(Duration::from_secs(6)).await;
+            let meanwhile = node.call(name(0), Op::Inspect);
+            rig.host.sleep(Duration::from_millis(100)).await;
+            drop(outage);
+            meanwhile.await.unwrap();
+        };
+        tokio::join!(node.call(name(0), stamped(0, "slow")), mend).0.unwrap();
+        let acknowledged = rig.host.now();
+        rig.host.sleep(Duration::from_millis(100)).await;
+        drop(node);
+
+        let node = rig.try_start().await.unwrap();
+        let has_record = async || match node.call(name(0), Op::Inspect).await {
+            Ok(Answer::Found(info)) => info.first < info.next,
+            _ => false,
+        };
+        rig.until("the record's end", async || !has_record().await).await;
+        let kept_ms = (rig.host.now() - acknowledged).as_millis();
+        assert!((5000..5500).contains(&kept_ms), "it was kept for {kept_ms} ms");
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,9 @@ use freshet_node::{
     Environment, Fatal, Mismatch, Node, NodeConfig, Requester, Tuning, Verification, verify,
 };
 use freshet_storage::{ObjectStoreBackend, Put, Store};
+use futures::future::select;
 use parking_lot::Mutex;
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::mpsc;
 
 use crate::faults::Faults;
@@ -114,14 +117,17 @@ impl Rig {
         (node, faults)
     }
 
-    /// Takes the node's address, and moves the node to `hidden`.
+    /// Takes the node's address, and moves the node to `hidden`. A joining node's question about
+    /// its bucket is passed on, so that a test gets only links and probes.
     pub fn intercept(&self, node: &Node, hidden: &str) -> impl Network + use<> {
         let address = node.map().members[&node.epoch().unwrap()].peer_address.clone();
         let (sender, incoming) = mpsc::unbounded_channel();
         let mut listeners = self.listeners.lock();
         let own = listeners.insert(address, sender).unwrap();
-        listeners.insert(hidden.to_owned(), own);
-        Pipes { listeners: self.listeners.clone(), incoming: incoming.into() }
+        listeners.insert(hidden.to_owned(), own.clone());
+        let (others, intercepted) = mpsc::unbounded_channel();
+        self.host.detach(divert_witness_connections(incoming, own, others));
+        Pipes { listeners: self.listeners.clone(), incoming: intercepted.into() }
     }
 
     /// Seals the epoch in the database, and starts no recovery.
@@ -188,6 +194,22 @@ impl Rig {
         }
         copy
     }
+}
+
+/// Sends each connection to the `node` if it asks for a witness, and else to `others`, until that closes.
+async fn divert_witness_connections(
+    mut incoming: mpsc::UnboundedReceiver<Connection>,
+    node: mpsc::UnboundedSender<Connection>,
+    others: mpsc::UnboundedSender<Connection>,
+) {
+    let divert = async {
+        while let Some(connection) = incoming.recv().await {
+            let mut connection = BufReader::new(connection);
+            let is_witness = connection.fill_buf().await.is_ok_and(|it| it.starts_with(b"fwitnes"));
+            let _ = if is_witness { &node } else { &others }.send(Box::new(connection));
+        }
+    };
+    select(pin!(others.closed()), pin!(divert)).await;
 }
 
 fn new_database(host: &Host) -> Arc<MemoryDatabase> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use freshet_core::cluster::Command;
 use freshet_core::stream::{Answer, Append, Op, Refusal};
 use freshet_core::{Bodies, StreamName};
-use freshet_node::{Node, adopt_copy};
+use freshet_node::{Adoption, Node, adopt};
 
 use crate::faults::Faults;
 use crate::log_stores::ZONES;
@@ -312,9 +312,16 @@ async fn a_copy_of_the_cluster_never_touches_the_originals_wals() {
     let mut copy = rig.copy().await;
     copy.config.bucket_name = "copy".to_owned();
     let Rig { host, store, log_stores, database, .. } = &copy;
-    adopt_copy(host.clone(), store.clone(), log_stores.opener(), database.clone(), "copy")
-        .await
-        .unwrap();
+    adopt(
+        host.clone(),
+        store.clone(),
+        log_stores.opener(),
+        database.clone(),
+        copy.config.clone(),
+        Adoption::Copies,
+    )
+    .await
+    .unwrap();
     let stranger = copy.try_start().await.unwrap();
     assert!(matches!(read_all(&stranger, &name).await, Err(Refusal::Damaged(_))));
     stranger.propose(Command::Resume(epoch.unwrap())).await.unwrap();

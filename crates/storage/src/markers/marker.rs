@@ -148,6 +148,11 @@ impl ProgressMarker {
         listed.iter().filter_map(|marker| Self::parse(&marker.key)).collect()
     }
 
+    /// Whether the bucket has an object under this marker's key, sound or not.
+    pub async fn is_in(&self, bucket: &RetryingStore) -> bool {
+        bucket.get(&self.to_string(), 0).await.is_some()
+    }
+
     /// Saves the marker, and returns whether its key has this body now. If not, a torn upload has used
     /// the key up. No marker is ever overwritten, or a torn attempt could land late on top of a root.
     pub async fn save(&self, bucket: &RetryingStore, body: &MarkerBody) -> bool {

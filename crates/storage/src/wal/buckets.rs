@@ -203,6 +203,12 @@ impl WalBuckets {
         self.ask_all(Duration::ZERO, probe).await;
     }
 
+    /// Whether any bucket of the first majority to answer overwrites despite `If-None-Match`.
+    pub async fn ignore_conditions(&self, node: NodeEpoch) -> bool {
+        let test = |bucket: WalBucket| async move { bucket.ignores_conditions(node).await };
+        self.ask_all(Duration::ZERO, test).await.contains(&true)
+    }
+
     pub async fn delete(&self, keys: Vec<String>) {
         let keys = Arc::<[String]>::from(keys);
         let delete = |bucket: WalBucket| {

@@ -1,6 +1,8 @@
 //! The format of a write-ahead object: a preamble, a header and the batches, each in its own frame
 //! so that damage to one spares the others. A fence is an empty object.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use freshet_core::codec::{self, DecodeError};
 use freshet_core::stream::Entry;
@@ -11,7 +13,9 @@ use crate::compression::{compress, decompress};
 use crate::{Unreadable, frame};
 
 const MAGIC: [u8; 3] = *b"FWL";
-const VERSION: u8 = b'6';
+const VERSION: u8 = b'7';
+/// Version 6 differs only in having one kind of entry less.
+const READABLE_VERSIONS: RangeInclusive<u8> = b'6'..=VERSION;
 /// The preamble holds those and the object's length. Its size is fixed and its checksum is its own,
 /// so that no flipped bit can make a whole object pass for a torn one.
 pub(super) const PREAMBLE_BYTES: usize = frame::HEADER_BYTES + 12;
@@ -105,7 +109,7 @@ impl Contents {
 
     fn parse_whole(node: NodeEpoch, slot: BatchNo, object: &Bytes) -> Option<Self> {
         let (version, length) = preamble(object)?;
-        if version != VERSION {
+        if !READABLE_VERSIONS.contains(&version) {
             return Some(Self::Foreign(version));
         }
         if (object.len() as u64) < length {
@@ -144,9 +148,11 @@ fn preamble(object: &Bytes) -> Option<(u8, u64)> {
     Some((version, u64::from_le_bytes(length.try_into().ok()?)))
 }
 
-/// The length in bytes of the object that begins with `front`, if it is of this version.
+/// The length in bytes of the object that begins with `front`, if its version is readable.
 pub(super) fn declared_length(front: &Bytes) -> Option<u64> {
-    preamble(front).filter(|&(version, _)| version == VERSION).map(|(_, length)| length)
+    preamble(front)
+        .filter(|(version, _)| READABLE_VERSIONS.contains(version))
+        .map(|(_, length)| length)
 }
 
 /// The frame of a batch, compressed once however many objects carry it.

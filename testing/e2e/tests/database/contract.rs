@@ -165,6 +165,7 @@ pub async fn a_pairing_is_replaced_only_in_turn_and_for_this_incarnation(rig: &R
         bucket_name: "s3://it's".to_owned(),
         peer_secret: [1, 2, 3, u64::MAX],
         life: None,
+        database_addresses: vec!["db:5432/freshet".to_owned()],
     };
     let pair = async |after, pairing: Pairing| -> Result<_> {
         db.pair(Generation(after), &pairing).await?;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use freshet_core::stream::{Chunk, Expiry, Retention, Start};
 use freshet_core::{Seq, StreamName, Timestamp};
 
+use super::transcript::Transcript;
 use crate::plan::Plan;
 use crate::world::{Machine, dice, executor};
 
@@ -74,13 +75,17 @@ impl Stream {
         self.tail.store(tail.0, Relaxed);
     }
 
-    /// No read that began at `asked`, by the owner's clock, may give what was due by then.
-    pub(super) fn check_ages(&self, chunk: &Chunk, asked: Timestamp) {
+    /// No read that began at `asked`, by the owner's clock, may give what was due by then. A record
+    /// ages from when it is durable, which it was at the latest when a client first heard of it.
+    pub(super) fn check_ages(&self, chunk: &Chunk, asked: Timestamp, transcript: &Transcript) {
         // What a fork inherits counts as no older than the fork, whatever its timestamps.
         let retention = chunk.info.settings.retention.filter(|_| self.source.is_none());
         let (Some(retention), Some(oldest)) = (retention, chunk.spans.first()) else { return };
-        let due = oldest.timestamp + Duration::from_secs(retention.as_secs()) * 17 / 16;
-        assert!(asked < due, "record {} of {} outlasted its retention", oldest.first, self.name);
+        let longest = Duration::from_secs(retention.as_secs()) * 17 / 16;
+        let first_heard = || transcript.first_heard_of(oldest.bodies.records().next()?);
+        let is_young = asked < oldest.timestamp + longest
+            || first_heard().is_none_or(|durable| asked < durable + longest);
+        assert!(is_young, "record {} of {} outlasted its retention", oldest.first, self.name);
     }
 
     pub(super) fn somewhere(&self) -> Seq {

@@ -8,7 +8,7 @@ use freshet_checker::{
 use freshet_core::feed::StreamChange;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Chunk, Expiry, Info, Op, Outcome, Refusal, Retention, Start};
-use freshet_core::{Seq, StreamId, StreamName, Timestamp};
+use freshet_core::{Record, Seq, StreamId, StreamName, Timestamp};
 
 use super::records::{mark_of, marks_of};
 use super::timestamps::Timestamps;
@@ -104,6 +104,21 @@ impl Transcript {
         let trim = Request::Trim { before: info.first.0 };
         let is_asked = self.operations.iter().any(|op| op.request == trim && *op.stream == *name);
         assert!(is_asked, "record {young} of {name} was trimmed too soon after its timestamp");
+    }
+
+    /// When the record was first acknowledged or read, by the fastest clock.
+    pub fn first_heard_of(&self, record: Record) -> Option<Timestamp> {
+        let mark = mark_of(record);
+        let tells_of_it = |op: &&Operation| match (&op.request, &op.reply) {
+            (_, Reply::Records { marks, .. })
+            | (Request::Create { marks, .. }, Reply::Created(_))
+            | (Request::Append(checker::Append { marks, .. }), Reply::Appended { .. }) => {
+                marks.contains(&mark)
+            }
+            _ => false,
+        };
+        let first = self.operations.iter().filter(tells_of_it).map(|op| op.end).min()?;
+        Some(Machine::ORIGIN + self.skew + Duration::from_micros(first))
     }
 
     fn fastest_clock(&self) -> Timestamp {

@@ -59,7 +59,7 @@ impl Workload {
         let asked = slowest_clock + executor::now();
         let outcome = self.send(stream, call).await;
         if let Ok(Answer::Read(chunk)) = &outcome {
-            stream.check_ages(chunk, asked);
+            stream.check_ages(chunk, asked, &self.clients.transcript.lock());
         }
         outcome
     }

@@ -10,6 +10,7 @@ use freshet_admission::MemoryPool;
 use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::{
     self, Answer, Change, Context, Decision, Entry, Op, Outcome, Refusal, Shortage, Stamp,
+    TailState,
 };
 use freshet_core::{LogicalTime, StreamId};
 use freshet_host::Event;
@@ -201,8 +202,13 @@ impl Sequencer {
         kind: &CallKind,
         context: &Context,
     ) {
+        let acknowledged = self.wal.acknowledged();
         if stream.head.deadline().is_some() {
-            let usage = usage(stream, kind, &self.relay_outage, context.now);
+            let mut usage = usage(stream, kind, &self.relay_outage, context.now);
+            // A write uses its stream until it is acknowledged.
+            if stream.writes_end > acknowledged && usage.tailed != TailState::Now {
+                usage.tailed = TailState::Until(context.now);
+            }
             if let Some(change) = stream::due_expiry_change(&stream.head, usage, context) {
                 if matches!(change, Change::Delete { .. } | Change::SoftDelete { .. }) {
                     self.context.host.note(Event::StreamExpired);
@@ -214,7 +220,9 @@ impl Sequencer {
                 self.presence_timers.track(stream, tailed_until, grace_end, &self.context.host);
             }
         }
-        if let Some(trim) = stream::due_retention_trim(&stream.head, context.now) {
+        if let Some(trim) =
+            stream::due_retention_trim(&stream.head, stream.next_before(acknowledged), context.now)
+        {
             self.add_to_wal(stream, batch, stream.head.id, trim);
         }
     }

@@ -27,4 +27,6 @@ pub(super) use feed::FeedServer;
 pub(super) use lister::Lister;
 pub(super) use read_barrier::ReadBarrier;
 pub(super) use server::StreamServer;
-pub(super) use timers::{log_departed_readers, run_presence_checks, run_reorder_timeouts};
+pub(super) use timers::{
+    log_departed_readers, renew_deadlines, run_presence_checks, run_reorder_timeouts,
+};

@@ -65,6 +65,7 @@ impl ResidentStreams {
             }
             Change::Trim { .. }
             | Change::Touch { .. }
+            | Change::Retain { .. }
             | Change::Tailed { .. }
             | Change::AddRef { .. }
             | Change::DropRef { .. } => {}

@@ -7,7 +7,7 @@ use freshet_core::stream::fork::ForkLinks;
 use freshet_core::stream::{
     Activity, Change, Entry, Op, ProducerId, ProducerState, StreamHead, TailState, Write,
 };
-use freshet_core::{BatchNo, Span, StreamName, Timestamp};
+use freshet_core::{BatchNo, Seq, Span, StreamName, Timestamp};
 use freshet_host::Instant;
 use smallvec::SmallVec;
 
@@ -34,6 +34,8 @@ pub(super) struct ResidentStream {
     pub entries_end: BatchNo,
     /// The same, for the last entry that did more than add records.
     pub state_changes_end: BatchNo,
+    /// The same, for the last write.
+    pub writes_end: BatchNo,
     /// The relays whose readers are tailing the stream.
     pub subscribers: SmallVec<[Subscriber; 1]>,
     /// The memory of the head's fork references, if it has many.
@@ -76,6 +78,7 @@ impl ResidentStream {
             changed_before_recent: Timestamp(0),
             entries_end: BatchNo(0),
             state_changes_end: BatchNo(0),
+            writes_end: BatchNo(0),
             subscribers: SmallVec::new(),
             fork_ref_permit: None,
             presence: None,
@@ -143,6 +146,12 @@ impl ResidentStream {
         activity
     }
 
+    /// The number of the first record that is in no batch before `end`.
+    pub fn next_before(&self, end: BatchNo) -> Seq {
+        let later = self.recent.partition_point(|&(batch, _)| batch < end);
+        self.recent.get(later).map_or(self.head.next, |(_, span)| span.first)
+    }
+
     /// Applies an entry that is being added to the WAL's open batch.
     pub fn apply(&mut self, entry: &Entry, batch: BatchNo, hasher: TableHasher) {
         if let Change::Write(Write { creation: None, span, .. }) = &entry.change {
@@ -159,6 +168,9 @@ impl ResidentStream {
             permit.resize(self.head.fork_ref_bytes());
         }
         self.entries_end = batch + 1;
+        if matches!(entry.change, Change::Write(_)) {
+            self.writes_end = batch + 1;
+        }
         let only_adds_records =
             matches!(&entry.change, Change::Write(it) if it.creation.is_none() && !it.close);
         if !only_adds_records {

@@ -1,14 +1,16 @@
-//! What the server does to streams without a call: it times out reordered appends, and records that
-//! tailing readers have left.
+//! What the server does to streams without a call: it times out reordered appends, records that
+//! tailing readers have left, and renews the deadlines of writes that were slow to become durable.
 
 use std::sync::Arc;
 
 use freshet_core::StreamName;
-use freshet_core::stream::{Change, TailState};
+use freshet_core::stream::{Change, Entry, TailState, due_renewals};
 use freshet_host::Instant;
 
 use super::pending_call::PendingCall;
 use super::server::StreamServer;
+use super::stream::ResidentStream;
+use crate::table_hash::StreamKey;
 use crate::timing::owner::PRESENCE_POLL_INTERVAL;
 
 /// Decides each append whose time in the reorder buffer is up, so that it is refused for its gap.
@@ -68,6 +70,24 @@ pub(crate) fn log_departed_readers(server: &StreamServer) {
         {
             let change = Change::Tailed { at: left.min(now), tailed };
             sequencer.add_to_wal(stream, &mut sequencer.wal.open_batch(), stream.head.id, change);
+        }
+    }
+}
+
+/// Makes a stream's TTL and retention count from now, if `entry` is a write that has just become durable.
+pub(crate) fn renew_deadlines(server: &StreamServer, key: StreamKey, entry: &Entry) {
+    let StreamServer { context, sequencer, .. } = server;
+    let Change::Write(write) = &entry.change else { return };
+    let mut stripe = server.streams.lock(key.hash);
+    let has_deadline = |stream: &mut ResidentStream| {
+        stream.head.id == entry.stream && stream.head.next_deadline().is_some()
+    };
+    if stripe.find(&entry.name, key).is_some_and(has_deadline)
+        && stripe.shard_set.find(key.hash).is_some_and(|shard| shard.is_open)
+        && let Some(stream) = stripe.find(&entry.name, key)
+    {
+        for change in due_renewals(&stream.head, &write.span, context.host.wall()) {
+            sequencer.add_to_wal(stream, &mut sequencer.wal.open_batch(), entry.stream, change);
         }
     }
 }

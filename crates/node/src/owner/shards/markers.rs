@@ -98,6 +98,11 @@ impl Markers {
         }
     }
 
+    /// The latest marker that is known to be in the bucket.
+    pub fn latest(&self) -> Option<ProgressMarker> {
+        self.latest.lock().as_ref().map(|saved| saved.marker)
+    }
+
     /// Whether the latest marker lacks a commit or has a lower floor, and so holds on to more objects
     /// than a new one would.
     pub fn is_behind(&self) -> bool {

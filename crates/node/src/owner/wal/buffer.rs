@@ -74,6 +74,8 @@ pub(crate) struct WalBuffer {
     pub(super) witness_advanced: Notify,
     /// Notified when the writer is [short of a witness](Self::until_short_of_witness).
     witness_wanted: Notify,
+    /// The number of the first batch whose answers have not all been sent. It trails `durable`.
+    acknowledged: AtomicU64,
     /// When the first batch that is not durable was cut, if it has been.
     pub(super) oldest_in_flight_cut_at: Mutex<Option<Instant>>,
     /// How often the writer has woken to find that batch overdue, and no answer from the store.
@@ -131,6 +133,7 @@ impl WalBuffer {
             witnessed: AtomicU64::new(0),
             witness_advanced: Notify::new(),
             witness_wanted: Notify::new(),
+            acknowledged: AtomicU64::new(0),
             oldest_in_flight_cut_at: Mutex::default(),
             turns_in_vain: AtomicUsize::new(0),
             steady_schedule: Mutex::default(),
@@ -179,6 +182,11 @@ impl WalBuffer {
         while !self.is_short_of_witness() {
             self.witness_wanted.notified().await;
         }
+    }
+
+    /// The number of the first batch whose answers have not all been sent.
+    pub fn acknowledged(&self) -> BatchNo {
+        BatchNo(self.acknowledged.load(Ordering::Acquire))
     }
 
     /// When the next batches will be cut. `None` if that depends on when the next entry arrives.
@@ -272,6 +280,7 @@ impl WalBuffer {
     /// Queues the next batch for a checkpoint. It must be durable, and its answers sent.
     pub(super) fn push_to_backlog(&self, batch: WalBatch) {
         assert!(batch.number < self.durable(), "a batch was acknowledged before it was durable");
+        self.acknowledged.store((batch.number + 1).0, Ordering::Release);
         let now = self.host.now();
         self.backlog.send_modify(|backlog| backlog.push(batch, now));
     }

@@ -1,0 +1,50 @@
+//! `freshet adopt-copy`, which makes a cluster of its own out of a copied database and a copied bucket,
+//! and `freshet adopt-database`, which gives a bucket to its database at a new address.
+
+use anyhow::Context;
+use clap::Args;
+use freshet_host::{Host, RealMachine};
+use freshet_node::{Adoption, NodeConfig};
+
+use crate::flags::{LocationFlags, Locations};
+use crate::store::{self, StoreUser};
+use crate::{bucket_name, log_store};
+
+#[derive(Args)]
+pub struct AdoptCopyFlags {
+    #[command(flatten)]
+    locations: LocationFlags,
+    /// Accept a database at the original's address: a copy that is there, or the restarted original,
+    /// which then leaves its bucket for good
+    #[arg(long)]
+    same_address: bool,
+}
+
+pub fn copy(flags: AdoptCopyFlags) -> anyhow::Result<()> {
+    let locations = flags.locations.resolve()?;
+    // No restart makes a SQLite file look like a copy, and its address may be relative.
+    let is_sqlite = freshet_meta::sqlite_path(&locations.sql).is_some();
+    match flags.same_address || is_sqlite {
+        true => run(locations, Adoption::CopiesAtSameAddress),
+        false => run(locations, Adoption::Copies),
+    }
+}
+
+pub fn database(flags: LocationFlags) -> anyhow::Result<()> {
+    run(flags.resolve()?, Adoption::Database)
+}
+
+#[tokio::main]
+async fn run(locations: Locations, adoption: Adoption) -> anyhow::Result<()> {
+    let database = freshet_meta::open_existing(&locations.sql).await.context("cannot use --sql")?;
+    let (store, name) = store::open(&locations, StoreUser::Command).await?;
+    let host = Host::new(RealMachine::on_current_runtime());
+    let config = NodeConfig {
+        database_addresses: bucket_name::database_addresses(&locations.sql, &name)?,
+        bucket_name: name.clone(),
+        ..NodeConfig::default()
+    };
+    freshet_node::adopt(host, store, log_store::opener(), database, config, adoption).await?;
+    println!("The database now goes with {name}. Start nodes with the same --sql and --store.");
+    Ok(())
+}

@@ -1,0 +1,66 @@
+//! `freshet adopt-copy` and `freshet adopt-database`: pair a database with a bucket on an operator's
+//! word, where a node would refuse to.
+
+use std::sync::Arc;
+
+use freshet_host::Host;
+use freshet_meta::{Database, Wanted};
+use freshet_storage::Store;
+use freshet_storage::wal::StoreOpener;
+
+use crate::config::NodeConfig;
+use crate::context::NodeContext;
+use crate::fatal::{Fatal, Mismatch};
+use crate::metadata::{Claimant, IfEmpty};
+
+/// What an operator says of a database and a bucket.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Adoption {
+    /// Both are copies, and are to be a cluster of their own.
+    Copies,
+    /// The same, though the database may be at the original's address, or be the restarted original.
+    CopiesAtSameAddress,
+    /// The database is at a new address, and is to take the place of the one that has the bucket.
+    Database,
+}
+
+/// Pairs the database with the bucket, under the name and the addresses in `config`.
+pub async fn adopt(
+    host: Host,
+    store: Arc<dyn Store>,
+    open_log_store: StoreOpener,
+    database: Arc<dyn Database>,
+    config: NodeConfig,
+    adoption: Adoption,
+) -> Result<(), Fatal> {
+    let context =
+        NodeContext::open(host, store, open_log_store, database, config, IfEmpty::Fail).await?;
+    let adopt = async {
+        match adoption {
+            Adoption::Copies => {
+                refuse_original_address(&context).await;
+                adopt_copies(&context).await
+            }
+            Adoption::CopiesAtSameAddress => adopt_copies(&context).await,
+            Adoption::Database => context.claims.claim_bucket(Claimant::AdoptDatabase).await,
+        }
+    };
+    context.run_unjoined(adopt).await
+}
+
+/// An original that has been restarted is a new incarnation, as a copy is. Only its address differs.
+async fn refuse_original_address(context: &NodeContext) {
+    let pairing = context.metadata.snapshot(&Wanted::Epochs).await.pairing;
+    let is_other_bucket = pairing.bucket_name != context.config.bucket_name;
+    if is_other_bucket && pairing.is_at_any(&context.config.database_addresses) {
+        context.fatal.stop_node(Mismatch::OriginalDatabase(pairing.bucket_name)).await
+    }
+}
+
+async fn adopt_copies(context: &NodeContext) {
+    context.claims.claim_bucket(Claimant::AdoptCopy).await;
+    // The nodes in the copied map are the original's. Sealing them keeps clients away from them.
+    for row in context.metadata.snapshot(&Wanted::Epochs).await.epochs {
+        context.metadata.seal_with_retries(row.node).await;
+    }
+}
