@@ -9,6 +9,8 @@
 | A torn attempt could land late on top of a whole marker. | Markers are written with `If-None-Match`. A torn one uses up its serial. | `no_attempt_to_save_a_marker_can_land_late_on_top_of_a_whole_one` |
 | A directory's listing dropped a marker that was replaced between the reading of its name and of its size. | Markers are listed without their sizes. | `a_listing_has_a_marker_or_the_one_that_replaces_it` |
 
+A quarter of the simulation's storms now take backups throughout, and compare each with the appends that were acknowledged before it.
+
 Waiting for two equal listings was not built: with many writers and a slow store there would never be two.
 
 **The cost.** One more listing for each reading of the roots, and a reading and a marker after each release. Markers are at version 4.

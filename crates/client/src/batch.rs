@@ -179,9 +179,9 @@ impl<'a> BatchEntry<'a> {
 fn is_idempotent(op: &Op) -> bool {
     match op {
         Op::Create(create) => create.bodies.is_empty(),
-        Op::Import(_) | Op::Read(_) | Op::Inspect => true,
+        Op::Import(_) | Op::Skip(_) | Op::Read(_) | Op::Inspect => true,
         Op::Append(append) => append.stamp.is_some(),
-        Op::Trim { .. } | Op::Delete => false,
+        Op::Trim { .. } | Op::Delete | Op::DeleteUnlessForked => false,
     }
 }
 

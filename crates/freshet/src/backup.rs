@@ -15,8 +15,8 @@ use serde_json::json;
 
 use crate::cli::{OutputFormat, with_progress};
 use crate::flags::{LOCAL_SQL, LOCAL_STORE, Locations};
-use crate::log_store;
 use crate::store::{self, StoreUser};
+use crate::{log_store, stall};
 
 #[derive(Args)]
 pub struct BackupFlags {
@@ -87,7 +87,7 @@ impl BackupPlaceFlags {
         let url =
             self.backups.as_deref().context("say where the backups are kept, with --backups")?;
         let store = store::open_for_backups(url).await.context("cannot use --backups")?;
-        Ok(BackupStore::new(store, host.clone()))
+        Ok(BackupStore::new(stall::watch(store), host.clone()))
     }
 }
 
@@ -149,7 +149,7 @@ async fn take(flags: &BackupFlags, backups: &BackupStore, host: Host) -> anyhow:
     let source = BackupSource {
         bucket: RetryingStore::new(store, host),
         bucket_name,
-        open_log_store: log_store::opener(),
+        open_log_store: log_store::opener_for_command(),
     };
     let earlier_copies = if flags.recheck { EarlierCopies::Recheck } else { EarlierCopies::Trust };
     let progress = BackupProgress::default();
@@ -180,6 +180,6 @@ fn print(backup: &Backup, output: OutputFormat) -> anyhow::Result<()> {
     )
 }
 
-fn show_time(Timestamp(millis): Timestamp) -> String {
+pub fn show_time(Timestamp(millis): Timestamp) -> String {
     format!("{:.3}", jiff::Timestamp::from_millisecond(millis as i64).unwrap_or_default())
 }

@@ -10,10 +10,16 @@ use freshet_storage::wal::StoreOpener;
 use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError};
 use tokio::sync::OnceCell;
 
-use crate::store;
+use crate::{stall, store};
 
 pub fn opener() -> StoreOpener {
     Arc::new(|url| Arc::new(Metered(LazyBucket { url: url.to_owned(), backend: OnceCell::new() })))
+}
+
+/// The same for a one-off command, which [gives up](stall) on stores that keep failing.
+pub fn opener_for_command() -> StoreOpener {
+    let open = opener();
+    Arc::new(move |url| stall::watch(open(url)))
 }
 
 /// A bucket that is opened by its first request, and whose connections run on that request's runtime.

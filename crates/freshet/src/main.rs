@@ -15,6 +15,7 @@ mod rebuild;
 mod restore;
 mod security;
 mod serve;
+mod stall;
 mod store;
 mod timing;
 mod tokens;

@@ -35,9 +35,15 @@ pub async fn run(flags: RebuildFlags) -> anyhow::Result<()> {
     let config =
         NodeConfig { bucket_name, database_addresses, memory_bytes, ..NodeConfig::default() };
     let consent = RebuildConsent { replace, accept_loss };
-    freshet_node::rebuild(host, store, log_store::opener(), database, config, consent, |step| {
-        eprintln!("{step}")
-    })
+    freshet_node::rebuild(
+        host,
+        store,
+        log_store::opener_for_command(),
+        database,
+        config,
+        consent,
+        |step| eprintln!("{step}"),
+    )
     .await?;
     println!("The database is rebuilt. Start every node afresh, with the same --sql and --store.");
     Ok(())

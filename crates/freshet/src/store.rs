@@ -12,7 +12,7 @@ use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 
 use crate::flags::Locations;
-use crate::{aws, bucket_name, timing};
+use crate::{aws, bucket_name, stall, timing};
 
 /// What the names of the backups' own settings begin with, as in `FRESHET_BACKUPS_AWS_REGION`.
 const BACKUP_VARIABLES: &str = "FRESHET_BACKUPS_";
@@ -20,7 +20,8 @@ const BACKUP_VARIABLES: &str = "FRESHET_BACKUPS_";
 /// Who is opening the store.
 #[derive(Clone, Copy, PartialEq)]
 pub enum StoreUser {
-    /// A one-off command, which leaves the maintenance of a directory to the nodes.
+    /// A one-off command, which gives up on a store that keeps failing, and leaves the maintenance of a
+    /// directory to the nodes.
     Command,
     Node,
 }
@@ -38,6 +39,7 @@ pub async fn open(locations: &Locations, user: StoreUser) -> anyhow::Result<Name
         StoreUrl::Directory(path) => directory(path, sql, user).await,
     };
     let (store, name) = opened.context("cannot use --store")?;
+    let store = if user == StoreUser::Command { stall::watch(store) } else { store };
     Ok((store, store_name.clone().unwrap_or(name)))
 }
 

@@ -33,8 +33,15 @@ pub async fn run(flags: VerifyFlags) -> anyhow::Result<()> {
     let style = ProgressStyle::with_template("{wide_bar} {percent}%, {eta} left")?;
     let bar = ProgressBar::new(STEPS).with_style(style);
     let progress = |part: f64| bar.inc((part * STEPS as f64) as u64);
-    let found =
-        freshet_node::verify(host, store, log_store::opener(), database, &name, progress).await?;
+    let found = freshet_node::verify(
+        host,
+        store,
+        log_store::opener_for_command(),
+        database,
+        &name,
+        progress,
+    )
+    .await?;
     bar.finish_and_clear();
 
     if flags.json {

@@ -34,6 +34,7 @@ pub const COOKIES: &str = "cookies/";
 pub const LOG: &str = "log/";
 pub const PROGRESS: &str = "progress/";
 pub const RUNS: &str = "runs/";
+pub const SEALS: &str = "seals/";
 pub const STREAMS: &str = "streams/";
 pub const MARKERS: &str = "marks/";
 pub const BACKUPS: &str = "backups/";
@@ -117,7 +118,7 @@ pub(crate) fn parse_progress_report(key: &str) -> Option<NodeEpoch> {
 }
 
 pub(crate) fn seal_notice(node: NodeEpoch) -> String {
-    format!("seals/{node}")
+    format!("{SEALS}{node}")
 }
 
 /// The folder of a log bucket that a cluster uses. A copy or a restore of the cluster has its seed and

@@ -3,6 +3,7 @@
 //! A seed decides everything: the cluster's settings, what clients do, which faults strike and
 //! when, and the order in which tasks run. So a failure can be replayed, with logging, at will.
 
+mod backups;
 mod calm;
 mod clients;
 mod cluster;

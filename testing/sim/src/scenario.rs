@@ -13,7 +13,9 @@ use crate::cluster::Cluster;
 use crate::plan::{Plan, Plot};
 use crate::world::executor::{self, Process, sleep};
 use crate::world::{dice, trace};
-use crate::{Fault, Tally, Verdict, copies, demands, disaster, nemesis, operator, peak, tally};
+use crate::{
+    Fault, Tally, Verdict, backups, copies, demands, disaster, nemesis, operator, peak, tally,
+};
 
 /// A seed that lasts longer than this is stuck.
 const LONGEST: Duration = Duration::from_secs(1800);
@@ -138,7 +140,9 @@ async fn suffer(workload: &Arc<Workload>) -> Result<Option<MemoryBackup>, String
         if dice::percent(10) { MemoryBackup::default() } else { cluster.audit.memory.backup() }
     };
     match plan.plot {
-        Plot::Storm => nemesis::storm(cluster).await,
+        Plot::Storm => {
+            join(nemesis::storm(cluster), backups::take_during_storm(workload)).await.1?
+        }
         Plot::Handoffs => handoffs(workload).await?,
         Plot::Peak(trouble) => peak::trouble::suffer(workload, trouble).await?,
         Plot::Mass(failure) => peak::mass::suffer(failure, workload).await?,

@@ -67,6 +67,7 @@ faults! {
     DatabaseRestored,
     DatabaseRebuilt,
     RebuildKilled,
+    BackupTaken,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

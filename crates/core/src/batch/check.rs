@@ -79,7 +79,8 @@ pub fn check_op(op: &Op) -> Result<(), Invalid> {
             require(is_first && has_room && append.or_create.is_some(), Invalid::Import)?;
             check_append(append)
         }
-        Op::Read(_) | Op::Inspect | Op::Trim { .. } | Op::Delete => Ok(()),
+        Op::Skip(numbers) => require(numbers.end.0 <= MAX_IMPORTED_SEQ, Invalid::Import),
+        Op::Read(_) | Op::Inspect | Op::Trim { .. } | Op::Delete | Op::DeleteUnlessForked => Ok(()),
     }
 }
 

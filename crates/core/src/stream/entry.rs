@@ -4,6 +4,8 @@
 //! LSM tree. That is why any node can turn a dead node's WAL into a checkpoint without loading a
 //! stream.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +66,11 @@ pub enum Change {
         from: Seq,
         at: Timestamp,
         retention: Retention,
+    },
+    /// Gives the stream's next numbers to no records. They read as lost.
+    Skip {
+        numbers: Range<Seq>,
+        at: Timestamp,
     },
 }
 
@@ -145,7 +152,11 @@ impl Change {
     pub fn obsoletes(&self) -> bool {
         !matches!(
             self,
-            Self::Write(_) | Self::Touch { .. } | Self::Tailed { .. } | Self::AddRef { .. }
+            Self::Write(_)
+                | Self::Touch { .. }
+                | Self::Tailed { .. }
+                | Self::AddRef { .. }
+                | Self::Skip { .. }
         )
     }
 

@@ -113,6 +113,10 @@ impl StreamHead {
                 at
             }
             &Change::Touch { at } => at,
+            Change::Skip { numbers, at } => {
+                self.next = numbers.end;
+                *at
+            }
             &Change::Tailed { at, tailed } => {
                 self.tailed = tailed;
                 at

@@ -1,5 +1,7 @@
 //! The operations on a stream.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +25,12 @@ pub enum Op {
     /// records are numbered from `if_next` on, as if the earlier ones had been trimmed. If the stream
     /// exists, it is refused, unless the append's producer has written to that stream.
     Import(Append),
+    /// Gives out these numbers, which must be the next ones, to no records, for a stream whose original
+    /// has lost them. Readers are told that they are lost. It also succeeds if the stream is past them.
+    Skip(Range<Seq>),
+    /// Deletes the stream unless it has forks, which would keep its name from being used again. If it
+    /// has, the answer is [`Found`](super::Answer::Found).
+    DeleteUnlessForked,
 }
 
 /// Creates a stream, with its first records. It also succeeds if the same stream already exists.

@@ -3,6 +3,8 @@
 //! The head includes changes that are accepted but not yet durable. So the caller must hold back
 //! each answer until every change that it depends on is durable.
 
+use std::ops::Range;
+
 use super::producer::StampCheck;
 use super::{
     Ack, Answer, Append, Change, Create, Creation, Info, Op, Outcome, ProducerState, Read, Refusal,
@@ -118,7 +120,11 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
         (Op::Read(read), Some(info)) => Decision::Read(read, info),
         (Op::Inspect, Some(info)) => Decision::Answer(Ok(Answer::Found(info))),
         (Op::Trim { before }, Some(info)) => trim(info, before, context.timestamp(head)),
-        (Op::Delete, Some(info)) => {
+        (Op::Skip(numbers), Some(info)) => skip(info, numbers, context.timestamp(head)),
+        (Op::DeleteUnlessForked, Some(info)) if head.has_fork_refs() => {
+            Decision::Answer(Ok(Answer::Found(info)))
+        }
+        (Op::Delete | Op::DeleteUnlessForked, Some(info)) => {
             Decision::Log(info.id, deletion(head, context), Answer::Deleted)
         }
     }
@@ -246,6 +252,20 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
         ..Write::of(span, settings, context.call)
     };
     Decision::Log(head.id, Change::Write(write), Answer::Appended(ack))
+}
+
+fn skip(info: Info, numbers: Range<Seq>, at: Timestamp) -> Decision {
+    if numbers.end <= info.next {
+        Decision::Answer(Ok(Answer::Found(info)))
+    } else if info.closed {
+        refuse(Refusal::Closed { next: info.next })
+    } else if numbers.start != info.next {
+        refuse(Refusal::NotNext { next: info.next })
+    } else {
+        let id = info.id;
+        let answer = Answer::Found(Info { next: numbers.end, ..info });
+        Decision::Log(id, Change::Skip { numbers, at }, answer)
+    }
 }
 
 fn trim(info: Info, before: Seq, at: Timestamp) -> Decision {

@@ -49,8 +49,8 @@ impl Right {
         match op {
             Op::Read(_) | Op::Inspect => Self::Read,
             Op::Create(_) | Op::Append(_) | Op::Import(_) => Self::Append,
-            Op::Trim { .. } => Self::Trim,
-            Op::Delete => Self::Delete,
+            Op::Trim { .. } | Op::Skip(_) => Self::Trim,
+            Op::Delete | Op::DeleteUnlessForked => Self::Delete,
         }
     }
 

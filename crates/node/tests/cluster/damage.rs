@@ -11,12 +11,13 @@ use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Append, Op, Refusal};
 use freshet_core::{Bodies, LogPosition, Seq, StreamName};
 use freshet_meta::{Database, Wanted};
-use freshet_node::Node;
+use freshet_node::{Node, StreamOutcome};
 use freshet_storage::Put;
 use freshet_storage::lsm::{Manifest, Table, TableSizes};
 use futures::future::join_all;
 
 use crate::backups::Vault;
+use crate::restored_streams::{restore, select};
 use crate::rig::{Rig, SKIPPED, create, history, name, read_all, soon};
 
 /// One node, and streams that are all in one shard, in the order of their names.
@@ -469,4 +470,43 @@ async fn a_backup_has_the_forks_whose_references_a_salvage_has_lost() {
     let (rig, node) = vault.restore(&vault.take().await).await;
     let restored = Scene { rig, node, names: scene.names };
     assert_eq!([restored.history(1).await, restored.history(2).await], expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn salvaged_streams_are_brought_back_with_their_lost_numbers() {
+    let scene = Scene::new(|_| {}).await;
+    futures::join!(create(&scene.node, &scene.names[0]), scene.append(0, "a"));
+    let birth = scene.newest_table().await;
+    scene.fork(1, 0).await;
+    join_all([2, 3].map(|stream| create(&scene.node, &scene.names[stream]))).await;
+    scene.add_run(&[1, 2, 3], "old").await;
+    let last = scene.add_run(&[2, 3], "lost").await;
+    scene.flip_bit(&birth.object_key(), birth.offset + u64::from(birth.directory)).await;
+    let scene = scene.damage(&last, Block::Index).await;
+    assert!(read_all(&scene.node, &scene.names[2]).await.is_err());
+    scene.accept_loss().await;
+    scene.append(2, "new-2").await;
+    let histories = async |scene: &Scene| join_all([1, 2, 3].map(|it| scene.history(it))).await;
+    let expected = histories(&scene).await;
+    assert_eq!(expected[1], ["old-2", SKIPPED, "new-2"]);
+    let vault = Vault::of(&scene.rig);
+    let backup = vault.take().await;
+
+    // They are read from memory, from a recovered WAL, and from compacted runs.
+    let mut target = scene.rig.empty_beside();
+    target.config.checkpoint_every = Duration::from_secs(30);
+    let node = target.start(1).await.remove(0);
+    let mut restored = Scene { rig: target, node, names: scene.names.clone() };
+    for outcome in [StreamOutcome::Restored, StreamOutcome::RestoredBefore] {
+        let outcomes = restore(&restored.node, (&vault, &backup), select("streams/", true)).await;
+        for stream in 1..4 {
+            assert_eq!(outcomes[&restored.names[stream]], outcome);
+        }
+        assert_eq!(histories(&restored).await, expected);
+        restored = restored.restart().await;
+    }
+    restored.delete(3).await;
+    restored.rig.host.sleep(Duration::from_secs(180)).await;
+    assert_eq!(restored.history(2).await, expected[1]);
+    assert_eq!(restored.rig.verify().await.problems, [""; 0]);
 }

@@ -11,6 +11,7 @@ use freshet_core::stream::{
 };
 use freshet_core::{Bodies, Headers, Record, Seq, StreamName};
 use freshet_node::{Node, StreamOutcome, StreamRestore, StreamSelection};
+use freshet_storage::Put;
 use freshet_storage::backup::{Backup, BackupError, BackupReader};
 use futures::future::join_all;
 
@@ -19,7 +20,7 @@ use crate::rig::{Rig, append, create, name, read_all};
 
 type Outcomes = BTreeMap<StreamName, StreamOutcome>;
 
-fn select(new_prefix: &str, overwrite: bool) -> StreamSelection {
+pub fn select(new_prefix: &str, overwrite: bool) -> StreamSelection {
     StreamSelection { prefix: "streams/".to_owned(), new_prefix: new_prefix.to_owned(), overwrite }
 }
 
@@ -48,7 +49,7 @@ async fn restore_until(
     Ok(outcomes.take())
 }
 
-async fn restore(node: &Node, from: (&Vault, &Backup), selection: StreamSelection) -> Outcomes {
+pub async fn restore(node: &Node, from: (&Vault, &Backup), selection: StreamSelection) -> Outcomes {
     restore_until(node, from, selection, usize::MAX).await.unwrap()
 }
 
@@ -152,11 +153,20 @@ async fn a_live_stream_is_replaced_only_on_request_even_if_it_is_empty() {
     assert_eq!(read_all(node, &name(0)).await.unwrap(), ["old", "new"]);
     assert_eq!(read_all(node, &name(1)).await, Ok(Vec::new()));
 
-    append(node, &name(2), 0, "after the restore").await;
     let outcomes = restore(node, (&vault, &backup), select("streams/", true)).await;
     assert_eq!(Vec::from_iter(outcomes.into_values()), [Restored, Restored, RestoredBefore]);
     assert_eq!(read_all(node, &name(0)).await.unwrap(), ["old"]);
+
+    // A restored stream that has changed since is a live one like any other.
+    node.call(name(1), Op::Trim { before: Seq(1) }).await.unwrap();
+    append(node, &name(2), 0, "after the restore").await;
+    restore(node, (&vault, &backup), select("streams/", false)).await;
     assert_eq!(read_all(node, &name(2)).await.unwrap(), ["old", "after the restore"]);
+    let outcomes = restore(node, (&vault, &backup), select("streams/", true)).await;
+    assert_eq!(Vec::from_iter(outcomes.into_values()), [RestoredBefore, Restored, Restored]);
+    for stream in 0..3 {
+        assert_eq!(read_all(node, &name(stream)).await.unwrap(), ["old"]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -200,4 +210,63 @@ async fn the_clusters_own_streams_are_restored_only_by_name() {
         let outcomes = restore(node, (&vault, &backup), selection).await;
         assert_eq!(outcomes, [(restored, StreamOutcome::Restored)].into());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_had_expired_before_the_backup_stays_away() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let with_ttl = Settings { expiry: Expiry::Idle { seconds: 3 }, ..Settings::default() };
+    let with_retention =
+        Settings { retention: Retention::from_secs(3).ok(), ..Settings::default() };
+    for (stream, settings) in [with_ttl, with_retention].into_iter().enumerate() {
+        let create = Create { settings, bodies: Bodies::one(b"old").unwrap(), closed: false };
+        node.call(name(stream), Op::Create(create)).await.unwrap();
+    }
+    rig.host.sleep(Duration::from_secs(6)).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    create(node, &name(0)).await;
+
+    restore(node, (&vault, &backup), select("streams/", true)).await;
+    assert_eq!(read_all(node, &name(0)).await, Ok(Vec::new()));
+    assert_eq!(read_all(node, &name(1)).await, Ok(Vec::new()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_live_stream_whose_name_a_fork_would_keep_is_not_deleted() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    append(node, &name(0), 0, "live").await;
+    node.fork(name(1), Fork::of(name(0))).await.unwrap();
+
+    let outcomes = restore(node, (&vault, &backup), select("streams/", true)).await;
+    assert!(matches!(outcomes[&name(0)], StreamOutcome::Failed(_)));
+    assert_eq!(read_all(node, &name(0)).await.unwrap(), ["live"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_live_stream_is_not_deleted_unless_all_of_its_backup_can_be_read() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    for counter in 0..3 {
+        append(node, &name(0), counter, &"x".repeat(1 << 20)).await;
+        rig.until_trimmed().await;
+    }
+    append(node, &name(0), 3, "last").await;
+    rig.until_trimmed().await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    let newest = vault.rig.keys("runs/").await.pop().unwrap();
+    let mut body = vault.rig.store.get(&newest, None).await.unwrap().to_vec();
+    body[0] ^= 1;
+    vault.rig.store.put(&newest, vec![body.into()], Put::Overwrite).await.unwrap();
+
+    let outcomes = restore(node, (&vault, &backup), select("streams/", true)).await;
+    assert!(matches!(outcomes[&name(0)], StreamOutcome::Failed(_)));
+    assert_eq!(read_all(node, &name(0)).await.unwrap().len(), 4);
 }

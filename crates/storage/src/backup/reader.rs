@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use freshet_admission::Tenant;
 use freshet_core::listing::{MAX_LIMIT, NameRange};
-use freshet_core::stream::StreamHead;
+use freshet_core::stream::{Origin, StreamHead};
 use freshet_core::{HashRange, HashSeed, NameHash, Seq, Span, StreamName, Timestamp};
 
 use super::error::BackupError;
@@ -64,7 +64,7 @@ impl BackupReader {
     }
 
     /// The first of these records of a stream, of about `bytes`. Those that a fork inherits are read
-    /// from its source.
+    /// from its source. Fails with [`ReadError::Lost`] if the first ones were given up as lost.
     pub async fn read(
         &self,
         SavedStream { name, head }: &SavedStream,
@@ -81,6 +81,14 @@ impl BackupReader {
             stream = link.stream;
             let hash = self.seed.hash(&name);
             let source = self.run_reader.head(tenant, self.manifest_of(hash), &name, hash).await?;
+            // A salvage may have lost the source, or the reference that kept its records.
+            let exists = source.id == stream && matches!(source.origin, Origin::Created { .. });
+            let stored = records.start..records.end.min(source.next);
+            match source.kept().within(&stored).next().filter(|_| exists) {
+                Some(kept) if kept.start == records.start => records = kept,
+                Some(kept) => return Err(ReadError::Lost(records.start..kept.start)),
+                None => return Err(ReadError::Lost(records)),
+            }
             lineage = source.lineage().cloned();
         }
         let hash = self.seed.hash(&name);

@@ -165,9 +165,8 @@ impl BackupStore {
 
 /// Whether the bucket holds nothing of a cluster or of backups, except perhaps these markers.
 pub(super) async fn is_empty_but_for(bucket: &RetryingStore, markers: &[ProgressMarker]) -> bool {
-    for folder in
-        [keys::CLAIMS, keys::BACKUPS, keys::LOG, keys::PROGRESS, keys::RUNS, keys::STREAMS]
-    {
+    use keys::{BACKUPS, CLAIMS, LOG, PROGRESS, RUNS, SEALS, STREAMS};
+    for folder in [BACKUPS, CLAIMS, LOG, PROGRESS, RUNS, SEALS, STREAMS] {
         if !bucket.all_pages(folder).next(1).await.is_empty() {
             return false;
         }

@@ -14,7 +14,7 @@ use crate::{Unreadable, frame};
 
 const MAGIC: [u8; 3] = *b"FWL";
 const VERSION: u8 = b'7';
-/// Version 6 differs only in having one kind of entry less.
+/// Version 6 differs only in having two kinds of entry less.
 const READABLE_VERSIONS: RangeInclusive<u8> = b'6'..=VERSION;
 /// The preamble holds those and the object's length. Its size is fixed and its checksum is its own,
 /// so that no flipped bit can make a whole object pass for a torn one.

@@ -4,5 +4,6 @@ mod erasure;
 mod export;
 mod orders;
 mod pipes;
+mod restore;
 mod shell;
 mod streams;

@@ -63,6 +63,10 @@ impl Stream {
         Self { name, habit, source, retention, tail: AtomicU64::new(0) }
     }
 
+    pub fn is_never_deleted(&self) -> bool {
+        matches!(self.habit, Habit::Kept | Habit::Trimmed)
+    }
+
     pub fn expiry(&self) -> Expiry {
         match self.habit {
             Habit::Idle { seconds } => Expiry::Idle { seconds },

@@ -148,7 +148,9 @@ impl Transcript {
             Op::Inspect => Request::Inspect,
             Op::Trim { before } => Request::Trim { before: before.0 },
             Op::Delete => Request::Delete,
-            Op::Import(_) => unreachable!("no workload imports a stream"),
+            Op::Import(_) | Op::Skip(_) | Op::DeleteUnlessForked => {
+                unreachable!("no workload imports a stream")
+            }
         }
     }
 

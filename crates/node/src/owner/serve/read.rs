@@ -79,15 +79,26 @@ impl StreamReader {
         }
         let first_in_memory =
             stream.recent.front().map_or(info.next, |(_, span)| span.first.min(info.next));
-        let skipped =
+        let mut skipped =
             stream.recent.partition_point(|(_, span)| span.end() <= from || span.timestamp < since);
+        if since == Timestamp(0) && skipped > 0 && stream.skipped_at(skipped - 1, from).is_some() {
+            skipped -= 1;
+        }
         let needs_runs = from < first_in_memory && skipped == 0;
+        if let Some(lost) =
+            stream.skipped_at(skipped, from).filter(|_| !needs_runs && skipped < visible)
+        {
+            let refusal = Refusal::Lost { first: lost.start, next: lost.end };
+            self.answer(awaits_wal, responder, Err(refusal));
+            return None;
+        }
         let caller = &responder.caller;
         let link_bytes =
             if responder.is_tail { caller.quantum_bytes() } else { caller.max_read_bytes() };
         let max_bytes = self.context.config.chunk_bytes().min(link_bytes);
         let memory_bytes = if needs_runs { max_bytes.min(MAX_TOP_UP_BYTES) } else { max_bytes };
         let recent = stream.recent.range(skipped.min(visible)..visible).map(|(_, span)| span);
+        let recent = recent.take_while(|span| !span.bodies.is_empty());
         let recent = portion(recent, memory_bytes, |span| span.bytes());
         let recent = recent.filter_map(|span| span.clone().starting_at(from)).collect();
         if !needs_runs {
@@ -132,7 +143,13 @@ impl StreamReader {
                 if spans.last().is_none_or(|last| last.end() == first_in_memory) {
                     spans.extend(top_up);
                 }
-                self.answer_with_records(awaits_wal, pending.responder, info, spans);
+                if spans.is_empty() {
+                    // The read ends at the tail, or where skipped numbers begin.
+                    let chunk = Chunk { info, start: first_in_memory, spans };
+                    self.answer(awaits_wal, pending.responder, Ok(Answer::Read(chunk)));
+                } else {
+                    self.answer_with_records(awaits_wal, pending.responder, info, spans);
+                }
             }
             Err(error) => {
                 match self.shards.diagnose_read_error(&shard, pending.hash(), error).await {

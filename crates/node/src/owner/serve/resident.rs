@@ -67,6 +67,7 @@ impl ResidentStreams {
             | Change::Touch { .. }
             | Change::Retain { .. }
             | Change::Tailed { .. }
+            | Change::Skip { .. }
             | Change::AddRef { .. }
             | Change::DropRef { .. } => {}
         }

@@ -1,13 +1,14 @@
 //! One stream in memory. Any other stream is wholly in its shard's runs, and costs nothing here.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use freshet_admission::Tenant;
 use freshet_core::stream::fork::ForkLinks;
 use freshet_core::stream::{
     Activity, Change, Entry, Op, ProducerId, ProducerState, StreamHead, TailState, Write,
 };
-use freshet_core::{BatchNo, Seq, Span, StreamName, Timestamp};
+use freshet_core::{BatchNo, Bodies, Seq, Span, StreamName, Timestamp};
 use freshet_host::Instant;
 use smallvec::SmallVec;
 
@@ -26,7 +27,7 @@ pub(super) struct ResidentStream {
     /// The stream's state, including changes that are not durable yet.
     pub head: StreamHead,
     /// The records that no checkpoint holds, each with its batch: the stream's part of the
-    /// memtable.
+    /// memtable. An empty span stands for [skipped](Change::Skip) numbers, up to the next span or the tail.
     pub recent: VecDeque<(BatchNo, Span)>,
     /// The time of the last change before those records, while there are any.
     changed_before_recent: Timestamp,
@@ -185,6 +186,17 @@ impl ResidentStream {
             cache.update(id, newer, batch);
         }
         self.recent.extend(entry.change.records().map(|span| (batch, span.clone())));
+        if let Change::Skip { numbers, at } = &entry.change {
+            let marker = Span { first: numbers.start, timestamp: *at, bodies: Bodies::default() };
+            self.recent.push_back((batch, marker));
+        }
+    }
+
+    /// The skipped numbers from `from` on, if the recent span at `index` stands for any.
+    pub fn skipped_at(&self, index: usize, from: Seq) -> Option<Range<Seq>> {
+        let (_, span) = self.recent.get(index).filter(|(_, span)| span.bodies.is_empty())?;
+        let end = self.recent.get(index + 1).map_or(self.head.next, |(_, next)| next.first);
+        Some(span.first.max(from)..end).filter(|numbers| !numbers.is_empty())
     }
 
     /// Frees the records of the batches before `end`.

@@ -208,7 +208,10 @@ impl WalSuffix {
         let last_call = StreamId { node: own_epoch.max(call.id.node), serial: u64::MAX };
         let key = |id| (call.name.clone(), id);
         let was_removed = self.removals.get(&call.name).is_some_and(|&batch| batch >= sent.batch);
-        let is_removal = matches!(call.kind, CallKind::Do(Op::Trim { .. } | Op::Delete));
+        let is_removal = matches!(
+            call.kind,
+            CallKind::Do(Op::Trim { .. } | Op::Delete | Op::DeleteUnlessForked)
+        );
         match self.writes.range(key(call.id)..=key(last_call)).next() {
             Some(((_, id), LoggedWrite { records, closed })) if *id == call.id => {
                 WriteResolution::Stored(Ack {

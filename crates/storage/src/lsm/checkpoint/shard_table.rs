@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_core::stream::{Entry, StreamHead};
+use freshet_core::stream::{Change, Entry, StreamHead};
 use freshet_core::{HashRange, LogicalTime, NameHash, Span, Timestamp};
 use freshet_host::{Task, ThreadPool};
 use futures::future::join_all;
@@ -101,13 +101,20 @@ impl CheckpointTable {
         let stream = StreamRef { name: &first.name, hash, id: head.id };
 
         let spans = entries.iter().filter_map(|(_, entry)| entry.change.records());
-        if large_stream_bytes.is_some_and(|least| bytes_of(spans.clone()) >= least) {
+        let skips = entries.iter().any(|(_, entry)| matches!(entry.change, Change::Skip { .. }));
+        if !skips && large_stream_bytes.is_some_and(|least| bytes_of(spans.clone()) >= least) {
             let row = self.writer.end_stream(stream.name.as_str(), hash, &head);
             let parts = split_evenly(spans.cloned().collect(), self.sizes.part_bytes());
             let uploads = parts.into_iter().map(|part| self.start_upload(stream, part)).collect();
             self.large_streams.push(LargeStreamRow { row, uploads });
         } else {
-            spans.for_each(|span| self.writer.records.add_span(span));
+            for (_, Entry { change, .. }) in entries {
+                if let Some(span) = change.records() {
+                    self.writer.records.add_span(span);
+                } else if let Change::Skip { numbers, at } = change {
+                    self.writer.records.refer(Extent::lost(numbers.clone(), *at));
+                }
+            }
             self.writer.end_stream(stream.name.as_str(), hash, &head);
         }
 

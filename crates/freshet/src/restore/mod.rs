@@ -1,5 +1,7 @@
 //! `freshet restore`: makes a new cluster out of a backup, or brings some of its streams into a running one.
 
+mod unfinished;
+
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
@@ -11,6 +13,7 @@ use freshet_storage::backup::{Backup, BackupProgress, BackupReader, BackupStore}
 use parking_lot::Mutex;
 use serde_json::json;
 
+use self::unfinished::UnfinishedRestore;
 use crate::backup::{BackupChoiceFlags, BackupPlaceFlags, describe_copy, host_on_all_cores};
 use crate::bucket_name::database_addresses;
 use crate::cli::{CommandFailure, ConnectionFlags, OutputFormat, with_progress};
@@ -64,6 +67,7 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     };
     let client = flags.connection.open().await?;
     let new_prefix = new_prefix.unwrap_or_else(|| prefix.clone());
+    let note = UnfinishedRestore::begin(&client, &new_prefix, backup.time).await?;
     let restore = StreamRestore {
         host,
         backup: &backup,
@@ -74,7 +78,11 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     let tally = Mutex::new(OutcomeTally::default());
     let restoring = restore.run(|name, outcome| tally.lock().add(name, outcome));
     with_progress(restoring, || tally.lock().describe()).await?;
-    tally.into_inner().conclude(flags.output)
+    let tally = tally.into_inner();
+    if let Some(note) = note.filter(|_| !tally.has_failures()) {
+        note.finish(&client).await;
+    }
+    tally.conclude(flags.output)
 }
 
 async fn restore_cluster(
@@ -115,11 +123,15 @@ impl OutcomeTally {
             StreamOutcome::Restored => ("restored", None),
             StreamOutcome::RestoredBefore => ("restored_before", None),
             StreamOutcome::NameTaken => ("skipped", Some("a live stream has the name")),
-            StreamOutcome::Expired => ("expired", Some("its time of expiry has passed")),
+            StreamOutcome::Expired => ("expired", Some("it had expired")),
             StreamOutcome::Failed(why) => ("failed", Some(why.as_str())),
         };
         why.inspect(|why| eprintln!("{kind}: {name}: {why}"));
         *self.0.entry(kind).or_default() += 1;
+    }
+
+    fn has_failures(&self) -> bool {
+        self.0.contains_key("failed")
     }
 
     fn describe(&self) -> String {
@@ -139,10 +151,7 @@ impl OutcomeTally {
                 "Use --as to restore the skipped streams beside the live ones, or --overwrite."
             );
         }
-        ensure!(
-            !self.0.contains_key("failed"),
-            "some streams failed; a second run tries only those"
-        );
+        ensure!(!self.has_failures(), "some streams failed; a second run tries only those");
         Ok(())
     }
 }

@@ -1,0 +1,116 @@
+//! Ends a one-off command whose stores have answered nothing but failures for a long time.
+//!
+//! Requests are retried for ever, as a node needs. A command in cron must fail instead, or nobody is
+//! told. Each of these commands can be killed at any moment, so it simply exits.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_storage::{ListedObject, Put, Space, Store, StoreError};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::timing::COMMAND_STORE_PATIENCE;
+
+/// Shared by all of the command's stores, so that a log bucket may be down while the others answer.
+static COMMAND: StallWatch = StallWatch::new(exit_on_stall);
+
+/// The store for a one-off command, which exits if all of its stores stall.
+pub fn watch(store: Arc<dyn Store>) -> Arc<dyn Store> {
+    Arc::new(WatchedStore { store, watch: &COMMAND })
+}
+
+fn exit_on_stall(error: &StoreError) {
+    let waited = humantime::format_duration(COMMAND_STORE_PATIENCE);
+    eprintln!(
+        "freshet: every request to the store has failed for {waited}; mend that, and run this again: {error}"
+    );
+    std::process::exit(1)
+}
+
+struct StallWatch {
+    /// When the first request failed since the last one was answered.
+    failing_since: Mutex<Option<Instant>>,
+    on_stall: fn(&StoreError),
+}
+
+impl StallWatch {
+    const fn new(on_stall: fn(&StoreError)) -> Self {
+        Self { failing_since: Mutex::new(None), on_stall }
+    }
+
+    fn note<T>(&self, outcome: Result<T, StoreError>) -> Result<T, StoreError> {
+        let mut failing_since = self.failing_since.lock();
+        match &outcome {
+            Err(error) if error.is_failure() => {
+                if failing_since.get_or_insert_with(Instant::now).elapsed()
+                    >= COMMAND_STORE_PATIENCE
+                {
+                    (self.on_stall)(error);
+                }
+            }
+            _ => *failing_since = None,
+        }
+        outcome
+    }
+}
+
+struct WatchedStore {
+    store: Arc<dyn Store>,
+    watch: &'static StallWatch,
+}
+
+#[async_trait]
+impl Store for WatchedStore {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+        self.watch.note(self.store.put(key, body, mode).await)
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        self.watch.note(self.store.get(key, range).await)
+    }
+
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
+        self.watch.note(self.store.list(folder, keys).await)
+    }
+
+    async fn list_first(
+        &self,
+        folder: &str,
+        keys: Range<&str>,
+        limit: usize,
+    ) -> Result<Vec<ListedObject>, StoreError> {
+        self.watch.note(self.store.list_first(folder, keys, limit).await)
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.watch.note(self.store.delete(keys).await)
+    }
+
+    fn space(&self) -> Space {
+        self.store.space()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_command_gives_up_only_after_a_long_time_of_nothing_but_failures() {
+        static HAS_STALLED: AtomicBool = AtomicBool::new(false);
+        let watch = StallWatch::new(|_| HAS_STALLED.store(true, Relaxed));
+        let denied = StoreError::Denied("403".to_owned());
+        for error in [&denied, &denied, &StoreError::NotFound, &denied, &denied] {
+            _ = watch.note::<()>(Err(error.clone()));
+            tokio::time::sleep(COMMAND_STORE_PATIENCE / 2).await;
+        }
+        assert!(!HAS_STALLED.load(Relaxed));
+        _ = watch.note::<()>(Err(denied));
+        assert!(HAS_STALLED.load(Relaxed));
+    }
+}

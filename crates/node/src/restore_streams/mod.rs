@@ -1,0 +1,150 @@
+//! `freshet restore --prefix`: writes streams from a backup into a running cluster, as any client could.
+//!
+//! Each stream is written by an idempotent producer that is named after the backup and the stream, in
+//! appends that are cut at the same records every time. So a second run skips what the first has
+//! stored, and can tell a stream that it has begun from one that belongs to somebody else.
+
+mod copy;
+
+use std::collections::VecDeque;
+
+use freshet_core::batch::Item;
+use freshet_core::listing::NameRange;
+use freshet_core::stream::{Change, Expiry, Outcome, ProducerId, due_retention_trim};
+use freshet_core::{HashRange, StreamName, Timestamp};
+use freshet_host::Host;
+use freshet_storage::backup::{Backup, BackupError, BackupReader, SavedStream};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use self::copy::StreamCopy;
+pub use self::copy::StreamOutcome;
+
+/// The most shards whose streams are restored at once.
+const PARALLEL_SHARDS: usize = 16;
+/// The streams of a shard are restored in groups, with one batch call for an append of each. A group
+/// has at most this many records of its streams' next appends, so many small streams or few large ones.
+const GROUP_BYTES: usize = 8 << 20;
+/// The most streams of a shard whose records are being read at once.
+const PARALLEL_READS: usize = 16;
+
+/// Which streams to restore, and how.
+pub struct StreamSelection {
+    pub prefix: String,
+    /// What replaces the prefix in their names.
+    pub new_prefix: String,
+    /// Whether to delete a live stream that has one of those names.
+    pub overwrite: bool,
+}
+
+impl StreamSelection {
+    /// The cluster's own streams are restored only by name. Otherwise restoring all streams would undo
+    /// the revocations and the usage since the backup.
+    fn wants(&self, name: &StreamName) -> bool {
+        let is_system = |text: &str| text.starts_with(StreamName::SYSTEM_PREFIX);
+        !is_system(name.as_str()) || is_system(&self.prefix)
+    }
+}
+
+/// The restoring of some streams. `send` makes a batch call, and fails only if no call can succeed.
+pub struct StreamRestore<'a, Send> {
+    pub host: Host,
+    pub backup: &'a Backup,
+    pub reader: BackupReader,
+    pub selection: StreamSelection,
+    pub send: Send,
+}
+
+impl<Send, Sent, Error> StreamRestore<'_, Send>
+where
+    Send: Fn(Vec<Item>) -> Sent,
+    Sent: Future<Output = Result<Vec<Outcome>, Error>>,
+    Error: From<BackupError>,
+{
+    /// Restores the streams, and tells `report` of each by its name in the backup.
+    pub async fn run(&self, report: impl Fn(&StreamName, StreamOutcome)) -> Result<(), Error> {
+        let shards = stream::iter(self.reader.shards()).map(|it| self.restore_shard(it, &report));
+        shards.buffer_unordered(PARALLEL_SHARDS).try_collect().await
+    }
+
+    async fn restore_shard(
+        &self,
+        shard: HashRange,
+        report: &impl Fn(&StreamName, StreamOutcome),
+    ) -> Result<(), Error> {
+        let mut names = NameRange { prefix: self.selection.prefix.clone(), after: None };
+        loop {
+            let (streams, through) = self.reader.page(shard, &names).await?;
+            let mut waiting = VecDeque::new();
+            for saved in streams.into_iter().filter(|saved| self.selection.wants(&saved.name)) {
+                let name = saved.name.clone();
+                match self.begin(saved) {
+                    Ok(copy) => waiting.push_back(copy),
+                    Err(outcome) => report(&name, outcome),
+                }
+            }
+            while !waiting.is_empty() {
+                self.step_group(&mut waiting, report).await?;
+            }
+            let Some(last) = through else { return Ok(()) };
+            names.after = Some(last);
+        }
+    }
+
+    fn begin(&self, saved: SavedStream) -> Result<StreamCopy, StreamOutcome> {
+        let StreamSelection { prefix, new_prefix, overwrite } = &self.selection;
+        // An expiry or a trim is logged only once somebody looks, so the backup may lack one that was due.
+        let head = &saved.head;
+        let is_fixed = head.settings().is_some_and(|it| matches!(it.expiry, Expiry::At(_)));
+        let as_of = if is_fixed { self.host.wall() } else { self.backup.time };
+        if head.deadline().is_some_and(|deadline| deadline <= as_of) && !head.is_tailed() {
+            return Err(StreamOutcome::Expired);
+        }
+        let first = match due_retention_trim(head, head.next, self.backup.time) {
+            Some(Change::Trim { before, .. }) => before.max(head.first),
+            _ => head.first,
+        };
+        let name =
+            StreamName::new(&format!("{new_prefix}{}", &saved.name.as_str()[prefix.len()..]))
+                .map_err(|error| {
+                    StreamOutcome::Failed(format!("its new name is not valid: {error}"))
+                })?;
+        let Timestamp(time) = self.backup.time;
+        let producer =
+            ProducerId::new(&format!("restore-{time}-{}", head.id)).expect("it is short");
+        Ok(StreamCopy::new(saved, name, first, producer, *overwrite))
+    }
+
+    /// Sends the next op of the first few streams, and puts back those that have more.
+    async fn step_group(
+        &self,
+        waiting: &mut VecDeque<StreamCopy>,
+        report: &impl Fn(&StreamName, StreamOutcome),
+    ) -> Result<(), Error> {
+        let mut group = Vec::new();
+        let mut items = Vec::new();
+        let mut bytes = 0;
+        while bytes < GROUP_BYTES && !waiting.is_empty() {
+            let copies = waiting.drain(..waiting.len().min(PARALLEL_READS));
+            let reads = copies.map(async |mut copy| (copy.next_item(&self.reader).await, copy));
+            for (item, copy) in futures::future::join_all(reads).await {
+                match item {
+                    Ok(item) => {
+                        bytes += item.op.bytes();
+                        items.push(item);
+                        group.push(copy);
+                    }
+                    Err(error) => {
+                        report(&copy.saved.name, StreamOutcome::Failed(error.to_string()))
+                    }
+                }
+            }
+        }
+        for (mut copy, outcome) in group.into_iter().zip((self.send)(items).await?) {
+            match copy.note_answer(outcome) {
+                Some(outcome) => report(&copy.saved.name, outcome),
+                None => waiting.push_front(copy),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,14 @@
+# Bug 65: commands never gave up on a store, and one damaged backup stopped all later ones
+
+**How it showed.** With a revoked key or a bucket name that is answered with 400, `backup` and `verify` ran for ever, so cron raised no alarm. And a
+prune that met a damaged old backup left its note unfinished, which failed every later backup.
+
+**The cause.** The commands used a node's endless retries. The prune's note was a lock.
+
+**The fix.** A one-off command exits with 1 once all of its stores have answered nothing but failures for a minute. All of them can be killed and run
+again, so nothing is unwound. The note is no lock any more: see [bug 16](bug-16-slow-prune.md).
+
+**The tests** are `a_command_gives_up_only_after_a_long_time_of_nothing_but_failures` and `a_prune_that_meets_a_damaged_backup_stops_no_later_backup`.
+
+**The cost.** An outage of the store of over a minute ends a long backup, and the next goes on with what it had copied. A database that does not
+answer is still waited for.

@@ -1,0 +1,97 @@
+//! Backups that are taken in mid-storm, while shards move and nodes fail.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_checker::Reply;
+use freshet_core::listing::NameRange;
+use freshet_core::{Seq, StreamName};
+use freshet_meta::MemoryDatabase;
+use freshet_node::Environment;
+use freshet_storage::RetryingStore;
+use freshet_storage::backup::{
+    self, BackupError, BackupProgress, BackupReader, BackupSource, BackupStore, EarlierCopies,
+};
+
+use crate::clients::Workload;
+use crate::tally::{self, Fault};
+use crate::world::executor::{self, sleep};
+use crate::world::{Audit, Machine, dice};
+
+/// The share of seeds that take backups.
+const BACKUPS_PERCENT: u64 = 25;
+
+/// The tail of each stream, by its name.
+type Tails = BTreeMap<StreamName, Seq>;
+
+/// Takes backups until the storm is over, and checks that each has all that was acknowledged before it.
+pub async fn take_during_storm(workload: &Workload) -> Result<(), String> {
+    if !dice::percent(BACKUPS_PERCENT) {
+        return Ok(());
+    }
+    let machine = Machine::new("backup".into(), 0);
+    let left = workload.cluster.plan.storm.saturating_sub(executor::now());
+    let failure = executor::timeout(left, take_until_one_fails(workload, &machine)).await;
+    machine.process.kill();
+    failure.map_or(Ok(()), Err)
+}
+
+async fn take_until_one_fails(workload: &Workload, machine: &Machine) -> String {
+    let cluster = &workload.cluster;
+    // Until every shard has been adopted once, the bucket does not describe a cluster.
+    while !cluster.servers().iter().any(|server| server.node.is_balanced()) {
+        sleep(Duration::from_millis(100)).await;
+    }
+    let place = Audit::new(MemoryDatabase::new(executor::now));
+    place.suspend_all();
+    let index = cluster.spare_machine();
+    let Environment { host, store, .. } = cluster.world_with(index, machine, &place, &place);
+    let backups = BackupStore::new(store, host);
+    loop {
+        sleep(dice::millis(1..4000)).await;
+        let Environment { host, store, open_log_store, .. } = cluster.world(index, machine);
+        let bucket_name = cluster.plan.config.bucket_name.clone();
+        let source =
+            BackupSource { bucket: RetryingStore::new(store, host), bucket_name, open_log_store };
+        let acknowledged = acknowledged_tails(workload);
+        let saved = machine.process.ask(take_and_read(source, backups.clone())).await;
+        let saved = match saved.expect("only the end of the storm kills it") {
+            Ok(saved) => saved,
+            Err(BackupError::Unavailable(_)) => continue,
+            Err(error) => return format!("a backup failed: {error}"),
+        };
+        tally::count(Fault::BackupTaken);
+        let is_short = |(name, tail): &(&StreamName, &Seq)| saved.get(*name) < Some(tail);
+        if let Some((name, tail)) = acknowledged.iter().find(is_short) {
+            return format!("{name} had reached {tail}, and a backup has {:?}", saved.get(name));
+        }
+    }
+}
+
+/// How far appends have been acknowledged, in the streams that are never deleted.
+fn acknowledged_tails(workload: &Workload) -> Tails {
+    let transcript = workload.clients.transcript.lock();
+    let tail_of = |name: &StreamName| {
+        let own = transcript.operations.iter().filter(|it| &*it.stream == name.as_str());
+        let ends = own.filter_map(|operation| match &operation.reply {
+            Reply::Appended { records: Some(records), .. } => Some(Seq(records.end)),
+            _ => None,
+        });
+        Some((name.clone(), ends.max()?))
+    };
+    let lasting = workload.streams.iter().filter(|stream| stream.is_never_deleted());
+    lasting.filter_map(|stream| tail_of(&stream.name)).collect()
+}
+
+async fn take_and_read(source: BackupSource, backups: BackupStore) -> Result<Tails, BackupError> {
+    let progress = BackupProgress::default();
+    let backup = backup::take(source, &backups, EarlierCopies::Trust, progress).await?;
+    let reader = BackupReader::new(&backups, &backup);
+    let mut tails = Tails::new();
+    for shard in reader.shards() {
+        let all = NameRange { prefix: String::new(), after: None };
+        let (streams, _) = reader.page(shard, &all).await?;
+        tails.extend(streams.into_iter().map(|saved| (saved.name, saved.head.next)));
+    }
+    Ok(tails)
+}
