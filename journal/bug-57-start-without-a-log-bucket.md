@@ -4,9 +4,14 @@
 
 **The cause.** A node could leave a bucket out only with another node's cookie from the map, and the map had none.
 
-**The fix.** After 3 s the node records a cookie that does not exist, so that the bucket never counts towards a majority of its WAL. Creating
-the cookie later would be unsafe: the bucket may have been emptied in between. A cluster's first node still waits for all three.
+**The fix.** After 3 s the node joins with a WAL in the other two buckets. An object must be in both, and both cookies must be found afterwards.
+So either bucket is enough for a recovery. A cluster's first node still waits for all three.
 
-**The test** is `a_node_starts_while_a_bucket_is_down_after_a_clean_stop_or_a_rebuild`.
+**What failed.** The first version recorded a cookie that did not exist, as if the bucket had been emptied. Seed 810398 of the simulation then emptied
+another, and shards were stopped although nothing was lost. Creating the cookie later would be unsafe, since the bucket may have been emptied in between.
 
-**The cost.** Such a node needs both other buckets until it is restarted, as after a bucket has been emptied. Its log and `freshet cluster status` say so.
+**The tests** are `a_node_starts_while_a_bucket_is_down_after_a_clean_stop_or_a_rebuild`, `a_wal_in_two_buckets_is_recovered_from_either` and
+`a_sealed_writer_with_two_buckets_acknowledges_nothing_though_its_only_fences_are_lost`. The simulation's check of fences asked for a majority of the buckets.
+It now asks that no majority is left open, which is the same for one bucket and for three.
+
+**The cost.** Until such a node is restarted, its appends need both buckets. Its log says so, and `freshet_working_log_buckets` is 2.

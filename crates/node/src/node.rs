@@ -223,7 +223,7 @@ impl Node {
             (gauges.warm_streams, gauges.head_bytes) = owner.server.streams.count_and_bytes();
             gauges.compactions_due = owner.compactor.compactions_due();
             gauges.uncheckpointed_bytes = owner.wal.uncheckpointed_bytes();
-            gauges.log_buckets = owner.wal.buckets.recorded().len();
+            gauges.log_buckets = self.config().log_stores.len();
             gauges.working_log_buckets = owner.wal.buckets.count_working(STORE_STALL_TIMEOUT);
             gauges.log_lag_s = owner.wal.lag().as_secs_f64();
             gauges.checkpoint_lag_s = owner.wal.checkpoint_lag().as_secs_f64();

@@ -1,5 +1,6 @@
 //! A WAL in three log buckets, any one of which may be down, slow or emptied.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::Command;
@@ -10,7 +11,7 @@ use freshet_node::{Adoption, Node, adopt};
 use crate::faults::Faults;
 use crate::log_stores::ZONES;
 use crate::rebuild::lose_and_rebuild;
-use crate::rig::{Rig, SKIPPED, append, create, history, name_at, read_all, soon};
+use crate::rig::{Rig, SKIPPED, append, create, history, name_at, read_all, soon, stamped};
 
 const FAST: Duration = Duration::from_millis(5);
 
@@ -140,6 +141,54 @@ async fn a_node_starts_while_a_bucket_is_down_after_a_clean_stop_or_a_rebuild() 
         let read = read_all(&rig.start(1).await[0], &name).await;
         assert_eq!(read.unwrap(), ["first", "second", "third"]);
     }
+}
+
+/// Starts a node that has no cookie for "c", and so has its WAL in the other two.
+async fn start_without_a_bucket(rig: &Rig) -> (Node, Arc<Faults>) {
+    let first = rig.start(1).await.remove(0);
+    first.drain().await;
+    first.leave().await;
+    lose_and_rebuild(rig).await;
+    rig.log_stores.take_down("c");
+    let (node, faults) = rig.start_faulty().await;
+    rig.log_stores.bring_up("c", FAST);
+    assert_eq!((node.gauges().working_log_buckets, node.gauges().log_buckets), (2, 3));
+    (node, faults)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wal_in_two_buckets_is_recovered_from_either() {
+    for comes_back_empty in [false, true] {
+        let rig = rig_with(&ZONES);
+        let (node, _) = start_without_a_bucket(&rig).await;
+        let name = stream_at(&node).await;
+        drop(node);
+        if comes_back_empty {
+            rig.log_stores.empty("a")
+        } else {
+            rig.log_stores.take_down("a")
+        }
+        assert_eq!(read_all(&rig.start(1).await[0], &name).await.unwrap(), ["first"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sealed_writer_with_two_buckets_acknowledges_nothing_though_its_only_fences_are_lost() {
+    let rig = rig_with(&ZONES);
+    let (old, faults) = start_without_a_bucket(&rig).await;
+    let name = stream_at(&old).await;
+    let _cut = ["sql", "get seals/"].map(|calls| faults.hold(calls));
+    let _black_hole = rig.intercept(&old, "old");
+    rig.log_stores.take_down("b");
+    let new_owner = rig.start(1).await.remove(0);
+    append(&new_owner, &name, 1, "fresh").await;
+    drop(new_owner);
+    rig.host.sleep(Duration::from_secs(20)).await;
+
+    rig.log_stores.empty("a");
+    rig.log_stores.bring_up("b", FAST);
+    let stale = old.call(name, stamped(1, "stale")).await;
+    assert!(stale.is_err(), "{stale:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,6 +3,7 @@
 //! Each slot is written to all of them and fenced in all of them, and either counts once a majority
 //! has taken it. Any two majorities share a bucket, in which the object and the fence cannot both
 //! have won. That is BookKeeper's ack quorum. The main store alone is the case of one bucket.
+//! A node that joined while one of three was down has two. Its objects need both, and a fence only one.
 //!
 //! A bucket that comes back empty has lost its objects and its fences. So its answer counts only if
 //! its cookie is found *afterwards*. A look beforehand would not do: a request can be on its way
@@ -109,6 +110,16 @@ impl WalBuckets {
         majority_of(self.count())
     }
 
+    /// How many buckets a recovery must hear from, or fence: enough to meet every majority.
+    pub(super) fn recovery_quorum(&self) -> usize {
+        self.count() - self.majority() + 1
+    }
+
+    /// Whether so many buckets are known to be lost that acknowledged objects may be in no other.
+    pub(super) fn has_lost_recovery_quorum(&self) -> bool {
+        self.remaining().count() < self.recovery_quorum()
+    }
+
     pub(super) fn all(&self) -> impl Iterator<Item = &WalBucket> {
         self.buckets.iter()
     }
@@ -139,9 +150,7 @@ impl WalBuckets {
             let Cookie { key, location, lost_at } = &**bucket.cookie.as_ref()?;
             Some(FailingRequest {
                 key: format!("{location}/{key}"),
-                error: "the bucket has been emptied, or was down when this node joined; \
-                        restart this node to use it again"
-                    .to_owned(),
+                error: "the bucket has been emptied; restart this node to use it again".to_owned(),
                 lasted: self.host().now() - *lost_at.get()?,
             })
         })
@@ -189,7 +198,7 @@ impl WalBuckets {
                 std::future::pending().await
             }
         };
-        self.ask_all(Duration::ZERO, probe).await;
+        self.ask(self.majority(), Duration::ZERO, probe).await;
     }
 
     /// Returns once a majority has accepted [a large probe](RetryingStore::probe_bandwidth). It never
@@ -200,7 +209,7 @@ impl WalBuckets {
                 std::future::pending().await
             }
         };
-        self.ask_all(Duration::ZERO, probe).await;
+        self.ask(self.majority(), Duration::ZERO, probe).await;
     }
 
     /// Whether any bucket of the first majority to answer overwrites despite `If-None-Match`.
@@ -218,14 +227,24 @@ impl WalBuckets {
         self.ask_all(Duration::ZERO, delete).await;
     }
 
-    /// Asks each remaining bucket. Returns the answers of a majority, and any that follow within `grace`.
+    /// Asks each remaining bucket. Returns the answers of a recovery's quorum, and any that follow within
+    /// `grace`.
     pub(super) async fn ask_all<F: Future<Output: Send> + Send + 'static>(
         &self,
         grace: Duration,
         ask: impl Fn(WalBucket) -> F,
     ) -> Vec<F::Output> {
+        self.ask(self.recovery_quorum(), grace, ask).await
+    }
+
+    async fn ask<F: Future<Output: Send> + Send + 'static>(
+        &self,
+        quorum: usize,
+        grace: Duration,
+        ask: impl Fn(WalBucket) -> F,
+    ) -> Vec<F::Output> {
         let mut pending = FuturesUnordered::from_iter(self.remaining().cloned().map(ask));
-        let mut answers = pending.by_ref().take(self.majority()).collect::<Vec<_>>().await;
+        let mut answers = pending.by_ref().take(quorum).collect::<Vec<_>>().await;
         while !pending.is_empty()
             && let Some(Some(answer)) = self.host().timeout(grace, pending.next()).await
         {

@@ -26,10 +26,10 @@ pub async fn written_end(buckets: &WalBuckets, log: WalKeys, from: BatchNo) -> O
         let last = last_written_in(&bucket.store, log, from).await;
         bucket.is_intact().await.then(|| last.map_or(from, |last| last + 1))
     };
-    while !buckets.has_lost_majority() {
+    while !buckets.has_lost_recovery_quorum() {
         let ends =
             Vec::from_iter(buckets.ask_all(Duration::ZERO, list).await.into_iter().flatten());
-        if ends.len() >= buckets.majority() {
+        if ends.len() >= buckets.recovery_quorum() {
             return ends.into_iter().max();
         }
     }
@@ -91,6 +91,6 @@ impl LiveWalReader {
     /// Whether that batch may have been acknowledged, so that it has been deleted or lost. Otherwise it
     /// may only be on its way. Ask when there are no more ranges.
     pub fn has_gap(&self) -> bool {
-        self.reader.next() < self.reader.end() || self.reader.buckets().has_lost_majority()
+        self.reader.next() < self.reader.end() || self.reader.buckets().has_lost_recovery_quorum()
     }
 }

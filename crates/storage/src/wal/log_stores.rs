@@ -67,9 +67,9 @@ impl LogStores {
     /// Puts a cookie into each of these buckets, and returns what a new node epoch is to record.
     ///
     /// A node can join while a minority of them is down, with the cookies that `map` has for those.
-    /// If it has none, the node records a cookie that does not exist. Like one that has been lost, that
-    /// is harmless, since it keeps its bucket from being counted. Only a cluster's first node waits for
-    /// all, so that a wrong URL is noticed.
+    /// An old cookie that has been lost is harmless, since it keeps its bucket from being counted. A
+    /// bucket for which `map` has none is left out. Only a cluster's first node waits for all, so that a
+    /// wrong URL is noticed.
     pub async fn prepare(&self, urls: &[String], map: &ClusterMap) -> LogBuckets {
         let host = self.main.host();
         let known = |url: &String| map.log_buckets().find(|it| it.url == *url).cloned();
@@ -92,14 +92,13 @@ impl LogStores {
             let Some((index, bucket)) = created else { break };
             buckets[index] = Some(bucket);
         }
-        let left_out = |url: &String| {
+        for (url, _) in urls.iter().zip(&buckets).filter(|(_, bucket)| bucket.is_none()) {
             tracing::warn!(
                 url,
                 "a log bucket is down; restart this node to use it once it is back"
             );
-            LogBucket { url: url.clone(), cookie: host.random() }
-        };
-        urls.iter().zip(buckets).map(|(url, it)| it.unwrap_or_else(|| left_out(url))).collect()
+        }
+        buckets.into_iter().flatten().collect()
     }
 
     /// The cluster's folder in each log bucket that `map` knows of.

@@ -143,8 +143,8 @@ impl WalRecovery {
     /// The end of the log, or else what is wrong with it. Ask when there are no more ranges.
     pub fn outcome(&self) -> Result<BatchNo, WalGap> {
         let from = self.reader.next();
-        let has_lost_majority = self.reader.buckets().has_lost_majority();
-        if from >= self.reader.end() && !has_lost_majority {
+        let has_lost_quorum = self.reader.buckets().has_lost_recovery_quorum();
+        if from >= self.reader.end() && !has_lost_quorum {
             return Ok(from);
         }
         let slot = self.sealed.log.slot(from);

@@ -29,7 +29,7 @@ enum WriteStep {
 
 /// Writes the object to all buckets. It has landed once a majority has taken it and is intact
 /// afterwards, or as soon as all have taken it: a recovery fences two of three, so the loss of one
-/// bucket leaves a fence for the object to meet.
+/// bucket leaves a fence for the object to meet. Of two it may fence only one, so both must be intact.
 pub async fn write_slot(buckets: &WalBuckets, log: WalKeys, object: &SlotObject) -> Landing {
     if buckets.count() == 1 {
         return write_to_majority(buckets, log, object).await;
@@ -53,14 +53,15 @@ async fn write_to_majority(buckets: &WalBuckets, log: WalKeys, object: &SlotObje
     let mut steps = FuturesUnordered::from_iter(buckets.remaining().map(write));
     let mut taken = 0;
     let mut intact = 0;
-    while taken < buckets.count() && intact < buckets.majority() {
+    let enough_unchecked = if buckets.count() == 2 { usize::MAX } else { buckets.count() };
+    while taken < enough_unchecked && intact < buckets.majority() {
         match steps.next().await {
             None => return Landing::Spoiled,
             Some(WriteStep::Written(_, Landing::Fenced)) => return Landing::Fenced,
             Some(WriteStep::Written(_, Landing::Spoiled)) => {}
             Some(WriteStep::Written(bucket, Landing::Landed)) => {
                 taken += 1;
-                if taken < buckets.count() {
+                if taken < enough_unchecked {
                     let check = async move { bucket.is_intact().await };
                     steps.push(check.map(|is_intact| WriteStep::Checked { is_intact }).boxed());
                 }

@@ -74,7 +74,7 @@ pub(super) async fn visit_slot(
     let mut pending = FuturesUnordered::from_iter(buckets.all().cloned().map(visit_bucket));
     let mut tally = AnswerTally::default();
     while tally.object.is_none() && !pending.is_empty() {
-        let answer = if tally.intact < buckets.majority() {
+        let answer = if tally.intact < buckets.recovery_quorum() {
             pending.next().await
         } else if let Some(wait) = tally.wait_for_last_bucket(visit) {
             buckets.host().timeout(wait, pending.next()).await.flatten()
@@ -89,11 +89,13 @@ pub(super) async fn visit_slot(
     let fence = (ObjectSource { slot, bytes: 0 }, Some(Contents::Fence));
     if tally.object.is_some() {
         tally.object
-    } else if tally.closed.len() >= buckets.majority() {
+    } else if tally.closed.len() >= buckets.recovery_quorum() {
         tally.closed.pop()
     } else {
         // No fence can reach a majority that is lost. Nor can an object, and the recovery finds a gap.
-        tally.damaged.or((visit == Visit::Fence && buckets.has_lost_majority()).then_some(fence))
+        tally
+            .damaged
+            .or((visit == Visit::Fence && buckets.has_lost_recovery_quorum()).then_some(fence))
     }
 }
 

@@ -151,7 +151,7 @@ impl Audit {
     }
 
     /// The log's seal has just been finished by `command`, so a whole window of slots from its end on must
-    /// be closed to the writer in a majority of its buckets, or hold objects that do not extend the log.
+    /// be open to the writer in no majority of its buckets, or hold objects that do not extend the log.
     pub(super) fn finished(&self, log: WalKeys, buckets: &[LogBucket], command: &[u8]) {
         let (objects, mut state) = (self.objects.lock(), self.state.lock());
         let Ok(Command::Finish { outcome, .. }) = Command::from_bytes(command) else {
@@ -190,7 +190,7 @@ impl Audit {
             let is_harmless = (copies.len() > closed || has_lost_bucket)
                 && matches!(sent, Some(Contents::Batches { batches, .. }) if batches.iter().all(|it| it.0 != end));
             assert!(
-                closed > folders.len() / 2 || is_harmless,
+                folders.len().saturating_sub(closed) <= folders.len() / 2 || is_harmless,
                 "the seal of {} was finished with slot {slot} left open",
                 log.node
             );
