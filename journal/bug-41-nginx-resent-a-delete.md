@@ -10,3 +10,5 @@ they get one more node. HAProxy's settings were right.
 **Test.** `testing/clients/balancers.test.js`, for both balancers and all three methods.
 
 **Cost.** A PUT or DELETE gets 502 if its connection breaks, or if two nodes in a row refuse it.
+
+**Left as it is.** The Rust client sends an erasure again after a lost answer, since one that was cut off must be finished. It erases whatever has the name or prefix then.

@@ -7,7 +7,7 @@ the npm recipe reported success for the GET that `fetch` had made of its POST.
 
 **Fix.** A stream's 404 and 410 carry `Freshet-Outcome: refused`. A 404 without it is retried, as an ingress gives it during a deployment. A batch's result
 must be of a kind that nodes give, and a fork's answer must have `Freshet-Stream-Epoch`. Both recipes want `Producer-Epoch` in a success.
-The admin commands follow only 307 and 308: after a 301, `cluster purge` took the last purge's status for its own. An order whose answer is lost now exits with 7.
+The admin commands follow only 307 and 308: after a 301, `cluster purge` read the status of purges as the answer to its order. An order whose answer is lost now exits with 7.
 
 **Tests.** Those with "proxy's answer" in their names in the three clients and the command line, and "neither recipe takes the read that follows a redirect" in `testing/conformance/clients/refusals.js`.
 
