@@ -7,10 +7,10 @@ Rust's did the same, and TypeScript's never rejected.
 
 **Fix.** Each flush has a report of its own. It begins with what no flush has reported, and takes in whatever fails while it waits. `unknown` outranks
 other codes, which would say that nothing was stored. Another flush may have come and gone between a caller's append and its flush, so failures are
-also kept for each thread or task in Python, and for each clone in Rust. A Rust record that is dropped unsettled now counts as failed.
+also kept for each thread or task in Python and Rust; in Rust for at least the last 100,000 that had any. A Rust record that is dropped unsettled now counts as failed.
 
-**What is left.** TypeScript has no notion of a caller, and Rust cannot tell tasks that share one clone. There a flush that begins after another
-has reported a failure succeeds, and only the record's own promise or receipt tells. Failing every later flush would make a long-lived producer useless.
+**What is left.** TypeScript has no notion of a caller. There a flush that begins after another has reported a failure succeeds. The record's own
+promise still rejects, into its handler or as an unhandled rejection. Failing every later flush would make a long-lived producer useless.
 
 **Tests.** Those with "flush" in their names in `crates/client/tests/backlog/outcomes.rs`, `clients/python/tests/test_outcomes.py` and `clients/typescript/test/client.test.js`.
 

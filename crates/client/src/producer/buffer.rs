@@ -7,7 +7,7 @@ use freshet_core::{Headers, Record, Seq};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
-use super::failures::FailureReport;
+use super::failures::{FailureReport, FailuresByCaller, ProducerCaller};
 use crate::Error;
 
 pub struct ProducerBuffer {
@@ -18,11 +18,17 @@ pub struct ProducerBuffer {
     /// The failures since the last flush ended. That flush replaces the report and does not empty it,
     /// since other flushes may be waiting for the same records.
     pub unreported: Mutex<FailureReport>,
+    pub unreported_by_caller: Mutex<FailuresByCaller>,
 }
 
 impl ProducerBuffer {
     pub fn new(bytes: u32) -> Self {
-        Self { bytes, room: Semaphore::new(bytes as usize), unreported: Mutex::default() }
+        Self {
+            bytes,
+            room: Semaphore::new(bytes as usize),
+            unreported: Mutex::default(),
+            unreported_by_caller: Mutex::default(),
+        }
     }
 }
 
@@ -55,8 +61,7 @@ pub struct ReceiptSender {
     /// `None` once the record is settled.
     pub reply: Option<oneshot::Sender<Result<Seq, Error>>>,
     pub permit: BufferPermit,
-    /// The failures of the producer's clone that appended the record.
-    pub appender: FailureReport,
+    pub appender: ProducerCaller,
 }
 
 impl ReceiptSender {
@@ -69,7 +74,7 @@ impl ReceiptSender {
         let Some(reply) = self.reply.take() else { return };
         if let Err(error) = &result {
             self.permit.buffer.unreported.lock().add(error);
-            self.appender.add(error);
+            self.permit.buffer.unreported_by_caller.lock().add(self.appender, error);
         }
         _ = reply.send(result);
     }

@@ -20,7 +20,7 @@ use tokio::sync::{mpsc, oneshot};
 use self::buffer::{BufferPermit, ProducerBuffer, QueuedRecord, ReceiptSender};
 pub use self::config::ProducerConfig;
 use self::dispatcher::Dispatcher;
-use self::failures::FailureReport;
+use self::failures::ProducerCaller;
 use crate::Error;
 use crate::cluster::ClusterHandle;
 
@@ -29,25 +29,13 @@ const RECORD_OVERHEAD_BYTES: usize = 1024;
 
 /// Appends records to any number of streams, each exactly once and in order. Cheap to clone.
 /// Records that are queued when the last clone is dropped are still sent.
+#[derive(Clone)]
 pub struct Producer {
     /// The channel to the dispatcher. It is bounded in effect, since each record first takes a
     /// share of the buffer.
     records: mpsc::UnboundedSender<(StreamName, QueuedRecord)>,
     buffer: Arc<ProducerBuffer>,
     json: bool,
-    /// The failures of this clone's records since its own last flush.
-    own_failures: FailureReport,
-}
-
-impl Clone for Producer {
-    fn clone(&self) -> Self {
-        Self {
-            records: self.records.clone(),
-            buffer: self.buffer.clone(),
-            json: self.json,
-            own_failures: FailureReport::default(),
-        }
-    }
 }
 
 impl Producer {
@@ -56,7 +44,7 @@ impl Producer {
         let (records, inbox) = mpsc::unbounded_channel();
         let json = config.content_type.is_json();
         tokio::spawn(Dispatcher::new(cluster, config).run(inbox));
-        Self { records, buffer, json, own_failures: FailureReport::default() }
+        Self { records, buffer, json }
     }
 
     /// Queues a record behind the earlier ones of its stream, waiting only for room to do so.
@@ -85,23 +73,22 @@ impl Producer {
         let (reply, receipt) = oneshot::channel();
         let permit = BufferPermit { buffer: self.buffer.clone(), bytes };
         let waiter =
-            ReceiptSender { reply: Some(reply), permit, appender: self.own_failures.clone() };
+            ReceiptSender { reply: Some(reply), permit, appender: ProducerCaller::current() };
         _ = self.records.send((name.clone(), QueuedRecord { headers, body, waiter }));
         Ok(Receipt(receipt))
     }
 
     /// Waits until every record so far is settled. New records wait meanwhile.
     ///
-    /// It fails if a record has failed that no flush had reported when this one began, or one that was
-    /// appended through this clone since its last flush. So give each task its own clone.
+    /// It fails if a record has failed that no flush had reported when this one began, or one that this
+    /// task has appended since its own last flush.
     pub async fn flush(&self) -> Result<(), Error> {
         let at_start = self.buffer.unreported.lock().clone();
         let _all = self.buffer.room.acquire_many(self.buffer.bytes).await;
         let at_end = std::mem::take(&mut *self.buffer.unreported.lock());
-        let report = FailureReport::default();
-        let failures = [self.own_failures.take(), at_start.get(), at_end.get()];
-        failures.iter().flatten().for_each(|error| report.add(error));
-        report.take().map_or(Ok(()), Err)
+        let report = self.buffer.unreported_by_caller.lock().take(ProducerCaller::current());
+        [at_start.get(), at_end.get()].iter().flatten().for_each(|error| report.add(error));
+        report.get().map_or(Ok(()), Err)
     }
 }
 

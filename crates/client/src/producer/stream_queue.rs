@@ -215,11 +215,13 @@ mod tests {
     use super::*;
     use crate::producer::Receipt;
     use crate::producer::buffer::{BufferPermit, ProducerBuffer};
+    use crate::producer::failures::ProducerCaller;
 
     fn push(queue: &mut StreamQueue) -> Receipt {
         let permit = BufferPermit { buffer: Arc::new(ProducerBuffer::new(1)), bytes: 1 };
         let (reply, receipt) = oneshot::channel();
-        let waiter = ReceiptSender { reply: Some(reply), permit, appender: Default::default() };
+        let waiter =
+            ReceiptSender { reply: Some(reply), permit, appender: ProducerCaller::current() };
         queue.push(QueuedRecord { headers: Default::default(), body: "x".into(), waiter });
         Receipt(receipt)
     }

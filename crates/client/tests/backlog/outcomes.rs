@@ -1,5 +1,6 @@
 //! The client reports success, or that nothing was stored, only if that is so.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_client::{
@@ -26,11 +27,13 @@ async fn every_flush_that_waits_for_a_failed_record_reports_it() {
 }
 
 #[tokio::test]
-async fn the_flush_of_another_clone_does_not_take_a_failure_from_its_appender() {
+async fn the_flush_of_another_task_does_not_take_a_failure_from_its_appender() {
     let mut node = Node::start().await;
-    let producer = producer(&node, Config::default(), 1).await;
+    let producer = Arc::new(producer(&node, Config::default(), 1).await);
     send(&producer, &mut node, "a").await.answer(&[Err(Refusal::NotFound)]);
-    assert_eq!(producer.clone().flush().await, Err(Refusal::NotFound.into()));
+    let shared = producer.clone();
+    let other = tokio::spawn(async move { shared.flush().await });
+    assert_eq!(other.await.unwrap(), Err(Refusal::NotFound.into()));
     assert_eq!(producer.flush().await, Err(Refusal::NotFound.into()));
 }
 
