@@ -7,11 +7,13 @@ request through another node found the stream, whose TTL was 4 s, expired. The s
 
 **Fix.** Heartbeats already name the peers that a node cannot reach. While a live node names the owner, the owner keeps a `RelayOutage` open, and every
 grace that had not ended when it began lasts until 10 s after it. Streams whose readers left in order expire as before.
+Heartbeats go through the database, so 5 s of its silence count as such an outage too. A sealed node's heartbeats count for nothing, so it
+ends its tails of streams with a TTL at their first failed read.
 
-Ending the tails instead would not reach a client that has stalled, nor help one that knows no other node.
+Ending every such tail instead would not reach a client that has stalled, nor help one that knows no other node.
 
 **Test.** `a_tailed_stream_does_not_expire_however_long_its_relay_cannot_reach_the_owner`.
 
-**Cost.** During such a cut, streams whose readers were cut off by any handoff or link do not expire at that owner.
+**Cost.** During such a cut, or an outage of the database, streams whose readers were cut off by any handoff or link do not expire at that owner.
 
-**Left.** Heartbeats go through the database, so a cut that begins while that is down is not seen until it is back.
+**Left.** A client that has stalled, at a node that is cut from both the database and the owner, is not told before it reads again.

@@ -141,6 +141,22 @@ impl FeedPosition {
         Self(kept)
     }
 
+    /// Whether its reader knows no stream in some of the hashes, and so needs no deletion there.
+    pub fn is_partly_blank(&self) -> bool {
+        self.0.iter().any(|segment| segment.progress.needs_deletions_since().is_none())
+    }
+
+    /// Notes that where it is blank, its reader may yet come to know streams as they were at `now` or
+    /// later, without ever saving a position that shows it.
+    pub fn assume_seen_from(&mut self, now: &Self) {
+        let seen = now.0.iter().map(|segment| segment.progress.since).reduce(Watermark::meet);
+        for Segment { progress, .. } in &mut self.0 {
+            if progress.needs_deletions_since().is_none() {
+                progress.seen = seen;
+            }
+        }
+    }
+
     pub fn segments(&self) -> &[Segment] {
         &self.0
     }

@@ -41,7 +41,7 @@ use self::sweeper::BucketSweeper;
 use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::relay::Relay;
-use crate::timing::control::CUT_OFF_RELAY_CHECK_INTERVAL;
+use crate::timing::control::{CUT_OFF_RELAY_CHECK_INTERVAL, HEARTBEATS_UNKNOWN_AFTER};
 
 /// Builds and runs the parts above, for one node epoch.
 pub(crate) struct Controller {
@@ -106,6 +106,7 @@ impl Controller {
     }
 
     /// Tells the owner for as long as some live node's heartbeat says that it cannot reach this one.
+    /// While the database is silent, any may be trying to say so.
     async fn watch_for_cut_off_relays_forever(&self) -> ! {
         loop {
             self.context.host.sleep(CUT_OFF_RELAY_CHECK_INTERVAL).await;
@@ -113,7 +114,9 @@ impl Controller {
             let is_cut_off = |(&node, heartbeat): (_, &Heartbeat)| {
                 map.is_live(node) && heartbeat.report.unreachable.contains(&self.owner.epoch)
             };
-            if self.heartbeats().iter().any(is_cut_off) {
+            if self.heartbeats().iter().any(is_cut_off)
+                || self.context.database_silence() > HEARTBEATS_UNKNOWN_AFTER
+            {
                 self.owner.server.note_relay_cut_off();
             }
         }

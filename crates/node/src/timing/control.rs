@@ -183,6 +183,8 @@ pub const GATHER_SHARDS_AFTER_FAILOVER: Duration = Duration::from_secs(15);
 pub const LONGEST_BALANCE_PAUSE: Duration = Duration::from_secs(20);
 /// How often an owner looks for nodes that cannot reach it. It must learn of one within its readers' grace.
 pub const CUT_OFF_RELAY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The silence of the database after which an owner assumes that there is such a node.
+pub const HEARTBEATS_UNKNOWN_AFTER: Duration = Duration::from_secs(5);
 /// The wait before each sweep of the bucket, so that its listing does not compete with the failover
 /// that called for it, and so that one sweep serves a series of failures.
 pub const SWEEP_DELAY: Duration = Duration::from_secs(10);

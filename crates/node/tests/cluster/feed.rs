@@ -177,9 +177,8 @@ async fn a_feed_that_outstays_the_tombstones_is_warned_and_still_gets_the_rest()
     assert!(!catch_up(node, in_time.position).await.has_forgotten_deletions);
 }
 
-/// The group's saved position is still the start, from which no deletion counts as forgotten.
+/// The group's saved position is still the start, but a worker may have had the stream.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 69")]
 async fn a_group_that_has_saved_nothing_yet_hears_of_a_deletion_or_is_warned() {
     let mut rig = Rig::new();
     rig.config.reclaim_within = Duration::from_secs(2);
@@ -192,7 +191,7 @@ async fn a_group_that_has_saved_nothing_yet_hears_of_a_deletion_or_is_warned() {
     rig.host.sleep(Duration::from_secs(100)).await;
 
     let got = catch_up(node, commit(node, "second", None).await.position.unwrap()).await;
-    assert!(got.has_forgotten_deletions || got.summary() == summary([(0, "deleted")]), "bug 69");
+    assert!(got.has_forgotten_deletions || got.summary() == summary([(0, "deleted")]));
 }
 
 #[tokio::test(start_paused = true)]

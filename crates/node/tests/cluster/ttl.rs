@@ -262,34 +262,62 @@ async fn carry_all_but(middle: &impl Network, cut: Option<NodeEpoch>) {
     accepted.for_each_concurrent(None, async |near| drop(carry(near).await)).await
 }
 
+/// What else happens while a relay cannot reach an owner.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Meanwhile {
+    Nothing,
+    ShardMovesToThatOwner,
+    DatabaseIsDown,
+    RelayIsSealed,
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_tailed_stream_does_not_expire_however_long_its_relay_cannot_reach_the_owner() {
-    for moves_there in [false, true] {
+    use Meanwhile::*;
+    for meanwhile in [Nothing, ShardMovesToThatOwner, DatabaseIsDown, RelayIsSealed] {
         let mut rig = Rig::new();
-        let far = rig.start(1).await.remove(0);
+        let (far, far_faults) = rig.start_faulty().await;
         let middle = rig.intercept(&far, "hidden");
         let carrying = async |cut, work: LocalBoxFuture<'_, ()>| {
             future::select(pin!(carry_all_but(&middle, cut)), work).await;
         };
         let mut others = Vec::new();
         let start = async {
-            others = rig.start(2).await;
-            rig.config.weight = 0;
-            others.extend(rig.start(1).await);
+            for weight in [rig.config.weight, rig.config.weight, 0] {
+                rig.config.weight = weight;
+                others.push(rig.start_faulty().await);
+            }
         };
         carrying(None, start.boxed_local()).await;
-        let (near, relay) = (&others[0], &others[2]);
-        let name = name_at(if moves_there { near } else { &far });
+        let [(near, near_faults), (_, other_faults), (relay, relay_faults)] = &others[..] else {
+            unreachable!()
+        };
+        let name = name_at(if meanwhile == ShardMovesToThatOwner { near } else { &far });
         let mut tail = None;
         let subscribe = async { tail = Some(create_and_tail(relay, &name).await) };
         carrying(None, subscribe.boxed_local()).await;
 
         let outage = async {
-            let shard = far.seed().hash(&name);
-            near.propose(Command::Pin { shard, node: far.epoch() }).await.unwrap();
+            let _silence = match meanwhile {
+                DatabaseIsDown => [&far_faults, near_faults, other_faults, relay_faults]
+                    .map(|faults| faults.hold("sql"))
+                    .into(),
+                RelayIsSealed => vec![relay_faults.hold("sql")],
+                Nothing | ShardMovesToThatOwner => {
+                    let shard = far.seed().hash(&name);
+                    near.propose(Command::Pin { shard, node: far.epoch() }).await.unwrap();
+                    Vec::new()
+                }
+            };
+            if meanwhile == RelayIsSealed {
+                // No owner hears of a sealed node's readers, so they are sent elsewhere in time.
+                let ended = rig.host.timeout(GRACE + TTL, tail.as_mut().unwrap().next()).await;
+                assert_eq!(ended, Some(Err(Refusal::Unavailable)));
+                tail = Some(self::tail(near, &name).await);
+            }
             rig.host.sleep(LONG).await;
-            assert!(owns(&far, &name) && relay.is_ready());
-            assert!(exists(&far, &name).await, "moves there: {moves_there}");
+            assert!(owns(&far, &name));
+            assert!(exists(&far, &name).await, "{meanwhile:?}");
         };
         carrying(relay.epoch(), outage.boxed_local()).await;
         let repaired = async {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, cost};
 use freshet_core::feed::{
-    Assignment, CommitRequest, FeedError, FeedQuery, FeedSigner, Group, GroupRecord, WorkerCommit,
+    Assignment, CommitRequest, FeedError, FeedQuery, FeedSigner, FeedStart, Group, GroupRecord,
+    WorkerCommit,
 };
 use freshet_core::stream::{
     Answer, Append, Chunk, ContentType, Create, Op, Outcome, Refusal, Settings, Shortage, Start,
@@ -166,11 +167,14 @@ impl<'a> GroupStream<'a> {
     /// Creates the stream with its first snapshot, unless another worker has just done so.
     async fn create(&self) -> Result<(), FeedError> {
         let query = FeedQuery { prefix: self.request.prefix.clone(), with_records: false };
-        let feed =
-            Feed::open(self.client.clone(), self.requester, query, self.request.from.clone());
-        let position = feed.await?.summary();
+        let open = |from| Feed::open(self.client.clone(), self.requester, query.clone(), from);
+        let mut position = open(self.request.from.clone()).await?.summary();
         if position.hashes() != HashRange::ALL {
             return Err(FeedError::BadPosition);
+        }
+        // A worker may deal with a stream and die before it commits. The next must hear of its deletion.
+        if position.is_partly_blank() {
+            position.assume_seen_from(&open(FeedStart::Now).await?.summary());
         }
         // Small enough to stay exact as a number in JSON.
         let group = Group::new(position, self.client.context.host.random() >> 24);

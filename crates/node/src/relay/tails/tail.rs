@@ -66,7 +66,8 @@ impl Tail {
     }
 
     /// The next chunk. The first call answers at once, like a read. Later calls wait for more records
-    /// or for the stream to close. They wait through any handoff, but fail if this node is isolated.
+    /// or for the stream to close. They wait through any handoff, but fail if this node is isolated,
+    /// or is sealed and cannot keep the stream from expiring.
     ///
     /// Cancel safe: no record is lost if the future is dropped.
     pub async fn next(&mut self) -> Result<Chunk, Refusal> {
@@ -206,13 +207,22 @@ impl Tail {
             Err(Refusal::Unavailable | Refusal::Overloaded(_))
                 if self.info.is_some()
                     && !calls.is_shut_down(self.hash)
-                    && !isolation.is_isolated() =>
+                    && !isolation.is_isolated()
+                    && !self.may_expire_unheard() =>
             {
                 context.host.sleep_about(TAIL_RETRY_PAUSE).await;
                 Ok(None)
             }
             Err(refusal) => Err(refusal),
         }
+    }
+
+    /// Whether the stream could expire while this reader waits for its owner. An owner waits only for
+    /// the readers of live nodes, so those of a sealed one had better go to another.
+    fn may_expire_unheard(&self) -> bool {
+        let Subscriptions { context, calls, .. } = &*self.subscriptions;
+        let own_epoch = calls.pool.table.own_epoch();
+        self.buffer.has_ttl() && !context.map_watcher.peek(|map| map.is_live(own_epoch))
     }
 
     /// Joins updates into a chunk, as far as they continue from the tail's position without a gap.
