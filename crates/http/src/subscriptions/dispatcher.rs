@@ -8,7 +8,7 @@ use std::future::pending;
 use std::pin::pin;
 use std::sync::Arc;
 
-use freshet_admission::{Patience, Tenant, cost};
+use freshet_admission::{MemoryPermit, Patience, Priority, Tenant, cost};
 use freshet_core::feed::{FeedError, FeedQuery, FeedStart};
 use freshet_core::stream::{Append, ContentType, Op, Refusal, Start};
 use freshet_core::{Bodies, Seq, StreamName};
@@ -20,10 +20,11 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::backlog::{ChangeBacklog, ObservedChanges};
-use super::config::WakeDelivery;
+use super::config::{SubscriptionConfig, WakeDelivery};
 use super::service::{SubscriptionService, subscription_id};
 use super::state::{DispatcherId, SubscriptionState};
-use super::store::{LoadedState, StateStream, inspect_tails};
+use super::store::{LoadedState, StateStream, WORKING_BYTES, inspect_tails};
+use super::wake_memory::until_evicted;
 use super::webhook::DeliveryError;
 use crate::timing::{
     DISPATCHER_CHECK_INTERVAL, EXPLICIT_STREAM_POLL_INTERVAL, FEED_PAUSE_DURING_WAKE,
@@ -31,6 +32,18 @@ use crate::timing::{
 };
 
 const ESCAPED_IN_ID: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
+
+/// The priority of a state in the pool for responses. It is held for as long as a receiver takes to answer.
+const STATE_PRIORITY: Priority = Priority::fraction(1, 3).long_lived();
+
+/// What a dispatcher keeps of the state while it waits for work. The links are too large to keep.
+struct IdleSubscription {
+    config: SubscriptionConfig,
+    /// The number of the state's next record.
+    next: Seq,
+    feed_due: Instant,
+    step_due: Instant,
+}
 
 struct WakeDispatcher {
     service: Arc<SubscriptionService>,
@@ -88,10 +101,14 @@ impl WakeDispatcher {
         let name = self.name.clone();
         loop {
             let store = StateStream { streams: service.node.streams(self.tenant), name: &name };
+            let memory = self.reserve_memory().await;
             let outcome = match store.load().await {
-                Ok(Some(it)) if service.may_dispatch(&it.state) => self.step(it).await,
+                Ok(Some(it)) if service.may_dispatch(&it.state) => self.step(it, memory).await,
                 Ok(_) if self.deregister() => return,
-                outcome => outcome.map(drop),
+                outcome => {
+                    drop(memory);
+                    outcome.map(drop)
+                }
             };
             if let Err(refusal) = outcome {
                 tracing::debug!(subscription = subscription_id(&name), %refusal, "trying again");
@@ -101,6 +118,17 @@ impl WakeDispatcher {
         }
     }
 
+    /// Waits for the memory for one step. The feed holds none meanwhile.
+    async fn reserve_memory(&mut self) -> MemoryPermit {
+        let admission = self.service.node.admission().clone();
+        let pool = &admission.responses;
+        if let Some(memory) = pool.try_take(self.tenant, WORKING_BYTES, STATE_PRIORITY) {
+            return memory;
+        }
+        self.pause_feed();
+        pool.take_eventually(self.tenant, WORKING_BYTES, STATE_PRIORITY).await
+    }
+
     /// Returns false if a request has relied on this dispatcher since it last loaded the state.
     fn deregister(&self) -> bool {
         let mut dispatchers = self.service.dispatchers.lock();
@@ -108,14 +136,18 @@ impl WakeDispatcher {
     }
 
     /// Brings the state up to date, and then delivers a wake or waits for something to happen.
-    async fn step(&mut self, mut loaded: LoadedState) -> Result<(), Refusal> {
+    async fn step(
+        &mut self,
+        mut loaded: LoadedState,
+        mut memory: MemoryPermit,
+    ) -> Result<(), Refusal> {
         let service = self.service.clone();
         let name = self.name.clone();
         let store = StateStream { streams: service.node.streams(loaded.state.tenant), name: &name };
         let state = &mut loaded.state;
         self.adopt(state)?;
         if service.check(state.creator.as_ref()).is_err() {
-            return self.wait_while_revoked(store, loaded).await;
+            return self.wait_while_revoked(store, loaded, memory).await;
         }
         let explicit_cost = state.config.cost_of_matching(state.explicit_streams());
         self.pay(cost::LISTING + explicit_cost).await;
@@ -141,6 +173,7 @@ impl WakeDispatcher {
         if !store.save(&mut loaded).await? {
             return Ok(());
         }
+        memory.resize(loaded.bytes());
         self.backlog.take_if(|_| observed.is_all);
         self.backlog.iter().for_each(|backlog| backlog.advance(observed.count));
         if saves_position {
@@ -150,15 +183,22 @@ impl WakeDispatcher {
             self.pause_feed();
         }
         if loaded.state.wake.as_ref().is_some_and(|wake| !wake.is_delivered) {
-            return self.deliver(store, loaded).await;
+            return self.deliver(store, loaded, memory).await;
         }
         let idle = match polled.is_empty() {
             true => IDLE_SUBSCRIPTION_SAVE_INTERVAL,
             false => EXPLICIT_STREAM_POLL_INTERVAL,
         };
         let deadline = loaded.state.next_deadline(service.node.host().wall());
-        let due = Instant::now() + deadline.map_or(idle, |it| it.min(idle));
-        self.wait_for_work(store, &loaded, due).await
+        let feed_pause = loaded.state.wake.as_ref().map(|_| FEED_PAUSE_DURING_WAKE);
+        let idle = IdleSubscription {
+            config: loaded.state.config.clone(),
+            next: loaded.next,
+            feed_due: Instant::now() + feed_pause.unwrap_or_default(),
+            step_due: Instant::now() + deadline.map_or(idle, |it| it.min(idle)),
+        };
+        drop((loaded, polled, memory));
+        self.wait_for_work(store, idle).await
     }
 
     /// Names this node as the state's dispatcher. The feed is kept only if the state was this one's already.
@@ -179,18 +219,22 @@ impl WakeDispatcher {
         &mut self,
         store: StateStream<'_>,
         mut loaded: LoadedState,
+        memory: MemoryPermit,
     ) -> Result<(), Refusal> {
         self.close_feed();
         if !store.save(&mut loaded).await? {
             return Ok(());
         }
+        let creator = loaded.state.creator.take();
+        let next = loaded.next;
+        drop((loaded, memory));
         let resumed = async {
-            while self.service.check(loaded.state.creator.as_ref()).is_err() {
+            while self.service.check(creator.as_ref()).is_err() {
                 sleep(DISPATCHER_CHECK_INTERVAL).await;
             }
         };
         tokio::select! {
-            outcome = next_change(store, loaded.next, &self.reload) => outcome,
+            outcome = next_change(store, next, &self.reload) => outcome,
             () = resumed => Ok(()),
         }
     }
@@ -241,27 +285,24 @@ impl WakeDispatcher {
         self.backlog = None;
     }
 
-    /// Waits for changes of matching streams, for a change of the state, or until `due`.
+    /// Waits for changes of matching streams, for a change of the state, or until a step is due.
     async fn wait_for_work(
         &mut self,
         store: StateStream<'_>,
-        loaded: &LoadedState,
-        due: Instant,
+        idle: IdleSubscription,
     ) -> Result<(), Refusal> {
         let reload = self.reload.clone();
-        let mut changed = pin!(next_change(store, loaded.next, &reload));
-        let pause = loaded.state.wake.as_ref().map(|_| FEED_PAUSE_DURING_WAKE);
-        let feed_due = Instant::now() + pause.unwrap_or_default();
+        let mut changed = pin!(next_change(store, idle.next, &reload));
         loop {
             let page = tokio::select! {
                 outcome = &mut changed => return outcome,
-                () = sleep_until(due) => return Ok(()),
-                page = self.next_page(feed_due) => page?,
+                () = sleep_until(idle.step_due) => return Ok(()),
+                page = self.next_page(idle.feed_due) => page?,
             };
             // This is outside of the `select`, which would lose the page by cancelling it.
             let backlog = ChangeBacklog::new(&self.service.node, self.tenant, &page.changes);
             drop(page);
-            while let Some(cost) = backlog.match_some(&loaded.state.config) {
+            while let Some(cost) = backlog.match_some(&idle.config) {
                 self.pay(cost).await;
             }
             if !backlog.is_empty() {
@@ -304,6 +345,7 @@ impl WakeDispatcher {
         &self,
         store: StateStream<'_>,
         mut loaded: LoadedState,
+        memory: MemoryPermit,
     ) -> Result<(), Refusal> {
         let host = self.service.node.host();
         let wake_id = loaded.state.wake_id();
@@ -314,6 +356,9 @@ impl WakeDispatcher {
             biased;
             outcome = self.send(store.streams, &loaded.state) => outcome,
             () = self.replaced(store, &loaded) => return Ok(()),
+            () = until_evicted(&self.service.node, memory) => {
+                Err("the receiver is slow, and the wake's memory is needed".into())
+            }
         };
         if let Err(error) = &outcome {
             let subscription = subscription_id(&self.name);

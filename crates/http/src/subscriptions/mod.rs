@@ -19,6 +19,7 @@ mod service;
 mod state;
 mod store;
 mod takeover;
+mod wake_memory;
 mod webhook;
 
 pub(crate) use self::request::SubscriptionRequest;

@@ -10,7 +10,7 @@ use http::request::Parts;
 use super::config::MAX_TEXT_BYTES;
 use super::handlers::SubscriptionHandler;
 use super::service::SubscriptionService;
-use super::store::StateStream;
+use super::store::{StateStream, WORKING_BYTES};
 use crate::auth::{Access, AuthResult, Right, SUBSCRIPTION_PREFIX};
 use crate::error::ApiError;
 use crate::response::ResponseBuilder;
@@ -19,8 +19,6 @@ use crate::{notation, streams};
 
 /// Room for an acknowledgement of every link, with the longest names.
 const MAX_BODY_BYTES: usize = 256 << 10;
-/// The memory that a request reserves for the state that it loads and for its response.
-const WORKING_BYTES: usize = 512 << 10;
 
 pub enum SubscriptionRequest {
     PublicKeys,

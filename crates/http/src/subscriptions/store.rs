@@ -11,6 +11,8 @@ use crate::auth::SUBSCRIPTION_PREFIX;
 
 /// The most subscriptions in a cluster. One node may come to run all of their dispatchers.
 pub const MAX_SUBSCRIPTIONS: usize = 256;
+/// The memory that is reserved before a state is loaded, while its size is unknown.
+pub const WORKING_BYTES: usize = 512 << 10;
 /// The type of a subscription's stream is its incarnation, in hexadecimal, between these two.
 const TYPE_PREFIX: &str = "application/vnd.freshet.subscription.";
 const TYPE_SUFFIX: &str = "+json";
@@ -32,6 +34,13 @@ pub struct LoadedState {
     pub next: Seq,
     record: Vec<u8>,
     content_type: ContentType,
+}
+
+impl LoadedState {
+    /// About the memory of the state as it was last stored, both encoded and decoded, and of a webhook.
+    pub fn bytes(&self) -> usize {
+        3 * self.record.len()
+    }
 }
 
 impl StateStream<'_> {

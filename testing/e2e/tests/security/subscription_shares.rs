@@ -5,10 +5,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use reqwest::RequestBuilder;
 use serde_json::{Value, json};
+use tokio::net::TcpListener;
 use tokio::time::timeout;
 
 use crate::expect::Expect;
-use crate::node::{AUTH, Node, eventually, status_of};
+use crate::node::{AUTH, Node, PATIENCE, eventually, status_of};
 
 fn token_of(node: &Node, subject: &str) -> String {
     let scopes = [format!("{subject}/"), format!("_freshet/subscriptions/{subject}/")];
@@ -96,4 +97,33 @@ async fn patterns_that_are_costly_to_match_delay_no_other_tenants_appends() {
     };
     let (created, ()) = tokio::join!(creating, appending);
     assert_eq!(created.unwrap().status(), 200);
+}
+
+#[tokio::test]
+async fn large_wakes_that_nobody_answers_keep_the_node_within_its_memory() {
+    const MEMORY_MIB: usize = 160;
+    /// No further webhook in this time means that the node will send no more.
+    const QUIET: Duration = Duration::from_secs(2);
+    let node = Node::start(&format!("--memory {MEMORY_MIB}MiB --allow-loopback-webhooks")).await;
+    let receiver = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", receiver.local_addr().unwrap());
+    let config = json!({
+        "type": "webhook", "pattern": "s/*", "webhook": {"url": url}, "lease_ttl_ms": 600_000,
+    });
+    let put =
+        |id| node.ask(&format!("PUT /v1/stream/__ds/subscriptions/{id} {config}")).expect(201);
+    for first in (0..256).step_by(4) {
+        join_all((first..first + 4).map(put)).await;
+    }
+    // Each quotation mark is two bytes in JSON.
+    create_all(&node, (0..256).map(|it| format!("s/{it}{}", "\"".repeat(500)))).expect(200).await;
+    let mut unanswered = vec![timeout(PATIENCE, receiver.accept()).await.unwrap()];
+    while let Ok(webhook) = timeout(QUIET, receiver.accept()).await {
+        unanswered.push(webhook);
+    }
+    let peak_mib = node.peak_memory_mib();
+    assert!(peak_mib <= MEMORY_MIB, "the node took {peak_mib} MiB");
+    println!("{} webhooks took {peak_mib} MiB", unanswered.len());
+    drop(unanswered);
+    timeout(PATIENCE, receiver.accept()).await.unwrap().unwrap();
 }
