@@ -131,6 +131,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 13](bug-13-fences-without-conditions.md): a failover trusted fences in a store that had begun to overwrite.
 - [Bug 14](bug-14-checkpoint-in-swapped-bucket.md): a checkpoint in a swapped bucket was committed.
 - [Bug 23](bug-23-retention-before-acknowledgement.md): a retention trimmed a record before it was acknowledged.
+- [Bug 26](bug-26-appends-to-a-swapped-bucket.md): appends are acknowledged from a swapped bucket. Fixed for a directory, and open otherwise.
 - [Bug 27](bug-27-missing-volume-and-adopt-copy.md): an empty cluster on a missing volume, and `adopt-copy` on a restarted original.
 
 ### The WAL and its recovery

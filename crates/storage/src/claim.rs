@@ -34,6 +34,12 @@ pub async fn is_in(bucket: &RetryingStore, claim: BucketClaim) -> bool {
     read(bucket, claim.generation).await.is_some_and(|found| found.claim == Some(claim))
 }
 
+/// Whether a single GET, which waits behind nothing, finds this claim. `false` proves nothing.
+pub async fn is_found_at_once(bucket: &RetryingStore, claim: BucketClaim) -> bool {
+    let object = bucket.get_unpaced(keys::claim(claim.generation)).await;
+    object.and_then(|it| frame::read(&it)).is_some_and(|payload| payload == claim.to_bytes())
+}
+
 /// Whether the bucket holds a generation after `generation`.
 pub async fn is_superseded(bucket: &RetryingStore, generation: Generation) -> bool {
     read(bucket, generation + 1).await.is_some()

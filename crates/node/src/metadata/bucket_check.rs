@@ -8,13 +8,15 @@ use std::sync::Arc;
 
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::Host;
-use freshet_storage::RetryingStore;
 use freshet_storage::wal::{WalBucket, WalBuckets};
+use freshet_storage::{RetryingStore, claim};
 use futures::future::{join, join_all, join3};
 
 use super::claims::BucketClaims;
 use crate::fatal::{Fatal, FatalSignal};
-use crate::timing::control::{BUCKET_CHECK_INTERVAL, CONDITION_CHECK_INTERVAL};
+use crate::timing::control::{
+    BUCKET_CHECK_INTERVAL, CONDITION_CHECK_INTERVAL, QUICK_BUCKET_CHECK_TIMEOUT,
+};
 
 pub(crate) struct BucketCheck {
     pub host: Host,
@@ -26,8 +28,16 @@ pub(crate) struct BucketCheck {
 impl BucketCheck {
     /// Stops the node unless the store still leads to the cluster's bucket.
     pub async fn check(&self) {
-        let claim = self.claims.pairing().claim;
+        let claim = self.claims.claim();
         self.fatal.unwrap_or_stop(self.claims.check_is_in_bucket(claim).await).await;
+    }
+
+    /// Like [`check`](Self::check), for a caller that must not queue behind other requests.
+    pub async fn check_at_once(&self) {
+        let quick = claim::is_found_at_once(&self.bucket, self.claims.claim());
+        if self.host.timeout(QUICK_BUCKET_CHECK_TIMEOUT, quick).await != Some(true) {
+            self.check().await;
+        }
     }
 
     /// Runs requests whose outcome counts only if they reached the cluster's bucket, such as reads

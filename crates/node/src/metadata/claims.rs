@@ -92,6 +92,11 @@ impl BucketClaims {
         self.pairing.lock().clone()
     }
 
+    /// The claim of [`Self::pairing`].
+    pub fn claim(&self) -> BucketClaim {
+        self.pairing.lock().claim
+    }
+
     /// Whether `incarnation` of the database has the last claim that this node knows of. Any other
     /// may have been restored from a backup, and has not been checked against the bucket.
     pub fn is_granted_to(&self, incarnation: Incarnation) -> bool {

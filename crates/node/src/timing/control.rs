@@ -66,8 +66,11 @@ pub const UNKNOWN_ADDRESS_WAIT: Duration = CLAIM_CONTEST_PERIOD.saturating_mul(2
 /// How long a joining node waits for a running one to find its marker in the bucket. After that it
 /// serves, since the others may be failing, and goes on asking.
 pub const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
-/// How often a node that is writing its WAL checks the bucket. Appends do not wait for the check,
-/// so this is how long they can be acknowledged from a bucket that was swapped under the node.
+/// How long the check that acknowledgements wait for gives its first GET, before it falls back on
+/// one with retries. A busy writer does not wait so long: a later check covers the same batches.
+pub const QUICK_BUCKET_CHECK_TIMEOUT: Duration = Duration::from_millis(300);
+/// How often a node that is writing its WAL checks the bucket. Unless appends wait for a check of
+/// their own, this is how long they can be acknowledged from a bucket that was swapped under the node.
 pub const BUCKET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a node that is writing its WAL tests conditional writes. Each test is a PUT, so this
 /// adds one to every 500 of a busy WAL.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::StreamName;
+use freshet_core::stream::Outcome;
 use freshet_meta::{Database, MemoryBackup, Wanted};
 use freshet_node::{Fatal, Mismatch, Node};
 use freshet_storage::{ObjectStoreBackend, Store};
@@ -248,15 +249,24 @@ async fn a_node_stops_acknowledging_appends_from_a_swapped_bucket() {
     assert!(is_wrong_bucket(soon(node.stopped()).await));
 }
 
+async fn first_append_after_a_swap(rig: Rig) -> Outcome {
+    let (node, faults) = rig.start_faulty().await;
+    let name = write_a_record(&node).await;
+    faults.swap_store(empty_store());
+    node.call(name, stamped(1, "astray")).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_checks_before_acknowledging_loses_no_append_to_a_swapped_bucket() {
+    let mut rig = without_checkpoints();
+    rig.config.checks_bucket_before_acknowledging = true;
+    assert!(first_append_after_a_swap(rig).await.is_err());
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "bug 26")]
 async fn not_even_the_first_append_to_a_swapped_bucket_is_acknowledged() {
-    let rig = without_checkpoints();
-    let (node, faults) = rig.start_faulty().await;
-    let name = write_a_record(&node).await;
-
-    faults.swap_store(empty_store());
-    let answer = node.call(name, stamped(1, "astray")).await;
+    let answer = first_append_after_a_swap(without_checkpoints()).await;
     assert!(answer.is_err(), "bug 26: {answer:?}");
 }
 

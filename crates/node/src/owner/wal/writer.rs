@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use freshet_core::BatchNo;
 use freshet_core::stream::Entry;
 use freshet_core::timing::WAL_STUCK_TIMEOUT;
 use freshet_host::{Event, Instant};
@@ -46,6 +47,7 @@ pub(crate) async fn run_writer(
         on_durable,
         window: WalWindow::new(wal.keys, context.config.tuning.carry_bytes),
         in_flight: VecDeque::new(),
+        landed: VecDeque::new(),
         schedule: CutSchedule {
             next_cut: now,
             interval: Duration::ZERO,
@@ -64,8 +66,10 @@ struct WalWriter<'a, F> {
     wal: &'a WalBuffer,
     on_durable: F,
     window: WalWindow,
-    /// The batches that are cut and not durable, oldest first, each with the time of its cut.
+    /// The batches that are cut and have not landed, oldest first, each with the time of its cut.
     in_flight: VecDeque<(Instant, WalBatch)>,
+    /// The batches before those, which have landed and wait to be [confirmed](confirm).
+    landed: VecDeque<(Instant, WalBatch)>,
     /// Gives the earliest time at which the next batch may be cut.
     schedule: CutSchedule,
     /// How many batches have been cut since one was last due with nothing in it.
@@ -95,6 +99,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
     async fn run(mut self) {
         let host = &self.context.host;
         let mut puts = FuturesUnordered::new();
+        let mut checks = FuturesUnordered::new();
         loop {
             let conditions = self.observe(puts.is_empty());
             let now = conditions.now;
@@ -112,18 +117,23 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
                 continue;
             }
 
-            let needs_update = !self.in_flight.is_empty() || conditions.has_backpressure;
+            let is_waiting = !self.in_flight.is_empty() || !self.landed.is_empty();
+            let needs_update = is_waiting || conditions.has_backpressure;
             let update_at = needs_update.then_some(now + BACKPRESSURE_UPDATE_INTERVAL);
             let wake_at = cut_at.into_iter().chain(update_at).min();
             let timer = OptionFuture::from(wake_at.map(|wake_at| host.sleep(wake_at - now)));
             tokio::select! {
                 biased;
+                Some(end) = checks.next() => self.advance_durable_prefix(end),
                 Some((landing, object)) = puts.next() => {
                     self.carry_budget.note_ended(host.now(), &object, landing);
                     match landing {
                         Some(Landing::Fenced) => return,
                         Some(Landing::Spoiled) | None => {}
-                        Some(Landing::Landed) => self.advance_durable_prefix(&object),
+                        Some(Landing::Landed) => {
+                            let end = self.note_landed(&object);
+                            checks.extend(end.map(|end| confirm(self.context, end)));
+                        }
                     }
                 }
                 Some(()) = timer => if self.wal.lag() > WAL_STUCK_TIMEOUT / 2 {
@@ -237,21 +247,28 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         WAL_MAX_INTERVAL / self.context.config.log_puts_per_s.max(1)
     }
 
-    /// Acknowledges the batches that have become durable now that `object` is in the bucket.
-    fn advance_durable_prefix(&mut self, object: &SlotObject) {
+    /// Notes that `object` is in the bucket. Returns the end of the landed batches, if that has moved.
+    fn note_landed(&mut self, object: &SlotObject) -> Option<BatchNo> {
         let host = &self.context.host;
+        let before = self.window.durable();
         self.window.landed(object);
-        let durable = self.window.durable();
-        self.wal.set_durable(durable);
-        self.wal.is_acknowledging.send_modify(|it| *it = true);
-        while let Some((cut_at, mut batch)) =
-            self.in_flight.pop_front_if(|(_, it)| it.number < durable)
-        {
-            self.wal.turns_in_vain.store(0, Relaxed);
+        let end = self.window.durable();
+        while let Some((cut_at, batch)) = self.in_flight.pop_front_if(|(_, it)| it.number < end) {
             self.lag_limit.note_durable(host.now(), cut_at, batch.entry_bytes);
             if batch.number < object.slot {
                 host.note(Event::BatchCarried);
             }
+            self.landed.push_back((cut_at, batch));
+        }
+        (end > before).then_some(end)
+    }
+
+    /// Acknowledges the batches before `end`, unless a quicker check has overtaken theirs.
+    fn advance_durable_prefix(&mut self, end: BatchNo) {
+        self.wal.set_durable(end.max(self.wal.durable()));
+        self.wal.is_acknowledging.send_modify(|it| *it = true);
+        while let Some((_, mut batch)) = self.landed.pop_front_if(|(_, it)| it.number < end) {
+            self.wal.turns_in_vain.store(0, Relaxed);
             for (&key, entry) in batch.keys.iter().zip(&batch.entries) {
                 (self.on_durable)(key, entry);
             }
@@ -259,8 +276,17 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             self.wal.push_to_backlog(batch);
         }
         self.wal.is_acknowledging.send_modify(|it| *it = false);
-        *self.wal.oldest_in_flight_cut_at.lock() = self.in_flight.front().map(|(cut, _)| *cut);
+        let oldest = self.landed.front().or(self.in_flight.front());
+        *self.wal.oldest_in_flight_cut_at.lock() = oldest.map(|(cut, _)| *cut);
     }
+}
+
+/// Gives back `end` once the batches before it, which have landed, may be acknowledged.
+async fn confirm(context: &NodeContext, end: BatchNo) -> BatchNo {
+    if context.config.checks_bucket_before_acknowledging {
+        context.bucket_check.check_at_once().await;
+    }
+    end
 }
 
 /// Writes the object to its slot. Gives up, with `None`, if later objects have made all of its

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_host::Event;
+use freshet_host::{Event, ThreadPool};
 
 use super::congestion::StoreRequest;
 use super::unreadable::get_if_present;
@@ -22,6 +22,13 @@ impl RetryingStore {
     pub(crate) async fn get(&self, key: &str, bytes: u64) -> Option<Bytes> {
         let call = |store| get_if_present(store, key.to_owned(), None);
         self.retry_forever(key, StoreRequest::GetUpTo(bytes), call).await
+    }
+
+    /// Makes one attempt to read a small object, outside congestion control. So it waits behind no
+    /// other request, and its speed does not pass for that of a class with large ones.
+    pub(crate) async fn get_unpaced(&self, key: String) -> Option<Bytes> {
+        let store = self.store.clone();
+        self.host.spawn(ThreadPool::Store, async move { store.get(&key, None).await.ok() }).await
     }
 
     /// Reads a whole object, or at most its first `limit` bytes. `bytes` is a guess at its size.
