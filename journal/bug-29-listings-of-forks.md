@@ -9,5 +9,5 @@ covered too. Its match names each kind of answer, so a new kind does not compile
 
 **Its cost.** None was measured. A client that gives up now gets 429 once its tenant's pages fill their share.
 
-**The tests** are `listings_of_forks_wait_for_the_owners_memory` in `crates/node/tests/cluster/links.rs`, and the attack on every pool in
-`testing/e2e/tests/security/memory.rs`.
+**The test** is `listings_of_forks_wait_for_the_owners_memory` in `crates/node/tests/cluster/links.rs`. Listings of forks and feeds have also joined the
+attack on every pool, though with its one node that does not show this bug: see `testing/e2e/tests/security/memory.rs`.

@@ -33,6 +33,13 @@ struct InboundLink {
     taking_calls: Mutex<()>,
 }
 
+impl InboundLink {
+    fn new(owner: &Owner, process: u64) -> Self {
+        let send_buffer = Arc::new(SendBuffer::in_pool(&owner.send_buffer_memory, process));
+        Self { send_buffer, taking_calls: Mutex::default() }
+    }
+}
+
 /// Accepts connections for `owner`. It must run on the control thread, so that a busy node still
 /// answers probes.
 ///
@@ -84,6 +91,11 @@ async fn serve_connection(
             let serving = serve_link(owner, links, connection, process);
             context.host.spawn(ThreadPool::Requests, serving).await
         }
+        (Purpose::TailLink, process) => {
+            let link = InboundLink::new(&owner, process);
+            let serving = async move { serve_until_closed(&owner, connection, &link).await };
+            context.host.spawn(ThreadPool::Requests, serving).await
+        }
     }
 }
 
@@ -95,20 +107,18 @@ async fn serve_link(
     connection: Connection,
     process: u64,
 ) -> io::Result<()> {
-    let send_buffer = Arc::new(SendBuffer::in_pool(&owner.send_buffer_memory, process));
-    let link = Arc::new(InboundLink { send_buffer, taking_calls: Mutex::default() });
+    let link = Arc::new(InboundLink::new(&owner, process));
     // `links` stays locked, so that a third link cannot start while the second waits for the first.
     if let Some(earlier) = links.lock().insert(process, link.clone()) {
         let _no_more_calls = earlier.taking_calls.lock();
         earlier.send_buffer.close();
     }
-    let ended = serve_requests(&owner, connection, &link).await;
-    link.send_buffer.close();
+    let ended = serve_until_closed(&owner, connection, &link).await;
     links.lock().retain(|_, other| !Arc::ptr_eq(other, &link));
     ended
 }
 
-async fn serve_requests(
+async fn serve_until_closed(
     owner: &Arc<Owner>,
     connection: Connection,
     link: &InboundLink,
@@ -152,10 +162,12 @@ async fn serve_requests(
     };
     // What waits for a relay that has vanished holds memory that other calls need.
     let give_up = || until_silent_for(LINK_STALL_TIMEOUT);
-    tokio::select! {
+    let ended = tokio::select! {
         biased;
         read = read_packets(reader, on_bytes, on_packet, || link.send_buffer.until_not_full()) => read,
         written = link.send_buffer.drain(host, writer, gather, trailer, give_up) => written,
         () = until_silent_for(LINK_IDLE_TIMEOUT) => Err(io::ErrorKind::TimedOut.into()),
-    }
+    };
+    link.send_buffer.close();
+    ended
 }

@@ -169,12 +169,13 @@ impl PortSecurity<'_> {
         let Some(certificate) = self.certificate(PortKind::Peers) else {
             return Ok(Arc::new(Tcp::new(listener)?));
         };
-        let roots = peers::roots(self.flags.peer_ca.as_deref()).context("cannot use --peer-ca")?;
+        let authorities = peers::Authorities::watch(self.flags.peer_ca.clone())
+            .context("cannot use --peer-ca")?;
         let name = self.flags.peer_name.clone();
         Ok(Arc::new(peers::TlsNetwork::new(
             Tcp::new(listener)?,
             certificate,
-            roots,
+            authorities,
             name,
             advertised,
         )?))

@@ -2,13 +2,14 @@
 //! then prove that they know the cluster's secret.
 
 use std::io;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{bail, ensure};
 use async_trait::async_trait;
 use freshet_client::explain_tls;
 use freshet_host::{Connection, Network, Newcomers, Tcp};
+use parking_lot::RwLock;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::aws_lc_rs::default_provider;
@@ -21,12 +22,13 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::certificate::Certificate;
+use super::watch;
 use crate::timing;
 
 pub struct TlsNetwork {
     tcp: Tcp,
     acceptor: TlsAcceptor,
-    connector: TlsConnector,
+    authorities: Arc<Authorities>,
     /// The name expected in every peer's certificate, in place of its host.
     name: Option<ServerName<'static>>,
     /// The handshakes under way. They run concurrently, so that a silent caller holds up no other.
@@ -35,16 +37,35 @@ pub struct TlsNetwork {
     quiet_until: parking_lot::Mutex<Instant>,
 }
 
-impl TlsNetwork {
-    /// Fails if this node would refuse its own certificate. Its peers would refuse it too, and
-    /// nodes that cannot reach each other take each other for dead.
-    pub fn new(
-        tcp: Tcp,
-        certificate: &Arc<Certificate>,
-        roots: RootCertStore,
-        name: Option<ServerName<'static>>,
-        advertised: &str,
-    ) -> anyhow::Result<Self> {
+/// The authorities whose certificates this node accepts from its peers, kept current with their file.
+#[derive(Default)]
+pub struct Authorities(RwLock<Option<PeerTrust>>);
+
+/// What follows from one set of authorities.
+#[derive(Clone)]
+struct PeerTrust {
+    verifier: Arc<WebPkiServerVerifier>,
+    connector: TlsConnector,
+}
+
+impl Authorities {
+    /// The authorities in `file`, or else the system's.
+    pub fn watch(file: Option<PathBuf>) -> anyhow::Result<Arc<Self>> {
+        let authorities = Arc::<Self>::default();
+        let watched = authorities.clone();
+        match file {
+            Some(file) => watch([file], move |[pem]| {
+                watched.trust(CertificateDer::pem_slice_iter(pem).flatten().collect())
+            })?,
+            None => authorities.trust(rustls_native_certs::load_native_certs().certs)?,
+        }
+        Ok(authorities)
+    }
+
+    fn trust(&self, certificates: Vec<CertificateDer>) -> anyhow::Result<()> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(certificates);
+        ensure!(!roots.is_empty(), "no authority was found; give a file of certificates in PEM");
         let provider = Arc::new(default_provider());
         let verifier =
             WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
@@ -52,10 +73,30 @@ impl TlsNetwork {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_webpki_verifier(verifier.clone())
             .with_no_client_auth();
+        *self.0.write() = Some(PeerTrust { verifier, connector: Arc::new(settings).into() });
+        Ok(())
+    }
+
+    fn current(&self) -> PeerTrust {
+        self.0.read().clone().expect("the first authorities are read at the start")
+    }
+}
+
+impl TlsNetwork {
+    /// Fails if this node would refuse its own certificate. Its peers would refuse it too, and
+    /// nodes that cannot reach each other take each other for dead.
+    pub fn new(
+        tcp: Tcp,
+        certificate: &Arc<Certificate>,
+        authorities: Arc<Authorities>,
+        name: Option<ServerName<'static>>,
+        advertised: &str,
+    ) -> anyhow::Result<Self> {
+        let verifier = authorities.current().verifier;
         let tls = Self {
             tcp,
             acceptor: certificate.settings(&[]).into(),
-            connector: Arc::new(settings).into(),
+            authorities,
             name,
             handshakes: Mutex::default(),
             newcomers: parking_lot::Mutex::default(),
@@ -91,7 +132,8 @@ impl TlsNetwork {
 impl Network for TlsNetwork {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
         let socket = self.tcp.connect(address).await?;
-        let handshake = self.connector.connect(self.name_at(address)?, socket);
+        let handshake =
+            self.authorities.current().connector.connect(self.name_at(address)?, socket);
         let encrypted = timeout(timing::PEER_TLS_HANDSHAKE_TIMEOUT, handshake).await?;
         Ok(Box::new(encrypted.inspect_err(|error| self.warn_of_tls_error(address, error))?))
     }
@@ -126,15 +168,4 @@ fn describe_tls_error(error: &(dyn std::error::Error + 'static)) -> String {
 
 pub fn server_name(host: &str) -> io::Result<ServerName<'static>> {
     ServerName::try_from(host.trim_matches(['[', ']']).to_owned()).map_err(io::Error::other)
-}
-
-/// The authorities in `file`, or else the system's.
-pub fn roots(file: Option<&Path>) -> anyhow::Result<RootCertStore> {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(match file {
-        Some(file) => CertificateDer::pem_slice_iter(&std::fs::read(file)?).flatten().collect(),
-        None => rustls_native_certs::load_native_certs().certs,
-    });
-    ensure!(!roots.is_empty(), "no authority was found; give a file of certificates in PEM");
-    Ok(roots)
 }

@@ -21,6 +21,8 @@ use crate::context::NodeContext;
 #[derive(Clone, Copy)]
 pub(crate) enum Purpose {
     Link,
+    /// A second link, which carries only subscriptions, and so need not fence the first.
+    TailLink,
     Probe,
     Witness,
 }
@@ -30,6 +32,8 @@ impl Purpose {
     const fn magic(self) -> u64 {
         u64::from_be_bytes(match self {
             Self::Link => *b"freshetA",
+            // It has the version of a link.
+            Self::TailLink => Self::Link.magic().to_le_bytes(),
             Self::Witness => *b"fwitnes1",
             Self::Probe => *b"fprobe_3",
         })
@@ -98,7 +102,7 @@ pub(crate) async fn accept(
     own: NodeEpoch,
 ) -> io::Result<(Purpose, u64)> {
     let hello @ [magic, _, wanted, process, ..]: Hello = read_words(connection).await?;
-    let purpose = [Purpose::Link, Purpose::Probe, Purpose::Witness]
+    let purpose = [Purpose::Link, Purpose::TailLink, Purpose::Probe, Purpose::Witness]
         .into_iter()
         .find(|it| it.magic() == magic);
     let purpose = purpose.ok_or_else(|| {

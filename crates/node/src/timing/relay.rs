@@ -90,10 +90,14 @@ pub(crate) const PONG_OVERDUE_TICKS: u32 = 5;
 /// puts its calls in doubt and interrupts its readers. It is longer than P3's 2 s on purpose: for
 /// that long, a dead link looks like one whose ping waits behind a large append or a retransmission.
 pub(crate) const LINK_BROKEN_AFTER_TICKS: u32 = 15;
+/// Ticks without a byte on a link after which its tails move to another, if the peer answers its probe.
+pub(crate) const MOVE_TAILS_AFTER_TICKS: u32 = HOLD_CALLS_AFTER_TICKS;
 /// Ticks without a call or an update after which a link is closed, unless its peer is a standing one.
 pub(crate) const LINK_UNUSED_AFTER_TICKS: u32 = 450;
 /// The most ticks between two pings on an idle link, which a node with many links waits.
 pub(crate) const MAX_PING_INTERVAL_TICKS: u32 = 25;
+/// The same for a link that carries tails, whose death must be noticed in time for them.
+pub(crate) const MAX_TAILED_PING_INTERVAL_TICKS: u32 = 4;
 /// Ticks without an answer after which a probe replaces its connection.
 pub(crate) const PROBE_RECONNECT_AFTER_TICKS: u32 = 6;
 /// Ticks for which a probe goes on after it was last asked for, so that its connection is reused.
@@ -140,6 +144,10 @@ const _: () = {
     // A peer is probed before it is accused, and accused before its link is closed.
     assert!(PROBE_AFTER_TICKS < SUSPECTED_AFTER_TICKS);
     assert!(UNREACHABLE_AFTER_TICKS < LINK_BROKEN_AFTER_TICKS);
+    // A tail on a dead link moves in time for P3's 2 s, and after the probe has had a tick.
+    let tails_move =
+        PEER_TICK.saturating_mul(MAX_TAILED_PING_INTERVAL_TICKS + MOVE_TAILS_AFTER_TICKS);
+    assert!(tails_move.as_millis() <= 1500 && PROBE_AFTER_TICKS < MOVE_TAILS_AFTER_TICKS);
     // A call on a dead link is taken back in time to be sent again.
     let link_broken = PEER_TICK.saturating_mul(LINK_BROKEN_AFTER_TICKS);
     assert!(link_broken.as_millis() + MIN_CALL_TIME.as_millis() < CALL_DEADLINE.as_millis());

@@ -1,7 +1,7 @@
 //! No message is too large for a link, and no number of them closes it or exhausts the owner.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_admission::Tenant;
@@ -9,11 +9,12 @@ use freshet_core::feed::{FeedQuery, FeedStart};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Append, Op, Refusal, Shortage, Start};
 use freshet_core::{Bodies, Seq, StreamName};
-use freshet_host::{Connection, Host, Network, Task, ThreadPool};
-use freshet_node::{Feed, Node};
+use freshet_host::{Connection, Event, Host, Network, Task, ThreadPool};
+use freshet_node::{Feed, Node, Tail};
 use futures::future::join_all;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
 
+use crate::faults::Faults;
 use crate::rig::{Rig, append, create, impatient, name, read_all, soon};
 
 const LARGEST: usize = Bodies::MAX_RECORD_BYTES;
@@ -22,6 +23,8 @@ const LARGEST: usize = Bodies::MAX_RECORD_BYTES;
 struct Pair {
     owner: Node,
     relay: Node,
+    owner_faults: Arc<Faults>,
+    relay_faults: Arc<Faults>,
     wire: Arc<Wire>,
     _network: Task<()>,
 }
@@ -32,19 +35,21 @@ struct Wire {
     links: AtomicUsize,
     /// The links up to this number carry nothing any more, and neither end is told.
     silent_links: AtomicUsize,
+    /// Whether no connection carries anything, old or new.
+    is_cut: AtomicBool,
 }
 
 impl Pair {
     async fn start(rig: &mut Rig, memory_mib: usize) -> Self {
         rig.config.set_process_memory(memory_mib << 20);
-        let owner = rig.start(1).await.remove(0);
+        let (owner, owner_faults) = rig.start_faulty().await;
         let wire = Arc::<Wire>::default();
         let carrying = wire.clone().carry_all(rig.host.clone(), rig.intercept(&owner, "owner"));
         let _network = rig.host.spawn(ThreadPool::Requests, carrying);
         rig.config.weight = 0;
-        let relay = rig.start(1).await.remove(0);
+        let (relay, relay_faults) = rig.start_faulty().await;
         create(&relay, &name(0)).await;
-        Self { owner, relay, wire, _network }
+        Self { owner, relay, owner_faults, relay_faults, wire, _network }
     }
 
     fn assert_link_has_lasted(&self) {
@@ -85,7 +90,7 @@ impl Wire {
         let mut bytes = vec![0; 64 << 10];
         loop {
             let count = from.read(&mut bytes).await.unwrap_or(0);
-            if number <= self.silent_links.load(Relaxed) {
+            if number <= self.silent_links.load(Relaxed) || self.is_cut.load(Relaxed) {
                 return std::future::pending().await;
             }
             if count == 0 || to.write_all(&bytes[..count]).await.is_err() {
@@ -232,6 +237,50 @@ async fn a_relay_that_vanishes_with_a_large_page_on_its_way_soon_holds_no_memory
     let began = rig.host.now();
     assert_eq!(read_all(&pair.owner, &name(0)).await.unwrap(), ["small"]);
     assert!(rig.host.now() - began < Duration::from_millis(3500));
+}
+
+#[tokio::test(start_paused = true)]
+async fn tails_get_their_records_in_time_although_their_link_has_died_silently() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 2048).await;
+    let mut tail = pair.relay.tail(name(0), Start::Oldest);
+    tail.next().await.unwrap();
+    rig.host.sleep(Duration::from_secs(1)).await;
+
+    pair.wire.silence_open_links();
+    let mut late_tail = pair.relay.tail(name(0), Start::Oldest);
+    for counter in 0..50 {
+        append(&pair.owner, &name(0), counter, "x").await;
+        let delivery = async |tail: &mut Tail| {
+            while tail.next().await.unwrap().end() <= Seq(counter) {}
+        };
+        let deliveries = join_all([&mut tail, &mut late_tail].map(delivery));
+        let delivered = rig.host.timeout(Duration::from_millis(1500), deliveries).await;
+        assert!(delivered.is_some(), "record {counter} is late");
+        rig.host.sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(pair.wire.links.load(Relaxed), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cut_off_node_does_not_blame_overload_for_the_calls_that_it_had_deferred() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 8).await;
+    let bodies = Bodies::one(&vec![b'x'; 1 << 20]).unwrap();
+    let append = || {
+        let op = Op::Append(Append { bodies: bodies.clone(), ..Append::default() });
+        pair.relay.call(name(0), op)
+    };
+    let _full_wal = pair.owner_faults.hold("put runs/");
+    append().await.unwrap();
+    let _refused = append();
+    rig.until("a refusal", async || rig.host.count(Event::Overloaded) > 0).await;
+    rig.host.sleep(Duration::from_millis(10)).await;
+
+    let _database = pair.relay_faults.hold("sql");
+    pair.wire.is_cut.store(true, Relaxed);
+    let outcome = rig.host.timeout(Duration::from_secs(4), append()).await;
+    assert_eq!(outcome, Some(Err(Refusal::Unavailable)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,7 @@
-//! Tokens and TLS on three nodes, through the death of a stream's owner.
+//! Tokens and TLS on several nodes, through a new authority and the death of a stream's owner.
+
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 
 use freshet_client::{Client, Config, ContentType, Error, ProducerConfig, Start, Trust};
 use freshet_harness::{Cluster, ClusterOptions};
@@ -9,6 +12,36 @@ use tokio::time::timeout;
 use crate::expect::Expect;
 use crate::node::{PATIENCE, eventually};
 use crate::vault::{ALL_RIGHTS, Vault};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_nodes_reach_a_new_one_after_their_authority_has_been_replaced() {
+    let vault = Vault::new();
+    let files = [("tls-cert", "cert.pem"), ("tls-key", "key.pem"), ("peer-ca", "ca.pem")];
+    let mut node_flags =
+        files.map(|(flag, file)| format!("--{flag}={}", vault.path(file))).to_vec();
+    node_flags.push("--tls-ports=peers".into());
+    let options = ClusterOptions { nodes: 1, node_flags, ..ClusterOptions::default() };
+    let mut cluster = Cluster::start(options).await.unwrap();
+
+    vault.certify(Ipv4Addr::LOCALHOST);
+    let is_in_force = |file: &str| {
+        let log = cluster.log_of(0).unwrap();
+        log.lines().any(|line| line.contains("now in force") && line.contains(file))
+    };
+    eventually(async || is_in_force("cert.pem") && is_in_force("ca.pem")).await;
+    cluster.add_nodes(1).await.unwrap();
+    cluster.wait_balanced().await.unwrap();
+
+    let http = vault.client().build().unwrap();
+    let old_node = &cluster.state().nodes[0].url;
+    let mut owners = BTreeSet::new();
+    for name in (0..50).map(|number| format!("s{number}")) {
+        http.put(format!("{old_node}/v1/stream/{name}")).expect(201).await;
+        owners.insert(cluster.owner(&name).await.unwrap());
+    }
+    assert_eq!(owners.len(), 2);
+    cluster.stop().await.unwrap();
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tenant_loses_nothing_and_gains_no_rights_when_the_owner_is_killed() {

@@ -16,7 +16,6 @@ use super::pending::{RelayedCall, Successors};
 use super::queue::CallQueue;
 use super::route::CallRoute;
 use super::table::CallTable;
-use crate::peer::wire::CallKind;
 use crate::relay::peers::IsolationDetector;
 
 /// Scans the call table for held and overdue calls.
@@ -41,7 +40,10 @@ impl HeldCalls {
         let calls = self.calls.clone();
         let now = calls.context.host.now();
         let mut reason = HoldReason::None;
-        for hash in calls.find_queues(|call| call.is_held() || self.is_overdue(call, now)) {
+        let is_due = |call: &RelayedCall| {
+            call.is_held() || call.is_stranded_tail() || self.is_overdue(call, now)
+        };
+        for hash in calls.find_queues(is_due) {
             calls.with_queue(hash, |queue| reason = reason.max(self.scan_queue(queue, now)));
         }
         self.in_doubt.end_scan();
@@ -52,10 +54,9 @@ impl HeldCalls {
     /// can serve the client. But a peer that refuses connections shows that the network works, and
     /// in that case only tails are ended early.
     fn is_overdue(&self, pending: &RelayedCall, now: Instant) -> bool {
-        let is_tail = matches!(pending.call.kind, CallKind::Subscribe(_));
         now >= pending.deadline
             || self.isolation.is_isolated()
-                && (is_tail || self.calls.pool.table.refused().is_empty())
+                && (pending.is_tail() || self.calls.pool.table.refused().is_empty())
     }
 
     fn scan_queue(&mut self, queue: &mut CallQueue, now: Instant) -> HoldReason {
@@ -65,8 +66,11 @@ impl HeldCalls {
             let mut pending = queue.calls.pop_front().expect("each is put back at most once");
             let is_ordered = pending.is_ordered();
             let overdue = self.is_overdue(&pending, now).then(|| match &pending.deferral {
-                Some(deferral) => Err(Refusal::Overloaded(deferral.shortage)),
-                None => Err(Refusal::Unavailable),
+                // An overload tells the client to wait here, and an isolated node's should go elsewhere.
+                Some(deferral) if !self.isolation.is_isolated() => {
+                    Err(Refusal::Overloaded(deferral.shortage))
+                }
+                _ => Err(Refusal::Unavailable),
             });
             let outcome = self.recover_from_lost_link(&mut pending, &route).or(overdue);
             if outcome.is_some() || pending.sent.is_none() {
@@ -76,6 +80,9 @@ impl HeldCalls {
             if let Some(outcome) = outcome {
                 pending.complete(host, outcome);
                 continue;
+            }
+            if matches!(route, CallRoute::TailsOnly(..)) && pending.is_stranded_tail() {
+                pending.sent = None;
             }
             match &route {
                 _ if pending.sent.is_some() || pending.deferral.is_some() => {}
@@ -90,11 +97,14 @@ impl HeldCalls {
                 {
                     pending.send(link, *epoch);
                 }
-                CallRoute::Open(..) | CallRoute::Blocked => {}
+                CallRoute::TailsOnly(link, epoch) if pending.is_tail() => {
+                    pending.send(link, *epoch)
+                }
+                CallRoute::Open(..) | CallRoute::TailsOnly(..) | CallRoute::Blocked => {}
             }
             let is_in_flight = match &route {
                 CallRoute::Open(link, epoch) => pending.is_in_flight_on(link, *epoch),
-                CallRoute::Blocked | CallRoute::Stopped(_) => false,
+                CallRoute::TailsOnly(..) | CallRoute::Blocked | CallRoute::Stopped(_) => false,
             };
             is_behind_waiting_call |= is_ordered && !is_in_flight;
             queue.calls.push_back(pending);

@@ -8,7 +8,7 @@ use freshet_core::{LogicalTime, StreamEpoch};
 use freshet_host::{Event, Host, Instant};
 use tokio::sync::oneshot;
 
-use crate::peer::wire::Call;
+use crate::peer::wire::{Call, CallKind};
 use crate::relay::peers::PeerLink;
 
 pub(crate) struct RelayedCall {
@@ -84,6 +84,15 @@ impl RelayedCall {
     /// if it has an [`OrderGroup`].
     pub(super) fn is_ordered(&self) -> bool {
         self.is_change() || self.group.is_some()
+    }
+
+    pub(super) fn is_tail(&self) -> bool {
+        matches!(self.call.kind, CallKind::Subscribe(_))
+    }
+
+    /// Whether the call is a tail's, and is in flight on a link that has fallen silent.
+    pub(super) fn is_stranded_tail(&self) -> bool {
+        self.is_tail() && self.sent.as_ref().is_some_and(|(link, _)| link.is_silent())
     }
 
     /// Whether the client has stopped waiting for the outcome.

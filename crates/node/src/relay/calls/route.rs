@@ -12,6 +12,8 @@ use crate::relay::peers::{PeerLink, PeerPool};
 pub(super) enum CallRoute {
     /// The link to the owner, and the epoch in which it owns the stream's shard.
     Open(Arc<PeerLink>, StreamEpoch),
+    /// The same for a link that takes only tails' reads, while the owner's own is silent. Other calls wait.
+    TailsOnly(Arc<PeerLink>, StreamEpoch),
     /// The shard has no live owner, or the link to it is not ready. Calls wait.
     Blocked,
     /// The shard has been stopped, for the given reason. Calls fail.
@@ -28,15 +30,23 @@ impl CallRoute {
             (serving.ok_or_else(|| map.outage(shard)), shard.epoch)
         });
         match owner {
-            Ok(owner) => {
-                pool.ready_link(owner).map_or(Self::Blocked, |link| Self::Open(link, epoch))
-            }
+            Ok(owner) => match pool.ready_link(owner) {
+                Some(link) => Self::Open(link, epoch),
+                None => pool
+                    .table
+                    .tail_link(owner)
+                    .map_or(Self::Blocked, |it| Self::TailsOnly(it, epoch)),
+            },
             Err(outage) => outage.map_or(Self::Blocked, Self::Stopped),
         }
     }
 
     /// Why a call with this route is held, if it is.
     pub fn hold_reason(&self) -> HoldReason {
-        if matches!(self, Self::Blocked) { HoldReason::NoRoute } else { HoldReason::Other }
+        if matches!(self, Self::Blocked | Self::TailsOnly(..)) {
+            HoldReason::NoRoute
+        } else {
+            HoldReason::Other
+        }
     }
 }

@@ -129,6 +129,11 @@ impl CallTable {
                 queue.calls[index].send(link, *epoch);
             }
         }
+        if let CallRoute::TailsOnly(link, epoch) = route
+            && queue.calls[index].is_tail()
+        {
+            queue.calls[index].send(link, *epoch);
+        }
         queue.calls[index].deferral = None;
         if queue.calls[index].sent.is_none() {
             self.context.host.note(Event::CallHeld);

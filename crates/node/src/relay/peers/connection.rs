@@ -2,7 +2,12 @@
 //! again when the link is lost.
 //!
 //! A link that falls silent accuses nobody by itself. It only starts a [probe](super::prober).
+//!
+//! If the probe is answered, the connection may have died silently. Closing the link puts its changes in
+//! doubt, so that waits until a retransmission can be ruled out. Tails cannot wait so long, and can be
+//! repeated freely, so they move to a *tail link* meanwhile.
 
+use std::convert::Infallible;
 use std::future::{pending, ready};
 use std::io;
 use std::sync::Arc;
@@ -22,8 +27,8 @@ use crate::peer::packets::read_packets;
 use crate::peer::wire::PeerResponse;
 use crate::timing::relay::{
     FAST_REDIAL_INTERVAL, LINK_BROKEN_AFTER_TICKS, LINK_UNUSED_AFTER_TICKS,
-    MAX_PING_INTERVAL_TICKS, PEER_TICK, PONG_OVERDUE_TICKS, PROBE_AFTER_TICKS, SLOW_REDIAL_PAUSE,
-    UNREACHABLE_AFTER_TICKS,
+    MAX_PING_INTERVAL_TICKS, MAX_TAILED_PING_INTERVAL_TICKS, MOVE_TAILS_AFTER_TICKS, PEER_TICK,
+    PONG_OVERDUE_TICKS, PROBE_AFTER_TICKS, SLOW_REDIAL_PAUSE, UNREACHABLE_AFTER_TICKS,
 };
 
 /// How many failed attempts to connect are repeated quickly.
@@ -72,6 +77,7 @@ impl PeerConnection {
                 Err(error) => error.kind() == io::ErrorKind::ConnectionRefused,
             };
             self.table.update(node, None, refused);
+            self.table.set_tail_link(node, None);
             redial_interval.await;
             if refused {
                 // A probe would only be refused too.
@@ -96,8 +102,53 @@ impl PeerConnection {
 
     /// Runs one link over `connection`. Fails if the link breaks.
     async fn run_link_until_unused(&self, connection: Connection) -> io::Result<()> {
-        let host = &self.context.host;
         let remote = Arc::<RemoteLink>::default();
+        let on_up = |link| self.table.update(self.node, Some(link), false);
+        tokio::select! {
+            biased;
+            error = self.carry_messages(connection, &remote, on_up) => Err(error),
+            pinged = self.ping_until_unused(&remote) => pinged,
+            never = self.stand_in_forever(&remote) => match never {},
+        }
+    }
+
+    /// Keeps a tail link up whenever `main` seems to be dead.
+    async fn stand_in_forever(&self, main: &RemoteLink) -> Infallible {
+        let host = &self.context.host;
+        loop {
+            main.seems_dead.notified().await;
+            let recovery = async {
+                while main.is_silent() {
+                    host.sleep(PEER_TICK).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = recovery => {}
+                () = self.run_tail_link(main) => {}
+            }
+            self.table.set_tail_link(self.node, None);
+        }
+    }
+
+    async fn run_tail_link(&self, main: &RemoteLink) {
+        let connected = self.table.dialer.connect(self.node, Purpose::TailLink).await;
+        let Ok(Some(connection)) = connected else { return };
+        let remote = Arc::<RemoteLink>::default();
+        remote.ping();
+        // A peer that had only paused answers on both links, and then no tail has to move.
+        let on_up = |link| self.table.set_tail_link(self.node, main.is_silent().then_some(link));
+        self.carry_messages(connection, &remote, on_up).await;
+    }
+
+    /// Sends and receives a link's messages until that fails. `on_up` gets the link once it can be used.
+    async fn carry_messages(
+        &self,
+        connection: Connection,
+        remote: &Arc<RemoteLink>,
+        on_up: impl Fn(Arc<PeerLink>),
+    ) -> io::Error {
+        let host = &self.context.host;
         let link = PeerLink::remote(self.node, remote.clone());
         let (reader, writer) = tokio::io::split(connection);
         let is_cross_zone = self.is_in_another_zone();
@@ -148,7 +199,7 @@ impl PeerConnection {
             // The link is used only after its first packet, which shows that the peer has stopped
             // taking calls from any earlier link.
             if !std::mem::replace(&mut is_in_table, true) {
-                self.table.update(self.node, Some(link.clone()), false);
+                on_up(link.clone());
             }
         };
         let gather = |last_packet| {
@@ -159,13 +210,12 @@ impl PeerConnection {
                 }
             }
         };
-        tokio::select! {
+        let ended = tokio::select! {
             biased;
-            read = read_packets(reader, on_bytes, on_packet, || ready(())) => read?,
-            written = remote.send_buffer.drain(host, writer, gather, |_| {}, pending) => written?,
-            pinged = self.ping_until_unused(&remote) => return pinged,
-        }
-        Err(io::ErrorKind::UnexpectedEof.into())
+            read = read_packets(reader, on_bytes, on_packet, || ready(())) => read,
+            written = remote.send_buffer.drain(host, writer, gather, |_| {}, pending) => written,
+        };
+        ended.err().unwrap_or_else(|| io::ErrorKind::UnexpectedEof.into())
     }
 
     /// Pings the peer and counts its silence. Fails if the silence lasts too long.
@@ -174,16 +224,20 @@ impl PeerConnection {
         let mut unused_ticks = 0;
         loop {
             let mut pause = PEER_TICK;
-            let is_ping_due = unused_ticks % self.idle_ping_interval_ticks() == 0;
+            let is_ping_due = unused_ticks % self.idle_ping_interval_ticks(remote) == 0;
             if is_ping_due || remote.unanswered_ticks.load(Relaxed) > 0 {
                 let probe = self.count_silent_tick();
                 remote.ticks_since_pong.fetch_add(1, Relaxed);
                 // Closing a link repeats its calls and its readers' reads, which would only add to
                 // the load on a peer that is alive but slow.
-                let is_flowing =
-                    remote.ticks_since_bytes.fetch_add(1, Relaxed) < LINK_BROKEN_AFTER_TICKS;
+                let quiet_ticks = remote.ticks_since_bytes.fetch_add(1, Relaxed);
+                let is_flowing = quiet_ticks < LINK_BROKEN_AFTER_TICKS;
                 let is_only_slow =
                     probe.silent_ticks < UNREACHABLE_AFTER_TICKS && (probe.is_busy || is_flowing);
+                let is_peer_well = probe.silent_ticks == 0 && !probe.is_busy;
+                if is_peer_well && quiet_ticks >= MOVE_TAILS_AFTER_TICKS {
+                    remote.seems_dead.notify_one();
+                }
                 match remote.unanswered_ticks.fetch_add(1, Relaxed) {
                     0 => remote.gathering.lock().note_ping(remote.ping(), host.now()),
                     LINK_BROKEN_AFTER_TICKS.. if !is_only_slow => {
@@ -204,12 +258,17 @@ impl PeerConnection {
         }
     }
 
-    fn idle_ping_interval_ticks(&self) -> u32 {
+    fn idle_ping_interval_ticks(&self, remote: &RemoteLink) -> u32 {
+        let longest = if remote.carries_tails.load(Relaxed) {
+            MAX_TAILED_PING_INTERVAL_TICKS
+        } else {
+            MAX_PING_INTERVAL_TICKS
+        };
         if self.table.count() > MANY_LINKS {
-            return MAX_PING_INTERVAL_TICKS;
+            return longest;
         }
         let nodes = self.context.map_watcher.peek(|map| map.members.len());
-        ((nodes / NODES_PER_PING_TICK) as u32).clamp(1, MAX_PING_INTERVAL_TICKS)
+        ((nodes / NODES_PER_PING_TICK) as u32).clamp(1, longest)
     }
 
     fn is_in_another_zone(&self) -> bool {

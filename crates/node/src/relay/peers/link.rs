@@ -6,13 +6,14 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use freshet_core::{BatchNo, LogPosition, NodeEpoch};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::gathering::GatheringTimer;
 use crate::owner::Owner;
 use crate::peer::Caller;
 use crate::peer::send_buffer::SendBuffer;
-use crate::peer::wire::{Call, FeedPoll, ListRequest, PeerRequest, PeerResponse};
+use crate::peer::wire::{Call, CallKind, FeedPoll, ListRequest, PeerRequest, PeerResponse};
 use crate::timing::relay::HOLD_CALLS_AFTER_TICKS;
 
 /// The number of unanswered pings at which a link is backlogged. A busy link gets a ping in each
@@ -24,7 +25,8 @@ const BACKLOGGED_PINGS: u64 = 4;
 /// parts that are built on them.
 pub(crate) trait LinkObserver: Send + Sync {
     fn on_response(&self, link: &Arc<PeerLink>, response: PeerResponse);
-    /// The link to `peer` has closed. Its calls will get no answer, and its subscriptions are over.
+    /// A link to `peer` has closed or been given up. Its calls may get no answer, and its subscriptions
+    /// are over.
     fn on_link_lost(&self, peer: NodeEpoch);
     /// A link has come up, or an attempt to connect has ended.
     fn on_peer_changed(&self);
@@ -59,6 +61,10 @@ pub(super) struct RemoteLink {
     pub pongs: AtomicU64,
     /// Whether a call or a list request has been sent, or an update received, since the last tick.
     pub was_used: AtomicBool,
+    /// Whether any subscription has been made over the link.
+    pub carries_tails: AtomicBool,
+    /// Notified in each tick in which the link is silent although its peer is well.
+    pub seems_dead: Notify,
 }
 
 impl RemoteLink {
@@ -69,8 +75,16 @@ impl RemoteLink {
         number
     }
 
+    /// Whether a ping has gone unanswered for so long that calls should be held.
+    pub fn is_silent(&self) -> bool {
+        self.unanswered_ticks.load(Relaxed) >= HOLD_CALLS_AFTER_TICKS
+    }
+
     fn send_request(&self, request: &PeerRequest<&Call>) {
         self.was_used.store(true, Relaxed);
+        if matches!(request, PeerRequest::Call(Call { kind: CallKind::Subscribe(_), .. })) {
+            self.carries_tails.store(true, Relaxed);
+        }
         match request {
             PeerRequest::Call(call) if call.kind.can_wait_for_cut() => {
                 self.send_buffer.send_gathered(request)
@@ -132,10 +146,13 @@ impl PeerLink {
     /// Whether calls should be sent now: the link is open, answers its pings and is not congested.
     pub fn is_ready(&self) -> bool {
         !self.is_closed()
-            && self.as_remote().is_none_or(|remote| {
-                remote.unanswered_ticks.load(Relaxed) < HOLD_CALLS_AFTER_TICKS
-                    && !remote.send_buffer.is_congested()
-            })
+            && self
+                .as_remote()
+                .is_none_or(|remote| !remote.is_silent() && !remote.send_buffer.is_congested())
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.as_remote().is_some_and(RemoteLink::is_silent)
     }
 
     /// Whether the owner is answering, but calls queue on their way to it or back.

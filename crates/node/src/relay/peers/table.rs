@@ -37,6 +37,8 @@ pub(crate) struct PeerTable {
 struct PeerEntry {
     /// `None` while the link is down.
     link: Option<Arc<PeerLink>>,
+    /// The link that carries the tails while `link` is silent.
+    tail_link: Option<Arc<PeerLink>>,
     /// Whether the last attempt to connect was refused.
     refused: bool,
     /// Ticks for which the peer has been silent, across connections.
@@ -110,11 +112,32 @@ impl PeerTable {
         self.notify(|observer| observer.on_peer_changed());
     }
 
+    /// The link that stands in for the silent one to `node`, if there is one.
+    pub fn tail_link(&self, node: NodeEpoch) -> Option<Arc<PeerLink>> {
+        self.peers.read().get(&node)?.tail_link.clone()
+    }
+
+    /// Records that a link for the tails has come up, or with `None` that it has ended. Either way the
+    /// tails have to subscribe again.
+    pub(super) fn set_tail_link(&self, node: NodeEpoch, link: Option<Arc<PeerLink>>) {
+        let is_up = link.is_some();
+        let mut peers = self.peers.write();
+        let Some(peer) = peers.get_mut(&node) else { return };
+        let replaced = std::mem::replace(&mut peer.tail_link, link);
+        drop(peers);
+        match replaced {
+            Some(replaced) => self.close(&replaced),
+            None if is_up => self.notify(|observer| observer.on_link_lost(node)),
+            None => {}
+        }
+    }
+
     /// Forgets some peers, and closes their links.
     pub fn remove(&self, is_unwanted: impl Fn(NodeEpoch) -> bool) {
         let removed: Vec<_> =
             self.peers.write().extract_if(.., |&node, _| is_unwanted(node)).collect();
-        removed.into_iter().filter_map(|(_, peer)| peer.link).for_each(|link| self.close(&link));
+        let links = removed.into_iter().flat_map(|(_, peer)| [peer.link, peer.tail_link]);
+        links.flatten().for_each(|link| self.close(&link));
     }
 
     fn close(&self, link: &PeerLink) {

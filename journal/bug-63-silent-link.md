@@ -1,0 +1,14 @@
+# Bug 63: a link that died silently delayed its tails
+
+**How it showed.** The open connections between two healthy nodes fell silent, as when a firewall forgets them. Tails through that link got
+acknowledged records after 3 s. In a large cluster, where an idle link is pinged every 5 s, it could take 8 s.
+
+**The cause.** Tails had no way to their owner but the link, which is kept for 15 ticks.
+
+**The fix.** When a link has brought no byte for 600 ms, and its peer answers the probe and is not busy, the relay dials a *tail link*. Tails subscribe over
+that until the first link answers or is replaced. It carries no changes, so it need not fence the first. A link that has carried a subscription is pinged
+at least every 800 ms. Closing the link sooner would have been simpler, but would answer `unknown` to appends after a few lost packets.
+
+**Its cost.** A node with over 32 links pings the idle ones that have carried tails six times as often. If a link was only slow, its tails read twice more.
+
+**The test** is `tails_get_their_records_in_time_although_their_link_has_died_silently` in `crates/node/tests/cluster/links.rs`.
