@@ -163,6 +163,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 - [Bug 28: a link closed when it was full](bug-28-full-links.md)
 - [Bug 29: listings of forks were charged to no pool](bug-29-listings-of-forks.md)
+- [Bug 34: a compaction could hold gigabytes of one stream](bug-34-compaction-memory.md)
 - [Bug 60: a vanished relay kept a small owner from serving reads](bug-60-vanished-relay.md)
 - [Bug 63: a link that died silently delayed its tails](bug-63-silent-link.md)
 - [Bug 67: a cut-off node blamed overload, and `--peer-ca` was read only once](bug-67-cut-off-refusals-and-peer-ca.md)

@@ -8,14 +8,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_admission::Tenant;
 use freshet_core::cluster::{Ownership, Shard};
-use freshet_core::stream::{Change, Creation, Entry, Settings, Write};
+use freshet_core::stream::{Change, Creation, Entry, Expiry, Settings, Write};
 use freshet_core::{
     BatchNo, Bodies, HashRange, HashSeed, LogicalTime, NodeEpoch, Seq, Span, StreamEpoch, StreamId,
     StreamName, Timestamp,
 };
 use freshet_host::{Host, RealMachine};
 use freshet_storage::lsm::checkpoint::Checkpoint;
-use freshet_storage::lsm::compaction::{Compaction, SpillPolicy};
+use freshet_storage::lsm::compaction::{Compaction, CompactionOutput, DueScan, SpillPolicy};
 use freshet_storage::lsm::{CacheSizes, Manifest, Run, RunReader, Table, TableSizes};
 use freshet_storage::{
     ListedObject, ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, StoreError,
@@ -118,50 +118,67 @@ struct Fixture {
 impl Fixture {
     /// Two checkpoints of a hundred windows each, of which nothing is cached.
     async fn new() -> Self {
+        let mut shard = Self::empty();
+        for record in 0..2 {
+            shard.checkpoint((0..STREAMS).map(|stream| entry(stream, record)).collect()).await;
+        }
+        shard
+    }
+
+    fn empty() -> Self {
         let (cloud, (held_bytes, most_held_bytes, gets, garbles)) =
             (ObjectStoreBackend::in_memory(), Default::default());
         let store = Arc::new(Watched { cloud, held_bytes, most_held_bytes, gets, garbles });
         let bucket =
             RetryingStore::new(store.clone(), Host::new(RealMachine::on_current_runtime()));
-        let (range, object_ids) = (HashRange::ALL, ObjectIdAllocator::new(NodeEpoch(1), 0));
-        let shards = &[Shard::new(range, StreamEpoch(1), Ownership::Free)];
-        let mut runs = Vec::new();
-        for record in 0..2 {
-            let batch: Vec<_> = (0..STREAMS).map(|stream| entry(stream, record)).collect();
-            let checkpoint = Checkpoint {
-                seed: SEED,
-                sizes: SIZES,
-                stream_object_bytes: usize::MAX,
-                shards,
-                end: BatchNo(record),
-            };
-            let written = checkpoint.write(&bucket, &object_ids.lease(), &[batch]).await.unwrap();
-            runs.push(Run::new(written.into_iter().map(|written| written.table).collect()));
-        }
         let [index_bytes, block_bytes, fresh_bytes, reading_bytes] = [64 << 20; 4];
         let window_bytes = WINDOW_BYTES;
         let sizes =
             CacheSizes { index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes };
         let run_reader = Arc::new(RunReader::new(bucket, sizes));
-        Self { store, run_reader, object_ids, manifest: Manifest { range, runs } }
+        let object_ids = ObjectIdAllocator::new(NodeEpoch(1), 0);
+        let manifest = Manifest { range: HashRange::ALL, runs: Vec::new() };
+        Self { store, run_reader, object_ids, manifest }
+    }
+
+    async fn checkpoint(&mut self, batch: Vec<Entry>) {
+        let checkpoint = Checkpoint {
+            seed: SEED,
+            sizes: SIZES,
+            stream_object_bytes: usize::MAX,
+            shards: &[Shard::new(HashRange::ALL, StreamEpoch(1), Ownership::Free)],
+            end: BatchNo(self.manifest.runs.len() as u64),
+        };
+        let lease = self.object_ids.lease();
+        let written = checkpoint.write(self.run_reader.bucket(), &lease, &[batch]).await.unwrap();
+        self.manifest.runs.push(Run::new(written.into_iter().map(|it| it.table).collect()));
     }
 
     async fn compact_all(&mut self) {
+        self.compact_all_with(SIZES, SpillPolicy::by_size(usize::MAX)).await;
+    }
+
+    async fn compact_all_with(
+        &mut self,
+        sizes: TableSizes,
+        spill: SpillPolicy,
+    ) -> CompactionOutput {
         let inputs = self.manifest.runs.clone();
         let compaction = Compaction {
             run_reader: self.run_reader.clone(),
             lease: self.object_ids.lease(),
             seed: SEED,
-            sizes: SIZES,
-            spill: SpillPolicy::by_size(usize::MAX),
+            sizes,
+            spill,
             range: HashRange::ALL,
             inputs: inputs.clone(),
             tombstone_retention: None,
             from_oldest: true,
         };
-        self.manifest =
-            self.manifest.with(&inputs, Run::new(compaction.run().await.unwrap().tables));
+        let output = compaction.run().await.unwrap();
+        self.manifest = self.manifest.with(&inputs, Run::new(output.tables.clone()));
         self.run_reader.forget(inputs.iter().flat_map(Run::tables), |_| false);
+        output
     }
 
     async fn assert_whole(&self) {
@@ -236,4 +253,49 @@ async fn a_block_is_fetched_once_for_all_who_wait_even_if_the_cache_has_no_room_
     try_join_all(heads).await.unwrap();
     // An index and a directory block from each of the two runs.
     assert_eq!(shard.store.gets.load(Relaxed), 4);
+}
+
+#[tokio::test]
+async fn a_compaction_lists_no_more_retired_objects_than_a_table_would_hold() {
+    let mut shard = Fixture::new().await;
+    shard.compact_all_with(SIZES, SpillPolicy::by_size(0)).await;
+    let change = Change::Delete { cleared: LogicalTime::default(), at: Timestamp(0) };
+    let delete = |stream| Entry { change: change.clone(), ..entry(stream, 0) };
+    shard.checkpoint((0..STREAMS).map(delete).collect()).await;
+
+    let sizes = TableSizes { object_bytes: 10_000, ..SIZES };
+    let output = shard.compact_all_with(sizes, SpillPolicy::by_size(0)).await;
+    assert!(output.retired.concat().len() <= sizes.object_bytes && output.needs_sweep);
+}
+
+#[tokio::test]
+async fn expired_streams_are_found_a_page_at_a_time() {
+    let mut shard = Fixture::empty();
+    let expired = |stream| {
+        let mut entry = entry(stream, 0);
+        let Change::Write(write) = &mut entry.change else { unreachable!() };
+        write.creation.as_mut().unwrap().settings.expiry = Expiry::At(Timestamp(1));
+        entry
+    };
+    shard.checkpoint((0..3000).map(expired).chain([entry(3000, 0)]).collect()).await;
+    assert!(shard.compact_all_with(SIZES, SpillPolicy::by_size(usize::MAX)).await.has_due);
+
+    let run = &shard.manifest.runs[0];
+    let mut scan = DueScan::open(&shard.run_reader, SEED, HashRange::ALL, run).await.unwrap();
+    let mut pages = Vec::new();
+    while let Some(page) = scan.next_page().await.unwrap() {
+        pages.push(page.expired.len());
+    }
+    assert_eq!(pages, [1024, 1024, 952]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 34")]
+async fn a_compactions_table_keeps_its_size_however_many_extents_one_stream_has() {
+    let mut shard = Fixture::empty();
+    shard.checkpoint((0..8000).map(|record| entry(0, record)).collect()).await;
+    let sizes = TableSizes { object_bytes: 8 << 10, ..SIZES };
+    let output = shard.compact_all_with(sizes, SpillPolicy::by_size(0)).await;
+    let largest = output.tables.iter().map(Table::bytes).max().unwrap();
+    assert!(largest <= 2 * sizes.object_bytes as u64, "bug 34: a table has {largest} bytes");
 }

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use freshet_core::Seq;
+use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Create, Op, Retention, Settings};
+use freshet_core::{Seq, StreamName};
+use freshet_host::Event;
 use freshet_node::Node;
+use futures::future::join_all;
 
 use crate::rig::{Rig, append, create, name, read_all};
 
@@ -86,4 +89,42 @@ async fn a_trim_rewrites_only_the_object_that_it_cuts_and_moves_no_new_record() 
     let after = rig.keys("streams/").await;
     assert!(after.len() == 1 && after.iter().all(|key| before.contains(key)), "{after:?}");
     assert_eq!(read_all(node, &name(0)).await.unwrap(), [&record(2), &record(3), "new"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_that_only_forks_keep_leave_the_runs_although_their_stream_has_a_retention() {
+    let mut rig = rig_with_objects_of(10_000);
+    // Each round is in one checkpoint.
+    rig.config.checkpoint_every = Duration::from_secs(2);
+    let node = &rig.start(1).await[0];
+    let settings = Settings { retention: Retention::from_secs(3600).ok(), ..Settings::default() };
+    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    let record = "x".repeat(100_000);
+    let fork = |round| StreamName::new(&format!("forks/{round}")).unwrap();
+    for round in 0..4 {
+        append(node, &name(0), 2 * round, &record).await;
+        node.fork(fork(round), Fork::of(name(0))).await.unwrap();
+        node.call(name(0), Op::Trim { before: Seq(2 * round + 1) }).await.unwrap();
+        append(node, &name(0), 2 * round + 1, "small").await;
+        rig.until_trimmed().await;
+    }
+    delete_a_neighbour(&rig, node).await;
+    assert!(!rig.keys("streams/").await.is_empty());
+    assert_eq!(read_all(node, &fork(3)).await.unwrap(), ["small", &record]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_objects_than_a_compaction_can_list_are_deleted_without_waiting_for_a_sweep() {
+    let mut rig = rig_with_objects_of(0);
+    rig.config.tuning.sizes.object_bytes = 500;
+    let node = &rig.start(1).await[0];
+    let names = Vec::from_iter((0..400).map(name));
+    join_all(names.iter().map(|name| create(node, name))).await;
+    join_all(names.iter().map(|name| append(node, name, 0, "doomed"))).await;
+    rig.until("stream objects", async || rig.keys("streams/").await.len() == names.len()).await;
+
+    join_all(names.iter().map(|name| node.call(name.clone(), Op::Delete))).await;
+    rig.host.sleep(2 * RECLAIM_WITHIN).await;
+    assert_eq!(rig.keys("streams/").await, [""; 0]);
+    assert!(rig.host.count(Event::OrphanCollected) > 0);
 }

@@ -12,7 +12,7 @@ use freshet_core::{LogicalTime, StreamName};
 use freshet_host::{Event, ThreadPool};
 use freshet_meta::{Commit, Wanted};
 use freshet_storage::ReadError;
-use freshet_storage::lsm::compaction::{Compaction, CompactionOutput};
+use freshet_storage::lsm::compaction::{Compaction, CompactionOutput, DuePage, DueScan};
 use freshet_storage::lsm::{Run, Table};
 
 use super::gc::GarbageCollector;
@@ -196,7 +196,7 @@ impl CompactionJob<'_> {
                 }
             }
         });
-        let CompactionOutput { tables, created, retired, expired, ref_checks, damage } =
+        let CompactionOutput { tables, created, retired, needs_sweep, has_due, damage } =
             task.await?;
         let output = Run::new(tables);
         if let Some(current) = self.shards.current().find_same(&self.shard) {
@@ -204,7 +204,7 @@ impl CompactionJob<'_> {
             current.recent_reads.warm(&context.run_reader, &manifest).await;
         }
         context.bucket_check.check().await;
-        if !self.commit(&inputs, output, command).await {
+        if !self.commit(&inputs, output.clone(), command).await {
             context.host.note(Event::CompactionAbandoned);
             self.gc.add_keys(created);
             return Err(ReadError::Unavailable("the shard has split or moved".to_owned()));
@@ -212,9 +212,24 @@ impl CompactionJob<'_> {
         context.host.note(Event::Compacted);
         self.gc.add_keys(retired);
         drop(lease);
-        self.queue_expiry_checks(expired).await;
-        self.queue_fork_ref_checks(ref_checks).await;
+        if needs_sweep {
+            self.gc.sweep(&self.shard).await;
+        }
+        if has_due && let Err(error) = self.queue_due_checks(&output).await {
+            tracing::debug!(%shard, %error, "some checks are left for the next compaction");
+        }
         Ok(damage)
+    }
+
+    /// Has the expired streams and the costly fork references of a new run checked.
+    async fn queue_due_checks(&self, run: &Run) -> Result<(), ReadError> {
+        let NodeContext { run_reader, identity, .. } = &**self.context;
+        let mut scan = DueScan::open(run_reader, identity.seed, self.shard.range(), run).await?;
+        while let Some(DuePage { expired, ref_checks }) = scan.next_page().await? {
+            self.queue_expiry_checks(expired).await;
+            self.queue_fork_ref_checks(ref_checks).await;
+        }
+        Ok(())
     }
 
     /// Replaces `inputs` with `output` in the manifest. Returns false if the shard has split or

@@ -1,6 +1,7 @@
 //! Compaction: several runs of a shard become one, and large streams get objects of their own.
 
 mod damage;
+mod due;
 mod ordinary;
 mod output;
 mod purge;
@@ -12,9 +13,9 @@ mod tiers;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::stream::fork::ForkRefCheck;
-use freshet_core::{HashRange, HashSeed, StreamName};
+use freshet_core::{HashRange, HashSeed};
 
+pub use self::due::{DuePage, DueScan};
 pub use self::purge::{PurgeGoal, costly_fork_refs};
 pub use self::spill_policy::SpillPolicy;
 pub use self::tiers::{DueCompaction, Tiers};
@@ -43,11 +44,10 @@ pub struct CompactionOutput {
     pub created: Vec<String>,
     /// Stream objects that the output no longer refers to: to be deleted once it is committed.
     pub retired: Vec<String>,
-    /// Streams that seem to have expired, or whose oldest records have. Only their owner can tell,
-    /// and it does so in its log.
-    pub expired: Vec<StreamName>,
-    /// The fork references that are the only reason why some records were kept.
-    pub ref_checks: Vec<ForkRefCheck>,
+    /// Whether there were more of those than a table's worth of keys, so that a sweep must find them.
+    pub needs_sweep: bool,
+    /// Whether a [`DueScan`] of the tables would find anything.
+    pub has_due: bool,
     /// Why some stream object that was due to be rewritten was left as it is.
     pub damage: Option<ReadError>,
 }

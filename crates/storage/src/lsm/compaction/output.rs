@@ -9,6 +9,7 @@ use freshet_core::stream::{Origin, ProducerId, ProducerState};
 use freshet_core::{LogicalTime, Seq, Timestamp};
 use freshet_host::{Task, ThreadPool};
 
+use super::due::has_due;
 use super::spill::{self, Spill, Spilled};
 use super::{Compaction, CompactionOutput};
 use crate::lsm::{
@@ -18,8 +19,8 @@ use crate::{ReadError, keys};
 
 /// Together they also move no more than one object's worth.
 const PARALLEL_SPILLS: usize = 64;
-/// The rest are found by the next compaction.
-const MOST_EXPIRED: usize = 1 << 20;
+/// About the memory of one key of a stream object.
+const KEY_BYTES: usize = 96;
 
 pub(super) struct Output<'a> {
     compaction: &'a Compaction,
@@ -87,7 +88,7 @@ impl<'a> Output<'a> {
             self.make_room();
         }
         let plan = self.compaction.spill.plan(&mut stream, self.compaction.from_oldest, self.now);
-        self.output.retired.append(&mut stream.superseded);
+        self.retire(std::mem::take(&mut stream.superseded));
         self.copy(&stream, plan.as_ref().map_or(Seq(0), |plan| plan.until))?;
         let row = self.writer.end_stream(stream.name.as_str(), stream.hash, &stream.head);
         if let Some(plan) = plan {
@@ -114,9 +115,9 @@ impl<'a> Output<'a> {
     }
 
     /// Leaves out a stream that has been deleted.
-    pub fn discard(&mut self, mut stream: ScannedStream) {
-        self.output.retired.extend(stream.object_keys());
-        self.output.retired.append(&mut stream.superseded);
+    pub fn discard(&mut self, stream: ScannedStream) {
+        self.retire(stream.object_keys());
+        self.retire(stream.superseded);
     }
 
     /// Notes that a deletion before this moment may have left no tombstone.
@@ -124,14 +125,15 @@ impl<'a> Output<'a> {
         self.forgotten = self.forgotten.max(moment);
     }
 
-    pub fn note_what_is_due(&mut self, ScannedStream { name, head, .. }: &ScannedStream) {
-        let CompactionOutput { expired, ref_checks, .. } = &mut self.output;
-        let has_lapsed = head.next_deadline().is_some_and(|deadline| deadline <= self.now);
-        if has_lapsed && expired.len() < MOST_EXPIRED {
-            expired.push(name.clone());
-        }
-        let fork_refs = head.costly_fork_refs().take(MOST_EXPIRED - ref_checks.len());
-        ref_checks.extend(fork_refs.map(|(id, fork_ref)| fork_ref.ref_check(name, id)));
+    pub fn note_what_is_due(&mut self, stream: &ScannedStream) {
+        self.output.has_due |= has_due(&stream.head, self.now);
+    }
+
+    /// Notes stream objects that the output no longer refers to, as far as there is memory for their keys.
+    fn retire(&mut self, keys: Vec<String>) {
+        let room = self.compaction.sizes.object_bytes / KEY_BYTES - self.output.retired.len();
+        self.output.needs_sweep |= keys.len() > room;
+        self.output.retired.extend(keys.into_iter().take(room));
     }
 
     /// All at once, since growing would copy the table and leave as much again with the allocator.
@@ -182,7 +184,7 @@ impl<'a> Output<'a> {
             self.output.damage = self.output.damage.take().or(damage);
             self.writer.place(row, extents);
             self.output.created.extend(created);
-            self.output.retired.extend(retired);
+            self.retire(retired);
         }
         Ok(())
     }

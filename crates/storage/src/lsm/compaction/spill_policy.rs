@@ -5,6 +5,7 @@
 //! "Competitive Snoopy Caching"): a stream buys an object once its rewrites have cost as much as one.
 
 use std::collections::BTreeSet;
+use std::iter;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -79,19 +80,31 @@ impl SpillPolicy {
         let price = self.stream_object_bytes.max(1) as f64;
         let in_tables = stream.sources.iter().filter(|source| source.extent.object.is_none());
         let end = in_tables.clone().next_back()?.extent.records.end;
-        let mut cohorts = stream.head.cohorts.starts_and_deadlines().rev();
-        let newest_start = cohorts.next().map_or(Seq(0), |(start, _)| start);
-        let cost = |source: &RecordSource| {
-            let age = if from_oldest { mean_age(source, now) } else { Duration::ZERO };
-            bytes_within(&source.extent, newest_start..end) * self.writes_in(age)
+        let cohorts = Vec::from_iter(stream.head.cohorts.starts_and_deadlines());
+        let newest_start = cohorts.last().map_or(Seq(0), |&(start, _)| start);
+        let bytes_of = |records: Range<Seq>| -> f64 {
+            in_tables.clone().map(|it| bytes_within(&it.extent, records.clone())).sum()
         };
-        if in_tables.clone().map(cost).sum::<f64>() >= price {
+        let aged_cost = |source: &RecordSource| {
+            bytes_within(&source.extent, newest_start..end) * self.writes_in(mean_age(source, now))
+        };
+        if bytes_of(newest_start..end) >= price
+            || from_oldest && in_tables.clone().map(aged_cost).sum::<f64>() >= price
+        {
             return Some(end);
         }
         // An earlier cohort will not grow, and it is known how long it will stay.
-        let (start, deadline) = cohorts.next().filter(|_| from_oldest)?;
-        let bytes: f64 = in_tables.map(|it| bytes_within(&it.extent, start..newest_start)).sum();
-        (bytes * self.writes_in(deadline.since(now)) >= price).then_some(newest_start)
+        if from_oldest
+            && let [.., (start, deadline), _] = cohorts[..]
+            && bytes_of(start..newest_start) * self.writes_in(deadline.since(now)) >= price
+        {
+            return Some(newest_start);
+        }
+        // A compaction holds all of a stream's records that are in tables. So those of any cohort leave
+        // once they are worth an object, and so do those before the first, which forks may keep.
+        let ends = cohorts.iter().map(|&(start, _)| start);
+        let earlier = iter::once(Seq(0)).chain(ends.clone()).zip(ends);
+        earlier.filter(|&(start, end)| bytes_of(start..end) >= price).map(|(_, end)| end).last()
     }
 
     /// How often a record is written if it stays in tables for so long.

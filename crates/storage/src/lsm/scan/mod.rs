@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 
 pub(crate) use self::lost_rows::LostRowEffects;
 use self::lost_rows::LostRows;
-use self::source::Block;
+use self::source::{Block, LastOpenedBlock};
 pub(crate) use self::source::{RecordSource, load};
 use self::table_stream::{TableStream, window_bytes};
 use super::{Index, Part, Row, RowKey, Run, RunReader, Table};
@@ -256,6 +256,7 @@ struct OpenTable<'a> {
     directory: TableStream<'a>,
     records: Option<TableStream<'a>>,
     last_block: Option<Arc<Block>>,
+    last_opened: LastOpenedBlock,
 }
 
 impl<'a> Cursor<'a> {
@@ -365,7 +366,15 @@ impl<'a> Cursor<'a> {
                     index => break index?,
                 }
             };
-            Ok(OpenTable { table, index, next_block: 0, directory, records, last_block: None })
+            Ok(OpenTable {
+                table,
+                index,
+                next_block: 0,
+                directory,
+                records,
+                last_block: None,
+                last_opened: LastOpenedBlock::default(),
+            })
         }
     }
 
@@ -394,7 +403,9 @@ impl<'a> Cursor<'a> {
     }
 
     async fn add_blocks(&mut self, sources: &mut [RecordSource]) -> Result<(), ReadError> {
-        let Some(OpenTable { records: Some(records), last_block, .. }) = &mut self.open else {
+        let Some(OpenTable { records: Some(records), last_block, last_opened, .. }) =
+            &mut self.open
+        else {
             return Ok(());
         };
         for source in sources.iter_mut().filter(|source| source.extent.object.is_none()) {
@@ -404,7 +415,7 @@ impl<'a> Cursor<'a> {
                     Err(error) if !error.is_damage() => return Err(error),
                     stored => stored,
                 };
-                *last_block = Some(Block::new(stored, at));
+                *last_block = Some(Block::in_table(stored, at, last_opened.clone()));
             }
             source.block = last_block.clone();
         }

@@ -1,12 +1,13 @@
 //! Getting at the records that a scan has found, past the caches so as not to flush them.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::codec::DecodeError;
 use freshet_core::{NameHash, StreamId};
 use freshet_host::ThreadPool;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 
 use crate::compression::decompress;
 use crate::lsm::{BlockRef, Extent, decode_spans};
@@ -14,6 +15,8 @@ use crate::{ReadError, RetryingStore, keys};
 
 const BLOCKS_PER_READ: usize = 4;
 const PARALLEL_READS: usize = 8;
+/// A larger block is taken to hold the records of only one stream.
+const MAX_SHARED_BLOCK_BYTES: u32 = 256 << 10;
 
 /// An extent, with its block if that is in a table whose records have been read.
 #[derive(Clone)]
@@ -22,24 +25,42 @@ pub(crate) struct RecordSource {
     pub block: Option<Arc<Block>>,
 }
 
-/// A block that is decompressed when first needed, and only once for all the streams in it.
+/// A block that stays compressed, since a stream holds all of its blocks at once.
 pub(crate) struct Block {
     /// It has passed its checksum. Damage fails only those who need the block, so a compaction
     /// gets past it once its streams are deleted.
     stored: Result<Bytes, ReadError>,
     pub(super) at: BlockRef,
-    raw: OnceLock<Option<Bytes>>,
+    last_opened: LastOpenedBlock,
 }
+
+/// The block of one table that was decompressed last, so that the streams in it need that done only once.
+pub(super) type LastOpenedBlock = Arc<Mutex<Option<(BlockRef, Bytes)>>>;
 
 impl Block {
     pub(super) fn new(stored: Result<Bytes, ReadError>, at: BlockRef) -> Arc<Self> {
-        Arc::new(Self { stored, at, raw: OnceLock::new() })
+        Self::in_table(stored, at, LastOpenedBlock::default())
+    }
+
+    pub(super) fn in_table(
+        stored: Result<Bytes, ReadError>,
+        at: BlockRef,
+        last_opened: LastOpenedBlock,
+    ) -> Arc<Self> {
+        Arc::new(Self { stored, at, last_opened })
     }
 
     pub fn raw(&self) -> Result<Bytes, ReadError> {
         let stored = self.stored.as_ref().map_err(Clone::clone)?;
-        let open = || decompress(stored, self.at.raw_bytes as usize).map(Bytes::from);
-        Ok(self.raw.get_or_init(open).clone().ok_or(DecodeError::Malformed)?)
+        if let Some((_, raw)) = self.last_opened.lock().as_ref().filter(|(at, _)| *at == self.at) {
+            return Ok(raw.clone());
+        }
+        let raw = decompress(stored, self.at.raw_bytes as usize).ok_or(DecodeError::Malformed)?;
+        let raw = Bytes::from(raw);
+        if self.at.raw_bytes <= MAX_SHARED_BLOCK_BYTES {
+            *self.last_opened.lock() = Some((self.at, raw.clone()));
+        }
+        Ok(raw)
     }
 }
 
@@ -141,6 +162,19 @@ mod tests {
         async fn delete(&self, _: &[String]) -> Result<(), StoreError> {
             unreachable!()
         }
+    }
+
+    #[test]
+    fn a_table_keeps_only_one_small_block_decompressed() {
+        let last_opened = LastOpenedBlock::default();
+        let mut table = Vec::new();
+        let blocks = [100, 100, 1 << 20].map(|bytes| {
+            let at = BlockRef::write(&vec![0; bytes], &mut table);
+            let stored = Bytes::copy_from_slice(at.stored(&table, 0).unwrap());
+            Block::in_table(Ok(stored), at, last_opened.clone())
+        });
+        let opened = blocks.each_ref().map(|block| block.raw().unwrap());
+        assert_eq!(opened.each_ref().map(Bytes::is_unique), [true, false, true]);
     }
 
     #[tokio::test(start_paused = true)]

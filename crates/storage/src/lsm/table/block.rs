@@ -18,7 +18,7 @@ pub struct BlockRef {
 
 impl BlockRef {
     /// Compresses `raw` onto the end of `object`.
-    pub(super) fn write(raw: &[u8], object: &mut Vec<u8>) -> Self {
+    pub(in crate::lsm) fn write(raw: &[u8], object: &mut Vec<u8>) -> Self {
         let start = object.len();
         compress(raw, object);
         let stored = &object[start..];
