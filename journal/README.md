@@ -168,6 +168,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 63: a link that died silently delayed its tails](bug-63-silent-link.md)
 - [Bug 67: a cut-off node blamed overload, and `--peer-ca` was read only once](bug-67-cut-off-refusals-and-peer-ca.md)
 - [Bug 75: the heads of much-forked streams were charged to no pool](bug-75-much-forked-heads.md)
+- [Bug 79: a message that a link is still receiving is charged to no pool](bug-79-messages-being-received.md)
 
 ### Tokens and subscriptions
 

@@ -17,7 +17,7 @@ listings of forks, and a fork whose first span has 16 MiB. The work was then rep
 | Acknowledgements, refusals, the map | About a kilobyte; the map | Send buffers | The owner stops reading that link's requests |
 
 **What was left.** A fork's first span is not split, so a read can return 16 MiB. The one message that a link is receiving is charged only once it is
-whole, so a node can hold one largest message for each link beyond its pools.
+whole: that is [bug 79](bug-79-messages-being-received.md).
 
 **Its cost.** A tail reads an append that does not fit its link's share, which is 2.5 MB at `--memory 256MiB`. That takes a round trip and an ownership
 check more. A feed over large records may fetch a page and leave it for the next poll.

@@ -37,6 +37,8 @@ struct Wire {
     silent_links: AtomicUsize,
     /// Whether no connection carries anything, old or new.
     is_cut: AtomicBool,
+    /// The bytes that have been carried, both ways.
+    bytes: AtomicUsize,
 }
 
 impl Pair {
@@ -96,6 +98,7 @@ impl Wire {
             if count == 0 || to.write_all(&bytes[..count]).await.is_err() {
                 return;
             }
+            self.bytes.fetch_add(count, Relaxed);
             host.sleep(Duration::from_millis(1)).await;
         }
     }
@@ -281,6 +284,22 @@ async fn a_cut_off_node_does_not_blame_overload_for_the_calls_that_it_had_deferr
     pair.wire.is_cut.store(true, Relaxed);
     let outcome = rig.host.timeout(Duration::from_secs(4), append()).await;
     assert_eq!(outcome, Some(Err(Refusal::Unavailable)));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 79")]
+async fn a_small_owner_receives_only_a_few_large_appends_at_a_time() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 256).await;
+    let relays = rig.start(12).await;
+    join_all(relays.iter().map(|relay| relay.call(name(0), Op::Inspect))).await;
+
+    let op = Op::Append(Append { bodies: largest_record(), ..Append::default() });
+    let _appends = Vec::from_iter(relays.iter().map(|relay| relay.call(name(0), op.clone())));
+    // No append has arrived whole by then, so the owner still holds all that it has received.
+    rig.host.sleep(Duration::from_millis(100)).await;
+    let received = pair.wire.bytes.load(Relaxed);
+    assert!(received <= 4 * LARGEST, "bug 79: the owner holds {received} bytes");
 }
 
 #[tokio::test(start_paused = true)]
