@@ -1,6 +1,7 @@
 //! Backups that are taken in mid-storm, while shards move and nodes fail.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_checker::Reply;
@@ -14,6 +15,7 @@ use freshet_storage::backup::{
 };
 
 use crate::clients::Workload;
+use crate::plan::Plot;
 use crate::tally::{self, Fault};
 use crate::world::executor::{self, sleep};
 use crate::world::{Audit, Machine, dice};
@@ -24,22 +26,25 @@ const BACKUPS_PERCENT: u64 = 25;
 /// The tail of each stream, by its name.
 type Tails = BTreeMap<StreamName, Seq>;
 
-/// Takes backups until the storm is over, and checks that each has all that was acknowledged before it.
-pub async fn take_during_storm(workload: &Workload) -> Result<(), String> {
-    if !dice::percent(BACKUPS_PERCENT) {
+/// Begins backups until the storm is over, and checks that each has all that was acknowledged before it.
+pub async fn take_during_storm(workload: Arc<Workload>) -> Result<(), String> {
+    let keeps_database = matches!(workload.cluster.plan.plot, Plot::Storm | Plot::Handoffs);
+    if !keeps_database || !dice::percent(BACKUPS_PERCENT) {
         return Ok(());
     }
     let machine = Machine::new("backup".into(), 0);
-    let left = workload.cluster.plan.storm.saturating_sub(executor::now());
-    let failure = executor::timeout(left, take_until_one_fails(workload, &machine)).await;
+    let outcome = take_and_check(&workload, &machine).await;
     machine.process.kill();
-    failure.map_or(Ok(()), Err)
+    outcome
 }
 
-async fn take_until_one_fails(workload: &Workload, machine: &Machine) -> String {
+async fn take_and_check(workload: &Workload, machine: &Machine) -> Result<(), String> {
     let cluster = &workload.cluster;
     // Until every shard has been adopted once, the bucket does not describe a cluster.
     while !cluster.servers().iter().any(|server| server.node.is_balanced()) {
+        if executor::now() >= cluster.plan.storm {
+            return Ok(());
+        }
         sleep(Duration::from_millis(100)).await;
     }
     let place = Audit::new(MemoryDatabase::new(executor::now));
@@ -47,7 +52,7 @@ async fn take_until_one_fails(workload: &Workload, machine: &Machine) -> String 
     let index = cluster.spare_machine();
     let Environment { host, store, .. } = cluster.world_with(index, machine, &place, &place);
     let backups = BackupStore::new(store, host);
-    loop {
+    while executor::now() < cluster.plan.storm {
         sleep(dice::millis(1..4000)).await;
         let Environment { host, store, open_log_store, .. } = cluster.world(index, machine);
         let bucket_name = cluster.plan.config.bucket_name.clone();
@@ -55,17 +60,21 @@ async fn take_until_one_fails(workload: &Workload, machine: &Machine) -> String 
             BackupSource { bucket: RetryingStore::new(store, host), bucket_name, open_log_store };
         let acknowledged = acknowledged_tails(workload);
         let saved = machine.process.ask(take_and_read(source, backups.clone())).await;
-        let saved = match saved.expect("only the end of the storm kills it") {
+        let saved = match saved.expect("nothing kills it meanwhile") {
             Ok(saved) => saved,
             Err(BackupError::Unavailable(_)) => continue,
-            Err(error) => return format!("a backup failed: {error}"),
+            Err(error) => return Err(format!("a backup failed: {error}")),
         };
         tally::count(Fault::BackupTaken);
         let is_short = |(name, tail): &(&StreamName, &Seq)| saved.get(*name) < Some(tail);
         if let Some((name, tail)) = acknowledged.iter().find(is_short) {
-            return format!("{name} had reached {tail}, and a backup has {:?}", saved.get(name));
+            return Err(format!(
+                "{name} had reached {tail}, and a backup has {:?}",
+                saved.get(name)
+            ));
         }
     }
+    Ok(())
 }
 
 /// How far appends have been acknowledged, in the streams that are never deleted.

@@ -80,6 +80,7 @@ async fn live(workload: &Arc<Workload>) -> Result<Option<Calm>, String> {
     };
     let feed_readers = join_all((0..plan.feeds).map(|_| follow(workload.draw_feed_readers())));
     let meddler = Process::WORLD.ask(operator::meddle(workload.clone()));
+    let backups = Process::WORLD.ask(backups::take_during_storm(workload.clone()));
 
     cluster.weather.set_mishaps(plan.store, plan.database);
     let suffered = suffer(workload).await;
@@ -97,6 +98,7 @@ async fn live(workload: &Arc<Workload>) -> Result<Option<Calm>, String> {
     }
     workload.over.store(true, Relaxed);
     let _ = clients.await;
+    backups.await.expect("the world outlives its tasks")?;
     let feed_readers = Vec::from_iter(feed_readers.await.into_iter().flatten());
     if let Some(latest) = restored {
         // Nodes that have not stopped with an error must serve.
@@ -140,9 +142,7 @@ async fn suffer(workload: &Arc<Workload>) -> Result<Option<MemoryBackup>, String
         if dice::percent(10) { MemoryBackup::default() } else { cluster.audit.memory.backup() }
     };
     match plan.plot {
-        Plot::Storm => {
-            join(nemesis::storm(cluster), backups::take_during_storm(workload)).await.1?
-        }
+        Plot::Storm => nemesis::storm(cluster).await,
         Plot::Handoffs => handoffs(workload).await?,
         Plot::Peak(trouble) => peak::trouble::suffer(workload, trouble).await?,
         Plot::Mass(failure) => peak::mass::suffer(failure, workload).await?,
