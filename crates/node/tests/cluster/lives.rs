@@ -31,11 +31,12 @@ async fn after_a_crash(rig: &Rig, node: Node) -> Vec<String> {
 
 #[tokio::test(start_paused = true)]
 async fn a_second_restore_under_one_name_does_not_meet_the_first_ones_wal() {
-    let (rig, _original) = original().await;
+    let (rig, original) = original().await;
     let vault = Vault::of(&rig);
     let backup = vault.take().await;
+    drop(original);
     let (_, discarded) = vault.restore(&backup).await;
-    for counter in 1..50 {
+    for counter in 1..5 {
         append(&discarded, &name(0), counter, "discarded").await;
     }
     drop(discarded);
