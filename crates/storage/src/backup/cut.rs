@@ -77,7 +77,7 @@ impl ShardCutter {
     }
 
     /// Cuts the shards that cover `ranges`. Each has every change that was acknowledged before this call.
-    /// The keys of the [cut notes](super::prune) that it leaves are added to `notes`.
+    /// The keys of the [cut notes](mod@super::prune) that it leaves are added to `notes`.
     pub async fn cut(
         self: &Arc<Self>,
         mut ranges: Vec<HashRange>,

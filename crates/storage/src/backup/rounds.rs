@@ -42,7 +42,7 @@ struct CopyRound {
     window: Duration,
     shards: Vec<MarkedShard>,
     contents: ShardContents,
-    /// The keys of its own [cut notes](super::prune), and of those that were there before it.
+    /// The keys of its own [cut notes](mod@super::prune), and of those that were there before it.
     cut_notes: Vec<String>,
 }
 

@@ -117,7 +117,7 @@ impl BackupStore {
         Ok(())
     }
 
-    /// Leaves a [note](super::prune) that objects of roots which have just been read are about to be
+    /// Leaves a [note](mod@super::prune) that objects of roots which have just been read are about to be
     /// copied. Returns its key.
     pub(super) async fn note_cut(&self) -> String {
         let key = format!("{}{:016x}", keys::BACKUP_CUTS, self.bucket.host().random());
