@@ -17,4 +17,5 @@ Waiting for two equal listings was not built: with many writers and a slow store
 
 **What is left.** A marker that is lost while its predecessor still names the shard is noticed only by `verify`, which has the database. That is about a
 second after a move, and until the next sweep after a failover. If all nodes die in that time, it lasts. Nothing else in the bucket shows that
-the shard had been adopted.
+the shard had been adopted, since a swept node also leaves objects and no marker. The test
+`the_loss_of_a_marker_is_noticed_before_a_dead_predecessors_is_swept` shows it, and is expected to fail.

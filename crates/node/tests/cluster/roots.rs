@@ -67,3 +67,20 @@ async fn the_loss_of_a_new_owners_marker_is_noticed_although_the_old_owner_is_id
     assert!(!rig.verify().await.clean);
     assert!(matches!(try_rebuild(&rig, REPLACE).await, Err(RebuildError::NoRoot(_))));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 5")]
+async fn the_loss_of_a_marker_is_noticed_before_a_dead_predecessors_is_swept() {
+    let rig = Rig::new();
+    drop(rig.start(1).await);
+    let new_owner = rig.start(1).await.remove(0);
+    create(&new_owner, &name(0)).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let marker = marker_of(&rig, &new_owner).await;
+    drop(new_owner);
+    rig.store.delete(&[marker]).await.unwrap();
+
+    assert!(!rig.verify().await.clean);
+    let backup = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
+    assert!(backup.is_err(), "bug 5: a backup has the shards as their dead owner had them");
+}
