@@ -20,6 +20,14 @@ pub struct ClusterHandle {
     patience: Duration,
 }
 
+/// When a call may be sent again after a transient failure.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Resend {
+    Always,
+    /// Only while no attempt can have had an effect.
+    UnlessInDoubt,
+}
+
 impl ClusterHandle {
     pub async fn connect(urls: Vec<String>, config: &Config) -> Result<Self, Error> {
         let router = Arc::new(OwnerRouter::connect(urls, config).await?);
@@ -31,10 +39,11 @@ impl ClusterHandle {
         CallBackoff::new(self.retry_budget.clone(), self.patience)
     }
 
-    /// Makes a call whose answer is JSON through any node, and repeats it after transient failures.
-    /// A failure is in doubt if any attempt's was.
+    /// Makes a call whose answer is JSON through any node, and repeats it after transient failures,
+    /// as far as `resend` allows. A failure is in doubt if any attempt's was.
     pub async fn call_any<T: DeserializeOwned>(
         &self,
+        resend: Resend,
         method: Method,
         path: &str,
         body: Bytes,
@@ -48,7 +57,8 @@ impl ClusterHandle {
             });
             let Err(failure) = answer else { return answer.inspect(|_| backoff.succeed()) };
             in_doubt |= failure.in_doubt;
-            if !(failure.error.is_transient() && backoff.pause(&failure.error).await) {
+            let is_safe = !in_doubt || resend == Resend::Always;
+            if !(is_safe && failure.error.is_transient() && backoff.pause(&failure.error).await) {
                 return Err(RequestFailure { in_doubt, ..failure });
             }
         }

@@ -3,19 +3,21 @@
 use bytes::Bytes;
 use freshet_core::StreamName;
 use freshet_core::erasure::{ErasedPage, ForksPage};
+use freshet_core::stream::Refusal;
 use http::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 
 use crate::Error;
-use crate::cluster::ClusterHandle;
+use crate::cluster::{ClusterHandle, Resend};
 
 /// Fetches every page, and returns them as one.
 pub async fn forks(cluster: &ClusterHandle, name: &StreamName) -> Result<ForksPage, Error> {
     let mut all = ForksPage::default();
     loop {
         let query = [("stream", name.as_str()), ("after", all.next_after.as_deref().unwrap_or(""))];
-        let mut page: ForksPage = call(cluster, Method::GET, "/v1/forks", &query).await?;
+        let mut page: ForksPage =
+            call(cluster, Resend::Always, Method::GET, "/v1/forks", &query).await?;
         page.forks.splice(..0, all.forks);
         all = page;
         if all.next_after.is_none() {
@@ -24,21 +26,36 @@ pub async fn forks(cluster: &ClusterHandle, name: &StreamName) -> Result<ForksPa
     }
 }
 
+/// An erasure that may have been done is looked up instead of being sent again, since the name may
+/// belong to a later stream by then. It is complete if nothing is stored under the name.
 pub async fn erase_stream(cluster: &ClusterHandle, name: &StreamName) -> Result<ErasedPage, Error> {
-    call(cluster, Method::POST, "/v1/erase", &[("stream", name.as_str())]).await
+    let query = [("stream", name.as_str())];
+    match call(cluster, Resend::UnlessInDoubt, Method::POST, "/v1/erase", &query).await {
+        Err(Error::UNKNOWN) if forks(cluster, name).await.is_err_and(is_absent) => {
+            Ok(ErasedPage::default())
+        }
+        erased => erased,
+    }
 }
 
+fn is_absent(error: Error) -> bool {
+    error == Refusal::NotFound.into()
+}
+
+/// A page is sent again until it is done. The erasure of a prefix happens at no one moment, so any
+/// stream that is created under it meanwhile may be erased, with or without a retry.
 pub async fn erase_page(
     cluster: &ClusterHandle,
     prefix: &str,
     after: Option<StreamName>,
 ) -> Result<ErasedPage, Error> {
     let query = [("prefix", prefix), ("after", after.as_ref().map_or("", StreamName::as_str))];
-    call(cluster, Method::POST, "/v1/erase", &query).await
+    call(cluster, Resend::Always, Method::POST, "/v1/erase", &query).await
 }
 
 async fn call<T: DeserializeOwned>(
     cluster: &ClusterHandle,
+    resend: Resend,
     method: Method,
     path: &str,
     query: &[(&str, &str)],
@@ -48,7 +65,7 @@ async fn call<T: DeserializeOwned>(
     };
     let query = Vec::from_iter(query.iter().map(encode)).join("&");
     let is_change = !method.is_safe();
-    let answer = cluster.call_any(method, &format!("{path}?{query}"), Bytes::new()).await;
+    let answer = cluster.call_any(resend, method, &format!("{path}?{query}"), Bytes::new()).await;
     answer.map_err(
         |failure| if is_change && failure.in_doubt { Error::UNKNOWN } else { failure.error },
     )

@@ -9,7 +9,7 @@ use http::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::Error;
-use crate::cluster::ClusterHandle;
+use crate::cluster::{ClusterHandle, Resend};
 
 /// Fetches one page from any node, retrying after transient failures.
 pub async fn page(
@@ -22,7 +22,8 @@ pub async fn page(
     let [prefix, after] = [prefix, after].map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC));
     let limit = limit.min(MAX_LIMIT);
     let path = format!("/v1/streams?prefix={prefix}&after={after}&limit={limit}");
-    cluster.call_any(Method::GET, &path, Bytes::new()).await.map_err(|failure| failure.error)
+    let page = cluster.call_any(Resend::Always, Method::GET, &path, Bytes::new()).await;
+    page.map_err(|failure| failure.error)
 }
 
 /// Fetches page after page, each when the one before it has been consumed.

@@ -89,7 +89,8 @@ impl Stream {
     }
 
     /// Deletes the stream together with its forks and theirs, so that its records can be read no
-    /// more. It is no error if there is none. After any error, it is safe to call this again.
+    /// more. It is no error if there is none. After [`Error::UNKNOWN`] it may be unfinished. Calling
+    /// this again finishes it, but would also erase a later stream of the name.
     pub async fn erase(&self) -> Result<ErasedPage, Error> {
         erasure::erase_stream(&self.cluster, &self.name).await
     }

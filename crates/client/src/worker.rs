@@ -10,7 +10,7 @@ use http::Method;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use crate::cluster::ClusterHandle;
+use crate::cluster::{ClusterHandle, Resend};
 use crate::timing::WORKER_COMMIT_INTERVAL;
 use crate::{Error, feed};
 
@@ -139,6 +139,7 @@ impl FeedWorker {
 async fn send_commit(cluster: ClusterHandle, commit: CommitRequest) -> Result<Assignment, Error> {
     let mut body = Vec::new();
     batch::encode(&commit, &mut body);
-    let answer = cluster.call_any(Method::POST, "/v1/feed/commit", body.into()).await;
+    let answer =
+        cluster.call_any(Resend::Always, Method::POST, "/v1/feed/commit", body.into()).await;
     answer.map_err(|failure| failure.error)
 }

@@ -40,6 +40,7 @@ pub struct Node {
 }
 
 pub struct Call {
+    pub path: String,
     pub headers: HeaderMap,
     pub items: Vec<Item>,
     reply: oneshot::Sender<Response<Vec<u8>>>,
@@ -122,7 +123,8 @@ impl Handler {
                 let (reply, response) = oneshot::channel();
                 let items =
                     if body.is_empty() { Vec::new() } else { batch::decode(&body).unwrap() };
-                _ = self.calls.send(Call { headers: head.headers, items, reply });
+                let path = head.uri.path().to_owned();
+                _ = self.calls.send(Call { path, headers: head.headers, items, reply });
                 response.await?
             }
         };
@@ -162,6 +164,12 @@ impl Call {
 
     pub fn refuse(self) {
         self.answer_as_proxy(StatusCode::TOO_MANY_REQUESTS);
+    }
+
+    /// Answers that the stream does not exist, as a node does outside of a batch.
+    pub fn answer_not_found(self) {
+        let response = Response::builder().status(404).header("freshet-outcome", "refused");
+        _ = self.reply.send(response.body(Vec::new()).unwrap());
     }
 
     /// Answers with a status, and none of a node's headers.

@@ -75,6 +75,25 @@ async fn a_proxys_answer_to_a_fork_is_not_taken_for_the_streams() {
 }
 
 #[tokio::test]
+async fn the_erasure_of_a_name_is_looked_up_and_not_sent_again_after_a_lost_answer() {
+    let mut node = Node::start().await;
+    let stream = node.client(Config::default()).await.stream("a").unwrap();
+    for (is_gone, result) in [(true, Ok(0)), (false, Err(Error::UNKNOWN))] {
+        let answering = async {
+            node.next_call().await.refuse();
+            node.next_call().await.answer_as_proxy(StatusCode::BAD_GATEWAY);
+            let next = node.next_call().await;
+            assert_eq!(next.path, "/v1/forks");
+            match is_gone {
+                true => next.answer_not_found(),
+                false => next.answer_as_proxy(StatusCode::FORBIDDEN),
+            }
+        };
+        assert_eq!(tokio::join!(stream.erase(), answering).0.map(|page| page.deleted), result);
+    }
+}
+
+#[tokio::test]
 async fn a_tail_that_only_repeats_itself_ends_within_its_patience() {
     let node = Node::start().await;
     let info = Info {

@@ -1,7 +1,7 @@
 //! `freshet forks` and `freshet erase`.
 
 use clap::Args;
-use freshet_client::{ErasedPage, ForksPage, Relative, StreamName};
+use freshet_client::{ErasedPage, Error, ForksPage, Relative, StreamName};
 use serde_json::json;
 
 use super::connection::ConnectionFlags;
@@ -55,7 +55,15 @@ pub async fn erase(EraseFlags { selection, format, connection }: EraseFlags) -> 
     let client = connection.open().await?;
     let mut all = ErasedPage::default();
     if let Some(name) = &selection.name {
-        all = client.stream(name.as_str())?.erase().await.about(name)?;
+        all = match client.stream(name.as_str())?.erase().await {
+            Err(Error::UNKNOWN) => {
+                let advice = format!(
+                    "erasing {name} may be unfinished; run this again, unless a later stream has the name"
+                );
+                return Err(FailureCode::Unknown.because(advice).into());
+            }
+            erased => erased.about(name)?,
+        };
     }
     if let Some(prefix) = &selection.prefix {
         let bar = progress("{spinner} {human_pos} streams deleted", None);
