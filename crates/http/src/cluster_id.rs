@@ -6,16 +6,22 @@ use http::request::Parts;
 
 use crate::error::ApiError;
 
-/// The public ID of the node's cluster. It comes from the cluster's secret, because the hash seed is the same in a
-/// cluster that was restored from its backup.
+/// The public ID of the node's cluster.
 pub fn of(node: &Node) -> String {
-    let bytes = *node.derive_key("public cluster id").first_chunk().expect("a key has 32 bytes");
-    format!("{:016x}", u64::from_be_bytes(bytes))
+    all_of(node).next_back().expect("a running node has a claim")
+}
+
+/// The IDs that the cluster has had while this node ran. Each comes from a claim on the bucket, since a
+/// copy of the cluster has all else in common with its original. A restart of the database brings a new
+/// one, and the earlier stay valid so that clients can fetch it.
+fn all_of(node: &Node) -> impl DoubleEndedIterator<Item = String> {
+    node.claim_nonces().into_iter().map(|nonce| format!("{nonce:016x}"))
 }
 
 /// Refuses a request that names another cluster.
 pub fn admit(head: &Parts, node: &Node) -> Result<(), ApiError> {
-    if head.headers.get("freshet-cluster").is_some_and(|named| *named != of(node)) {
+    if head.headers.get("freshet-cluster").is_some_and(|named| all_of(node).all(|id| *named != id))
+    {
         let advice = "this node is of another cluster; check the --url of that cluster's nodes";
         return Err(ApiError::new(StatusCode::MISDIRECTED_REQUEST, advice));
     }

@@ -173,6 +173,12 @@ impl Node {
         mac.chain_update(purpose).finalize().into_bytes().into()
     }
 
+    /// A random number for each claim on the bucket under which this node has run, oldest first. There
+    /// is at least one. A copy of the database has to make a claim, so its nodes have none of these.
+    pub fn claim_nonces(&self) -> Vec<u64> {
+        self.supervisor.context.claims.nonces()
+    }
+
     pub fn host(&self) -> &Host {
         &self.supervisor.context.host
     }

@@ -54,6 +54,8 @@ pub(crate) struct BucketClaims {
     fatal: FatalSignal,
     /// The newest pairing that this node has read whose claim was for the database's incarnation.
     pairing: Mutex<Pairing>,
+    /// The nonce of each claim that `pairing` has had, oldest first.
+    nonces: Mutex<Vec<u64>>,
     /// Held while the bucket is being claimed, so that the node's tasks list the markers only once.
     claiming: tokio::sync::Mutex<()>,
 }
@@ -84,6 +86,7 @@ impl BucketClaims {
             fatal: rollback_check.fatal.clone(),
             rollback_check,
             pairing: Mutex::default(),
+            nonces: Mutex::default(),
             claiming: tokio::sync::Mutex::default(),
         }
     }
@@ -97,6 +100,10 @@ impl BucketClaims {
         self.pairing.lock().claim
     }
 
+    pub fn nonces(&self) -> Vec<u64> {
+        self.nonces.lock().clone()
+    }
+
     /// Whether `incarnation` of the database has the last claim that this node knows of. Any other
     /// may have been restored from a backup, and has not been checked against the bucket.
     pub fn is_granted_to(&self, incarnation: Incarnation) -> bool {
@@ -107,6 +114,7 @@ impl BucketClaims {
         let mut known = self.pairing.lock();
         if pairing.claim.generation > known.claim.generation {
             *known = pairing.clone();
+            self.nonces.lock().push(pairing.claim.nonce);
         }
     }
 

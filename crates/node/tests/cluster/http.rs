@@ -26,7 +26,7 @@ pub async fn json_of(response: Response<Incoming>) -> Value {
 }
 
 #[expect(clippy::disallowed_methods, reason = "no test is replayed")]
-async fn send(node: &Node, request: Request<String>) -> Response<Incoming> {
+pub async fn send(node: &Node, request: Request<String>) -> Response<Incoming> {
     let (client, server) = tokio::io::duplex(4096);
     tokio::spawn(freshet_http::serve_one(server, node.clone()));
     let (mut sender, connection) =
