@@ -9,8 +9,11 @@ file was followed by one that wrote other records under that name.
 Waiting for an empty pipe instead would cost a slow reader its lease. An export syncs a file under a hidden name, saves and syncs its state, and then
 renames. The next export finishes a rename that is owed, and numbers past any file that its state does not know.
 
-**What is left.** What a reader has taken into a buffer of its own, or what waits in a socket, is out of the command's sight.
+**What is left.** What a reader has taken into a buffer of its own, or what has crossed a network, is out of the command's sight.
 
 **Tests.** `a_group_gets_again_what_was_still_in_the_pipe_when_its_reader_died` and `an_interrupted_export_replaces_no_file_and_repeats_no_record`.
 
 **Cost.** Two system calls for each event of a group, and two more syncs of the directory for each file.
+
+**Attempts to break it.** With a Unix socket for standard output, which is what Node.js gives a child, the unread record was still committed and lost. On Linux the command
+now asks for the socket's send queue too: `a_group_gets_again_what_was_still_in_a_unix_socket_when_its_reader_died`. Other systems' sockets are not covered.

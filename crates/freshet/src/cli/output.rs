@@ -75,10 +75,29 @@ pub async fn stdout_closed() {
     }
 }
 
-/// How much of standard output its reader has not taken yet, if it is a pipe.
+/// An upper bound on the bytes of standard output that wait for their reader in this machine's kernel.
 pub fn unread_stdout_bytes() -> u64 {
-    let is_pipe = fstat(stdout()).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_fifo());
-    if is_pipe { ioctl_fionread(stdout()).unwrap_or(u64::MAX) } else { 0 }
+    match fstat(stdout()).map(|it| FileType::from_raw_mode(it.st_mode)) {
+        Ok(FileType::Fifo) => ioctl_fionread(stdout()).unwrap_or(u64::MAX),
+        #[cfg(target_os = "linux")]
+        Ok(FileType::Socket) => unread_socket_bytes().unwrap_or(u64::MAX),
+        _ => 0,
+    }
+}
+
+/// The size of the send queue of standard output, with the kernel's overhead. A Unix socket keeps data
+/// there until it is read. `None` if the reader has gone, since that empties the queue too.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "rustix has no function for this ioctl")]
+fn unread_socket_bytes() -> Option<u64> {
+    use rustix::ioctl::{Getter, Opcode, ioctl};
+
+    let out = stdout();
+    // SAFETY: on a socket this is SIOCOUTQ, which writes one `int`.
+    let queued = unsafe { ioctl(&out, Getter::<{ libc::TIOCOUTQ as Opcode }, libc::c_int>::new()) };
+    let mut watched = [PollFd::new(&out, PollFlags::empty())];
+    let has_reader = poll(&mut watched, Some(&Default::default())) == Ok(0);
+    u64::try_from(queued.ok()?).ok().filter(|_| has_reader)
 }
 
 pub fn time(Timestamp(ms): Timestamp) -> String {

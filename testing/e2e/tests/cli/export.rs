@@ -1,6 +1,7 @@
 //! `freshet feed` and `freshet export`.
 
 use std::fs::{self, File};
+use std::os::fd::OwnedFd;
 use std::path::Path;
 
 use parquet::file::reader::SerializedFileReader;
@@ -91,10 +92,23 @@ async fn an_interrupted_export_replaces_no_file_and_repeats_no_record() {
 
 #[tokio::test]
 async fn a_group_gets_again_what_was_still_in_the_pipe_when_its_reader_died() {
+    let (reader, writer) = std::io::pipe().unwrap();
+    a_group_gets_again_what_was_unread(reader.into(), writer.into()).await;
+}
+
+/// Node.js gives a child process such a socket in place of a pipe.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_group_gets_again_what_was_still_in_a_unix_socket_when_its_reader_died() {
+    let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
+    a_group_gets_again_what_was_unread(reader.into(), writer.into()).await;
+}
+
+async fn a_group_gets_again_what_was_unread(reader: OwnedFd, writer: OwnedFd) {
     let (cluster, shell) = start(1).await;
     succeeded(shell.feed("append orders/1 --create --type json", "1").await);
     let feed = "feed orders/ --records --group billing --worker a";
-    let mut unread = shell.spawn(feed);
+    let unread = shell.spawn_into(feed, writer);
     // Each commit is a record of the group's stream. The first joins, and later ones have positions.
     timeout(PATIENCE, async {
         let mut commits = 0;
@@ -106,7 +120,7 @@ async fn a_group_gets_again_what_was_still_in_the_pipe_when_its_reader_died() {
     })
     .await
     .unwrap();
-    drop(unread.stdout.take());
+    drop(reader);
     succeeded(finish(unread).await);
 
     let mut successor = shell.spawn(feed);

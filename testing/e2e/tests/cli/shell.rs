@@ -34,12 +34,16 @@ impl Shell {
     }
 
     pub fn spawn(&self, line: &str) -> Child {
+        self.spawn_into(line, Stdio::piped())
+    }
+
+    pub fn spawn_into(&self, line: &str, stdout: impl Into<Stdio>) -> Child {
         Command::new(programs::freshet().unwrap())
             .args(line.split(' '))
             .env_clear()
             .envs(self.variables.clone())
             .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
+            .stdout(stdout)
             .stderr(Stdio::piped())
             .kill_on_drop(true)
             .spawn()
