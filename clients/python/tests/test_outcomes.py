@@ -29,11 +29,16 @@ def refusal(code):
     return {"error": {"code": code, "message": code}}
 
 
-def run_program(text, url=URL):
-    """Runs a program that has `url` and `token`, and fails unless it ends well and says nothing."""
+def run_to_end(text, url=URL):
+    """Runs a program that has `url` and `token`."""
     start = f"import asyncio, multiprocessing, os, freshet; url, token = {url!r}, {mint()!r}\n"
     command = [sys.executable, "-W", "ignore", "-c", start + textwrap.dedent(text)]
-    ended = subprocess.run(command, check=False, capture_output=True, text=True, timeout=60)
+    return subprocess.run(command, check=False, capture_output=True, text=True, timeout=60)
+
+
+def run_program(text, url=URL):
+    """Like `run_to_end`, but fails unless the program ends well and says nothing."""
+    ended = run_to_end(text, url)
     assert (ended.returncode, ended.stderr) == (0, ""), ended.stderr
 
 
@@ -96,6 +101,26 @@ class Plain(TestCase):
         run_program(program, NODES[0]["url"].replace("127.0.0.1", "localhost"))
         self.assertEqual(values(self.client.read("at exit")), [1])
 
+    def test_a_flush_that_fails_at_exit_fails_the_program_and_skips_no_other_handler(self):
+        ended = run_to_end("""
+            import atexit, sys
+            atexit.register(print, "the last handler", file=sys.stderr, flush=True)
+            freshet.Freshet(url, token=token).producer().append("missing", 1)
+        """)
+        self.assertEqual(ended.returncode, 120)
+        self.assertRegex(ended.stderr, r"not_found.*\nthe last handler\n$")
+
+    def test_a_flush_that_fails_at_exit_fails_a_child_of_multiprocessing(self):
+        ended = run_to_end("""
+            producer = freshet.Freshet(url, token=token).producer()
+            fork = multiprocessing.get_context("fork")
+            child = fork.Process(target=producer.append, args=["missing", 1])
+            child.start()
+            child.join()
+            print(child.exitcode)
+        """)
+        self.assertEqual((ended.returncode, ended.stdout), (0, "120\n"))
+
     def test_the_flush_of_another_thread_does_not_take_a_failure_from_its_appender(self):
         producer = self.client.producer()
         producer.append("missing", 1)
@@ -124,6 +149,12 @@ class Plain(TestCase):
             self.network.plan += [rig.lose_response, answer(200, [refusal(code)])]
             with fails_with("unknown"):
                 self.client.producer().append_all("doubted", [1])
+
+    def test_a_producer_creates_its_stream_through_every_fault(self):
+        each = [rig.refuse, rig.lose_request, rig.lose_response, rig.cut_response, rig.no_fault]
+        self.network.plan += each * 2
+        self.client.producer(create=True).append_all("faulty/new", [1, 2])
+        self.assertEqual((self.network.plan, values(self.client.read("faulty/new"))), ([], [1, 2]))
 
     def test_a_retry_does_not_bring_back_a_stream_that_was_deleted(self):
         async def delete_after_the_record(forward):

@@ -18,6 +18,7 @@ from . import _tail, _timing
 from ._client import AsyncFreshet
 from ._cluster import Token
 from ._dispatcher import Dispatcher, ProducerOptions, RecordSequence
+from ._exit import flush_at_exit
 from ._feed import Change, ChangeOptions, RepeatFilter, feed_events
 from ._loop_thread import LoopThread
 from ._process import ProcessLocal
@@ -86,7 +87,7 @@ class Freshet:
         self._client = AsyncFreshet(url, token=token, patience=patience, transport=transport)
         self._threads = ProcessLocal(LoopThread)
         # The thread is a daemon, so without this the end of the program would drop queued records.
-        atexit.register(self.close)
+        self._close_at_exit = atexit.register(partial(flush_at_exit, self.close))
 
     @property
     def _thread(self) -> LoopThread:
@@ -102,7 +103,7 @@ class Freshet:
         """Flushes the client's producers, makes its workers leave, and closes its connections."""
         if not self._threads.is_made() or self._thread.loop.is_closed():
             return
-        atexit.unregister(self.close)
+        atexit.unregister(self._close_at_exit)
         try:
             self._thread.run(self._client.aclose())
         finally:
@@ -121,7 +122,7 @@ class Freshet:
 
         # A child of `multiprocessing` ends without `atexit`, but runs these.
         if multiprocessing.parent_process():
-            multiprocessing.util.Finalize(None, flush, exitpriority=0)
+            multiprocessing.util.Finalize(None, flush_at_exit, args=[flush], exitpriority=0)
         return dispatcher
 
     def create(self, stream: str, **settings: Unpack[StreamSettings]) -> StreamInfo:
