@@ -16,3 +16,5 @@ A future that was unsettled at the fork is settled only in the parent.
 **Tests.** The three on forking in `clients/python/tests/test_outcomes.py`, and "gives a forked process connections of its own" in `testing/conformance/clients/refusals.js`.
 
 **Cost.** A few calls of `getpid` for each record. Not measured.
+
+**Attempts to break it.** The code was read, and the original scenarios were run again. Only a forked child's exit status was wrong: see [bug 44](bug-44-python-at-exit.md).

@@ -11,7 +11,11 @@ also kept for each thread or task in Python and Rust; in Rust for at least the l
 
 **What is left.** TypeScript has no notion of a caller. There a flush that begins after another has reported a failure succeeds. The record's own
 promise still rejects, into its handler or as an unhandled rejection. Failing every later flush would make a long-lived producer useless.
+The same holds in Python and Rust for a flush in another task than the append. "A flush rejects for its caller's record, though another's has reported it" is expected to fail.
 
 **Tests.** Those with "flush" in their names in `crates/client/tests/backlog/outcomes.rs`, `clients/python/tests/test_outcomes.py` and `clients/typescript/test/client.test.js`.
 
 **Cost.** TypeScript's `flush()` can now reject.
+
+**Attempts to break it.** In TypeScript, a record that was refused before it was queued, for its name or its value, rejected only its own promise, and the next
+flush succeeded. That is fixed: "a flush rejects for a record that was refused before it was queued". Python and Rust fail in `append` itself.

@@ -12,3 +12,5 @@ The admin commands follow only 307 and 308: after a 301, `cluster purge` read th
 **Tests.** Those with "proxy's answer" in their names in the three clients and the command line, and "neither recipe takes the read that follows a redirect" in `testing/conformance/clients/refusals.js`.
 
 **Cost.** A URL with a wrong path fails only when the patience ends. A proxy must pass the `Freshet-` headers on.
+
+**Attempts to break it.** Redirects and bare statuses were followed through the three clients and both recipes, by reading only, and the original scenarios were run again. Nothing was found.

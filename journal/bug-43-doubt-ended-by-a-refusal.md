@@ -11,3 +11,5 @@ In Rust an erasure whose answer was lost is `UNKNOWN` too.
 **Tests.** "A record in doubt is unknown, whatever refuses its retry" in the three clients, and `an_append_that_goes_again_in_another_call_stays_in_doubt`.
 
 **Cost.** Some changes that were truly refused are reported as `unknown`. TypeScript and Python give the last refusal in the message.
+
+**Attempts to break it.** A failed queue reports the doubt of its oldest append alone. By reading, that is enough, since no later one can be stored without it. The original scenario was run again.

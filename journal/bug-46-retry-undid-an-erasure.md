@@ -9,7 +9,7 @@ that never arrived could not be told from an erased one, and every new stream's 
 and does not repeat a create that has records.
 
 **What is left.** If somebody else creates the name again before the retry, the record is stored there too. Ruling that out needs the stream's ID in an append,
-which would break deployed clients' binary batches.
+which would break deployed clients' binary batches. "A retry puts no deleted record in a later stream of the name" is expected to fail.
 
 **Tests.** "A retry does not bring back a stream that was deleted" in TypeScript and Python, `a_producer_creates_a_stream_first_and_never_with_a_record`
 and `no_retry_can_create_a_stream_with_records_that_may_have_been_erased`.
@@ -23,3 +23,7 @@ stand-in store, on a busy machine, in three alternating runs:
 | One that exists | 96, 99, 94 ms | 101, 92, 113 ms |
 
 Throughput was not measured. The published figures for producers that create streams are from before this.
+
+**Attempts to break it.** The case that is left was reproduced with real nodes. Looking the stream up before a retry would only narrow it, and needs the right to read.
+A token that may only append still creates streams, and appends to one that has other settings. With a TTL or a retention it gets `forbidden`, as [bug 76](bug-76-expiry-needs-a-right.md) wants.
+The bare create also came through refused, lost and cut calls, in TypeScript and Python. Both checks are now tests.

@@ -11,3 +11,5 @@ is keyed by name and ID. Rust's feed has no filter, and the export's was keyed b
 **Tests.** "Answers without a start chunk are all there after a reload", and "a feed repeats nothing of a name that has been used twice" in TypeScript and Python.
 
 **Cost.** One more record for such an answer.
+
+**Attempts to break it.** The TypeScript code was read, and both original scenarios were run again. Nothing was found.

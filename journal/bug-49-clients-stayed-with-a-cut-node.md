@@ -9,3 +9,5 @@
 **Tests.** "Calls, tails and feeds leave a node that is cut off", in both.
 
 **Cost.** While one shard is unavailable everywhere, the client goes round its URLs.
+
+**Attempts to break it.** The code was read, and the original scenario was run again. So was a mixed run of producers and tails through lost answers, kills and pauses. Nothing was found.

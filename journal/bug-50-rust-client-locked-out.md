@@ -9,3 +9,5 @@
 **Tests.** `a_caller_that_is_not_polled_while_it_dials_keeps_no_other_from_the_node` and `a_call_that_is_not_polled_keeps_no_other_from_its_retry`.
 
 **Cost.** A task for each call that finds no free connection at once. Calls that wait for a free retry are no longer served in order.
+
+**Attempts to break it.** The dialling code was read, and nothing was found.

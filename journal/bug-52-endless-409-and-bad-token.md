@@ -11,3 +11,5 @@ and give the function 15 s. Rust already checked its tokens.
 **Tests.** "npm's recipe fails once its stream has been closed, or deleted and made again", and "an error page from the token function is not kept" in both clients.
 
 **Cost.** The wrapper keeps a number for each producer and stream. A fixed token that is malformed is refused when the client is made.
+
+**Attempts to break it.** The code was read, and both original scenarios were run again. Nothing was found.

@@ -96,7 +96,14 @@ export class Producer<T = unknown> {
    * durable. If a record fails, so do those that are queued behind it then. Later ones start afresh.
    */
   async append(stream: string, value: T, options: AppendOptions = {}): Promise<number> {
-    return this.#enqueue(stream, value, options, (error) => this.#unreported.add(error));
+    try {
+      return this.#enqueue(stream, value, options, (error) => this.#unreported.add(error));
+    } catch (cause) {
+      // The caller sees this only as a rejection, like any other failure, so it may rely on `flush`.
+      const error = new FreshetError({ code: "invalid", message: `${cause}` }, { cause });
+      for (const report of [this.#unreported, ...this.#flushes]) report.add(error);
+      throw cause;
+    }
   }
 
   /**

@@ -258,6 +258,35 @@ const cases = {
     await assert.rejects(producer.flush(), { code: "not_found" });
   },
 
+  async "a producer creates its stream through every fault"({ client, plan }) {
+    const { none, refuse, loseRequest, loseResponse, cutResponse } = faults;
+    const each = [refuse, loseRequest, loseResponse, cutResponse, none];
+    plan.push(...each, ...each);
+    await client.producer({ create: true }).appendAll("faulty/new", [1, 2]);
+    assert.deepEqual([plan, await values(client.read("faulty/new"))], [[], [1, 2]]);
+  },
+
+  async "a flush rejects for a record that was refused before it was queued"({ client }) {
+    const producer = client.producer();
+    for (const [stream, value] of [
+      ["", 1],
+      ["unencodable", 1n],
+    ]) {
+      producer.append(stream, value).catch(() => {});
+      await assert.rejects(producer.flush(), { code: "invalid" });
+    }
+  },
+
+  async "a flush rejects for its caller's record, though another's has reported it"({ client }) {
+    const producer = client.producer();
+    producer.append("unflushable", 1).catch(() => {});
+    const flushOfAnotherCaller = new Promise((resolve) =>
+      setTimeout(() => resolve(producer.flush())),
+    );
+    await assert.rejects(flushOfAnotherCaller, { code: "not_found" });
+    await expectFailure("bug 39", () => assert.rejects(producer.flush()));
+  },
+
   async "a proxy's answer is never taken for a node's"({ connect, plan }) {
     const client = connect({ patienceMs: 0 });
     await client.create("proxied");
@@ -296,6 +325,38 @@ const cases = {
     const stored = client.producer({ create: true }).append("erased", "secret");
     await assert.rejects(stored, { code: "unknown" });
     await assert.rejects(client.info("erased"), { code: "not_found" });
+  },
+
+  async "a retry puts no deleted record in a later stream of the name"({ client, connect, plan }) {
+    await client.create("reused");
+    plan.push(async (forward) => {
+      await (await forward()).text();
+      await client.delete("reused");
+      await client.create("reused");
+      throw new TypeError("fetch failed");
+    });
+    await Promise.allSettled([connect().producer().append("reused", "secret")]);
+    const found = await values(client.read("reused"));
+    await expectFailure("bug 46", () => assert.deepEqual(found, []));
+  },
+
+  async "a token that may only append is enough for a producer that creates"({
+    cluster,
+    client,
+    connect,
+  }) {
+    const token = cluster.token({ read: [], write: [], append: ["devices/"] });
+    const narrow = connect({ token });
+    await client.create("devices/old", { retentionSeconds: 3600 });
+    const producer = narrow.producer({ create: true });
+    assert.equal(await producer.append("devices/old", 1), 0);
+    assert.equal(await producer.append("devices/new", 1), 0);
+    assert.equal(await producer.append("devices/new", 2), 1);
+    for (const life of [{ ttlSeconds: 60 }, { retentionSeconds: 60 }]) {
+      const stored = narrow.producer({ create: true, ...life }).append("devices/brief", 1);
+      await assert.rejects(stored, { code: "forbidden" });
+    }
+    await assert.rejects(client.info("devices/brief"), { code: "not_found" });
   },
 
   async "calls, tails and feeds leave a node that is cut off"({ cluster, client, connect }) {
@@ -343,6 +404,11 @@ const cases = {
     await connect({ token: () => answers.shift() }).create("after a bad token");
   },
 };
+
+/** Marks an assertion that an open bug breaks. The test fails once the assertion holds. */
+async function expectFailure(bug, assertion) {
+  await assert.rejects(async () => assertion(), assert.AssertionError, `${bug} is fixed`);
+}
 
 function deferred() {
   let resolve;
