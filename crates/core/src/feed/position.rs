@@ -11,6 +11,9 @@ use crate::{HashRange, Seq, StreamEpoch, StreamId, StreamName, Timestamp};
 
 /// The most segments in the position of one feed.
 const MAX_SEGMENTS: usize = 16;
+/// The most segments in the position of a group, which is twice what 256 workers can save at once. Each
+/// commit works on them, so their number must not be the choice of whoever forges a group's record.
+const MAX_GROUP_SEGMENTS: usize = 2 * 256 * MAX_SEGMENTS;
 /// The longest key at which a scan goes on. A row's key is a name, and at most two IDs after it.
 const MAX_SCAN_KEY_BYTES: usize = 2 * StreamName::MAX_BYTES;
 
@@ -174,9 +177,16 @@ impl FeedPosition {
 
     /// Replaces the progress of the hashes that `newer` has.
     pub(super) fn update(&mut self, newer: &Self) {
-        let [before, after] = newer.hashes().complement();
-        let part = |hashes: Option<HashRange>| hashes.map_or(Vec::new(), |it| self.part(it).0);
-        self.0 = [part(before), newer.0.clone(), part(after)].concat();
+        let hashes = newer.hashes();
+        let first = self.0.partition_point(|it| it.hashes.last < hashes.start);
+        let end = self.0.partition_point(|it| it.hashes.start <= hashes.last);
+        let replaced = Self(self.0[first..end].to_vec());
+        let [before, after] = hashes.complement();
+        let part = |hashes: Option<HashRange>| hashes.map_or(Vec::new(), |it| replaced.part(it).0);
+        self.0.splice(first..end, [part(before), newer.0.clone(), part(after)].concat());
+        if self.0.len() > MAX_GROUP_SEGMENTS {
+            *self = Self::summarize(std::mem::take(&mut self.0));
+        }
     }
 
     /// The position, or a summary of it if it has too many segments to be given to a client.
@@ -194,7 +204,7 @@ impl FeedPosition {
         let mut scans = self.0.iter().filter_map(|segment| segment.progress.scan.as_ref());
         let follows =
             |a: &Segment, b: &Segment| a.hashes.last.0.checked_add(1) == Some(b.hashes.start.0);
-        !self.0.is_empty()
+        (1..=MAX_GROUP_SEGMENTS).contains(&self.0.len())
             && self.0.is_sorted_by(follows)
             && self.0.iter().all(|segment| segment.hashes.start <= segment.hashes.last)
             && scans.all(|scan| scan.next.key.len() <= MAX_SCAN_KEY_BYTES)
@@ -268,6 +278,17 @@ mod tests {
         };
         assert!(is_read(with_key(StreamName::MAX_BYTES)) && !is_read(with_key(700_000)));
         assert!(is_read(segments(&[(0, 0); 16])) && !is_read(segments(&[(0, 0); 17])));
+    }
+
+    #[test]
+    fn a_groups_position_is_bounded_whatever_its_records_hold() {
+        let of_length = |length| FeedPosition(segments(&vec![(0, 0); length]));
+        assert!(!of_length(MAX_GROUP_SEGMENTS + 1).is_valid());
+        let mut position = of_length(MAX_GROUP_SEGMENTS);
+        assert!(position.is_valid());
+        let [half, _] = position.0[0].hashes.halves().unwrap();
+        position.update(&FeedPosition::start().part(half));
+        assert!(position.is_valid() && position.hashes() == HashRange::ALL);
     }
 
     proptest! {
