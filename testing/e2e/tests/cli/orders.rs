@@ -2,9 +2,11 @@
 
 use axum::Router;
 use axum::http::{StatusCode, Uri};
+use axum::response::Redirect;
 use axum::routing::get;
 use serde_json::Value;
 use tokio::net::TcpListener;
+use tokio::sync::mpsc;
 
 use crate::shell::{Shell, start, succeeded};
 
@@ -93,6 +95,45 @@ async fn a_proxys_answer_to_an_order_passes_neither_for_success_nor_for_a_refusa
         tokio::spawn(axum::serve(listener, Router::new().fallback(routes)).into_future());
         let shell = Shell { variables: vec![("FRESHET_ADMIN", url)] };
         shell.refuses("cluster purge", code, advice).await;
+    }
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn an_order_that_succeeds_leaves_no_copy_with_a_frozen_node() {
+    let (cluster, _) = start(1).await;
+    let node = cluster.state().nodes[0].admin_url.clone();
+    let epoch = cluster.view(0).await.unwrap().node_epoch.unwrap();
+    // It stands for a node that is frozen from the start, or once it has shown the cluster.
+    for shows_cluster in [false, true] {
+        let (keep, kept) = mpsc::unbounded_channel();
+        let to_node = node.clone();
+        let read = async move |uri: Uri| match shows_cluster {
+            true => Ok(Redirect::temporary(&format!("{to_node}{uri}"))),
+            false => Err(StatusCode::GATEWAY_TIMEOUT),
+        };
+        let routes = get(read).post(async move |uri: Uri| {
+            keep.send(uri).unwrap();
+            StatusCode::GATEWAY_TIMEOUT
+        });
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let admins = format!("http://{},{node}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, Router::new().fallback(routes)).into_future());
+        let shell = Shell { variables: vec![("FRESHET_ADMIN", admins)] };
+        for order in [
+            &format!("weigh {epoch} 2"),
+            &format!("move s --to {epoch}"),
+            "unpin s",
+            "accept-loss s",
+        ] {
+            let line = format!("cluster {order}");
+            if shows_cluster {
+                shell.refuses(&line, 7, "may have been made").await;
+            } else {
+                shell.text(&line).await;
+                assert!(kept.is_empty(), "{order}");
+            }
+        }
     }
     cluster.stop().await.unwrap();
 }

@@ -1,5 +1,7 @@
 //! The admin port, as the command line calls it.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use anyhow::{Context, Result};
 use clap::Args;
 use freshet_client::explain_tls;
@@ -30,6 +32,15 @@ pub struct AdminFlags {
 pub struct AdminClient {
     flags: AdminFlags,
     http: reqwest::Client,
+    /// The index in `--admin` of the node that gave the last answer.
+    last_answered: AtomicUsize,
+}
+
+/// What a request does if a node carries it out late, after the operator's next command.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LateCopy {
+    Harmless,
+    UndoesLaterOrders,
 }
 
 impl AdminClient {
@@ -47,7 +58,7 @@ impl AdminClient {
         if named.is_some() || is_plain {
             http = http.tls_certs_only(named.unwrap_or_default());
         }
-        Ok(Self { http: http.build()?, flags })
+        Ok(Self { http: http.build()?, flags, last_answered: AtomicUsize::new(0) })
     }
 
     pub async fn get(&self, path: &[&str]) -> Result<Value> {
@@ -57,6 +68,13 @@ impl AdminClient {
 
     pub async fn post(&self, path: &[&str]) -> Result<()> {
         self.call(Method::POST, path, "").await.map(drop)
+    }
+
+    /// Gives an order that a later one may reverse. It goes first to the node that answered last, and to
+    /// no other once an answer is lost. So if it succeeds, no frozen node still holds a copy.
+    pub async fn order(&self, path: &[&str]) -> Result<()> {
+        let answer = self.ask_any(Method::POST, path, None, "", LateCopy::UndoesLaterOrders);
+        body_of(answer.await?).map(drop)
     }
 
     pub async fn view(&self) -> Result<ClusterStatus> {
@@ -100,32 +118,37 @@ impl AdminClient {
     pub async fn change_settings(&self, method: Method, path: &[&str], body: &str) -> Result<()> {
         loop {
             let query = format!("position={}", self.get(&["tenants-position"]).await?);
-            match self.ask_any(method.clone(), path, Some(&query), body).await? {
-                (status, _) if status.is_success() => return Ok(()),
+            match self.ask_any(method.clone(), path, Some(&query), body, LateCopy::Harmless).await?
+            {
                 (StatusCode::PRECONDITION_FAILED, _) => {}
-                (status, why) => return Err(CommandFailure::rejected(status.as_u16(), &why).into()),
+                answer => return body_of(answer).map(drop),
             }
         }
     }
 
     pub async fn call(&self, method: Method, path: &[&str], body: &str) -> Result<String> {
-        match self.ask_any(method, path, None, body).await? {
-            (status, body) if status.is_success() => Ok(body),
-            (status, why) => Err(CommandFailure::rejected(status.as_u16(), &why).into()),
-        }
+        body_of(self.ask_any(method, path, None, body, LateCopy::Harmless).await?)
     }
 
-    /// Tries each node in turn, which is safe since every admin call is idempotent.
+    /// Tries each node in turn.
     async fn ask_any(
         &self,
         method: Method,
         path: &[&str],
         query: Option<&str>,
         body: &str,
+        late_copy: LateCopy,
     ) -> Result<(StatusCode, String)> {
+        let mut nodes = Vec::from_iter(self.flags.admin.iter().enumerate());
+        if late_copy == LateCopy::UndoesLaterOrders {
+            nodes.rotate_left(self.last_answered.load(Relaxed));
+        }
         let mut errors = Vec::new();
         let mut in_doubt = false;
-        for base in &self.flags.admin {
+        for (index, base) in nodes {
+            if in_doubt && late_copy == LateCopy::UndoesLaterOrders {
+                break;
+            }
             let answer = self.ask(base, method.clone(), path, query, body).await;
             in_doubt |= !method.is_safe() && is_lost(&answer);
             match answer {
@@ -140,7 +163,10 @@ impl AdminClient {
                 Ok((StatusCode::NOT_FOUND, _)) if method == Method::GET => {
                     return Err(FailureCode::Other.because(WRONG_PORT).into());
                 }
-                Ok(answer) => return Ok(answer),
+                Ok(answer) => {
+                    self.last_answered.store(index, Relaxed);
+                    return Ok(answer);
+                }
                 Err(error) => errors.push(match explain_tls(error.as_ref()) {
                     Some(why) => format!("{base}: {why}"),
                     None => format!("{base}: {}", error.root_cause()),
@@ -168,6 +194,14 @@ impl AdminClient {
         url.path_segments_mut().ok().context("it is no URL")?.pop_if_empty().extend(path);
         let response = self.http.request(method, url).body(body.to_owned()).send().await?;
         Ok((response.status(), response.text().await?))
+    }
+}
+
+/// The body of a success.
+fn body_of((status, body): (StatusCode, String)) -> Result<String> {
+    match status.is_success() {
+        true => Ok(body),
+        false => Err(CommandFailure::rejected(status.as_u16(), &body).into()),
     }
 }
 

@@ -131,7 +131,7 @@ async fn weigh(admin: &AdminClient, format: OutputFormat, node: &str, weight: u1
     let view = admin.view().await?;
     let MemberStatus { epoch, url, .. } = view.node(node)?;
     let number = epoch.to_string();
-    admin.post(&["weigh", &number, &weight.to_string()]).await?;
+    admin.order(&["weigh", &number, &weight.to_string()]).await?;
     let left = |view: &ClusterStatus| {
         let node = view.node(&number).context("the node's epoch has ended meanwhile")?;
         let pending = u64::from(node.weight != weight);
@@ -150,7 +150,7 @@ async fn pin(admin: &AdminClient, format: OutputFormat, hash: &str, node: &str) 
     let view = admin.view().await?;
     let &MemberStatus { epoch, ref url, .. } = view.node(node)?;
     let number = epoch.to_string();
-    admin.post(&["pin", hash, &number]).await?;
+    admin.order(&["pin", hash, &number]).await?;
     let left = |view: &ClusterStatus| {
         if view.node(&number).map_or(0, |node| node.weight) == 0 {
             let advice = format!("node {epoch} has stopped taking shards; choose another");
@@ -171,7 +171,7 @@ async fn unpin(admin: &AdminClient, format: OutputFormat, hash: Option<String>) 
     let pinned = view.shards.iter().filter(|shard| shard.pin.is_some());
     let hashes = hash.map_or_else(|| pinned.map(|it| it.start.clone()).collect(), |it| vec![it]);
     for hash in &hashes {
-        admin.post(&["unpin", hash]).await?;
+        admin.order(&["unpin", hash]).await?;
     }
     let pinned = |view: &ClusterStatus| {
         let shards = hashes.iter().filter_map(|hash| view.shard_of(hash));
@@ -233,7 +233,7 @@ async fn retry(admin: &AdminClient, format: OutputFormat) -> Result<()> {
 /// Returns once the request is in the command log, since the salvage has to read the whole shard.
 async fn accept_loss(admin: &AdminClient, format: OutputFormat, hash: &str) -> Result<()> {
     let view = admin.view().await?;
-    admin.post(&["accept-loss", hash]).await?;
+    admin.order(&["accept-loss", hash]).await?;
     let shard = view.shard_of(hash).map_or(hash, |shard| &shard.start);
     let text = format!("shard {shard} is being salvaged; its owner's log will list what was lost");
     format.print(json!({ "salvaging": shard }), text)
