@@ -20,15 +20,12 @@ use super::dispatcher::ensure_dispatcher;
 use super::quota;
 use super::service::{SubscriptionService, subscription_id};
 use super::state::{MAX_LINKS, SubscriptionState, new_incarnation};
-use super::store::{LoadedState, StateStream, inspect_tails};
+use super::store::{LoadedState, MAX_SAVE_ATTEMPTS, StateStream, inspect_tails};
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
 use crate::notation;
 use crate::response::ResponseBuilder;
 use crate::transport::RequestContext;
-
-/// How often a request tries to save before it is answered with 503.
-const MAX_ATTEMPTS: usize = 16;
 
 type HandlerResult = Result<ResponseBuilder, ApiError>;
 
@@ -105,8 +102,8 @@ impl SubscriptionHandler<'_> {
 
     /// Answers a `PUT` of a subscription that exists. A working dispatcher is left alone.
     async fn confirm(&self, config: &SubscriptionConfig) -> HandlerResult {
-        for _ in 0..MAX_ATTEMPTS {
-            let mut loaded = self.load().await?;
+        for _ in 0..MAX_SAVE_ATTEMPTS {
+            let mut loaded = self.try_load().await?.ok_or_else(quota::withdrawn)?;
             let state = &mut loaded.state;
             if state.config != *config {
                 return Ok(conflict(json!({ "code": "SUBSCRIPTION_ALREADY_EXISTS" })));
@@ -193,7 +190,7 @@ impl SubscriptionHandler<'_> {
         check_explicit_count(names.len())?;
         check_named_streams(names.iter())?;
         names.iter().try_for_each(|name| self.access.may(Right::Read, name))?;
-        for _ in 0..MAX_ATTEMPTS {
+        for _ in 0..MAX_SAVE_ATTEMPTS {
             let mut loaded = self.load().await?;
             self.context.acquire_cpu(loaded.state.config.cost_of_matching(&names)).await;
             let tails = inspect_tails(self.store.streams, names.iter().cloned().collect()).await?;
@@ -214,7 +211,7 @@ impl SubscriptionHandler<'_> {
     }
 
     pub async fn unlink(&self, name: &StreamName) -> HandlerResult {
-        for _ in 0..MAX_ATTEMPTS {
+        for _ in 0..MAX_SAVE_ATTEMPTS {
             let mut loaded = self.load().await?;
             loaded.state.unlink(name);
             if self.store.save(&mut loaded).await? {
@@ -229,7 +226,7 @@ impl SubscriptionHandler<'_> {
             return Err(ApiError::bad_request("give a worker's name of 1 to 2,048 bytes"));
         }
         let host = self.service.node.host();
-        for _ in 0..MAX_ATTEMPTS {
+        for _ in 0..MAX_SAVE_ATTEMPTS {
             let mut loaded = self.load().await?;
             let state = &mut loaded.state;
             if state.config.wake_stream().is_none() {
@@ -298,7 +295,7 @@ impl SubscriptionHandler<'_> {
         wake_id: &str,
         report: &WakeReport,
     ) -> Result<Option<SubscriptionState>, ApiError> {
-        for _ in 0..MAX_ATTEMPTS {
+        for _ in 0..MAX_SAVE_ATTEMPTS {
             let Some(mut loaded) = self.store.load().await? else { return Ok(None) };
             let state = &mut loaded.state;
             let now = self.service.node.host().wall();
@@ -323,14 +320,17 @@ impl SubscriptionHandler<'_> {
         Err(Refusal::Unavailable.into())
     }
 
-    /// Loads the state, for a token that may read all of the subscription's streams.
     async fn load(&self) -> Result<LoadedState, ApiError> {
-        let loaded = self.store.load().await?;
-        let loaded = loaded.ok_or_else(|| ApiError::not_found("no subscription has this ID"))?;
+        self.try_load().await?.ok_or_else(|| ApiError::not_found("no subscription has this ID"))
+    }
+
+    /// Loads the state, if there is one, for a token that may read all of the subscription's streams.
+    async fn try_load(&self) -> Result<Option<LoadedState>, ApiError> {
+        let Some(loaded) = self.store.load().await? else { return Ok(None) };
         self.access.check_unexpired()?;
         loaded.state.config.authorize(self.access)?;
         loaded.state.explicit_streams().try_for_each(|name| self.access.may(Right::Read, name))?;
-        Ok(loaded)
+        Ok(Some(loaded))
     }
 
     fn describe(&self, status: StatusCode, state: &SubscriptionState) -> HandlerResult {

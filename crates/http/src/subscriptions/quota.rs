@@ -7,12 +7,14 @@ use std::sync::Arc;
 
 use freshet_admission::Tenant;
 use freshet_core::StreamName;
-use freshet_core::stream::Op;
+use freshet_core::stream::Refusal;
 
 use super::dispatcher::ensure_dispatcher;
 use super::service::SubscriptionService;
-use super::state::{SubscriptionState, is_incarnation_of};
-use super::store::{MAX_SUBSCRIPTIONS, StateStream, incarnation_of, list_subscriptions};
+use super::state::{DispatcherId, SubscriptionState, is_incarnation_of};
+use super::store::{
+    MAX_SAVE_ATTEMPTS, MAX_SUBSCRIPTIONS, StateStream, incarnation_of, list_subscriptions,
+};
 use crate::error::ApiError;
 
 /// A tenant may add a subscription while it has fewer than this many for each free place. That is the
@@ -37,6 +39,9 @@ pub async fn check_room(store: StateStream<'_>, tenant: Option<Tenant>) -> Resul
 
 /// Starts the dispatcher of a subscription that is stored and has had none. If there is no room for the
 /// subscription, deletes it instead.
+///
+/// Requests for the same ID may count differently. Either decision is a compare-and-swap on the state,
+/// so the first holds for all, and none deletes what another has reported as created.
 pub async fn admit(
     service: &Arc<SubscriptionService>,
     name: &StreamName,
@@ -44,16 +49,37 @@ pub async fn admit(
 ) -> Result<(), ApiError> {
     let store = StateStream { streams: service.node.streams(state.tenant), name };
     let room = check_room(store, state.creator.as_ref().map(|_| state.tenant)).await;
-    match &room {
-        Ok(()) => ensure_dispatcher(service, name, state.tenant),
+    if let Err(ApiError::Refused(_)) = room {
         // The count has failed. A retry admits the subscription, or else the next takeover.
-        Err(ApiError::Refused(_)) => {}
-        Err(_) => match store.load().await? {
-            // Another request has found room for it meanwhile.
-            Some(loaded) if loaded.state.dispatcher.is_some() => return Ok(()),
-            Some(_) => drop(store.streams.call(name.clone(), Op::Delete).await?),
-            None => {}
-        },
+        return room;
     }
-    room
+    for _ in 0..MAX_SAVE_ATTEMPTS {
+        let loaded = store.load().await?.filter(|it| it.state.incarnation == state.incarnation);
+        let Some(mut loaded) = loaded else { return room.and(Err(withdrawn())) };
+        if loaded.state.dispatcher.is_some() {
+            return Ok(());
+        }
+        if room.is_err() {
+            if store.withdraw(&loaded).await? {
+                return room;
+            }
+            continue;
+        }
+        let node = service.node.epoch().ok_or(Refusal::Unavailable)?;
+        loaded.state.dispatcher = Some(DispatcherId { node });
+        let saved = store.save(&mut loaded).await;
+        // A save that seems to have failed may have named this node.
+        ensure_dispatcher(service, name, state.tenant);
+        if saved? {
+            return Ok(());
+        }
+    }
+    Err(Refusal::Unavailable.into())
+}
+
+/// The answer to a `PUT` whose subscription another request has deleted or [withdrawn](StateStream::withdraw).
+pub fn withdrawn() -> ApiError {
+    ApiError::conflict(
+        "another request has deleted this subscription, or found no room for it; DELETE it, and try again",
+    )
 }

@@ -235,3 +235,30 @@ impl SubscriptionState {
         deadline.map(|it| it.since(now))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_state_that_names_no_creator_and_whose_dispatcher_has_a_nonce_is_still_read() {
+        let stored = r#"{
+            "incarnation": 16873288439726596848,
+            "config": {"type": "pull-wake", "wake_stream": "a/w", "pattern": "a/s/*", "streams": [],
+                "lease_ttl_ms": 600000, "description": null},
+            "created_at": 1799181503853, "root_url": "http://localhost/v1/stream/__ds/", "tenant": 404,
+            "dispatcher": {"node": 1, "nonce": 16208909494727718039},
+            "position": "AQEA____________AQKlnMy8rjQAAK0DoGt3BlVp",
+            "links": {"a/s/1": {"stream": {"node": 1, "serial": 24}, "is_explicit": false,
+                "acked": 0, "tail": 1, "offered": 1}},
+            "generation": 1,
+            "wake": {"is_delivered": true, "holder": "w", "lease_ends_at": 1799182106274},
+            "failures": 0, "next_attempt_at": 0
+        }"#;
+        let state: SubscriptionState = serde_json::from_str(stored).unwrap();
+        assert!(state.dispatcher == Some(DispatcherId { node: NodeEpoch(1) }));
+        assert!(state.is_current_wake(&format!("w_{:016x}_1", 16873288439726596848u64)));
+        assert!(state.wake_principal().is_none());
+        assert_eq!(state.first_pending().map(StreamName::as_str), Some("a/s/1"));
+    }
+}

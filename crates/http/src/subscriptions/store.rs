@@ -11,6 +11,8 @@ use crate::auth::SUBSCRIPTION_PREFIX;
 
 /// The most subscriptions in a cluster. One node may come to run all of their dispatchers.
 pub const MAX_SUBSCRIPTIONS: usize = 256;
+/// How often a request tries to save before it is answered with 503.
+pub const MAX_SAVE_ATTEMPTS: usize = 16;
 /// The memory that is reserved before a state is loaded, while its size is unknown.
 pub const WORKING_BYTES: usize = 512 << 10;
 /// The type of a subscription's stream is its incarnation, in hexadecimal, between these two.
@@ -41,6 +43,16 @@ impl LoadedState {
     pub fn bytes(&self) -> usize {
         3 * self.record.len()
     }
+
+    /// The append of `record` that succeeds only if this state is still the last.
+    fn next_append(&self, record: &[u8]) -> Append {
+        Append {
+            content_type: self.content_type.clone(),
+            bodies: bodies(record),
+            if_next: Some(self.next),
+            ..Append::default()
+        }
+    }
 }
 
 impl StateStream<'_> {
@@ -58,6 +70,7 @@ impl StateStream<'_> {
 
     pub async fn load(self) -> Result<Option<LoadedState>, Refusal> {
         let (record, info) = match self.last_record().await {
+            Ok((_, info)) if info.closed => return Ok(None),
             Ok(found) => found,
             Err(Refusal::NotFound | Refusal::Gone) => return Ok(None),
             // Later saves have overtaken the read.
@@ -99,18 +112,8 @@ impl StateStream<'_> {
             return Ok(true);
         }
         let number = loaded.next;
-        let append = Append {
-            content_type: loaded.content_type.clone(),
-            bodies: bodies(&record),
-            if_next: Some(number),
-            ..Append::default()
-        };
-        match self.streams.call(self.name.clone(), Op::Append(append)).await {
-            Ok(_) => {}
-            Err(Refusal::NotNext { .. } | Refusal::NotFound | Refusal::WrongContentType { .. }) => {
-                return Ok(false);
-            }
-            Err(refusal) => return Err(refusal),
+        if !self.compare_and_append(loaded.next_append(&record)).await? {
+            return Ok(false);
         }
         loaded.next = number + 1;
         loaded.record = record;
@@ -119,6 +122,33 @@ impl StateStream<'_> {
             let _ = self.streams.call(self.name.clone(), Op::Trim { before: number }).await;
         }
         Ok(true)
+    }
+
+    /// Deletes the subscription. Returns false if another change has come first.
+    ///
+    /// A deletion can have no condition. So the stream is closed first, and counts as deleted from then on.
+    pub async fn withdraw(self, loaded: &LoadedState) -> Result<bool, Refusal> {
+        let close = Append { close: true, ..loaded.next_append(&loaded.record) };
+        if !self.compare_and_append(close).await? {
+            return Ok(false);
+        }
+        match self.streams.call(self.name.clone(), Op::Delete).await {
+            Ok(_) | Err(Refusal::NotFound) => Ok(true),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    async fn compare_and_append(self, append: Append) -> Result<bool, Refusal> {
+        match self.streams.call(self.name.clone(), Op::Append(append)).await {
+            Ok(_) => Ok(true),
+            Err(
+                Refusal::NotNext { .. }
+                | Refusal::NotFound
+                | Refusal::WrongContentType { .. }
+                | Refusal::Closed { .. },
+            ) => Ok(false),
+            Err(refusal) => Err(refusal),
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use reqwest::RequestBuilder;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::expect::Expect;
 use crate::node::{AUTH, Node, PATIENCE, eventually, status_of};
@@ -48,6 +48,35 @@ async fn a_tenant_that_races_for_every_place_leaves_some_to_the_others() {
     }
     assert_eq!(created, 192);
     subscribe(&node, "victim", 0, "*").bearer_auth(token_of(&node, "victim")).expect(201).await;
+}
+
+#[tokio::test]
+async fn of_requests_that_race_for_the_last_places_none_deletes_what_another_has_created() {
+    let node = Node::start(&format!("{AUTH} --memory 8GiB")).await;
+    let mallory = token_of(&node, "mallory");
+    let put = |id| status_of(subscribe(&node, "mallory", id, "*").bearer_auth(&mallory));
+    for first in (0..190).step_by(10) {
+        join_all((first..first + 10).map(|id| eventually(async move || put(id).await < 300))).await;
+    }
+    let ask = |method, id| {
+        let line = format!("{method} /v1/stream/__ds/subscriptions/mallory%2F{id}");
+        status_of(node.ask(&line).bearer_auth(&mallory))
+    };
+    for round in 0..20 {
+        // There is room for two of the three, and each is asked for four times.
+        let ids = [1000, 2000, 3000].map(|id| id + round);
+        let put_later = async |id| {
+            sleep(Duration::from_millis(rand::random_range(0..60))).await;
+            put(id).await
+        };
+        let answers = join_all(ids.map(|id| join_all([id; 4].map(put_later)))).await;
+        for (id, statuses) in ids.into_iter().zip(answers) {
+            let is_created = statuses.iter().any(|&status| status < 300);
+            assert!(!is_created || ask("GET", id).await == 200, "{statuses:?}");
+            assert!(!statuses.contains(&404), "{statuses:?}");
+            ask("DELETE", id).await;
+        }
+    }
 }
 
 #[tokio::test]
