@@ -351,3 +351,18 @@ async fn tailed_streams_get_forks_only_as_far_as_those_fit_in_memory() {
     }
     assert!((600..2000).contains(&forks), "{forks} forks");
 }
+
+#[tokio::test(start_paused = true)]
+async fn silent_connections_to_the_peer_port_keep_no_newcomer_waiting() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let network = rig.intercept(node, "node");
+    let mut crowd = Vec::new();
+    for _ in 0..10_000 {
+        crowd.push(network.connect("node").await.unwrap());
+    }
+    let mut newcomer = network.connect("node").await.unwrap();
+    newcomer.write_all(&[0; 64]).await.unwrap();
+    let answer = rig.host.timeout(Duration::from_millis(100), newcomer.read_u8()).await;
+    assert!(answer.is_some(), "the node has not looked at the greeting");
+}

@@ -5,7 +5,7 @@ use h2::RecvStream;
 use http::Response;
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::expect::Expect;
 use crate::hoarders::post;
@@ -82,12 +82,32 @@ async fn list_forks(node: &Node) {
     join_all((0..3000).map(list)).await;
 }
 
+/// Subscribes to the streams that are yet to be created, with a receiver that never answers and workers
+/// that never come.
+async fn subscribe_and_stall(node: &Node) -> TcpListener {
+    let receiver = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", receiver.local_addr().unwrap());
+    node.ask("PUT /v1/stream/wakes []").expect(201).await;
+    for id in 0..40 {
+        let mut config = match id % 2 {
+            0 => json!({ "type": "webhook", "webhook": { "url": url } }),
+            _ => json!({ "type": "pull-wake", "wake_stream": "wakes" }),
+        };
+        config["pattern"] = json!(format!("{}/*", 60 + id));
+        config["lease_ttl_ms"] = json!(600_000);
+        let put = format!("PUT /v1/stream/__ds/subscriptions/{id} {config}");
+        eventually(async || status_of(node.ask(&put)).await < 300).await;
+    }
+    receiver
+}
+
 #[tokio::test]
 async fn a_node_stays_within_its_memory_when_every_pool_is_attacked_at_once() {
-    let node = Node::start(&format!("--memory {MEMORY_MIB}MiB")).await;
+    let node = Node::start(&format!("--memory {MEMORY_MIB}MiB --allow-loopback-webhooks")).await;
     node.ask("PUT /v1/stream/long []").expect(201).await;
     fork_a_page(&node).await;
     write_and_read_back(&node, 0..60).await;
+    let _receiver = subscribe_and_stall(&node).await;
 
     let tails = async {
         let (sender, mut tails) = (http2(&node, 0).await, Vec::new());
@@ -112,12 +132,15 @@ async fn a_node_stays_within_its_memory_when_every_pool_is_attacked_at_once() {
         " ".repeat(4 << 20)
     );
     let read = "GET /v1/stream/long HTTP/1.1\r\nhost: localhost\r\n\r\n";
-    let query = json!({ "prefix": "long", "records": true }).to_string();
-    let feed = format!(
-        "POST /v1/feed HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json\r\n\
-         content-length: {}\r\n\r\n{query}",
-        query.len()
-    );
+    let post_json = |path: &str, body: Value| {
+        format!(
+            "POST {path} HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json\r\n\
+             content-length: {}\r\n\r\n{body}",
+            body.to_string().len()
+        )
+    };
+    let feed = post_json("/v1/feed", json!({ "prefix": "long", "records": true }));
+    let commit = post_json("/v1/feed/commit", json!({ "group": "group", "worker": "w" }));
     let header = format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(60_000));
     // The pools of bodies first, since they are reached only through connections.
     let bodies = tokio::join!(
@@ -125,6 +148,7 @@ async fn a_node_stays_within_its_memory_when_every_pool_is_attacked_at_once() {
         crowd(20, upload.into()),
         crowd(60, read.into()),
         crowd(30, feed.into()),
+        crowd(30, commit.into()),
         list_forks(&node),
         write_and_read_back(&node, 60..80),
     );
