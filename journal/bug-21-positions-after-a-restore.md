@@ -12,3 +12,6 @@ with the seed alone, since they are restored together with the streams that they
 restored, so its clients' positions stay valid through the upgrade.
 
 **The test** is `a_restored_cluster_refuses_the_originals_positions_and_keeps_its_groups`.
+
+**Attempts to break it.** The code was read for a way to learn the life, and none was found. After an upgrade from the last release, a position
+that it had given out still worked.

@@ -15,3 +15,6 @@ would have refused patient clients that harm nobody.
 a failover may be 10 s after the revocation.
 
 **The tests** are in `testing/e2e/tests/security/waits.rs`.
+
+**Attempts to break it.** A limited subject kept 4,000 appends and batches open over HTTP/2, and was then revoked. Another tenant's appends all
+succeeded, and nothing was stored after the revocation. 25,000 hostile requests to all endpoints of two nodes brought no exit and no 500.

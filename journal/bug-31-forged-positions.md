@@ -12,3 +12,7 @@ into a group's records, and have the node sign it.
 
 **The tests** are `a_position_that_is_larger_than_any_node_makes_is_refused_whatever_its_signature` and
 `a_position_is_read_only_in_its_own_life_and_the_seed_does_not_sign_one`.
+
+**Attempts to break it.** A group's records had no bound. A forged snapshot of 500,000 parts was copied by each of the 250 commits after it, in
+one turn on the CPU, and another tenant's appends timed out after 10 s. Now a group's position has at most 8,192 parts, and a commit changes it
+in place: `a_groups_position_is_bounded_whatever_its_records_hold`.

@@ -14,3 +14,7 @@ and deleting would pile them up too.
 **Its cost.** One more save at a creation, and a tail during each delivery. A repeated PUT no longer moves a subscription to its node.
 
 **The test** is `a_repeated_put_starts_no_second_worker_and_a_deletion_hangs_up_on_the_first`.
+
+**Attempts to break it.** A node of the last release wrote two subscriptions, one with a claimed wake. After the upgrade the webhook came once,
+and the claim's token still worked. A test now reads such a state. Racing PUTs of one ID found a fault in
+[the limit on subscriptions](bug-33-subscriptions-outside-admission.md).

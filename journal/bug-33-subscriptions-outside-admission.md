@@ -18,3 +18,12 @@ A compare-and-swap on a counter would have refused most of a hundred PUTs that a
 192 subscriptions, and not 256. On a small node, a tenant whose large webhooks go unanswered delays its own other subscriptions.
 
 **The tests** are in `testing/e2e/tests/security/subscription_shares.rs`.
+
+**Attempts to break it.** The fix had a bug of its own. Near the limit, a second PUT of an ID could find no room before the first's dispatcher
+had saved the state, and then deleted a subscription that had got its 201. That happened over 30 times in 60 races. Now both admitting and
+withdrawing are a compare-and-swap on the state:
+`of_requests_that_race_for_the_last_places_none_deletes_what_another_has_created`. The 201 now waits for that save. A node that fails
+while it withdraws one leaves a closed stream, and a PUT of that ID gets 409 until it is deleted.
+
+236 unanswered webhooks, each just too small to be evicted, did not delay another tenant's wake at `--memory 160MiB`. The test that attacks
+every pool now has subscriptions and a group's commits too.

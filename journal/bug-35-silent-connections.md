@@ -12,3 +12,7 @@ port a connection gets no memory until it has sent a byte, and takes that of the
 handshake, or sends a byte on 10,000 to the admin port. Only a limit by address, in front of the node, stops that.
 
 **The tests** are `a_crowd_without_tokens_on_the_admin_port_fails_no_probe` and `a_silent_crowd_on_the_peer_port_keeps_no_newcomer_waiting`.
+
+**Attempts to break it.** Six kinds of crowd, of 2,000 connections each, on the admin port: finished requests, stalled and chunked bodies,
+refused uploads, and HTTP/2 without a window or without an end. No probe took more than 0.6 s. The peer port without TLS had no test, and now has
+`silent_connections_to_the_peer_port_keep_no_newcomer_waiting`.

@@ -13,3 +13,6 @@ give up its damaged data: nothing is left to tell that admin from the others, bu
 **The tests** are `a_node_that_cannot_read_the_revocations_takes_only_the_commands_that_repair_them`,
 `a_revocation_pauses_its_subjects_subscription_until_a_valid_token_confirms_it` and
 `a_token_that_is_refused_a_subscription_cannot_read_its_stream_in_any_way`.
+
+**Attempts to break it.** After an upgrade from the last release, a repeated PUT bound an older subscription, and a suspension then paused it.
+The other ways to a state's records, such as a feed of a shorter prefix or a group with its name, were only checked by reading the code.

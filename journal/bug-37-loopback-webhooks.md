@@ -7,3 +7,5 @@
 **The fix.** Webhooks go to loopback only with `--allow-loopback-webhooks`. **Its cost** is that flag, for those who develop with webhooks.
 
 **The test** is `a_node_that_listens_only_on_loopback_sends_no_webhook_there_unless_it_is_told_to`.
+
+**Attempts to break it.** Only the code was read. The URL is checked again at each delivery, so the flag also holds for older subscriptions.

@@ -10,3 +10,6 @@ owner for 5 s, a node that reaches all owners takes over. That is the oldest nod
 **Its cost.** Each node looks at the heartbeats that it already has once a second. The takeover fences a worker whose webhook was still open.
 
 **The test** is `a_standby_that_is_cut_off_loses_its_subscriptions_and_its_last_worker_is_fenced`.
+
+**Attempts to break it.** Only the code was read, for a cut from one owner alone, a standby that coordinates, and two nodes that take a
+subscription from each other. Nothing was found.

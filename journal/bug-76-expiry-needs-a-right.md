@@ -12,3 +12,6 @@ fork is made only if the source still has the settings that were checked.
 **Its cost.** Narrow tokens that set an expiry now get 403, also for an append whose stream exists already. Their forks take one more call.
 
 **The test** is `an_expiry_needs_the_right_to_delete_and_a_retention_the_right_to_trim_even_if_inherited`.
+
+**Attempts to break it.** Only the code was read. Imports pass the same check, an append's retention is ignored for a stream that exists, and
+the erasure of a source needs the right to delete each fork.

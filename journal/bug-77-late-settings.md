@@ -13,3 +13,8 @@ a request has lain in its socket.
 unconditional.
 
 **The test** is `a_command_that_a_frozen_node_carries_out_late_undoes_no_later_one`.
+
+**Attempts to break it.** The orders of `freshet cluster` had the same fault: a frozen node woke, and replaced a later weight with an earlier one.
+Now `weigh`, `drain`, `move`, `unpin` and `accept-loss` go first to the node that has just shown the cluster, and to no other once an answer is lost. So an
+order that succeeds leaves no copy behind, and one that may still be carried out exits with 7:
+`an_order_that_succeeds_leaves_no_copy_with_a_frozen_node`.
