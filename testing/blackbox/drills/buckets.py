@@ -41,7 +41,7 @@ async def a_node_stops_when_its_bucket_is_swapped(node):
 
     for every in ("1h", "200ms"):
         await node.start(f"--checkpoint-every={every}")
-        before = (await node.replay("s"))[0] if node.objects("runs") else b""
+        before = (await node.replay("s", over_gaps=True))[0] if node.objects("runs") else b""
         for _ in range(5):
             before += await node.noise("s", 100)
         await asyncio.sleep(1)
@@ -54,10 +54,10 @@ async def a_node_stops_when_its_bucket_is_swapped(node):
         shutil.rmtree(node.bucket)
         right.rename(node.bucket)
         await node.start()
-        body, answer = await node.replay("s")
+        body, answer = await node.replay("s", over_gaps=True)
         if answer.status == 500:  # A heartbeat has told of a batch that is in the wrong bucket.
             await node.command("cluster", "resume", node.log().split("stopped a sealed node's shards")[1].split("node=")[1].split()[0])
-            body, answer = await node.replay("s")
+            body, answer = await node.replay("s", over_gaps=True)
         node.claim(f"{every}: the right bucket has all that came before", body == before or str(answer)[:300])
         await node.stop()
         node.claim(f"{every}: and passes verify", (await node.command("verify")).code, 0)

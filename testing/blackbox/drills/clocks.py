@@ -1,16 +1,13 @@
 """Nodes may "have any clock". These drills start one again with its clock a day behind."""
 
 import asyncio
-import subprocess
-from pathlib import Path
 
+from rig.command import wrong_clock
 from rig.wire import fork_of
 
 
 async def start_yesterday(node):
-    shim, source = node.folder / "yesterday.so", Path(__file__).with_name("yesterday.c")
-    await asyncio.to_thread(subprocess.run, ["cc", "-shared", "-fPIC", "-o", shim, source], check=True)
-    await node.start(LD_PRELOAD=str(shim))
+    await node.start(**await wrong_clock(node.folder, -1))
 
 
 async def times(node, stream):

@@ -16,7 +16,7 @@ CODES = {403: b"AccessDenied", 500: b"InternalError"}
 
 
 class Denied(Poisoned):
-    """Requests that begin with `poison` get `status`."""
+    """Requests that begin with `poison` get `status`. A run whose PUT fails gets a new key, so the last of `runs` is the one in use."""
 
     def __init__(self, node):
         super().__init__(node)
@@ -41,7 +41,7 @@ class Denied(Poisoned):
 
 async def a_run_that_the_store_denies_is_damage_until_it_can_be_read(node):
     victim = await Denied(node).set_up()
-    name, newer = victim.runs[0], {f"newer/{n}": b"" for n in range(20)}
+    name, newer = victim.runs[-1], {f"newer/{n}": b"" for n in range(20)}
     for stream in newer:
         newer[stream] = await node.noise(stream, 100)
     await node.stop()
@@ -64,7 +64,7 @@ async def a_store_that_denies_everything_or_fails_damages_nothing(node):
         return await victim.statuses() + await victim.statuses()
 
     victim = await Denied(node).set_up()
-    for poison, status in ((b"GET ", 403), (b"GET /freshet/%s " % victim.runs[0], 500)):
+    for poison, status in ((b"GET ", 403), (b"GET /freshet/%s " % victim.runs[-1], 500)):
         await victim.restart(None, status)
         await asyncio.sleep(2)
         victim.poison = poison

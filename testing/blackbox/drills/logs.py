@@ -52,10 +52,10 @@ async def a_restored_log_loses_nothing(node):
         node.kill()
 
 
-async def a_long_gap_is_found_after_the_failover(node):
+async def meet_a_long_gap(node, with_progress_reports):
     """Listings take 3 s, longer than a recovery waits. The database is locked, so that no heartbeat tells of the log's end."""
-    async def keys():
-        return re.findall(r"<Key>(.*?)</Key>", (await call(store, "GET", "/freshet?list-type=2&prefix=log/1-")).body.decode())
+    async def keys(prefix="log/1-"):
+        return re.findall(r"<Key>(.*?)</Key>", (await call(store, "GET", f"/freshet?list-type=2&prefix={prefix}")).body.decode())
 
     async def answers(status):
         statuses.append((await node.send("HEAD", "s")).status)
@@ -69,11 +69,13 @@ async def a_long_gap_is_found_after_the_failover(node):
         database.execute("begin exclusive")
         records = [first, *await killed_after(node, 100)]
     log = await keys()
-    for key in log[20:-10]:
+    for key in log[20:-10] + ([] if with_progress_reports else await keys("progress/")):
         assert (await call(store, "DELETE", f"/freshet/{key}")).status == 204
     await node.start(*ON_S3, "--checkpoint-every=200ms", "--sweep-every=1s", **aws(store))
-    node.claim("it is served at first, and then stopped", [await until(lambda: answers(500), 20), 200 in statuses], [True, True])
-    node.claim("the status says that the streams have gone on", await node.status_says("log/1-", "gone on"))
+    node.claim("it is stopped", await until(lambda: answers(500), 20))
+    node.claim("it is served first only if the reports are lost", 200 in statuses, not with_progress_reports)
+    node.claim("the status names the log", await node.status_says("log/1-"))
+    node.claim("and says whether the streams have gone on", "gone on" in node.status, not with_progress_reports)
     await node.command("cluster", "retry")
     node.kill()
     await node.start(*ON_S3, "--sweep-every=1s", **aws(store))
@@ -83,6 +85,20 @@ async def a_long_gap_is_found_after_the_failover(node):
     await until(lambda: answers(200), 10)
     kept = (await node.replay("s"))[0]
     node.claim("the stream has what came before the gap", [len(kept) >= 100 * 10, b"".join(records).startswith(kept)], [True, True])
+    return len(records)
 
 
-DRILLS = [a_restored_log_loses_nothing, a_long_gap_is_found_after_the_failover]
+async def a_long_gap_is_found_before_the_failover(node):
+    acknowledged = await meet_a_long_gap(node, with_progress_reports=True)
+    number = (await node.send("POST", "s", b"x", BYTES)).number("freshet-first-seq")
+    node.claim("no number is used again", number >= acknowledged or number)
+
+
+async def a_long_gap_is_found_after_the_failover_if_the_progress_reports_are_lost(node):
+    await meet_a_long_gap(node, with_progress_reports=False)
+
+
+DRILLS = [
+    a_restored_log_loses_nothing, a_long_gap_is_found_before_the_failover,
+    a_long_gap_is_found_after_the_failover_if_the_progress_reports_are_lost,
+]

@@ -113,11 +113,14 @@ class Solo(Script):
         assert (await self.send("POST", stream, record, BYTES | CREATE | (headers or {}))).status == 204
         return record
 
-    async def replay(self, stream):
-        """The bytes that it gives, and its last answer."""
-        body, start = b"", "-1"
+    async def replay(self, stream, start="-1", over_gaps=False):
+        """The bytes that it gives, and its last answer. A gap is a 410 for the numbers that an accepted loss has skipped."""
+        body = b""
         while (answer := await self.send("GET", stream, query=f"offset={start}")).status == 200:
             body, start = body + answer.body, offset(answer.number("stream-next-offset"))
             if "stream-up-to-date" in answer.headers:
                 break
+        if over_gaps and answer.status == 410:
+            rest, answer = await self.replay(stream, answer.headers["freshet-first-offset"], over_gaps)
+            body += rest
         return body, answer

@@ -8,13 +8,13 @@ import traceback
 from types import SimpleNamespace
 
 from drills import backups, buckets, clocks, commands, denials, doors, extensions, logs, operating, overload, pressure, producers
-from drills import connections, quarantine, rebuilding, salvage, storage, stores
+from drills import connections, quarantine, rebuilding, restores, salvage, storage, stores, tails
 from drills.solo import Solo, started
 from rig.record import Recorder, middle, unless
 
 SUBJECTS = (
     pressure, salvage, quarantine, denials, logs, overload, storage, clocks, extensions, commands, doors, operating, backups, buckets, producers,
-    rebuilding, stores, connections,
+    rebuilding, stores, connections, restores, tails,
 )
 DRILLS = [drill for subject in SUBJECTS for drill in subject.DRILLS if re.search(os.environ.get("PROMISE_CHECK_DRILLS", ""), drill.__name__)]
 

@@ -45,6 +45,13 @@ async def freshet(*arguments, given=b"", patience=90, **options):
     return await finish(await begin(*arguments, **options), given, patience)
 
 
+async def wrong_clock(folder, days):
+    """The environment of a process whose wall clock is that many days ahead."""
+    shim, source = folder / f"clock{days:+}.so", Path(__file__).with_name("wrong_clock.c")
+    await asyncio.to_thread(subprocess.run, ["cc", "-shared", "-fPIC", f"-DDAYS={days}", "-o", shim, source], check=True)
+    return {"LD_PRELOAD": str(shim)}
+
+
 @contextmanager
 def sharing_a_core(pid):
     """Confines a process to one core, beside some busy loops."""

@@ -3,7 +3,9 @@
 import asyncio
 import json
 import os
+import socket
 from collections import defaultdict
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from datetime import datetime, timedelta, timezone
 from time import monotonic as now
@@ -134,11 +136,13 @@ async def lines(port, method, target, body=b"", headers=None):
         answer = await exchange(reader, writer, method, target, body, headers)
         if answer.status != 200:
             raise ConnectionError(f"status {answer.status}")
-        partial = b""
+        partial = []
         async for chunk in chunks(reader, answer):
-            *whole, partial = (partial + chunk).split(b"\n")
-            for line in whole:
-                yield line.decode()
+            *ends, rest = chunk.split(b"\n")
+            for end in ends:
+                yield b"".join([*partial, end]).decode()
+                partial = []
+            partial.append(rest)
     finally:
         writer.close()
 
@@ -153,6 +157,21 @@ async def server_sent_events(port, target, headers=None):
         elif not line and kind:
             yield kind, "\n".join(data)
             kind, data = None, []
+
+
+@contextmanager
+def stalled_downloads(port, stream, count, encoding="identity"):
+    """Clients that ask for a stream and take none of it, so that the node has to hold the responses."""
+    request = f"GET {path(stream)} HTTP/1.1\r\nHost: localhost\r\nAccept-Encoding: {encoding}\r\n\r\n".encode()
+    with ExitStack() as stack:
+        for _ in range(count):
+            download = stack.enter_context(socket.socket())
+            download.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            download.settimeout(1)
+            with suppress(OSError):
+                download.connect(("127.0.0.1", port))
+                download.sendall(request)
+        yield
 
 
 async def until(condition, seconds):
