@@ -218,3 +218,24 @@ fn a_cluster_at_peak_load_on_a_narrow_store_is_soon_back_within_twice_its_quiet_
     });
     assert_eq!(failure, None, "bug 71");
 }
+
+/// The clients offer more than the store can take, so a recovery's uploads compete with their appends.
+#[test]
+#[should_panic(expected = "bug 81")]
+fn a_failover_takes_under_ten_seconds_though_appends_fill_the_stores_bandwidth() {
+    let failure = first_failure(8, &["still had no owner"], async |_| {
+        let (workload, _) = start_busy(REQUESTS_PER_S, PATIENT).await?;
+        let cluster = &workload.cluster;
+        cluster.weather.store_bandwidth.set(Some(3 * STORE_BYTES_PER_S / 4));
+        sleep(Duration::from_secs(25)).await;
+        cluster.kill(0);
+        sleep(Duration::from_secs(10)).await;
+        let map = cluster.audit.map();
+        let owners = map.shards().iter().map(|shard| shard.owner());
+        match owners.filter(|owner| !owner.is_some_and(|node| map.is_live(node))).count() {
+            0 => Ok(()),
+            shards => Err(format!("{shards} shards still had no owner after 10 s")),
+        }
+    });
+    assert_eq!(failure, None, "bug 81");
+}
