@@ -19,6 +19,10 @@ import { DEFAULT_LINGER_MS, DEFAULT_SLOW_CALL_MS } from "./timing.js";
 
 /** The settings other than `contentType` are for the streams that the producer creates. */
 export interface ProducerOptions extends StreamSettings {
+  // Saves the caller from creating each stream first; that was not measured. Off because a wrong
+  // name would make a stream, and an idle stream takes a call more: in TypeScript a first append to
+  // a new one took about 200 ms, where one that exists takes 100. Turn it on if the writer is the
+  // first to know of a stream. See `journal/bug-46-retry-undid-an-erasure.md`.
   /** Create a stream before its first record, if it does not exist. */
   create?: boolean;
   /** How long a record waits for others to share its call: 5 ms by default. */

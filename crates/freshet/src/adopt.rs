@@ -14,6 +14,9 @@ use crate::{bucket_name, log_store};
 pub struct AdoptCopyFlags {
     #[command(flatten)]
     locations: LocationFlags,
+    // Lets a cluster move to another bucket; that was not measured. Off because the original
+    // database would be paired with a copy by mistake. Give it only for such a move, or a copy at
+    // that address. See `journal/bug-27-missing-volume-and-adopt-copy.md`.
     /// Accept a database at the original's address: a copy that is there, or the restarted original,
     /// which then leaves its bucket for good
     #[arg(long)]

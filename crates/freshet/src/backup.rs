@@ -31,6 +31,9 @@ pub struct BackupFlags {
     /// The name that earlier backups know that bucket by, if it has a new address
     #[arg(long, env = "FRESHET_STORE_NAME", value_name = "NAME")]
     store_name: Option<String>,
+    // Finds damage in old copies while it can still be repaired. Off because it reads the whole
+    // backup; neither gain nor cost was measured. Turn it on now and then, and after `backup
+    // verify` has failed. See `journal/bug-18-unchecked-second-copy.md`.
     /// Also read the objects that earlier backups have copied, and replace those that are damaged
     #[arg(long)]
     recheck: bool,

@@ -60,11 +60,17 @@ pub struct ServeFlags {
     #[command(flatten)]
     pub locations: LocationFlags,
 
+    // Gains an error in place of an empty cluster; that was not measured. Off because a first start
+    // looks the same. Turn it on after the first start. See
+    // `journal/bug-27-missing-volume-and-adopt-copy.md`.
     /// Fail if the database and the bucket are unused, as when their volume is missing, instead of
     /// creating a cluster. Set it once the cluster exists
     #[arg(long, env = "FRESHET_MUST_EXIST")]
     must_exist: bool,
 
+    // Three buckets took delivery's p99 from 150 ms to between 21 and 25. Off because they must be
+    // set up, and a busy writer then costs $1,810 a month, not $650. Turn it on where 150 ms is too
+    // slow. See `journal/three-zones.md`.
     /// A fast bucket for the write-ahead log alone, as for --store. Give three in different zones, of
     /// which one may fail, or else one [default: the log is in --store]
     #[arg(long, env = "FRESHET_LOG_STORE", value_name = "URL", value_delimiter = ',')]
@@ -104,6 +110,9 @@ pub struct ServeFlags {
     /// This node's share of the load, against the others'. With 0 it only relays
     #[arg(long, env = "FRESHET_WEIGHT", value_name = "N", default_value = "1")]
     weight: u16,
+    // Keeps the loss of a zone from taking all the writers; that was not measured against no zones.
+    // Off because a node cannot know its zone. Give it wherever there are several. See
+    // `journal/writers.md`.
     /// This node's availability zone, or any other set of machines that may fail together. The nodes
     /// that own shards are spread over the zones
     #[arg(long, env = "FRESHET_ZONE", value_name = "NAME")]

@@ -39,6 +39,10 @@ _CallItem = tuple[StreamQueue, Append | None, str]
 class ProducerOptions(StreamSettings, total=False):
     """The settings other than `content_type` are for the streams that the producer creates."""
 
+    # Saves the caller from creating each stream first; that was not measured. Off because a wrong
+    # name would make a stream, and an idle stream takes a call more: in TypeScript a first append
+    # to a new one took about 200 ms, where one that exists takes 100. Turn it on if the writer is
+    # the first to know of a stream. See `journal/bug-46-retry-undid-an-erasure.md`.
     create: bool
     """Create a stream before its first record, if it does not exist."""
     linger: float

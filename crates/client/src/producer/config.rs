@@ -10,6 +10,10 @@ use crate::timing;
 #[derive(Clone, Debug)]
 pub struct ProducerConfig {
     pub content_type: ContentType,
+    // Saves the caller from creating each stream first; that was not measured. Off because a wrong
+    // name would make a stream, and an idle stream takes a call more: in TypeScript a first append
+    // to a new one took about 200 ms, where one that exists takes 100. Turn it on if the writer is
+    // the first to know of a stream. See `journal/bug-46-retry-undid-an-erasure.md`.
     /// Create the streams that do not exist, with this expiry.
     pub or_create: Option<Expiry>,
     /// The retention of the streams that the producer creates.
@@ -23,6 +27,9 @@ pub struct ProducerConfig {
     pub slow_call: Duration,
     /// How many bytes may be unacknowledged before [`crate::Producer::append`] waits.
     pub buffer_bytes: u32,
+    // Gains a stream without holes; that was not measured. Off because one stream's failure would
+    // stop all the others. Turn it on for one ordered input, as `freshet append` does.
+    // `journal/client-producer.md` is about the producer, though not this switch.
     /// Once a record has failed, fail every later one until [`crate::Producer::flush`] has reported
     /// it, so that none is stored after a gap.
     pub halt_on_failure: bool,

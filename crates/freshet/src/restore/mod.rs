@@ -49,6 +49,9 @@ struct StreamSelectionFlags {
     /// Put this in place of that prefix
     #[arg(long = "as", value_name = "PREFIX", requires = "prefix")]
     new_prefix: Option<String>,
+    // Brings a spoiled stream back under its own name; that was not measured. Off because it
+    // destroys what was appended since the backup. Give it when that is what you want undone. See
+    // `journal/bug-19-prefix-restore.md`.
     /// Delete a live stream that has the name of a restored one. Otherwise it is left as it is
     #[arg(long, requires = "prefix")]
     overwrite: bool,
