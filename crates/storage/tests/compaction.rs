@@ -21,7 +21,7 @@ use freshet_storage::{
     ListedObject, ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, StoreError,
     verify,
 };
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
 const SEED: HashSeed = HashSeed(1);
 const STREAMS: u64 = 1000;
@@ -32,6 +32,13 @@ const SIZES: TableSizes = TableSizes {
     record_block_bytes: 4 << 10,
     stream_block_bytes: 4 << 10,
     object_bytes: 16 << 20,
+};
+const CACHE_SIZES: CacheSizes = CacheSizes {
+    index_bytes: 64 << 20,
+    block_bytes: 64 << 20,
+    fresh_bytes: 64 << 20,
+    reading_bytes: 64 << 20,
+    window_bytes: WINDOW_BYTES,
 };
 
 /// A store that knows how much of what it has answered is still in memory.
@@ -131,11 +138,7 @@ impl Fixture {
         let store = Arc::new(Watched { cloud, held_bytes, most_held_bytes, gets, garbles });
         let bucket =
             RetryingStore::new(store.clone(), Host::new(RealMachine::on_current_runtime()));
-        let [index_bytes, block_bytes, fresh_bytes, reading_bytes] = [64 << 20; 4];
-        let window_bytes = WINDOW_BYTES;
-        let sizes =
-            CacheSizes { index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes };
-        let run_reader = Arc::new(RunReader::new(bucket, sizes));
+        let run_reader = Arc::new(RunReader::new(bucket, CACHE_SIZES));
         let object_ids = ObjectIdAllocator::new(NodeEpoch(1), 0);
         let manifest = Manifest { range: HashRange::ALL, runs: Vec::new() };
         Self { store, run_reader, object_ids, manifest }
@@ -253,6 +256,32 @@ async fn a_block_is_fetched_once_for_all_who_wait_even_if_the_cache_has_no_room_
     try_join_all(heads).await.unwrap();
     // An index and a directory block from each of the two runs.
     assert_eq!(shard.store.gets.load(Relaxed), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_block_in_a_segment_fails_only_its_own_lookups() {
+    let shard = Fixture::new().await;
+    let table = shard.manifest.tables().next().unwrap();
+    let mut object = shard.store.get(&table.object_key(), None).await.unwrap().to_vec();
+    object[(table.offset + u64::from(table.directory)) as usize + 1000] ^= 1;
+    shard.store.put(&table.object_key(), vec![object.into()], Put::Overwrite).await.unwrap();
+
+    let failures = async |segment_bytes| {
+        let run_reader = RunReader::new(shard.run_reader.bucket().clone(), CACHE_SIZES);
+        let run_reader = run_reader.with_segments(segment_bytes);
+        let fails = async |name| {
+            let head = run_reader.head(Tenant::DEFAULT, &shard.manifest, &name, SEED.hash(&name));
+            let head = head.await.map(|head| assert_eq!(head.next, Seq(2)));
+            head.inspect_err(|error| assert!(error.is_damage())).is_err()
+        };
+        shard.store.gets.store(0, Relaxed);
+        (join_all((0..STREAMS).map(name).map(fails)).await, shard.store.gets.load(Relaxed))
+    };
+    let (block_by_block, gets) = failures(0).await;
+    let (in_segments, fewer_gets) = failures(256 << 10).await;
+    assert!((1..100).contains(&block_by_block.iter().filter(|&&fails| fails).count()));
+    assert_eq!(in_segments, block_by_block);
+    assert!(fewer_gets < gets / 2, "{fewer_gets} GETs against {gets}");
 }
 
 #[tokio::test]

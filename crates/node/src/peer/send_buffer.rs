@@ -370,3 +370,37 @@ async fn write_packet<S: Future<Output = ()>>(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+    use std::time::Duration;
+
+    use freshet_host::RealMachine;
+    use tokio::io::{copy, duplex, sink};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_link_takes_requests_again_once_its_own_answers_are_written() {
+        let host = Host::new(RealMachine::on_current_runtime());
+        let pool = MemoryPool::new(1 << 20);
+        let buffer = SendBuffer::in_pool(&pool, 1);
+        let _other_links = pool.charge(Tenant::from_hash(2), pool.limit());
+        (0..1000).for_each(|_| buffer.send_gathered(&"x".repeat(1000)));
+
+        let (near, mut far) = duplex(1 << 10);
+        let relay = async {
+            host.sleep(Duration::from_secs(1)).await;
+            copy(&mut far, &mut sink()).await
+        };
+        let began = host.now();
+        tokio::select! {
+            biased;
+            () = buffer.until_not_full() => assert!(host.now() - began >= Duration::from_secs(1)),
+            _ = buffer.drain(&host, near, |_| ready(()), |_| {}, pending) => panic!("it has closed"),
+            _ = relay => panic!("it has closed"),
+            () = host.sleep(Duration::from_secs(2)) => panic!("it is still full"),
+        }
+    }
+}

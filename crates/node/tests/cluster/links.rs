@@ -12,9 +12,11 @@ use freshet_core::{Bodies, Seq, StreamName};
 use freshet_host::{Connection, Event, Host, Network, Task, ThreadPool};
 use freshet_node::{Feed, Node, Tail};
 use futures::future::join_all;
+use serde_json::json;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
 
 use crate::faults::Faults;
+use crate::http::{Lines, post};
 use crate::rig::{Rig, append, create, impatient, name, read_all, soon};
 
 const LARGEST: usize = Bodies::MAX_RECORD_BYTES;
@@ -35,6 +37,8 @@ struct Wire {
     links: AtomicUsize,
     /// The links up to this number carry nothing any more, and neither end is told.
     silent_links: AtomicUsize,
+    /// Whether the links hold their bytes back for now.
+    is_stalled: AtomicBool,
     /// Whether no connection carries anything, old or new.
     is_cut: AtomicBool,
     /// The bytes that have been carried, both ways.
@@ -94,6 +98,9 @@ impl Wire {
             let count = from.read(&mut bytes).await.unwrap_or(0);
             if number <= self.silent_links.load(Relaxed) || self.is_cut.load(Relaxed) {
                 return std::future::pending().await;
+            }
+            while number != usize::MAX && self.is_stalled.load(Relaxed) {
+                host.sleep(Duration::from_millis(1)).await;
             }
             if count == 0 || to.write_all(&bytes[..count]).await.is_err() {
                 return;
@@ -263,6 +270,79 @@ async fn tails_get_their_records_in_time_although_their_link_has_died_silently()
         rig.host.sleep(Duration::from_millis(100)).await;
     }
     assert_eq!(pair.wire.links.load(Relaxed), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_tail_catches_up_in_time_although_its_link_has_died_silently() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 2048).await;
+    append(&pair.owner, &name(0), 0, "x").await;
+
+    pair.wire.silence_open_links();
+    let first_line = async {
+        let follows = json!([{ "stream": name(0).as_str() }]);
+        Lines::new(post(&pair.relay, "/v1/tail", follows).await).next().await
+    };
+    let line = rig.host.timeout(Duration::from_millis(1500), first_line).await;
+    assert_eq!(line.expect("the record is late")["read"]["base64"], json!(["eA=="]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_that_waited_for_the_owners_memory_leaves_a_link_that_has_died_silently() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 128).await;
+    let large = create_many(&pair.owner, 1).await;
+    append_largest(&pair.owner, &large).await;
+    append(&pair.owner, &name(0), 0, "x").await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+
+    // A large answer fills the owner's memory while it waits for the read barrier.
+    let barrier = [pair.owner_faults.hold("sql"), pair.owner_faults.hold("put log/")];
+    let _large_read = pair.owner.call(large[0].clone(), Op::read(Start::Oldest));
+    rig.host.sleep(Duration::from_millis(50)).await;
+    let mut tail = pair.relay.tail(name(0), Start::Oldest);
+    assert!(rig.host.timeout(Duration::from_millis(50), tail.next()).await.is_none());
+    assert!(rig.host.count(Event::Overloaded) > 0);
+
+    pair.wire.silence_open_links();
+    drop(barrier);
+    let chunk = rig.host.timeout(Duration::from_millis(1500), tail.next()).await;
+    assert_eq!(chunk.expect("the record is late").unwrap().end(), Seq(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn tails_miss_and_repeat_nothing_while_their_link_stalls_and_recovers() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 256).await;
+    // Every third record is too large to be pushed.
+    let sizes = Vec::from_iter((1..=45).map(|it| if it % 3 == 0 { (3 << 20) + it } else { it }));
+    let writer = async {
+        for &size in &sizes {
+            let bodies = Bodies::one(&vec![b'x'; size]).unwrap();
+            let op = Op::Append(Append { bodies, ..Append::default() });
+            pair.owner.call(name(0), op).await.unwrap();
+            rig.host.sleep(Duration::from_millis(250)).await;
+        }
+    };
+    let stalls = async {
+        for stall_ms in [700, 900, 1100, 1300, 1800] {
+            rig.host.sleep(Duration::from_secs(1)).await;
+            pair.wire.is_stalled.store(true, Relaxed);
+            rig.host.sleep(Duration::from_millis(stall_ms)).await;
+            pair.wire.is_stalled.store(false, Relaxed);
+        }
+    };
+    let reader = async |pause_ms| {
+        let mut tail = pair.relay.tail(name(0), Start::Oldest);
+        let mut seen = Vec::new();
+        while seen.len() < sizes.len() {
+            seen.extend(soon(tail.next()).await.unwrap().bodies().map(<[u8]>::len));
+            rig.host.sleep(Duration::from_millis(pause_ms)).await;
+        }
+        assert_eq!(seen, sizes);
+    };
+    tokio::join!(writer, stalls, join_all([0, 0, 130, 700].map(reader)));
+    pair.assert_link_has_lasted();
 }
 
 #[tokio::test(start_paused = true)]

@@ -40,8 +40,9 @@ impl HeldCalls {
         let calls = self.calls.clone();
         let now = calls.context.host.now();
         let mut reason = HoldReason::None;
+        let has_tail_links = calls.pool.table.has_tail_links();
         let is_due = |call: &RelayedCall| {
-            call.is_held() || call.is_stranded_tail() || self.is_overdue(call, now)
+            call.is_held() || has_tail_links && call.is_tail() || self.is_overdue(call, now)
         };
         for hash in calls.find_queues(is_due) {
             calls.with_queue(hash, |queue| reason = reason.max(self.scan_queue(queue, now)));
@@ -81,8 +82,13 @@ impl HeldCalls {
                 pending.complete(host, outcome);
                 continue;
             }
-            if matches!(route, CallRoute::TailsOnly(..)) && pending.is_stranded_tail() {
+            // A deferred tail moves too, since the pacer waits for a pong on the silent link.
+            if let CallRoute::TailsOnly(link, epoch) = &route
+                && pending.is_tail()
+                && !pending.is_in_flight_on(link, *epoch)
+            {
                 pending.sent = None;
+                pending.deferral = None;
             }
             match &route {
                 _ if pending.sent.is_some() || pending.deferral.is_some() => {}

@@ -90,11 +90,6 @@ impl RelayedCall {
         matches!(self.call.kind, CallKind::Subscribe(_))
     }
 
-    /// Whether the call is a tail's, and is in flight on a link that has fallen silent.
-    pub(super) fn is_stranded_tail(&self) -> bool {
-        self.is_tail() && self.sent.as_ref().is_some_and(|(link, _)| link.is_silent())
-    }
-
     /// Whether the client has stopped waiting for the outcome.
     pub(super) fn is_cancelled(&self) -> bool {
         self.outcome.is_closed()

@@ -223,9 +223,9 @@ impl CallTable {
         StreamId { node: self.pool.table.own_epoch(), serial: self.next_serial() }
     }
 
-    /// Whether a call for this hash could be sent to its owner now.
-    pub fn has_route(&self, hash: NameHash) -> bool {
-        matches!(self.route(hash), CallRoute::Open(..))
+    /// Whether a tail's read for this hash could be sent to its owner now.
+    pub fn has_route_for_tails(&self, hash: NameHash) -> bool {
+        matches!(self.route(hash), CallRoute::Open(..) | CallRoute::TailsOnly(..))
     }
 
     pub(super) fn route(&self, hash: NameHash) -> CallRoute {

@@ -151,10 +151,6 @@ impl PeerLink {
                 .is_none_or(|remote| !remote.is_silent() && !remote.send_buffer.is_congested())
     }
 
-    pub fn is_silent(&self) -> bool {
-        self.as_remote().is_some_and(RemoteLink::is_silent)
-    }
-
     /// Whether the owner is answering, but calls queue on their way to it or back.
     pub fn is_backlogged(&self) -> bool {
         self.as_remote().is_some_and(|remote| {

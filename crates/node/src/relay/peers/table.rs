@@ -117,6 +117,10 @@ impl PeerTable {
         self.peers.read().get(&node)?.tail_link.clone()
     }
 
+    pub fn has_tail_links(&self) -> bool {
+        self.peers.read().values().any(|peer| peer.tail_link.is_some())
+    }
+
     /// Records that a link for the tails has come up, or with `None` that it has ended. Either way the
     /// tails have to subscribe again.
     pub(super) fn set_tail_link(&self, node: NodeEpoch, link: Option<Arc<PeerLink>>) {

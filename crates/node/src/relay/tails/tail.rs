@@ -136,7 +136,7 @@ impl Tail {
         let subscriptions = self.subscriptions.clone();
         let hash = self.hash;
         let owner_lost = async {
-            while subscriptions.calls.has_route(hash) {
+            while subscriptions.calls.has_route_for_tails(hash) {
                 subscriptions.context.host.sleep(TAIL_ROUTE_POLL_INTERVAL).await;
             }
         };
