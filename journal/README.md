@@ -136,8 +136,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ### The WAL and its recovery
 
-- [Bug 7](bug-07-long-gaps.md): a writer stays within 64 slots of a heartbeat or a progress report, so a recovery finds any gap without a listing.
-- [Bug 25](bug-25-lost-end-of-a-wal.md): progress reports witness what is acknowledged while the database is silent.
+- [Bug 7](bug-07-long-gaps.md): a writer stays within 64 slots of a heartbeat or a progress report, so a recovery finds any gap without a listing. If those are lost too, the shards are served until the audit (open).
+- [Bug 25](bug-25-lost-end-of-a-wal.md): progress reports witness what is acknowledged while the database is silent. The very last objects have no witness (open).
 - [Bug 54](bug-54-failover-after-an-outage.md): a recovery commits the dead node's uncommitted checkpoints instead of replaying their batches.
 - [Bug 73](bug-73-last-log-bucket.md): a WAL's end is fixed only after the last bucket has had a second to answer.
 - [Bug 15](bug-15-emptied-log-buckets.md): a node looks for its cookies before it adopts, and a recovery reads emptied buckets too.
@@ -145,6 +145,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 55](bug-55-cut-off-writer.md): a notice in the bucket ends a sealed writer's epoch and its tails.
 - [Bug 56](bug-56-shards-that-stayed-away.md): several stuck WALs, a busy node's, a hung adoption and one failing slot no longer keep shards away.
 - [Bug 67](bug-67-quarantine-and-false-damage.md): a hung recovery is taken over after 5 s, and a sealed node reports no damage. A chance quarantine still lasts 30 s (open).
+- [Bug 80](bug-80-copied-progress-reports.md): `adopt-copy` deletes the progress reports, which can be newer than a copy's WALs.
+- [Bug 81](bug-81-failover-in-a-flood.md): a failover is slow while appends fill the store's bandwidth (open).
 
 ### Backups, restores and rebuilds
 

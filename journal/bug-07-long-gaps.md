@@ -19,5 +19,13 @@ gets as far as the audit.
 **The cost.** A failover makes two more round trips to the store, with 8 GETs, and reads 32 more slots. While the database is silent, a writer
 makes four more PUTs a second, and its appends need the main store even if its WAL is in log buckets.
 
-**What is left.** The database does not flush heartbeats. If it loses the last ones as their writer dies, and a long gap covers all that is within
-reach of an older one, only the listing and the audit find it, as before.
+**Open.** The database does not flush heartbeats. If it loses the last ones as their writer dies, and a long gap covers all that is within
+reach of an older one, only the listing and the audit find it, as before. The shards are served until then, and appends of that time get lost records' numbers.
+All that a recovery can read by key is then as if the WAL had ended. Only a listing differs, and a failover that waits for one misses its 10 s wherever listings are slow
+(`a_recovery_does_not_wait_for_a_listing_of_the_log`). The test is `no_lost_records_number_is_used_again_before_the_audit`.
+
+**Attempts to break it.** A copy of a live bucket broke it: see [bug 80](bug-80-copied-progress-reports.md). Late and torn reports were only reasoned about:
+it takes two keys that are stale or silent to hide what the writer relies on, and then the listing and the audit remain.
+
+**The changed tests** were checked by a reviewer. `DeadLog::of` deletes the reports, which leaves its tests the same evidence as before. The audit's tests assert the same as before
+on a longer gap. But no test was left with a gap of 40 and no report, so `a_gap_within_the_writers_reach_is_found_without_a_report_or_a_listing` now has that.

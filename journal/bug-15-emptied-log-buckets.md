@@ -15,3 +15,5 @@ lack proves nothing, but what they have is kept.
 `a_resume_keeps_all_that_was_written_to_a_bucket_after_it_was_emptied`.
 
 **The cost.** With log buckets, an adoption takes one more round trip to them.
+
+**Attempts to break it.** The code was read, and 400 fresh seeds of the simulation with three log buckets passed. Nothing was found.

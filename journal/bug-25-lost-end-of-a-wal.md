@@ -13,5 +13,9 @@ straight to its owner has no relay, so the reports are needed anyway.
 
 **The cost** is that of bug 7.
 
-**What is left.** Objects that are newer than the last heartbeat or report have no witness, if all later ones are lost too. That is 0.1 s as a
+**Open.** Objects that are newer than the last heartbeat or report have no witness, if all later ones are lost too. That is 0.1 s as a
 rule, and half a second as an outage begins. To close it, each acknowledgement would have to wait for a second write.
+
+**Attempts to break it.** The loss of one object, acknowledged just before its writer died, goes unnoticed as described. Bucket and database are then
+exactly as if the append had never been sent, so no recovery can tell. The test is `the_loss_of_an_object_that_was_acknowledged_as_its_writer_died_is_noticed`.
+Three log buckets make that second write.

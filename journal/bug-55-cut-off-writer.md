@@ -13,3 +13,8 @@ and ends its epoch. A node whose epoch has ended no longer counts as serving its
 withholds the notice, so that its owner is still unaware.
 
 **The cost.** One PUT and one empty object for each failover, and one GET a second for each node during an outage of the database.
+
+**Attempts to break it.** The code was only read. A notice is written only after a snapshot has shown the seal, and nothing but the end of an epoch rests on it.
+
+**The changed tests** were checked by a reviewer. Two tests in `answers.rs` withhold the notice. Without that their owners would stop early, and the tests would pass without
+reaching the read barrier. They assert the same, and are as strict.

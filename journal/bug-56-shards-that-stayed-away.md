@@ -12,7 +12,13 @@ Four faults each kept shards away for as long as they lasted.
 The hung adopter keeps its epoch. Ending it would cost its other shards a failover, and if no node can write markers, one node after another.
 Its patience doubles each time, so that shards do not go round on a store that is slow for all.
 
-**The cost.** The large probes add to a store that may be short already. If the store throttles only `log/`, so hard that WALs stand still for 6 s,
-a healthy standby now seals those writers, as it already did a single one.
+**The cost.** The large probes add to a store that may be short already.
 
-**What is left.** A slot that keeps failing, and whose batch no other object carries, is waited for and reported as overdue.
+**What is left.** A written slot that keeps failing, and whose batch no other object carries, is waited for and reported as overdue. No fix is possible:
+its records may have been acknowledged and are nowhere else, so to serve the shards would be to lose them.
+
+**Attempts to break it.** With only `log/` throttled, for all nodes, a standby's large probes went through and it sealed both healthy writers. Those probes now
+go into `log/` too, and `writers_are_not_sealed_for_a_store_that_is_slow_for_the_standbys_too` holds up that whole folder. A single lagging writer is still sealed, as before.
+
+A recovery also waited for a *free* slot beyond the fences whose reads kept failing. Now a listing can show such a slot to be free, which costs one listing where such a read has taken
+half a second. The tests are `a_free_slot_whose_reads_fail_does_not_hold_up_a_failover` and `the_only_object_beyond_a_gap_is_waited_for_though_its_reads_fail`.

@@ -14,4 +14,11 @@ another, and shards were stopped although nothing was lost. Creating the cookie 
 `a_sealed_writer_with_two_buckets_acknowledges_nothing_though_its_only_fences_are_lost`. The simulation's check of fences asked for a majority of the buckets.
 It now asks that no majority is left open, which is the same for one bucket and for three.
 
-**The cost.** Until such a node is restarted, its appends need both buckets. Its log says so, and `freshet_working_log_buckets` is 2.
+**The cost.** Until such a node joins again, its appends need both buckets. Its log says so, and `freshet_working_log_buckets` is 2.
+
+**Attempts to break it.** All nodes joined without one bucket, that one came back, and another went down. Every WAL then stood still, although two buckets
+worked, and no node could seal another, since each probes its own two. Now such a node ends its epoch once one of its two has stalled and the third takes a probe.
+That costs its clients one failover. The test is `nodes_that_joined_without_a_bucket_use_it_when_another_goes_down`. 400 fresh seeds of the simulation with three log buckets passed.
+
+**The changed tests** were checked by a reviewer. The check of fences is the same for one bucket and for three. For two it asks for one fence, which leaves the writer no majority.
+The mutation "A recovery hears from a majority of the log buckets" names the quorum's new formula, and still sets that to 1 for the same test. Both are as strict.

@@ -12,3 +12,5 @@ of the database, the log line waits. Clients get their error as before.
 such deaths from those that the WAL causes, except another attempt. To be back within 10 s of the last death by chance, attempts would have to come every
 few seconds for ever, and a harmful WAL would then kill a node every few seconds for ever. That is what the quarantine is there to prevent, so no fix was tried.
 `freshet cluster retry` ends the wait at once. The test is `shards_that_were_quarantined_by_chance_are_served_within_ten_seconds`.
+
+**Attempts to break it.** Only its tests were run again, 30 times each.

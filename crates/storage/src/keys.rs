@@ -53,9 +53,10 @@ pub(crate) fn probe(random: u64) -> String {
     format!("probes/{}", random % 1024)
 }
 
-/// The same for a test of the store's bandwidth.
+/// The same for a test of the store's bandwidth. It lies beside the WALs, since a store may throttle
+/// one folder alone.
 pub(crate) fn large_probe(random: u64) -> String {
-    format!("probes/large-{}", random % 16)
+    format!("{LOG}probe-{}", random % 16)
 }
 
 /// The key of an empty object that a node tries to overwrite, to test conditional writes. Few nodes

@@ -85,13 +85,12 @@ async def meet_a_long_gap(node, with_progress_reports):
     await until(lambda: answers(200), 10)
     kept = (await node.replay("s"))[0]
     node.claim("the stream has what came before the gap", [len(kept) >= 100 * 10, b"".join(records).startswith(kept)], [True, True])
-    return len(records)
+    number = (await node.send("POST", "s", b"x", BYTES)).number("freshet-first-seq")
+    node.claim("no number is used again", number >= len(records) or number)
 
 
 async def a_long_gap_is_found_before_the_failover(node):
-    acknowledged = await meet_a_long_gap(node, with_progress_reports=True)
-    number = (await node.send("POST", "s", b"x", BYTES)).number("freshet-first-seq")
-    node.claim("no number is used again", number >= acknowledged or number)
+    await meet_a_long_gap(node, with_progress_reports=True)
 
 
 async def a_long_gap_is_found_after_the_failover_if_the_progress_reports_are_lost(node):

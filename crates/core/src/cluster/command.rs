@@ -39,9 +39,8 @@ pub enum Command {
     Assign(Vec<NewOwner>),
     /// Asks owners to move or split shards, or withdraws such requests.
     ChangePlans(Vec<PlanChange>),
-    /// An operator accepts the loss in this node's WAL that has stopped shards. The WAL is read once
-    /// more, and whatever has been restored before the first gap is kept.
-    Resume(NodeEpoch),
+    /// What earlier releases wrote for [`Resume`](Self::Resume). After a failed audit it skips no numbers.
+    FormerResume(NodeEpoch),
     /// An operator pins a shard to a node, or with `None` leaves it to the balancer again.
     Pin { shard: NameHash, node: Option<NodeEpoch> },
     /// Records an event for each of these jobs, so that jobs that crash nodes can be quarantined.
@@ -71,6 +70,12 @@ pub enum Command {
     },
     /// A listing of this retired log bucket, begun with the map at `seen`, has found no WAL in it.
     LogBucketCleared { url: String, seen: LogPosition },
+    /// An operator accepts the loss in this node's WAL that has stopped shards. The WAL is read once
+    /// more, and whatever has been restored before the first gap is kept. If its audit found the loss,
+    /// the shards [must skip numbers](super::ClusterMap::must_skip_numbers) instead.
+    Resume(NodeEpoch),
+    /// The owner has committed the runs in which the streams of these shards skip numbers.
+    NumbersSkipped(Vec<HashRange>),
 }
 
 impl Versioned for Command {

@@ -14,7 +14,7 @@ use super::shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, Shard};
 use super::shard_table::ShardTable;
 use super::wal_audit::WalAudits;
 use crate::codec::{self, DecodeError, Versioned};
-use crate::{LogPosition, NameHash, NodeEpoch, Timestamp};
+use crate::{HashRange, LogPosition, NameHash, NodeEpoch, Timestamp};
 
 /// How many finished nodes' WAL ends the map keeps. A relay needs a WAL's end only for a moment, to
 /// resolve its in-doubt writes, so the list need only cover the nodes that fail together.
@@ -39,19 +39,24 @@ pub struct ClusterMap {
     /// The URLs of the log buckets that no member uses, and in which a WAL may be left. Each has the
     /// position at which it went out of use.
     retired_log_buckets: BTreeMap<String, LogPosition>,
+    /// The ranges whose shards [must skip numbers](Self::must_skip_numbers).
+    unskipped: Vec<HashRange>,
 }
 
 impl Versioned for ClusterMap {
-    const VERSION: u8 = 9;
+    const VERSION: u8 = 10;
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        if version != 8 {
-            return Err(DecodeError::Version(version));
+        // Version 9 lacks the last list, and version 8 the last two. An empty list is one zero.
+        match version {
+            9 => codec::decode(&[bytes, &[0]].concat()),
+            8 => {
+                let mut map: Self = codec::decode(&[bytes, &[0, 0]].concat())?;
+                map.retire_log_buckets(&Vec::from_iter(map.log_buckets().cloned()));
+                Ok(map)
+            }
+            _ => Err(DecodeError::Version(version)),
         }
-        // Version 8 ends before the list of retired log buckets, and an empty list is one zero.
-        let mut map: Self = codec::decode(&[bytes, &[0]].concat())?;
-        map.retire_log_buckets(&Vec::from_iter(map.log_buckets().cloned()));
-        Ok(map)
     }
 }
 
@@ -211,6 +216,12 @@ impl ClusterMap {
         stops.any(|stop| stop.node == node)
     }
 
+    /// Whether the shard's streams must skip the numbers that lost records may have had, before they are
+    /// served again. That is so from when an operator accepts a loss which an audit has found.
+    pub fn must_skip_numbers(&self, shard: &Shard) -> bool {
+        self.unskipped.iter().any(|range| range.contains(shard.id()))
+    }
+
     /// A message for the shard's clients, if damage or a quarantine keeps it from being served.
     pub fn outage(&self, shard: &Shard) -> Option<String> {
         if let Some(stop) = self.stop_reason(shard) {
@@ -275,7 +286,10 @@ impl ClusterMap {
                     self.shards.change_plan(change, &self.members);
                 }
             }
-            Command::Resume(node) => self.resume(node),
+            Command::FormerResume(node) => {
+                self.audits.accept_loss(node);
+                self.accept_gaps(node);
+            }
             Command::Pin { shard, node } => {
                 if node.is_none_or(|node| self.takes_shards(node)) {
                     self.shards.containing_mut(shard).pin = node;
@@ -322,6 +336,15 @@ impl ClusterMap {
             Command::PurgeProgress { .. } => {}
             Command::LogBucketCleared { url, seen } => {
                 self.retired_log_buckets.retain(|other, since| *other != url || *since > seen);
+            }
+            Command::Resume(node) => {
+                self.unskipped.extend(self.audits.accept_loss(node));
+                self.accept_gaps(node);
+            }
+            Command::NumbersSkipped(ranges) => {
+                let unskipped = self.shards.iter().filter(|shard| self.must_skip_numbers(shard));
+                let unskipped = unskipped.map(|shard| shard.range);
+                self.unskipped = unskipped.filter(|range| !ranges.contains(range)).collect();
             }
         }
     }
@@ -394,9 +417,8 @@ impl ClusterMap {
         }
     }
 
-    /// Accepts the losses that have been reported so far in the WAL of `node`, and no others.
-    fn resume(&mut self, node: NodeEpoch) {
-        self.audits.accept_loss(node);
+    /// Accepts the gaps that have been reported so far in the WAL of `node`, and no others.
+    fn accept_gaps(&mut self, node: NodeEpoch) {
         let awaits_log = |shard: &&Shard| shard.deferred.as_ref().is_some_and(|it| it.node == node);
         let replays = self.shards.iter().filter(awaits_log).map(|it| Job::Adoption(it.id()));
         for job in Vec::from_iter(replays.chain([Job::Recovery(node)])) {
@@ -416,11 +438,13 @@ mod tests {
     }
 
     #[test]
-    fn a_map_of_version_8_is_still_read() {
+    fn maps_of_versions_8_and_9_are_still_read() {
         let map = after(&[1, 2]);
         let bytes = map.to_bytes();
-        let old = [&[8], &bytes[1..bytes.len() - 1]].concat();
-        assert_eq!(ClusterMap::from_bytes(&old), Ok(map));
+        for (version, missing_lists) in [(8, 2), (9, 1)] {
+            let old = [&[version], &bytes[1..bytes.len() - missing_lists]].concat();
+            assert_eq!(ClusterMap::from_bytes(&old).as_ref(), Ok(&map));
+        }
     }
 
     #[test]

@@ -38,8 +38,9 @@ impl WalAudits {
         }
     }
 
-    pub fn accept_loss(&mut self, writer: NodeEpoch) {
-        self.failed.remove(&writer);
+    /// Forgets a failed audit, and returns the ranges that it had stopped.
+    pub fn accept_loss(&mut self, writer: NodeEpoch) -> Vec<HashRange> {
+        self.failed.remove(&writer).map(|(audited, _)| audited.ranges).unwrap_or_default()
     }
 
     pub fn pending(&self) -> impl Iterator<Item = &FinishedLog> {

@@ -174,4 +174,13 @@ fn a_failed_audit_stops_the_shards_of_its_log_however_they_have_split() {
 
     map.apply(Command::Resume(node));
     assert!(!map.has_stopped(node) && map.kept_logs().is_empty());
+
+    let unskipped = |map: &ClusterMap| {
+        let shards = map.shards().iter().filter(|shard| map.must_skip_numbers(shard));
+        Vec::from_iter(shards.map(|shard| shard.range))
+    };
+    let halves = unskipped(&map);
+    assert_eq!(halves.len(), 2 * shards.len());
+    map.apply(Command::NumbersSkipped(vec![halves[0]]));
+    assert_eq!(unskipped(&map), halves[1..]);
 }

@@ -151,6 +151,30 @@ async fn production_refuses_the_clients_of_a_copy_that_has_its_names() {
     assert_eq!(status_for_cluster(&drill, &restarted).await, 421);
 }
 
+/// The drill holds production's commits, so its writers save progress reports. Tools copy those after
+/// the WAL, since they go in the order of the keys.
+#[tokio::test(start_paused = true)]
+async fn a_drill_serves_a_copy_whose_progress_reports_are_newer_than_its_wal() {
+    let production = Rig::new();
+    let (node, faults) = production.start_faulty().await;
+    create(&node, &name(0)).await;
+    let _lock = faults.hold("sql commit");
+    append(&node, &name(0), 0, "copied").await;
+    let drill = production.copy_elsewhere().await;
+    append(&node, &name(0), 1, "too late").await;
+    let reports = async || production.keys(keys::PROGRESS).await;
+    production.until("a report", async || !reports().await.is_empty()).await;
+    for key in reports().await {
+        let report = production.store.get(&key, None).await.unwrap();
+        drill.store.put(&key, vec![report], Put::Overwrite).await.unwrap();
+    }
+
+    refusal(production.adopt_with_database_of(&drill).await);
+    assert!(!reports().await.is_empty());
+    drill.adopt_with_database_of(&drill).await.unwrap();
+    assert_eq!(read_all(&drill.try_start().await.unwrap(), &name(0)).await.unwrap(), ["copied"]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_drill_that_has_run_for_long_is_refused_on_the_bucket_of_production() {
     for is_adopted in [true, false] {

@@ -184,6 +184,38 @@ async fn a_resume_keeps_the_uncommitted_checkpoints_and_skips_the_numbers_after_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_resume_that_another_node_has_overtaken_harms_nothing() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(5);
+    let (node, faults) = rig.start_faulty().await;
+    let _outage = faults.hold("sql");
+    create(&node, &name(0)).await;
+    let mut records = append_through_ten_checkpoints(&rig, &node).await;
+    append(&node, &name(0), 10, "lost").await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let dead = node.epoch().unwrap();
+    drop(node);
+    rig.store.delete(&rig.keys("log/").await).await.unwrap();
+
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let slow = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    rig.until("the stop", async || slow.map().has_stopped(dead)).await;
+    let manifests = faults.hold("sql snapshot shards");
+    slow.propose(Command::Resume(dead)).await.unwrap();
+    manifests.caught(1).await;
+    let quick = rig.try_start().await.unwrap();
+    let unaware = faults.hold("sql catch up");
+    rig.until("the recovery", async || !quick.map().members.contains_key(&dead)).await;
+    drop(manifests);
+    rig.host.sleep(Duration::from_secs(1)).await;
+    drop(unaware);
+
+    records.push(SKIPPED.to_owned());
+    assert_eq!(history(&slow, &name(0)).await, records);
+    assert_eq!(rig.verify().await.problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_progress_report_names_a_stream_once_its_checkpoints_are_committed() {
     let rig = Rig::new();
     let (node, faults) = rig.start_faulty().await;

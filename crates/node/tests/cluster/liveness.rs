@@ -172,7 +172,7 @@ async fn writers_are_not_sealed_for_a_store_that_is_slow_for_the_standbys_too() 
     let (standby, standby_faults) = rig.start_faulty().await;
     let members = standby.map().members.clone();
     let _holds = writers.each_ref().map(|(_, faults)| faults.hold("put log/"));
-    let _large = standby_faults.hold("put probes/large");
+    let _large = standby_faults.hold("put log/");
     let create = async |name| standby.call(name, Op::Create(Create::default())).await;
     join_all(writers.each_ref().map(|(node, _)| create(name_at(node)))).await;
     rig.host.sleep(Duration::from_secs(30)).await;

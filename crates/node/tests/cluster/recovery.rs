@@ -187,6 +187,20 @@ async fn a_slot_whose_reads_fail_is_passed_over_only_if_another_object_carries_i
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_free_slot_whose_reads_fail_does_not_hold_up_a_failover() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    create(&node, &name(0)).await;
+    append(&node, &name(0), 0, "a").await;
+    drop(node);
+
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    faults.fail_reads("log/1-32/000000000050", StoreError::Failed("500".to_owned()));
+    let new_owner = rig.try_start_with(faults.clone(), faults).await.unwrap();
+    assert_eq!(read_all(&new_owner, &name(0)).await.unwrap(), ["a"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_writer_that_cannot_hear_the_database_stops_although_its_recovery_is_far_behind() {
     let mut rig = Rig::new();
     let (writer, faults) = rig.start_faulty().await;

@@ -7,6 +7,7 @@ use freshet_core::cluster::Command;
 use freshet_core::stream::{Answer, Append, Op, Refusal};
 use freshet_core::{Bodies, StreamName};
 use freshet_node::{Adoption, Node, adopt};
+use futures::future::join_all;
 
 use crate::faults::Faults;
 use crate::log_stores::ZONES;
@@ -169,6 +170,25 @@ async fn a_wal_in_two_buckets_is_recovered_from_either() {
             rig.log_stores.take_down("a")
         }
         assert_eq!(read_all(&rig.start(1).await[0], &name).await.unwrap(), ["first"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_joined_without_a_bucket_use_it_when_another_goes_down() {
+    for count in [1, 3] {
+        let rig = rig_with(&ZONES);
+        drop(rig.start(1).await);
+        lose_and_rebuild(&rig).await;
+        rig.log_stores.take_down("c");
+        let nodes = rig.start(count).await;
+        rig.log_stores.bring_up("c", FAST);
+        let names = join_all(nodes.iter().map(stream_at)).await;
+
+        rig.log_stores.take_down("b");
+        join_all(names.iter().map(|name| append(&nodes[0], name, 1, "second"))).await;
+        for name in &names {
+            assert_eq!(read_all(&nodes[0], name).await.unwrap(), ["first", "second"]);
+        }
     }
 }
 

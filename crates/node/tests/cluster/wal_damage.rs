@@ -246,6 +246,30 @@ async fn a_long_gap_stops_the_shards_before_they_are_served_however_slow_listing
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_gap_within_the_writers_reach_is_found_without_a_report_or_a_listing() {
+    let log = DeadLog::of(60, false).await;
+    log.lose(6..46).await;
+    let faults = log.faults();
+    let _listings = faults.hold("list log/");
+    let new_owner = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
+    let read = read_all(&new_owner, &name(0)).await;
+    assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_only_object_beyond_a_gap_is_waited_for_though_its_reads_fail() {
+    let log = DeadLog::of(50, false).await;
+    log.lose(6..50).await;
+    let faults = log.faults();
+    faults.fail_reads(&log.objects[50].0, StoreError::Failed("500".to_owned()));
+    let new_owner = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    assert_eq!(read_all(&new_owner, &name(0)).await, Err(Refusal::Unavailable));
+
+    faults.mend_reads();
+    log.rig.until("the stop", async || new_owner.map().has_stopped(log.node)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_writer_goes_no_further_than_a_recovery_would_look() {
     let rig = Rig::new();
     let (node, faults) = rig.start_faulty().await;
@@ -286,6 +310,22 @@ async fn the_loss_of_all_that_was_written_during_an_outage_of_the_database_is_no
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 25")]
+async fn the_loss_of_an_object_that_was_acknowledged_as_its_writer_died_is_noticed() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let _silence = faults.hold("sql heartbeat");
+    append(&node, &name(0), 0, "paid").await;
+    drop(node);
+    rig.store.delete(&rig.keys("log/").await[1..]).await.unwrap();
+
+    let read = read_all(&rig.try_start().await.unwrap(), &name(0)).await;
+    assert_ne!(read, Ok(Vec::new()), "bug 25: the record is gone without a sign");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_gap_that_is_found_after_the_failover_stops_the_shards_and_is_never_swept() {
     let log = DeadLog::of(130, false).await;
     log.lose(6..76).await;
@@ -303,8 +343,52 @@ async fn a_long_gap_that_is_found_after_the_failover_stops_the_shards_and_is_nev
     assert_eq!(log.intact(76..131).await, 55);
 
     new_owner.propose(Command::Resume(log.node)).await.unwrap();
-    assert_eq!(log.read_once_served(&new_owner).await, bodies(5));
+    assert_eq!(log.read_once_served(&new_owner).await, ["0", "1", "2", "3", "4", SKIPPED]);
     log.until_collected().await;
+}
+
+/// The new owner survives, or dies at one of two steps after the resume.
+#[tokio::test(start_paused = true)]
+async fn a_resume_after_an_audit_gives_no_lost_records_number_to_another_record() {
+    for fatal_call in [None, Some("sql commit"), Some("put runs/")] {
+        let log = DeadLog::of(130, false).await;
+        log.lose(6..76).await;
+        let faults = log.faults();
+        let listings = faults.hold("list log/1-");
+        let mut node = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+        create(&node, &name(1)).await;
+        append(&node, &name(1), 0, "early").await;
+        drop(listings);
+        log.rig.until("the stop", async || node.map().has_stopped(log.node)).await;
+        let hold = fatal_call.map(|call| faults.hold(call));
+        node.propose(Command::Resume(log.node)).await.unwrap();
+        if let Some(hold) = &hold {
+            hold.caught(1).await;
+            drop(node);
+            node = log.rig.try_start().await.unwrap();
+        }
+        log.read_once_served(&node).await;
+
+        let first = append(&node, &name(0), 5, "new").await.records.unwrap().start;
+        assert!(first >= Seq(130), "{first:?} was the number of a lost record");
+        drop(node);
+        let node = log.rig.try_start().await.unwrap();
+        assert_eq!(history(&node, &name(0)).await, ["0", "1", "2", "3", "4", SKIPPED, "new"]);
+        assert_eq!(history(&node, &name(1)).await, ["early", SKIPPED]);
+        assert_eq!(log.rig.verify().await.problems, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 7")]
+async fn no_lost_records_number_is_used_again_before_the_audit() {
+    let log = DeadLog::of(130, false).await;
+    log.lose(6..76).await;
+    let faults = log.faults();
+    let _listings = faults.hold("list log/1-");
+    let new_owner = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
+    let stored = new_owner.call(name(0), stamped(5, "new")).await;
+    assert!(stored.is_err(), "bug 7: the stream goes on from before the gap");
 }
 
 #[tokio::test(start_paused = true)]

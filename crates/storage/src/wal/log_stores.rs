@@ -101,6 +101,11 @@ impl LogStores {
         buckets.into_iter().flatten().collect()
     }
 
+    /// Whether the log bucket at `url` accepts [a probe](RetryingStore::probe).
+    pub async fn probe(&self, url: &str) -> bool {
+        self.store(url).probe().await
+    }
+
     /// The cluster's folder in each log bucket that `map` knows of.
     pub fn known_to(&self, map: &ClusterMap) -> Vec<LogFolder> {
         let uncleared = map.uncleared_log_buckets();

@@ -70,6 +70,12 @@ impl ProgressReport {
         reports.into_iter().flatten().max_by_key(|report| report.serial).unwrap_or_default()
     }
 
+    /// Deletes the reports of all nodes. Their recoveries then rely on the heartbeats alone.
+    pub async fn delete_all(bucket: &RetryingStore) {
+        let listed = bucket.list_all(keys::PROGRESS).await;
+        bucket.delete(&Vec::from_iter(listed.into_iter().map(|object| object.key))).await;
+    }
+
     /// Joins the checkpoints that a recovery can commit as they are: those that follow on from the
     /// committed `trim` point, were written for the sealed node's `shards`, and are still in the bucket.
     pub async fn reusable(

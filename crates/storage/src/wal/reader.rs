@@ -16,11 +16,12 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use super::WalBuckets;
+use super::audit::last_written;
 use super::budget::{RecoveryBudget, RecoveryReservation};
 use super::object::{Contents, PREAMBLE_BYTES, decode_batch};
 use super::visit::{FoundObject, ObjectSource, Visit, visit_slot};
 use crate::keys::WalKeys;
-use crate::{Unreadable, timing};
+use crate::{StorePriority, Unreadable, timing};
 
 /// The most slots that are read at once.
 pub(super) const PARALLEL_READS: u64 = 512;
@@ -237,16 +238,35 @@ impl WalReader {
     }
 
     /// Waits for one straggler, unless the caller should take a batch first. Returns whether there
-    /// were any.
+    /// were any. The log must be fenced. A listing stands in for the stragglers beyond the fences, if it
+    /// shows their slots to be free.
     pub async fn wait_for_straggler(&mut self) -> bool {
         if self.stragglers.is_empty() {
             return false;
         }
-        if !self.has_batch() {
-            let (found, index, _) = select_all(self.stragglers.values_mut()).await;
-            let slot = *self.stragglers.keys().nth(index).expect("it has just answered");
-            self.stragglers.remove(&slot);
-            self.absorb(found);
+        if self.has_batch() {
+            return true;
+        }
+        let fences_end = self.end + u64::from(self.log.window);
+        let last_straggler = *self.stragglers.keys().next_back().expect("there are some");
+        let first_free = async {
+            if last_straggler >= fences_end {
+                let priority = StorePriority::Recovery;
+                let last = last_written(&self.buckets, priority, self.log, fences_end).await;
+                if last.is_none_or(|last| last < last_straggler) {
+                    return last.map_or(fences_end, |last| last + 1);
+                }
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            (found, index, _) = select_all(self.stragglers.values_mut()) => {
+                let slot = *self.stragglers.keys().nth(index).expect("it has just answered");
+                self.stragglers.remove(&slot);
+                self.absorb(found);
+            }
+            first_free = first_free => self.stragglers.retain(|&slot, _| slot < first_free),
         }
         true
     }

@@ -19,6 +19,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use super::deferred_replay::replay_deferred;
+use super::number_skip::skip_numbers;
 use super::refusal::ShardRefuser;
 use crate::context::NodeContext;
 use crate::owner::serve::StreamServer;
@@ -174,6 +175,14 @@ impl Adopter {
                 // refused.
                 server.change_shards(|_| {});
                 return shards;
+            }
+            (manifests, snapshot) = self.read_manifests(&shards).await;
+        }
+        let unskipped =
+            Vec::from_iter(shards.iter().filter(|it| assigned_by.must_skip_numbers(it)));
+        if !unskipped.is_empty() {
+            for shard in unskipped {
+                skip_numbers(context, committer, shard).await;
             }
             (manifests, snapshot) = self.read_manifests(&shards).await;
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use freshet_core::NameHash;
-use freshet_core::cluster::{Command, NewOwner, Plan, Shard};
+use freshet_core::cluster::{ClusterMap, Command, NewOwner, Plan, Shard};
 use freshet_core::codec::Versioned;
 use freshet_core::stream::TailState;
 use freshet_host::Event;
@@ -126,10 +126,11 @@ impl Handoff {
         let own_epoch = self.committer.epoch;
         let shards = self.shards_in_map();
         let set = self.shards.current();
+        let map = context.map();
         let is_draining = self.is_draining.load(Relaxed) && !shards.is_empty();
         let mut new_owners = Vec::from_iter(shards.iter().filter_map(|shard| match shard.plan {
             Some(Plan::Move(node)) => Some(NewOwner { shard: shard.id(), node }),
-            _ if set.find(shard.id()).is_some_and(|owned| needs_new_epoch(shard, owned)) => {
+            _ if set.find(shard.id()).is_some_and(|owned| needs_new_epoch(&map, shard, owned)) => {
                 Some(NewOwner { shard: shard.id(), node: own_epoch })
             }
             _ => None,
@@ -235,12 +236,14 @@ impl Handoff {
     }
 }
 
-/// Whether the owner must hand the shard to itself, because a salvage is due or is over.
+/// Whether the owner must hand the shard to itself, because its streams must skip numbers, or a salvage
+/// is due or is over.
 ///
 /// A salvage has a read-only stream epoch of its own. The handoff before it puts every change into
 /// its inputs, and the one after it drops every head that was loaded from those.
-fn needs_new_epoch(shard: &Shard, owned: &OwnedShard) -> bool {
+fn needs_new_epoch(map: &ClusterMap, shard: &Shard, owned: &OwnedShard) -> bool {
     match shard.loss_accepted_in() {
+        _ if map.must_skip_numbers(shard) => true,
         Some(epoch) => epoch == owned.epoch,
         None => owned.is_read_only,
     }

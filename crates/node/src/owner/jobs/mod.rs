@@ -15,6 +15,7 @@ mod deferred_replay;
 mod gc;
 mod handoff;
 mod new_owner_wait;
+mod number_skip;
 mod progress_reporter;
 mod purger;
 mod refusal;

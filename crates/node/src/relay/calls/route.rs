@@ -14,7 +14,7 @@ pub(super) enum CallRoute {
     Open(Arc<PeerLink>, StreamEpoch),
     /// The same for a link that takes only tails' reads, while the owner's own is silent. Other calls wait.
     TailsOnly(Arc<PeerLink>, StreamEpoch),
-    /// The shard has no live owner, or the link to it is not ready. Calls wait.
+    /// The shard has no live owner, must skip numbers first, or the link is not ready. Calls wait.
     Blocked,
     /// The shard has been stopped, for the given reason. Calls fail.
     Stopped(String),
@@ -27,6 +27,7 @@ impl CallRoute {
             let live = shard.owner().filter(|&owner| map.is_live(owner));
             // A stopped shard can have a live owner: during a retry, or after a failed audit.
             let serving = live.filter(|_| map.stop_reason(shard).is_none());
+            let serving = serving.filter(|_| !map.must_skip_numbers(shard));
             (serving.ok_or_else(|| map.outage(shard)), shard.epoch)
         });
         match owner {

@@ -1,0 +1,15 @@
+# Bug 80: the restore drill stopped the shards of a busy cluster's copy
+
+Found by the promise check, with `scripts/promise-check --only copies`.
+
+**How it showed.** The copy's node stopped every writer's shards, since a WAL object was "lost or unreadable, and may have been acknowledged".
+
+**The cause.** The fix of [bug 7](bug-07-long-gaps.md). The drill holds production's commits, so its writers save progress reports. `aws s3 sync` goes in the
+order of the keys, and so copies `progress/` after `log/`. The copy's reports then told of batches that its WALs lacked.
+
+**The fix.** `adopt-copy` deletes the copy's reports, once it has claimed the bucket and so knows that it is not the original. That holds for any tool and any order.
+
+**The test** is `a_drill_serves_a_copy_whose_progress_reports_are_newer_than_its_wal`.
+
+**The cost.** A copy's recoveries have only the heartbeats as witnesses, and replay the uncommitted checkpoints' batches from the WAL.
+`rebuild` still believes the reports. So on such a copy it reports a gap, and needs `--accept-loss` or the deletion of `progress/`.
