@@ -8,9 +8,19 @@ long to crash a node draws in another every 5 s.
 epoch is live before it logs or reports damage. The test is `a_sealed_node_does_not_report_damage_when_its_runs_are_collected`. The cost: during an outage
 of the database, the log line waits. Clients get their error as before.
 
-**Open: a quarantine holds innocent shards for 32 s.** After seven deaths in a row during one recovery, the next attempt comes 30 s later. Nothing tells
-such deaths from those that the WAL causes, except another attempt. To be back within 10 s of the last death by chance, attempts would have to come every
-few seconds for ever, and a harmful WAL would then kill a node every few seconds for ever. That is what the quarantine is there to prevent, so no fix was tried.
-`freshet cluster retry` ends the wait at once. The test is `shards_that_were_quarantined_by_chance_are_served_within_ten_seconds`.
+**Attempts to break it.** The code was read, and the tests were run again. Nothing was found.
 
-**Attempts to break it.** Only its tests were run again, 30 times each.
+## Open: a quarantine holds innocent shards for 32 s
+
+After seven deaths in a row during one recovery, the next attempt comes 30 s later. `freshet cluster retry` ends the wait at once. The test is
+`shards_that_were_quarantined_by_chance_are_served_within_ten_seconds`.
+
+**What failed.** With a first retry after 4 s that test passes, and five others fail: a harmful WAL then kills an eighth node at once, where
+[the promise](../docs/promises.md) is seven deaths and then 30 s of calm.
+
+**No schedule keeps both promises.** Take a WAL that crashes each node that reads it, and a sound one whose readers are killed from outside. After seven deaths the database and the
+bucket are the same in both cases, since a node that is killed for its memory leaves no more word than one that loses power. So the cluster must act the same. Only an eighth attempt
+tells the two apart. It must come within 10 s in one case, and not for 30 s in the other.
+
+**Not built.** An attempt in a child process could die without its node. But a WAL that exhausts memory would then do so every few seconds for ever, and
+in a container that can kill the node too. That is worse than 30 s after seven deaths by chance.

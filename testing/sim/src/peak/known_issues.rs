@@ -226,7 +226,7 @@ fn a_failover_takes_under_ten_seconds_though_appends_fill_the_stores_bandwidth()
     let failure = first_failure(8, &["still had no owner"], async |_| {
         let (workload, _) = start_busy(REQUESTS_PER_S, PATIENT).await?;
         let cluster = &workload.cluster;
-        cluster.weather.store_bandwidth.set(Some(3 * STORE_BYTES_PER_S / 4));
+        cluster.weather.store_bandwidth.set(Some(3 * STORE_BYTES_PER_S / 10));
         sleep(Duration::from_secs(25)).await;
         cluster.kill(0);
         sleep(Duration::from_secs(10)).await;
