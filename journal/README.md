@@ -150,16 +150,19 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ### Backups, restores and rebuilds
 
-- [Bug 5](bug-05-stale-roots.md): markers are read until no shard has been handed over meanwhile, and a lost one leaves a visible hole.
+- [Bug 5](bug-05-stale-roots.md): markers are read until no shard has been handed over meanwhile, and a receipt shows that one is lost.
 - [Bug 6](bug-06-shared-log-folder.md): each life of a cluster has its own folder in the log buckets.
 - [Bug 16](bug-16-slow-prune.md): a prune deletes only what the cluster has dropped, so its DELETEs may land at any time.
 - [Bug 17](bug-17-reused-object-keys.md): two histories of one cluster share no object keys.
 - [Bug 18](bug-18-unchecked-second-copy.md): a copy is mended only in the parts that were checked in the original.
-- [Bug 19](bug-19-prefix-restore.md): `restore --prefix` applies what was due, compares before it skips, and checks before it deletes.
+- [Bug 19](bug-19-prefix-restore.md): `restore --prefix` applies what was due, and checks before it deletes.
 - [Bug 20](bug-20-orphaned-forks.md): a backup tells a fork whose reference is lost from one that is too new.
 - [Bug 24](bug-24-overlapping-rebuilds.md): rebuilds are ordered by their claims.
 - [Bug 65](bug-65-commands-never-gave-up.md): one-off commands exit after a minute of nothing but failures.
 - [Bug 74](bug-74-restore-gaps-and-reruns.md): a restore skips lost numbers, and leaves a note until it has ended.
+- [Bug 92](bug-92-second-overwrite.md): each `--overwrite` has an ID, so that its second run keeps what the first has restored.
+- [Bug 94](bug-94-backup-clocks.md): a fast clock expires nothing in a restore, and backups are listed in their true order or not at all.
+- [Bug 95](bug-95-short-backup-entry.md): a backup's entry that ends early is damaged, and not absent.
 
 ### Links and memory
 

@@ -1,6 +1,6 @@
 # Bug 5: a backup or a rebuild took a shard from an earlier owner's marker
 
-**How it showed.** Both commands exited with 0, and a shard lacked all that its last owner had acknowledged. There were three ways.
+**How it showed.** Both commands exited with 0, and a shard lacked all that its last owner had acknowledged. There were four ways.
 
 | Cause | Fix | Test |
 |---|---|---|
@@ -15,7 +15,20 @@ Waiting for two equal listings was not built: with many writers and a slow store
 
 **The cost.** One more listing for each reading of the roots, and a reading and a marker after each release. Markers are at version 4.
 
-**What is left.** A marker that is lost while its predecessor still names the shard is noticed only by `verify`, which has the database. That is about a
-second after a move, and until the next sweep after a failover. If all nodes die in that time, it lasts. Nothing else in the bucket shows that
-the shard had been adopted, since a swept node also leaves objects and no marker. The test
-`the_loss_of_a_marker_is_noticed_before_a_dead_predecessors_is_swept` shows it, and is expected to fail.
+## Receipts
+
+That left a marker that is lost while an older one still names the shard: its predecessor's, for a second after a move and until the next sweep after a
+failover, or its own node's, whose deletion is late or whose upload lands again. A review of the fix found the second. Nothing else in the bucket showed the loss.
+
+So each marker with shards is followed by a receipt in `receipts/`, which names its shards and their adoptions. A node acts on the marker only once both
+are stored. A backup or rebuild lists the receipts and then reads the roots. For a receipt whose marker it has not met, it demands a later adoption of each
+shard. Because the shards are compared, a receipt that lands late raises no false alarm. A second full copy of each marker would have survived the loss, but
+doubles every manifest, and every reader of markers would have had to list both.
+
+**The tests** are the last four in `crates/node/tests/cluster/roots.rs`. The first of them was an expected failure before.
+
+**The cost.** A small PUT for each marker, and one more listing for each sweep, and for each reading of the roots by a backup or rebuild. In an adoption the PUT
+runs beside the check of the claim, and adds no round trip. A marker that is lost together with its receipt is still noticed only by `verify`.
+
+**Attempts to break it.** The three original scripts find no harm. A bucket and backups that `070fa5e` had written, so without receipts, were backed up,
+rebuilt, pruned and restored with every record.

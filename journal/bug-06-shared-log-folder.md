@@ -15,4 +15,10 @@ The nonce of the first claim was not used. A copy has the original's, and existi
 
 **The cost.** The pairing is at version 2, and markers at 4. The folder of a discarded cluster stays in the log buckets until an operator deletes it.
 
-**What is left.** Files that are put back from a copy, without `adopt-copy`, still have the original's life and folder.
+**Attempts to break it.** The four original scripts find no harm. But a review put a stopped cluster's database and main bucket back from a copy, without
+`adopt-copy`. That keeps the life, and gives out node epochs again. The next node recovered the discarded history's WAL as its own, and a new append was
+acknowledged as a duplicate of one in it, and lost.
+
+Each node epoch now leaves an empty object in `epochs/` of its log buckets, and a node refuses to join if one is later than the database's log. The test is
+`files_that_are_put_back_do_not_meet_the_wal_of_the_history_that_they_left`, which failed before. It costs a listing and a PUT in each log bucket for each join.
+A copy that runs beside its original, where neither has had a join since, still must not reach the original's log buckets.

@@ -13,3 +13,5 @@ after a lost row begins a cohort that is due no earlier than any that the row ca
 **The tests** are the three in `crates/node/tests/cluster/damage/lifetimes.rs`. Each failed before the fix.
 
 **The cost.** Records after a lost row can stay for as much longer as the next run spans. No format changed.
+
+**Attempts to break it.** Only the two original scripts were run again, and find no harm.

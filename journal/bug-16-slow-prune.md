@@ -15,4 +15,7 @@ compacted that object away.
 **The tests** are `a_prune_that_is_slow_at_any_step_deletes_nothing_of_a_later_backup` and `what_a_killed_backup_has_copied_is_pruned_after_the_next_backup`.
 
 **The cost.** A PUT for each cut, and two listings for each shard that has garbage. What a killed backup has copied stays until the next complete one.
-A backup that overlaps the latest in time is kept. Which backup is the latest is still judged by the clocks of the machines that took them.
+A backup that overlaps the latest in time is kept.
+
+**Attempts to break it.** The original script finds no harm, and a prune kept all that a backup by `070fa5e` needs. A backup from a machine whose clock was
+ahead made a prune delete a later one: see [bug 94](bug-94-backup-clocks.md).

@@ -11,3 +11,6 @@ claim that an earlier backup saw. That alone would not do: a history that was le
 **The test** is `a_cluster_that_is_put_back_from_a_copy_spoils_no_backup_of_the_history_that_it_left`, with and without such a claim.
 
 **The cost.** An object's ID takes about four bytes more in a manifest or an extent, and its key ten. After a refusal, backups need a new place.
+
+**Attempts to break it.** The original script finds no harm, and backups go on in a place that `070fa5e` began, also across a rebuild. The same copy did lose an
+append through the log buckets: see [bug 6](bug-06-shared-log-folder.md).

@@ -13,3 +13,5 @@ object is mended at a time, from reads that came out the same twice.
 `mending_one_part_of_a_copy_takes_no_damage_from_another_part_of_the_original`.
 
 **The cost.** Mending reads the original three times and the copy twice. It no longer mends, by the way, parts that only older backups use.
+
+**Attempts to break it.** Only the original script was run again, and finds no harm.

@@ -11,3 +11,5 @@ the round. The backup makes one more round, and keeps those that are still there
 
 **The cost.** While a cluster has such a fork, each backup makes one more round. A salvage that ends during a backup's last round can still cost that
 one backup its forks.
+
+**Attempts to break it.** The code was read, and the original script finds no harm.

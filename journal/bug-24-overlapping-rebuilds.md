@@ -10,3 +10,5 @@ did nothing.
 **The test** is `of_two_overlapping_rebuilds_the_later_one_writes_the_database`.
 
 **The cost.** Two listings.
+
+**Attempts to break it.** The code was read, and the original script finds no harm.

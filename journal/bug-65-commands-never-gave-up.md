@@ -10,5 +10,9 @@ again, so nothing is unwound. The note is no lock any more: see [bug 16](bug-16-
 
 **The tests** are `a_command_gives_up_only_after_a_long_time_of_nothing_but_failures` and `a_prune_that_meets_a_damaged_backup_stops_no_later_backup`.
 
-**The cost.** An outage of the store of over a minute ends a long backup, and the next goes on with what it had copied. A database that does not
-answer is still waited for.
+**The cost.** An outage of the store of over a minute ends a long backup, and the next goes on with what it had copied.
+
+**Attempts to break it.** The original scripts find no harm. But `verify`, `rebuild` and `adopt-copy` were still waiting after 100 s for a database that
+accepts connections and never answers. They, `restore` and `adopt-database` now probe it, and exit after a minute without an answer. The test is
+`a_command_gives_up_on_a_database_that_never_answers`. A database that answers the probes and refuses the command's own statements is still waited for.
+By reading, a store that is silent ends a command only after requests have timed out, which takes ten minutes each.

@@ -19,3 +19,7 @@ A part of the store that is down looks the same, and the salvage would destroy s
 so that one assertion is gone.
 
 **The cost.** An outage of the store of over 5 s now ends a salvage, and the operator has to ask again.
+
+**Attempts to break it.** The original scripts find no harm. An object that never answers, instead of failing, refuses no append either:
+`a_salvage_whose_object_never_answers_refuses_no_append_to_a_sound_stream`. The removed assertion was checked: it held only while a salvage lasted longer than
+it takes to report a failing request, which is the bug. The test still demands that report, the salvage's own, and that nothing is lost.

@@ -17,3 +17,16 @@ being asked was not built: weeks later, that would overwrite streams with old re
 
 **The cost.** WAL objects are at version 7. `--overwrite` reads each stream that it replaces twice. A token that may write neither note is only told
 which `--at` to give a second run. A restore that is killed after a deletion still leaves that stream short until it is run again.
+
+**Attempts to break it.** The original scripts find no harm, and the test of the note fails at `070fa5e`. `Op::Skip` needs the right to trim, and ends
+within half of the numbers. A tail and a feed cross skipped numbers rightly. A review found five faults, each with a test that failed before its fix:
+
+| What happened | Fix |
+|---|---|
+| While the skip was in memory, a fork that was read by time silently lacked the source's records after it. | A read that reaches the skip without a record is told of the loss, and gets no empty chunk. |
+| A fork from among the skipped numbers was told to go on beyond its own tail. | The lost numbers end where the read does. |
+| A read by time was not told of skipped numbers that a stream began with. | The skip's time is compared, as in the runs. |
+| A token that may not delete left a note that stopped its next restore. | It voids the note with a last record. |
+| An admin's restore passed over the note of another token. | A restore reads both notes, and restores neither from a backup. |
+
+The tests are in `crates/node/tests/cluster/skipped_numbers.rs` and `testing/e2e/tests/security/restore.rs`.

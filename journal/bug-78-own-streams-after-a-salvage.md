@@ -13,5 +13,9 @@ The writers use the type that the stream has, and a group does so only if the st
 **The tests** are in `testing/e2e/tests/security/salvage.rs`. Before the fix, the node never became ready in either.
 
 **The cost.** What the lost part held is undone: a revocation, a suspension or a commit. The warning says so only in general, so check
-`freshet tenant ls` after such a salvage. A subscription whose every record is lost must be put again. So must one subscription if the empty stream
-`_freshet/subscriptions` is lost, since a failover looks for none without it.
+`freshet tenant ls` after such a salvage. A subscription whose every record is lost must be put again.
+
+**Attempts to break it.** The original scripts find no harm. But without the empty stream `_freshet/subscriptions`, which a salvage can lose, no subscription
+ever got a new dispatcher. A coordinator that misses that stream after the loss of a node now lists the subscriptions five minutes later, and creates it again
+if there are any. That costs a cluster without subscriptions one listing for each such loss or new coordinator. The test is
+`a_subscription_gets_a_dispatcher_although_the_sign_of_any_is_lost`, which failed before.

@@ -8,6 +8,7 @@ use freshet_node::{NodeConfig, RebuildConsent};
 use crate::bucket_name::database_addresses;
 use crate::flags::{LocationFlags, memory_limit_bytes};
 use crate::log_store;
+use crate::stall;
 use crate::store::{self, StoreUser};
 
 #[derive(Args)]
@@ -32,6 +33,7 @@ pub async fn run(flags: RebuildFlags) -> anyhow::Result<()> {
     let RebuildFlags { locations, replace, accept_loss } = flags;
     let locations = locations.resolve()?;
     let database = freshet_meta::open(&locations.sql).await.context("cannot use --sql")?;
+    stall::watch_database(&database);
     let (store, bucket_name) = store::open(&locations, StoreUser::Command).await?;
     let host = Host::new(RealMachine::on_current_runtime());
     // Of this, the recoveries get the same small share as in a node.

@@ -1,4 +1,4 @@
-//! Ends a one-off command whose stores have answered nothing but failures for a long time.
+//! Ends a one-off command whose stores, or whose database, have answered nothing but failures for a long time.
 //!
 //! Requests are retried for ever, as a node needs. A command in cron must fail instead, or nobody is
 //! told. Each of these commands can be killed at any moment, so it simply exits.
@@ -8,11 +8,13 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use freshet_client::Timestamp;
+use freshet_meta::Database;
 use freshet_storage::{ListedObject, Put, Space, Store, StoreError};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::timing::COMMAND_STORE_PATIENCE;
+use crate::timing::{COMMAND_STORE_PATIENCE, PROBE_DATABASE_EVERY};
 
 /// Shared by all of the command's stores, so that a log bucket may be down while the others answer.
 static COMMAND: StallWatch = StallWatch::new(exit_on_stall);
@@ -22,10 +24,39 @@ pub fn watch(store: Arc<dyn Store>) -> Arc<dyn Store> {
     Arc::new(WatchedStore { store, watch: &COMMAND })
 }
 
+/// Makes the command exit if its database stalls. That is judged by probes, since the command's own
+/// statements may rightly take long.
+pub fn watch_database(database: &Arc<dyn Database>) {
+    let database = database.clone();
+    tokio::spawn(async move { exit("database", &until_stalled(&*database).await) });
+}
+
+/// Returns the last error, once no probe has been answered for a long time.
+async fn until_stalled(database: &dyn Database) -> String {
+    let mut answered = Instant::now();
+    loop {
+        let error = match timeout(COMMAND_STORE_PATIENCE / 4, database.time()).await {
+            Ok(Ok(_)) => None,
+            Ok(Err(error)) => Some(error.to_string()),
+            Err(_) => Some("timed out".to_owned()),
+        };
+        match error {
+            None => answered = Instant::now(),
+            Some(error) if answered.elapsed() >= COMMAND_STORE_PATIENCE => return error,
+            Some(_) => {}
+        }
+        sleep(PROBE_DATABASE_EVERY).await;
+    }
+}
+
 fn exit_on_stall(error: &StoreError) {
+    exit("store", &error.to_string())
+}
+
+fn exit(stalled: &str, error: &str) -> ! {
     let waited = humantime::format_duration(COMMAND_STORE_PATIENCE);
     eprintln!(
-        "freshet: every request to the store has failed for {waited}; mend that, and run this again: {error}"
+        "freshet: every request to the {stalled} has failed for {waited}; mend that, and run this again: {error}"
     );
     std::process::exit(1)
 }
@@ -89,6 +120,10 @@ impl Store for WatchedStore {
         self.watch.note(self.store.delete(keys).await)
     }
 
+    async fn written_at(&self, key: &str) -> Result<Option<Timestamp>, StoreError> {
+        self.watch.note(self.store.written_at(key).await)
+    }
+
     fn space(&self) -> Space {
         self.store.space()
     }
@@ -112,5 +147,15 @@ mod tests {
         assert!(!HAS_STALLED.load(Relaxed));
         _ = watch.note::<()>(Err(denied));
         assert!(HAS_STALLED.load(Relaxed));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_command_gives_up_on_a_database_that_never_answers() {
+        let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("postgres://freshet@{}/freshet", silent.local_addr().unwrap());
+        let database = freshet_meta::open(&url).await.unwrap();
+        let began = Instant::now();
+        until_stalled(&*database).await;
+        assert!((COMMAND_STORE_PATIENCE..2 * COMMAND_STORE_PATIENCE).contains(&began.elapsed()));
     }
 }

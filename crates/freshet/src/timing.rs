@@ -35,8 +35,10 @@ pub const CREDENTIALS_TIMEOUT: Duration = Duration::from_secs(30);
 pub const ADMIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often `freshet cluster` checks whether a change is done, so that it returns promptly.
 pub const POLL_CLUSTER_EVERY: Duration = Duration::from_millis(100);
-/// How long a command such as `freshet backup` goes on while its stores answer nothing but failures.
+/// How long a command such as `freshet backup` goes on while its stores or its database answer nothing but failures.
 pub const COMMAND_STORE_PATIENCE: Duration = Duration::from_secs(60);
+/// How often such a command looks whether its database answers.
+pub const PROBE_DATABASE_EVERY: Duration = Duration::from_secs(5);
 /// How often a progress bar is redrawn, so that its spinner turns while nothing else moves.
 pub const REDRAW_PROGRESS_EVERY: Duration = Duration::from_millis(100);
 /// How often a long copy writes a line of progress, where no terminal can show a bar.

@@ -9,6 +9,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::flags::LocationFlags;
 use crate::log_store;
+use crate::stall;
 use crate::store::{self, StoreUser};
 
 const STEPS: u64 = 1 << 20;
@@ -27,6 +28,7 @@ pub async fn run(flags: VerifyFlags) -> anyhow::Result<()> {
     let locations = flags.locations.resolve()?;
     let (store, name) = store::open(&locations, StoreUser::Command).await?;
     let database = freshet_meta::open_existing(&locations.sql).await.context("cannot use --sql")?;
+    stall::watch_database(&database);
     let host =
         Host::new(RealMachine::with_thread_pools(std::thread::available_parallelism()?.get())?);
 

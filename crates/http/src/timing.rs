@@ -192,6 +192,9 @@ pub const IDLE_SUBSCRIPTION_SAVE_INTERVAL: Duration = Duration::from_secs(300);
 /// How often the coordinator checks that each subscription has a dispatcher, if no node leaves.
 pub const TAKEOVER_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
+/// How long after the loss of a node the coordinator searches for subscriptions of which it has no sign.
+pub const SUBSCRIPTION_SEARCH_DELAY: Duration = Duration::from_secs(300);
+
 /// How often each node looks for nodes that are cut off, and a paused subscription for its resumption.
 /// Neither asks another node.
 pub const DISPATCHER_CHECK_INTERVAL: Duration = Duration::from_secs(1);

@@ -11,12 +11,13 @@ use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_i
 
 use crate::common::{LATENCY_BUCKETS, VALID_METRIC};
 
-const FOLDERS: [&str; 7] = [
+const FOLDERS: [&str; 8] = [
     keys::LOG,
     keys::COOKIES,
     keys::RUNS,
     keys::STREAMS,
     keys::MARKERS,
+    keys::RECEIPTS,
     keys::CLAIMS,
     keys::PROGRESS,
 ];

@@ -66,6 +66,12 @@ pub enum Mismatch {
     )]
     Behind(String),
     #[error(
+        "the log buckets have been used by later nodes than the database knows of, so it and the main \
+         bucket are copies. If they have been put back, and the original is gone for good, delete the \
+         folder {0} in each log bucket. Otherwise copy them again, and run `freshet adopt-copy`"
+    )]
+    LaterLogBuckets(String),
+    #[error(
         "the bucket is in use by running nodes with another copy of this database. Nothing has \
          been recovered or deleted. Check --sql and --store; to move to this database, stop those \
          nodes before copying theirs"

@@ -205,7 +205,7 @@ async fn take_bucket(bucket: &RetryingStore) -> Result<BucketClaim, RebuildError
 async fn read_roots(bucket: &RetryingStore) -> Result<(Vec<ProgressMarker>, Roots), RebuildError> {
     let mut markers = ProgressMarker::list(bucket).await;
     let roots = loop {
-        let roots = Roots::read(bucket).await;
+        let roots = Roots::read_checked(bucket).await;
         if std::mem::replace(&mut markers, ProgressMarker::list(bucket).await) == markers {
             break roots;
         }

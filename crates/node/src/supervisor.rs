@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 
 use crate::context::NodeContext;
 use crate::control::{Controller, recover};
-use crate::fatal::Fatal;
+use crate::fatal::{Fatal, Mismatch};
 use crate::listener::listen_forever;
 use crate::metadata::ClusterClock;
 use crate::owner::Owner;
@@ -161,6 +161,7 @@ impl Supervisor {
             self.save_first_marker(&owner),
             context.bucket_check.check_conditions(epoch)
         );
+        context.log_stores.buckets(&log_buckets).note_epoch(epoch).await;
         let _same_bucket = same_bucket::check(owner.clone(), self.network.clone()).await;
         let _local_link = host.spawn(ThreadPool::Requests, {
             let relay = self.relay.clone();
@@ -184,6 +185,7 @@ impl Supervisor {
         let context = &self.context;
         let config = &context.config;
         let log_buckets = context.log_stores.prepare(&config.log_stores, &context.map()).await;
+        self.check_epochs_are_unused(&log_buckets).await;
         let member = Member {
             url: config.url.clone(),
             peer_address: config.peer_address.clone(),
@@ -197,6 +199,18 @@ impl Supervisor {
         self.relay.peers.set_own_epoch(epoch);
         context.quarantine.set_epoch(epoch);
         (epoch, log_buckets)
+    }
+
+    /// Stops the node if the database would give out a node epoch that has a WAL in the log buckets.
+    async fn check_epochs_are_unused(&self, log_buckets: &LogBuckets) {
+        let context = &self.context;
+        let buckets = context.log_stores.buckets(log_buckets);
+        if let Some(used) = buckets.last_epoch_after(context.map().position).await
+            && context.claims.trusted_snapshot(&Wanted::Epochs).await.0.end < LogPosition(used.0)
+        {
+            let folder = context.log_stores.folder().to_owned();
+            context.fatal.stop_node(Mismatch::LaterLogBuckets(folder)).await;
+        }
     }
 
     /// Saves the epoch's first progress marker, so that a database that forgets the epoch is refused.

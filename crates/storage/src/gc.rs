@@ -15,11 +15,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshet_core::cluster::ClusterMap;
 use freshet_core::{BatchNo, HashRange, HashSeed, NodeEpoch, ObjectId};
 use freshet_meta::{EpochRow, MetadataSnapshot, Wanted};
-use futures::future::{OptionFuture, join, join_all, join4};
+use futures::future::{OptionFuture, join, join_all, join5};
 
 use crate::keys::{self, WalKeys};
 use crate::lsm::{Manifest, RunReader, Scan};
-use crate::markers::{ProgressMarker, Roots};
+use crate::markers::{ProgressMarker, Receipt, Roots};
 use crate::wal::LogFolder;
 use crate::{ListedObject, ListingPages, Put, ReadError, RetryingStore, StorePriority, timing};
 
@@ -64,10 +64,17 @@ impl InventoryPages {
         let markers = OptionFuture::from(has_slots.then(|| ProgressMarker::list(&self.bucket)));
         let slots = self.slots.next(SLOTS_PER_PAGE);
         let reports = OptionFuture::from(has_slots.then(|| self.bucket.list_all(keys::PROGRESS)));
-        let (markers, reports, slots, runs) =
-            join4(markers, reports, slots, self.runs.next(self.runs_per_page)).await;
-        let (markers, reports) = (markers.unwrap_or_default(), reports.unwrap_or_default());
-        Some(Inventory { markers, reports, slots, runs, log_folder: None })
+        let receipts = OptionFuture::from(has_slots.then(|| Receipt::list(&self.bucket)));
+        let (markers, receipts, reports, slots, runs) =
+            join5(markers, receipts, reports, slots, self.runs.next(self.runs_per_page)).await;
+        Some(Inventory {
+            markers: markers.unwrap_or_default(),
+            receipts: receipts.unwrap_or_default(),
+            reports: reports.unwrap_or_default(),
+            slots,
+            runs,
+            log_folder: None,
+        })
     }
 
     /// A log bucket is one page, since it may list in no order. One that is down is passed over.
@@ -81,6 +88,7 @@ impl InventoryPages {
                 (markers, Some(slots)) => {
                     return Some(Inventory {
                         markers,
+                        receipts: Vec::new(),
                         reports: Vec::new(),
                         slots,
                         runs: Vec::new(),
@@ -96,9 +104,10 @@ impl InventoryPages {
     }
 }
 
-/// One page of a sweep: some run objects, and some WAL slots with all markers and progress reports.
+/// One page of a sweep: some run objects, and some WAL slots with all markers, receipts and progress reports.
 pub struct Inventory {
     pub markers: Vec<ProgressMarker>,
+    receipts: Vec<Receipt>,
     reports: Vec<ListedObject>,
     slots: Vec<ListedObject>,
     runs: Vec<ListedObject>,
@@ -189,6 +198,16 @@ impl Inventory {
             .filter(|marker| snapshot.epoch(marker.node).is_none() || self.supersede(marker))
             .filter(|marker| !roots.need_marker(marker) && !possible_roots.contains(&marker.node));
         orphans.delete.extend(obsolete.map(ProgressMarker::to_string));
+
+        // A node's last receipt stays until all of its shards are known to have later roots.
+        let are_roots_latest = roots.are_up_to(map);
+        let is_obsolete = |Receipt(marker): &&Receipt| {
+            self.receipts.iter().any(|Receipt(other)| other != marker && other.covers(marker))
+                || are_roots_latest
+                    && snapshot.epoch(marker.node).is_none()
+                    && !roots.include(marker.node)
+        };
+        orphans.delete.extend(self.receipts.iter().filter(is_obsolete).map(Receipt::to_string));
         orphans
     }
 

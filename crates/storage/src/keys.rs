@@ -9,9 +9,10 @@
 //! streams/{name hash}-{stream}-{object}               stream objects
 //! marks/{generation}-{node epoch}-{serial}-{shards}-{commits}-{position}-{fingerprint}
 //!                                                     progress markers
+//! receipts/{the same}                                 their receipts
 //! ```
 //!
-//! A log bucket has only `log/` and `cookies/`, below [a folder](log_bucket_folder) of the cluster's own.
+//! A log bucket has only `log/`, `cookies/` and `epochs/`, below [a folder](log_bucket_folder) of the cluster's own.
 //!
 //! A place for backups has `runs/` and `streams/` too, and these:
 //!
@@ -31,12 +32,14 @@ use sha2::{Digest, Sha256};
 
 pub const CLAIMS: &str = "claims/";
 pub const COOKIES: &str = "cookies/";
+pub const EPOCHS: &str = "epochs/";
 pub const LOG: &str = "log/";
 pub const PROGRESS: &str = "progress/";
 pub const RUNS: &str = "runs/";
 pub const SEALS: &str = "seals/";
 pub const STREAMS: &str = "streams/";
 pub const MARKERS: &str = "marks/";
+pub const RECEIPTS: &str = "receipts/";
 pub const BACKUPS: &str = "backups/";
 pub(crate) const BACKUP_SOURCE: &str = "backup-source";
 pub(crate) const BACKUP_CLAIM: &str = "backup-claim";
@@ -139,6 +142,10 @@ pub fn log_bucket_folder(
 
 pub fn cookie(number: u64) -> String {
     format!("{COOKIES}{number:016x}")
+}
+
+pub(crate) fn used_epoch(node: NodeEpoch) -> String {
+    format!("{EPOCHS}{:012}", node.0)
 }
 
 pub fn claim(generation: Generation) -> String {

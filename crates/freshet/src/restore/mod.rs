@@ -18,6 +18,7 @@ use crate::backup::{BackupChoiceFlags, BackupPlaceFlags, describe_copy, host_on_
 use crate::bucket_name::database_addresses;
 use crate::cli::{CommandFailure, ConnectionFlags, OutputFormat, with_progress};
 use crate::flags::LocationFlags;
+use crate::stall;
 use crate::store::{self, StoreUser};
 
 const NOT_KEPT: &str = "Records keep their numbers and offsets, and streams their settings. Records have \
@@ -70,19 +71,20 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     };
     let client = flags.connection.open().await?;
     let new_prefix = new_prefix.unwrap_or_else(|| prefix.clone());
-    let note = UnfinishedRestore::begin(&client, &new_prefix, backup.time).await?;
+    let new_id = overwrite.then(|| host.random());
+    let note = UnfinishedRestore::begin(&client, &new_prefix, backup.time, new_id).await?;
     let restore = StreamRestore {
-        host,
+        now: note.cluster_time.unwrap_or(host.wall()),
         backup: &backup,
         reader: BackupReader::new(&backups, &backup),
-        selection: StreamSelection { prefix, new_prefix, overwrite },
+        selection: StreamSelection { prefix, new_prefix, overwrite, restore_id: note.restore_id },
         send: |items| send(&client, items),
     };
     let tally = Mutex::new(OutcomeTally::default());
     let restoring = restore.run(|name, outcome| tally.lock().add(name, outcome));
     with_progress(restoring, || tally.lock().describe()).await?;
     let tally = tally.into_inner();
-    if let Some(note) = note.filter(|_| !tally.has_failures()) {
+    if !tally.has_failures() {
         note.finish(&client).await;
     }
     tally.conclude(flags.output)
@@ -96,6 +98,7 @@ async fn restore_cluster(
 ) -> anyhow::Result<()> {
     let locations = locations.resolve()?;
     let database = freshet_meta::open(&locations.sql).await.context("cannot use --sql")?;
+    stall::watch_database(&database);
     let (store, bucket_name) = store::open(&locations, StoreUser::Command).await?;
     let database_addresses = database_addresses(&locations.sql, &bucket_name)?;
     let config = NodeConfig { bucket_name, database_addresses, ..NodeConfig::default() };

@@ -2,68 +2,130 @@
 //!
 //! A run that is killed leaves some streams half restored, and others missing. A backup that is taken
 //! afterwards has them just so. Without the note, a second run would restore that one, and succeed.
+//! Nor could a second `--overwrite` tell what the first has restored, and clients have appended to since,
+//! from what it is to replace.
 
 use anyhow::ensure;
 use freshet_client::{
-    Answer, Bodies, Client, Create, Error, Item, Op, Refusal, Start, StreamName, Timestamp,
+    Answer, Append, Bodies, Client, Create, Error, Item, Op, Refusal, Start, StreamName, Timestamp,
 };
+use freshet_node::StreamSelection;
 
 use crate::backup::show_time;
 use crate::cli::CommandFailure;
 
-/// A stream whose one record is the time of the backup.
+/// The record with which a token that may not delete a note voids it.
+const FINISHED: &str = "finished";
+
 pub struct UnfinishedRestore {
+    /// The notes that name its backup. There are none if the token may leave none.
+    notes: Vec<RestoreNote>,
+    /// As in [`StreamSelection`].
+    pub restore_id: Option<u64>,
+    /// When the cluster stored the note.
+    pub cluster_time: Option<Timestamp>,
+}
+
+/// A stream whose last record is the time of the backup with any ID of the restore, or [`FINISHED`].
+struct RestoreNote {
     name: StreamName,
 }
 
 impl UnfinishedRestore {
     /// Notes that streams under `prefix` are being restored from the backup of this `time`. Fails if a
-    /// restore from another is unfinished. `None` means that the token may leave no note.
+    /// restore from another is unfinished. The restore gets `new_id`, unless an earlier run gave it one.
     pub async fn begin(
         client: &Client,
         prefix: &str,
         time: Timestamp,
-    ) -> anyhow::Result<Option<Self>> {
+        new_id: Option<u64>,
+    ) -> anyhow::Result<Self> {
         let time = show_time(time);
-        // Only an admin may write the first, which no feed or subscription of the prefix shows.
-        let own = format!("{prefix}.unfinished-restore");
-        let names = [format!("{}restores/{own}", StreamName::SYSTEM_PREFIX), own];
-        for name in names.iter().filter_map(|name| StreamName::new(name).ok()) {
-            let note = Self { name };
-            let noted = match note.create_and_read(client, &time).await {
-                Err(Error::Rejected { status: 403, .. }) => continue,
-                noted => noted.map_err(CommandFailure::from)?,
+        let mut notes = Vec::new();
+        let mut earlier_id = None;
+        for note in RestoreNote::of(prefix) {
+            let Some((text, _)) = note.read(client).await.map_err(CommandFailure::from)? else {
+                continue;
             };
+            let (noted, id) = text.split_once(' ').unwrap_or((&text, ""));
             ensure!(
                 noted == time,
                 "a restore from the backup of {noted} is unfinished, so later backups may have only a \
                  part of these streams. Finish it with --at {noted}, or give it up with `freshet rm {}`",
                 note.name
             );
-            return Ok(Some(note));
+            earlier_id = earlier_id.or(id.parse().ok());
+            notes.push(note);
         }
-        eprintln!("If this is interrupted, run it again with --at {time}");
-        Ok(None)
+        let restore_id = earlier_id.or(new_id);
+        let text = restore_id.map_or(time.clone(), |id| format!("{time} {id}"));
+        for note in RestoreNote::of(prefix) {
+            match note.write(client, &text).await {
+                Err(Error::Rejected { status: 403, .. }) => continue,
+                written => written.map_err(CommandFailure::from)?,
+            }
+            let cluster_time = note.read(client).await.ok().flatten().map(|(_, stored)| stored);
+            notes.retain(|it| it.name != note.name);
+            notes.push(note);
+            return Ok(Self { notes, restore_id, cluster_time });
+        }
+        eprintln!(
+            "This token may leave no note. If this is interrupted, run it again with --at {time}. \
+             With --overwrite, that replaces every stream again."
+        );
+        Ok(Self { notes, restore_id, cluster_time: None })
     }
 
-    /// Removes the note. The streams are complete even if that fails.
+    /// Removes the notes. The streams are complete even if that fails.
     pub async fn finish(self, client: &Client) {
-        match self.call(client, Op::Delete).await {
-            Ok(_) | Err(Error::Refused(Refusal::NotFound)) => {}
-            Err(error) => eprintln!("Remove {} with `freshet rm`: {error}", self.name),
+        for note in self.notes {
+            if let Err(error) = note.remove(client).await {
+                eprintln!("Remove {} with `freshet rm`: {error}", note.name);
+            }
+        }
+    }
+}
+
+impl RestoreNote {
+    /// Only an admin may write the first, which no feed or subscription of the prefix shows.
+    fn of(prefix: &str) -> impl Iterator<Item = Self> {
+        let own = format!("{prefix}{}", StreamSelection::NOTE_SUFFIX);
+        let names = [format!("{}restores/{own}", StreamName::SYSTEM_PREFIX), own];
+        names.into_iter().filter_map(|name| Some(Self { name: StreamName::new(&name).ok()? }))
+    }
+
+    /// The note's text and timestamp, unless it is absent or void, or the token may not read it.
+    async fn read(&self, client: &Client) -> Result<Option<(String, Timestamp)>, Error> {
+        match self.call(client, Op::read(Start::Last(1))).await {
+            Ok(Answer::Read(chunk)) => {
+                let last = String::from_utf8_lossy(chunk.bodies().last().unwrap_or_default());
+                let span = chunk.spans.last().filter(|_| last != FINISHED);
+                Ok(span.map(|span| (last.into_owned(), span.timestamp)))
+            }
+            Ok(_) => Err(Refusal::Unavailable.into()),
+            Err(Error::Refused(Refusal::NotFound) | Error::Rejected { status: 403, .. }) => {
+                Ok(None)
+            }
+            Err(error) => Err(error),
         }
     }
 
-    /// Creates the note unless it exists, and returns the time in it.
-    async fn create_and_read(&self, client: &Client, time: &str) -> Result<String, Error> {
-        let create = Create { bodies: Bodies::one(time.as_bytes())?, ..Create::default() };
-        if let Answer::Created(_) = self.call(client, Op::Create(create)).await? {
-            return Ok(time.to_owned());
+    async fn write(&self, client: &Client, text: &str) -> Result<(), Error> {
+        let bodies = Bodies::one(text.as_bytes())?;
+        let create = Create { bodies: bodies.clone(), ..Create::default() };
+        if let Answer::Found(info) = self.call(client, Op::Create(create)).await? {
+            let append = Append { bodies, if_next: Some(info.next), ..Append::default() };
+            self.call(client, Op::Append(append)).await?;
         }
-        let Answer::Read(chunk) = self.call(client, Op::read(Start::Oldest)).await? else {
-            return Err(Refusal::Unavailable.into());
-        };
-        Ok(String::from_utf8_lossy(chunk.bodies().next().unwrap_or_default()).into_owned())
+        Ok(())
+    }
+
+    async fn remove(&self, client: &Client) -> Result<(), Error> {
+        match self.call(client, Op::Delete).await {
+            Ok(_) | Err(Error::Refused(Refusal::NotFound)) => Ok(()),
+            Err(Error::Rejected { status: 403, .. }) => self.write(client, FINISHED).await,
+            Err(error) => Err(error),
+        }
     }
 
     async fn call(&self, client: &Client, op: Op) -> Result<Answer, Error> {

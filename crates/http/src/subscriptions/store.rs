@@ -170,6 +170,21 @@ pub async fn list_subscriptions(streams: Streams<'_>) -> Result<Vec<ListedStream
     }
 }
 
+/// Creates [`IN_USE_MARKER`] again if it has been lost to damage while subscriptions exist.
+pub async fn repair_in_use_marker(streams: Streams<'_>) -> Result<(), Refusal> {
+    let mut after = None;
+    loop {
+        let page = streams.list(SUBSCRIPTION_PREFIX, after, 1).await?;
+        if !page.streams.is_empty() {
+            return streams.call(in_use_marker(), Op::Create(Create::default())).await.map(drop);
+        }
+        after = page.next_after;
+        if after.is_none() {
+            return Ok(());
+        }
+    }
+}
+
 /// Finds the tails of these streams. A new link to any of them starts at its tail.
 pub async fn inspect_tails(
     streams: Streams<'_>,

@@ -11,9 +11,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::dispatcher::ensure_dispatcher;
 use super::service::SubscriptionService;
-use super::store::{StateStream, list_subscriptions};
+use super::store::{StateStream, list_subscriptions, repair_in_use_marker};
 use crate::timing::{
-    DISPATCHER_CHECK_INTERVAL, SYSTEM_STREAM_RETRY_PAUSE, TAKEOVER_CHECK_INTERVAL,
+    DISPATCHER_CHECK_INTERVAL, SUBSCRIPTION_SEARCH_DELAY, SYSTEM_STREAM_RETRY_PAUSE,
+    TAKEOVER_CHECK_INTERVAL,
 };
 
 const CONCURRENT_LOADS: usize = 16;
@@ -25,12 +26,19 @@ struct TakeoverCheck {
     /// While there are subscriptions the check is repeated now and then, since a node's last save may
     /// arrive after the node has left.
     repeat_at: Option<Instant>,
+    /// When to search for subscriptions, if a node was lost and there was no sign of any. The sign may
+    /// have been lost to damage. The search is a listing of every shard, so it waits for the failover's end.
+    search_at: Option<Instant>,
 }
 
 impl TakeoverCheck {
     fn still_holds(&self, able: &[NodeEpoch]) -> bool {
         self.able.iter().all(|node| able.binary_search(node).is_ok())
-            && self.repeat_at.is_none_or(|at| Instant::now() < at)
+            && self.repeat_at.or(self.search_at).is_none_or(|at| Instant::now() < at)
+    }
+
+    fn is_search_due(&self) -> bool {
+        self.search_at.is_some_and(|at| at <= Instant::now())
     }
 }
 
@@ -48,20 +56,35 @@ pub async fn take_over_forever(service: Arc<SubscriptionService>) -> Infallible 
         last_check = match last_check {
             _ if in_charge.is_none() || in_charge != node.epoch() => None,
             Some(check) if check.still_holds(&able) => Some(TakeoverCheck { able, ..check }),
-            _ => match take_over(&service).await {
-                Ok(0) => Some(TakeoverCheck { able, repeat_at: None }),
-                Ok(_) => {
-                    let repeat_at = Some(Instant::now() + TAKEOVER_CHECK_INTERVAL);
-                    Some(TakeoverCheck { able, repeat_at })
-                }
-                Err(_) => {
+            earlier => {
+                let check = check_again(&service, earlier.as_ref(), able).await;
+                if check.is_err() {
                     sleep(SYSTEM_STREAM_RETRY_PAUSE).await;
-                    None
                 }
-            },
+                check.ok()
+            }
         };
         let _ = timeout(DISPATCHER_CHECK_INTERVAL, node.map_after(map.position)).await;
     }
+}
+
+async fn check_again(
+    service: &Arc<SubscriptionService>,
+    earlier: Option<&TakeoverCheck>,
+    able: Vec<NodeEpoch>,
+) -> Result<TakeoverCheck, Refusal> {
+    let searches = earlier.is_some_and(TakeoverCheck::is_search_due);
+    if searches {
+        repair_in_use_marker(service.node.streams(Tenant::DEFAULT)).await?;
+    }
+    let has_any = take_over(service).await? > 0;
+    let now = Instant::now();
+    let search_at = earlier.and_then(|it| it.search_at).unwrap_or(now + SUBSCRIPTION_SEARCH_DELAY);
+    Ok(TakeoverCheck {
+        able,
+        repeat_at: has_any.then(|| now + TAKEOVER_CHECK_INTERVAL),
+        search_at: (!has_any && !searches).then_some(search_at),
+    })
 }
 
 /// Returns the number of subscriptions in the cluster.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use freshet_core::batch::Item;
-use freshet_core::stream::{Answer, Append, Info, Op, Outcome, ProducerId, Refusal, Stamp};
+use freshet_core::stream::{Answer, Append, Op, Outcome, ProducerId, Refusal, Stamp};
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_storage::ReadError;
 use freshet_storage::backup::{BackupReader, SavedStream};
@@ -42,8 +42,6 @@ pub(super) struct StreamCopy {
 enum CopyStep {
     /// Appending the records, and skipping the numbers that are lost.
     Write,
-    /// Looking whether what an earlier run wrote has changed since.
-    Compare,
     /// Deleting the live stream, after which the writing begins again.
     Delete,
 }
@@ -63,7 +61,6 @@ struct CopyPosition {
     has_writer_seq: bool,
     has_closed: bool,
     has_new_appends: bool,
-    has_duplicates: bool,
 }
 
 enum SavedPart {
@@ -87,7 +84,6 @@ impl StreamCopy {
     pub async fn next_item(&mut self, reader: &BackupReader) -> Result<Item, ReadError> {
         let op = match self.step {
             CopyStep::Write => self.next_write(reader).await?,
-            CopyStep::Compare => Op::Inspect,
             CopyStep::Delete => {
                 self.check_is_readable(reader).await?;
                 Op::DeleteUnlessForked
@@ -98,25 +94,15 @@ impl StreamCopy {
 
     /// Takes in the answer to the last item. Returns the stream's outcome, unless items remain.
     pub fn note_answer(&mut self, answer: Outcome) -> Option<StreamOutcome> {
-        use CopyStep::{Compare, Delete, Write};
+        use CopyStep::{Delete, Write};
         let failure = match (self.step, answer) {
             (Write, Ok(Answer::Appended(ack))) => {
                 self.written.stored = ack.highest_counter;
                 self.written.has_new_appends |= !ack.duplicate;
-                self.written.has_duplicates |= ack.duplicate;
                 return self.after_write();
             }
             (Write, Ok(Answer::Found(_))) => return self.after_write(),
-            (Compare, Ok(Answer::Found(live))) if self.is_same_as(&live) => {
-                return Some(self.success());
-            }
-            (Compare, Ok(Answer::Found(_))) => return self.go_to(Delete),
             (Write, Err(Refusal::Exists)) if self.may_delete => return self.go_to(Delete),
-            (Write, Err(Refusal::NotNext { .. } | Refusal::Closed { .. }))
-                if self.may_delete && self.written.has_duplicates =>
-            {
-                return self.go_to(Delete);
-            }
             // A deletion whose outcome is unknown shows in the next write.
             (Delete, Ok(Answer::Deleted) | Err(Refusal::NotFound | Refusal::Unknown)) => {
                 self.may_delete = false;
@@ -152,27 +138,11 @@ impl StreamCopy {
         None
     }
 
-    fn after_write(&mut self) -> Option<StreamOutcome> {
-        if !self.is_complete() {
-            None
-        } else if self.may_delete && self.written.has_duplicates {
-            self.go_to(CopyStep::Compare)
-        } else {
-            Some(self.success())
-        }
-    }
-
-    fn success(&self) -> StreamOutcome {
-        match self.written.has_new_appends || self.has_deleted {
+    fn after_write(&self) -> Option<StreamOutcome> {
+        self.is_complete().then_some(match self.written.has_new_appends || self.has_deleted {
             true => StreamOutcome::Restored,
             false => StreamOutcome::RestoredBefore,
-        }
-    }
-
-    /// Whether a stream that has all of this one's appends has had no other change.
-    fn is_same_as(&self, live: &Info) -> bool {
-        let head = &self.saved.head;
-        (live.first, live.next, live.closed) == (self.first, head.next, head.closed)
+        })
     }
 
     fn is_complete(&self) -> bool {

@@ -1,7 +1,7 @@
 //! `freshet restore --prefix`: writes streams from a backup into a running cluster, as any client could.
 //!
-//! Each stream is written by an idempotent producer that is named after the backup and the stream, in
-//! appends that are cut at the same records every time. So a second run skips what the first has
+//! Each stream is written by an idempotent producer that is named after the backup, the stream and the
+//! restore, in appends that are cut at the same records every time. So a second run skips what the first has
 //! stored, and can tell a stream that it has begun from one that belongs to somebody else.
 
 mod copy;
@@ -12,7 +12,6 @@ use freshet_core::batch::Item;
 use freshet_core::listing::NameRange;
 use freshet_core::stream::{Change, Expiry, Outcome, ProducerId, due_retention_trim};
 use freshet_core::{HashRange, StreamName, Timestamp};
-use freshet_host::Host;
 use freshet_storage::backup::{Backup, BackupError, BackupReader, SavedStream};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -34,20 +33,28 @@ pub struct StreamSelection {
     pub new_prefix: String,
     /// Whether to delete a live stream that has one of those names.
     pub overwrite: bool,
+    /// Tells this restore from earlier ones of the same backup, whose streams then count as live ones.
+    /// Every run of one restore has the same, and leaves alone what the others have restored.
+    pub restore_id: Option<u64>,
 }
 
 impl StreamSelection {
+    /// The end of the name of the stream in which a restore notes that it is unfinished.
+    pub const NOTE_SUFFIX: &str = ".unfinished-restore";
+
     /// The cluster's own streams are restored only by name. Otherwise restoring all streams would undo
-    /// the revocations and the usage since the backup.
+    /// the revocations and the usage since the backup. A restore's note is never restored.
     fn wants(&self, name: &StreamName) -> bool {
         let is_system = |text: &str| text.starts_with(StreamName::SYSTEM_PREFIX);
-        !is_system(name.as_str()) || is_system(&self.prefix)
+        let is_note = name.as_str().ends_with(Self::NOTE_SUFFIX);
+        !is_note && (!is_system(name.as_str()) || is_system(&self.prefix))
     }
 }
 
 /// The restoring of some streams. `send` makes a batch call, and fails only if no call can succeed.
 pub struct StreamRestore<'a, Send> {
-    pub host: Host,
+    /// The time of day, by the cluster's clock if that is known.
+    pub now: Timestamp,
     pub backup: &'a Backup,
     pub reader: BackupReader,
     pub selection: StreamSelection,
@@ -62,13 +69,16 @@ where
 {
     /// Restores the streams, and tells `report` of each by its name in the backup.
     pub async fn run(&self, report: impl Fn(&StreamName, StreamOutcome)) -> Result<(), Error> {
-        let shards = stream::iter(self.reader.shards()).map(|it| self.restore_shard(it, &report));
+        let taken = self.reader.earliest_time().await;
+        let restore = |shard| self.restore_shard(shard, taken, &report);
+        let shards = stream::iter(self.reader.shards()).map(restore);
         shards.buffer_unordered(PARALLEL_SHARDS).try_collect().await
     }
 
     async fn restore_shard(
         &self,
         shard: HashRange,
+        taken: Timestamp,
         report: &impl Fn(&StreamName, StreamOutcome),
     ) -> Result<(), Error> {
         let mut names = NameRange { prefix: self.selection.prefix.clone(), after: None };
@@ -77,7 +87,7 @@ where
             let mut waiting = VecDeque::new();
             for saved in streams.into_iter().filter(|saved| self.selection.wants(&saved.name)) {
                 let name = saved.name.clone();
-                match self.begin(saved) {
+                match self.begin(saved, taken) {
                     Ok(copy) => waiting.push_back(copy),
                     Err(outcome) => report(&name, outcome),
                 }
@@ -90,16 +100,17 @@ where
         }
     }
 
-    fn begin(&self, saved: SavedStream) -> Result<StreamCopy, StreamOutcome> {
-        let StreamSelection { prefix, new_prefix, overwrite } = &self.selection;
+    /// Begins the copy of a stream from the backup, which was `taken` at that time.
+    fn begin(&self, saved: SavedStream, taken: Timestamp) -> Result<StreamCopy, StreamOutcome> {
+        let StreamSelection { prefix, new_prefix, overwrite, restore_id } = &self.selection;
         // An expiry or a trim is logged only once somebody looks, so the backup may lack one that was due.
         let head = &saved.head;
         let is_fixed = head.settings().is_some_and(|it| matches!(it.expiry, Expiry::At(_)));
-        let as_of = if is_fixed { self.host.wall() } else { self.backup.time };
+        let as_of = if is_fixed { self.now } else { taken };
         if head.deadline().is_some_and(|deadline| deadline <= as_of) && !head.is_tailed() {
             return Err(StreamOutcome::Expired);
         }
-        let first = match due_retention_trim(head, head.next, self.backup.time) {
+        let first = match due_retention_trim(head, head.next, taken) {
             Some(Change::Trim { before, .. }) => before.max(head.first),
             _ => head.first,
         };
@@ -109,8 +120,9 @@ where
                     StreamOutcome::Failed(format!("its new name is not valid: {error}"))
                 })?;
         let Timestamp(time) = self.backup.time;
-        let producer =
-            ProducerId::new(&format!("restore-{time}-{}", head.id)).expect("it is short");
+        let suffix = restore_id.map(|id| format!("-{id}")).unwrap_or_default();
+        let producer = format!("restore-{time}-{}{suffix}", head.id);
+        let producer = ProducerId::new(&producer).expect("it is short");
         Ok(StreamCopy::new(saved, name, first, producer, *overwrite))
     }
 

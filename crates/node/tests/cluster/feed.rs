@@ -65,6 +65,26 @@ impl CatchUp {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_feed_gives_the_records_on_both_sides_of_skipped_numbers_their_own_numbers() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let mut node = rig.start(1).await.remove(0);
+    create(&node, &name(0)).await;
+    append(&node, &name(0), 0, "a").await;
+    node.call(name(0), Op::Skip(Seq(1)..Seq(5))).await.unwrap();
+    append(&node, &name(0), 1, "b").await;
+    node.call(name(0), Op::Skip(Seq(6)..Seq(9))).await.unwrap();
+    for _ in 0..2 {
+        let changes = catch_up(&node, FeedStart::Start).await.changes;
+        let with_records = changes.iter().filter(|change| !change.spans.is_empty());
+        let numbers = Vec::from_iter(with_records.map(|change| change.first()..change.next));
+        assert_eq!(numbers, [Seq(0)..Seq(1), Seq(5)..Seq(6)]);
+        drop(node);
+        node = rig.start(1).await.remove(0);
+    }
+}
+
 fn summary<const N: usize>(streams: [(usize, &str); N]) -> BTreeMap<StreamName, String> {
     streams.into_iter().map(|(number, text)| (name(number), text.to_owned())).collect()
 }

@@ -16,6 +16,11 @@ pub async fn post(node: &Node, path: &str, body: Value) -> Response<Incoming> {
     send(node, request.body(body.to_string()).unwrap()).await
 }
 
+pub async fn put(node: &Node, path: &str, body: Value) -> Response<Incoming> {
+    let request = Request::put(path).header("content-type", "application/json");
+    send(node, request.body(body.to_string()).unwrap()).await
+}
+
 /// The results of a `POST /v1/batch`.
 pub async fn batch(node: &Node, items: Value) -> Value {
     json_of(post(node, "/v1/batch", items).await).await

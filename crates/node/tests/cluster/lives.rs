@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_core::cluster::Command;
-use freshet_node::{Adoption, Node, RestoreError, adopt};
+use freshet_node::{Adoption, Fatal, Mismatch, Node, RestoreError, adopt};
 use freshet_storage::Put;
 use freshet_storage::backup::BackupError;
 
@@ -116,4 +116,29 @@ async fn a_bucket_with_nothing_but_a_wal_is_not_taken_for_empty() {
     target.store.put("log/7-32/000000000000", Vec::new(), Put::IfAbsent).await.unwrap();
     let refusal = vault.restore_into(&backup, &target).await;
     assert!(matches!(refusal, Err(RestoreError::Backup(BackupError::NotEmpty(_)))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_that_are_put_back_do_not_meet_the_wal_of_the_history_that_they_left() {
+    let (rig, node) = original().await;
+    node.drain().await;
+    drop(node);
+    let put_back = rig.copy().await;
+    let discarded = rig.start(1).await.remove(0);
+    for counter in 1..5 {
+        append(&discarded, &name(0), counter, "discarded").await;
+    }
+    drop(discarded);
+
+    for _ in 0..2 {
+        let refusal = put_back.try_start().await.err();
+        assert!(matches!(refusal, Some(Fatal::Mismatch(Mismatch::LaterLogBuckets(_)))));
+    }
+
+    for zone in ZONES {
+        put_back.log_stores.empty(zone);
+    }
+    let node = put_back.start(1).await.remove(0);
+    append(&node, &name(0), 1, "kept").await;
+    assert_eq!(after_a_crash(&put_back, node).await, ["original", "kept"]);
 }

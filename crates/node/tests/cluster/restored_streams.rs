@@ -10,9 +10,10 @@ use freshet_core::stream::{
     Answer, Append, ContentType, Create, Expiry, Info, Op, Refusal, Retention, Settings, Start,
 };
 use freshet_core::{Bodies, Headers, Record, Seq, StreamName};
+use freshet_host::{Host, RealMachine};
 use freshet_node::{Node, StreamOutcome, StreamRestore, StreamSelection};
 use freshet_storage::Put;
-use freshet_storage::backup::{Backup, BackupError, BackupReader};
+use freshet_storage::backup::{Backup, BackupError, BackupReader, BackupStore};
 use futures::future::join_all;
 
 use crate::backups::Vault;
@@ -21,7 +22,12 @@ use crate::rig::{Rig, append, create, name, read_all};
 type Outcomes = BTreeMap<StreamName, StreamOutcome>;
 
 pub fn select(new_prefix: &str, overwrite: bool) -> StreamSelection {
-    StreamSelection { prefix: "streams/".to_owned(), new_prefix: new_prefix.to_owned(), overwrite }
+    StreamSelection {
+        prefix: "streams/".to_owned(),
+        new_prefix: new_prefix.to_owned(),
+        overwrite,
+        restore_id: None,
+    }
 }
 
 /// Restores the streams. It fails after `calls` batch calls, without the answers to the last.
@@ -33,7 +39,7 @@ async fn restore_until(
 ) -> Result<Outcomes, BackupError> {
     let calls_made = Cell::new(0);
     let restore = StreamRestore {
-        host: node.host().clone(),
+        now: node.host().wall(),
         backup,
         reader: BackupReader::new(&vault.backups, backup),
         selection,
@@ -157,13 +163,16 @@ async fn a_live_stream_is_replaced_only_on_request_even_if_it_is_empty() {
     assert_eq!(Vec::from_iter(outcomes.into_values()), [Restored, Restored, RestoredBefore]);
     assert_eq!(read_all(node, &name(0)).await.unwrap(), ["old"]);
 
-    // A restored stream that has changed since is a live one like any other.
+    // What has changed since it was restored is replaced by a later restore, but by no run of this one.
     node.call(name(1), Op::Trim { before: Seq(1) }).await.unwrap();
     append(node, &name(2), 0, "after the restore").await;
-    restore(node, (&vault, &backup), select("streams/", false)).await;
-    assert_eq!(read_all(node, &name(2)).await.unwrap(), ["old", "after the restore"]);
-    let outcomes = restore(node, (&vault, &backup), select("streams/", true)).await;
-    assert_eq!(Vec::from_iter(outcomes.into_values()), [RestoredBefore, Restored, Restored]);
+    for overwrite in [false, true] {
+        restore(node, (&vault, &backup), select("streams/", overwrite)).await;
+        assert_eq!(read_all(node, &name(2)).await.unwrap(), ["old", "after the restore"]);
+    }
+    let later = StreamSelection { restore_id: Some(1), ..select("streams/", true) };
+    let outcomes = restore(node, (&vault, &backup), later).await;
+    assert_eq!(Vec::from_iter(outcomes.into_values()), [Restored, Restored, Restored]);
     for stream in 0..3 {
         assert_eq!(read_all(node, &name(stream)).await.unwrap(), ["old"]);
     }
@@ -231,6 +240,30 @@ async fn what_had_expired_before_the_backup_stays_away() {
     restore(node, (&vault, &backup), select("streams/", true)).await;
     assert_eq!(read_all(node, &name(0)).await, Ok(Vec::new()));
     assert_eq!(read_all(node, &name(1)).await, Ok(Vec::new()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_expires_because_the_machine_that_took_the_backup_had_a_fast_clock() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let day = 86_400;
+    let with_ttl = Settings { expiry: Expiry::Idle { seconds: day }, ..Settings::default() };
+    let with_retention =
+        Settings { retention: Retention::from_secs(day).ok(), ..Settings::default() };
+    for (stream, settings) in [with_ttl, with_retention].into_iter().enumerate() {
+        let create = Create { settings, bodies: Bodies::one(b"young").unwrap(), closed: false };
+        node.call(name(stream), Op::Create(create)).await.unwrap();
+    }
+    let mut vault = Vault::of(&rig);
+    vault.backups = BackupStore::new(vault.rig.store.clone(), rig.host.clone());
+    vault.rig.host = Host::new(RealMachine::on_current_runtime());
+    vault.rig.host.set_wall_origin(rig.host.wall() + Duration::from_secs(2 * day));
+    let backup = vault.take().await;
+
+    restore(node, (&vault, &backup), select("again/", false)).await;
+    for stream in 0..2 {
+        assert_eq!(read_all(node, &renamed(stream)).await.unwrap(), ["young"]);
+    }
 }
 
 #[tokio::test(start_paused = true)]

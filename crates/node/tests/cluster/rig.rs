@@ -288,7 +288,11 @@ pub const SKIPPED: &str = "1099511627776 lost";
 
 /// The stream's records, with a note wherever a reader is told of a loss.
 pub async fn history(node: &Node, name: &StreamName) -> Vec<String> {
-    let (mut history, mut from) = (Vec::new(), Start::Oldest);
+    history_from(node, name, Start::Oldest).await
+}
+
+pub async fn history_from(node: &Node, name: &StreamName, mut from: Start) -> Vec<String> {
+    let mut history = Vec::new();
     loop {
         match node.call(name.clone(), Op::read(from)).await {
             Ok(Answer::Read(chunk)) => {

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use freshet_core::{NodeEpoch, StreamName};
 use freshet_node::{Node, RebuildError};
-use freshet_storage::RetryingStore;
-use freshet_storage::backup::EarlierCopies;
+use freshet_storage::backup::{BackupError, EarlierCopies};
 use freshet_storage::markers::{ProgressMarker, Roots};
+use freshet_storage::{Put, RetryingStore};
 
 use crate::backups::Vault;
 use crate::faults::Faults;
@@ -69,7 +69,6 @@ async fn the_loss_of_a_new_owners_marker_is_noticed_although_the_old_owner_is_id
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 5")]
 async fn the_loss_of_a_marker_is_noticed_before_a_dead_predecessors_is_swept() {
     let rig = Rig::new();
     drop(rig.start(1).await);
@@ -82,5 +81,64 @@ async fn the_loss_of_a_marker_is_noticed_before_a_dead_predecessors_is_swept() {
 
     assert!(!rig.verify().await.clean);
     let backup = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
-    assert!(backup.is_err(), "bug 5: a backup has the shards as their dead owner had them");
+    assert!(matches!(backup, Err(BackupError::NoRoot(_))));
+    assert!(matches!(try_rebuild(&rig, REPLACE).await, Err(RebuildError::NoRoot(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_a_marker_is_noticed_although_its_nodes_earlier_one_has_landed_again() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let earlier = marker_of(&rig, &node).await;
+    let body = rig.store.get(&earlier, None).await.unwrap();
+    create(&node, &name(0)).await;
+    rig.until_trimmed().await;
+    let latest = marker_of(&rig, &node).await;
+    drop(node);
+    rig.store.put(&earlier, vec![body], Put::IfAbsent).await.unwrap();
+    rig.store.delete(&[latest]).await.unwrap();
+
+    let backup = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
+    assert!(matches!(backup, Err(BackupError::NoRoot(_))));
+    assert!(matches!(try_rebuild(&rig, REPLACE).await, Err(RebuildError::NoRoot(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_keeps_the_receipt_of_a_lost_marker_until_its_shards_are_adopted_again() {
+    let mut rig = Rig::new();
+    rig.config.sweep_every = Duration::from_secs(1);
+    let old_owner = rig.start(1).await.remove(0);
+    let old_marker = marker_of(&rig, &old_owner).await;
+    let body = rig.store.get(&old_marker, None).await.unwrap();
+    drop(old_owner);
+    let new_owner = rig.start(1).await.remove(0);
+    create(&new_owner, &name(0)).await;
+    rig.host.sleep(Duration::from_secs(10)).await;
+    rig.config.weight = 0;
+    let _sweeper = rig.try_start().await.unwrap();
+    let lost = marker_of(&rig, &new_owner).await;
+    drop(new_owner);
+    rig.store.put(&old_marker, vec![body], Put::Overwrite).await.unwrap();
+    rig.store.delete(&[lost]).await.unwrap();
+    rig.host.sleep(Duration::from_secs(30)).await;
+    let vault = Vault::of(&rig);
+    assert!(matches!(vault.try_take(EarlierCopies::Trust).await, Err(BackupError::NoRoot(_))));
+
+    rig.config.weight = 1;
+    let _last_owner = rig.start(1).await;
+    assert_eq!(vault.take().await.streams, 1);
+    rig.until("a sweep", async || rig.keys("receipts/").await.len() == 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_receipt_that_lands_after_its_marker_was_swept_stops_no_backup() {
+    let rig = Rig::new();
+    drop(rig.start(1).await);
+    let receipt = rig.keys("receipts/").await.pop().unwrap();
+    let body = rig.store.get(&receipt, None).await.unwrap();
+    let node = rig.start(1).await;
+    rig.until("a sweep", async || !rig.keys("receipts/").await.contains(&receipt)).await;
+    drop(node);
+    rig.store.put(&receipt, vec![body], Put::Overwrite).await.unwrap();
+    Vault::of(&rig).take().await;
 }

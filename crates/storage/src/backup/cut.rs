@@ -50,10 +50,10 @@ pub(super) struct ShardCut {
 
 /// Reads the roots, and fails unless they describe a whole cluster.
 pub(super) async fn read_roots(source: &RetryingStore) -> Result<Roots, BackupError> {
-    let roots = Roots::read(source).await;
+    let roots = Roots::read_checked(source).await;
     match roots.damaged().first() {
         Some(error) => Err(BackupError::in_cluster(error.clone())),
-        None if roots.all().is_empty() => Err(BackupError::NoCluster),
+        None if !roots.have_markers() => Err(BackupError::NoCluster),
         None => roots.uncovered().map_or(Ok(roots), |range| Err(BackupError::NoRoot(range))),
     }
 }

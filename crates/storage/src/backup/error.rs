@@ -43,6 +43,11 @@ pub enum BackupError {
     DamagedMetadata(String),
     #[error("{0}; run this again")]
     Unavailable(ReadError),
+    #[error(
+        "{0} of the backups is dated after this one, which would not count as the latest. Set this \
+         machine's clock right, or delete that object if its own time is wrong"
+    )]
+    DatedLater(String),
     #[error("a prune has begun meanwhile; run this again")]
     Pruning,
     #[error(transparent)]

@@ -9,9 +9,9 @@ use freshet_core::{HashRange, HashSeed, NameHash, Seq, Span, StreamName, Timesta
 
 use super::error::BackupError;
 use super::store::{Backup, BackupStore};
-use crate::ReadError;
 use crate::lsm::{CacheSizes, ListQuery, ListScan, Manifest, RecordReader, RunReader};
 use crate::markers::MarkedShard;
+use crate::{ReadError, keys};
 
 const CACHES: CacheSizes = CacheSizes {
     index_bytes: 256 << 20,
@@ -24,6 +24,7 @@ const CACHES: CacheSizes = CacheSizes {
 pub struct BackupReader {
     run_reader: RunReader,
     seed: HashSeed,
+    time: Timestamp,
     /// In the order of their ranges.
     manifests: Vec<Manifest>,
 }
@@ -39,8 +40,16 @@ impl BackupReader {
         Self {
             run_reader: RunReader::new(store.bucket.clone(), CACHES),
             seed: backup.seed,
+            time: backup.time,
             manifests: backup.shards.iter().map(MarkedShard::manifest).collect(),
         }
+    }
+
+    /// When the backup was taken, by its machine's clock or its store's, whichever says earlier. So one
+    /// clock that was fast makes nothing count as expired.
+    pub async fn earliest_time(&self) -> Timestamp {
+        let listed = self.run_reader.bucket().written_at(&keys::backup(self.time)).await;
+        listed.map_or(self.time, |listed| listed.min(self.time))
     }
 
     pub fn shards(&self) -> Vec<HashRange> {

@@ -68,6 +68,7 @@ pub async fn take(
     store.reserve_for(&SourceIdentity { bucket_name, first_claim }).await?;
     store.follow_claims(&source).await?;
     let last_prune = PruneNote::read(store).await?;
+    let earlier_backups = store.keys_in(keys::BACKUPS).await;
     let objects = ObjectCopier::open(&source, &store.bucket, progress).await;
     let copier = ShardCopier::new(objects, seed, earlier_copies);
     if earlier_copies == EarlierCopies::Trust
@@ -82,6 +83,10 @@ pub async fn take(
     let mut round = job.keep_orphaned_forks(narrowest).await?;
     let cut_notes = std::mem::take(&mut round.cut_notes);
     let mut backup = job.finish(round).await?;
+    // A prune and a restore go by the times of the backups, so those must be in the true order.
+    if let Some(key) = earlier_backups.into_iter().rfind(|key| *key > keys::backup(backup.time)) {
+        return Err(BackupError::DatedLater(key));
+    }
     publish_unless_pruned(store, &mut backup, last_prune).await?;
     store.bucket.delete(&cut_notes).await;
     Ok(backup)

@@ -65,7 +65,7 @@ impl BackupStore {
     pub async fn list(&self) -> Result<Vec<Backup>, BackupError> {
         let mut backups = Vec::new();
         for key in self.keys_in(keys::BACKUPS).await {
-            backups.extend(self.read(&key).await?);
+            backups.extend(self.read_listed(&key).await?);
         }
         Ok(backups)
     }
@@ -75,11 +75,21 @@ impl BackupStore {
         let last_key = at.map_or(keys::END.to_owned(), keys::backup);
         let listed = self.bucket.list_all(keys::BACKUPS).await;
         for listed in listed.iter().rev().filter(|listed| listed.key <= last_key) {
-            if let Some(backup) = self.read(&listed.key).await? {
+            if let Some(backup) = self.read_listed(&listed.key).await? {
                 return Ok(backup);
             }
         }
         Err(BackupError::NoBackup)
+    }
+
+    /// Reads an entry of the list, unless it has been pruned. One that ends too early is damaged, since
+    /// a backup deletes its own torn uploads. To pass over it would make an older backup the latest.
+    async fn read_listed(&self, key: &str) -> Result<Option<Backup>, BackupError> {
+        match self.read_framed(key).await? {
+            Framed::Absent => Ok(None),
+            Framed::Whole(backup) => Ok(Some(backup)),
+            Framed::Short => Err(BackupError::DamagedMetadata(key.to_owned())),
+        }
     }
 
     /// Checks that the store is for the backups of `source`, or makes it so if it is empty.
@@ -133,10 +143,13 @@ impl BackupStore {
     pub(super) async fn publish(&self, backup: &mut Backup) -> Result<(), BackupError> {
         loop {
             let key = keys::backup(backup.time);
-            if self.write(&key, backup, Put::IfAbsent).await
-                || self.read(&key).await?.as_ref() == Some(backup)
-            {
+            if self.write(&key, backup, Put::IfAbsent).await {
                 return Ok(());
+            }
+            match self.read_framed::<Backup>(&key).await? {
+                Framed::Whole(found) if found == *backup => return Ok(()),
+                Framed::Short => self.bucket.delete(&[key]).await,
+                Framed::Whole(_) | Framed::Absent => {}
             }
             backup.time.0 -= 1;
         }
@@ -151,22 +164,37 @@ impl BackupStore {
 
     /// Reads a value. `None` means that it is absent, or that its upload was torn.
     pub(super) async fn read<T: Versioned>(&self, key: &str) -> Result<Option<T>, BackupError> {
-        let mut is_torn = false;
-        for _ in 0..READS_BEFORE_DAMAGE {
-            let Some(found) = self.bucket.get(key, 0).await else { return Ok(None) };
-            if let Some(payload) = frame::read(&found) {
-                return Ok(Some(T::from_bytes(&payload)?));
-            }
-            is_torn = frame::size(&found).is_none_or(|size| found.len() < size);
+        match self.read_framed(key).await? {
+            Framed::Whole(value) => Ok(Some(value)),
+            Framed::Absent | Framed::Short => Ok(None),
         }
-        if is_torn { Ok(None) } else { Err(BackupError::DamagedMetadata(key.to_owned())) }
     }
+
+    async fn read_framed<T: Versioned>(&self, key: &str) -> Result<Framed<T>, BackupError> {
+        let mut is_short = false;
+        for _ in 0..READS_BEFORE_DAMAGE {
+            let Some(found) = self.bucket.get(key, 0).await else { return Ok(Framed::Absent) };
+            if let Some(payload) = frame::read(&found) {
+                return Ok(Framed::Whole(T::from_bytes(&payload)?));
+            }
+            is_short = frame::size(&found).is_none_or(|size| found.len() < size);
+        }
+        if is_short { Ok(Framed::Short) } else { Err(BackupError::DamagedMetadata(key.to_owned())) }
+    }
+}
+
+/// What a key holds whose object is one [frame].
+enum Framed<T> {
+    Absent,
+    Whole(T),
+    /// Fewer bytes than the frame's length says.
+    Short,
 }
 
 /// Whether the bucket holds nothing of a cluster or of backups, except perhaps these markers.
 pub(super) async fn is_empty_but_for(bucket: &RetryingStore, markers: &[ProgressMarker]) -> bool {
-    use keys::{BACKUPS, CLAIMS, LOG, PROGRESS, RUNS, SEALS, STREAMS};
-    for folder in [BACKUPS, CLAIMS, LOG, PROGRESS, RUNS, SEALS, STREAMS] {
+    use keys::{BACKUPS, CLAIMS, LOG, PROGRESS, RECEIPTS, RUNS, SEALS, STREAMS};
+    for folder in [BACKUPS, CLAIMS, LOG, PROGRESS, RECEIPTS, RUNS, SEALS, STREAMS] {
         if !bucket.all_pages(folder).next(1).await.is_empty() {
             return false;
         }

@@ -100,10 +100,28 @@ impl Versioned for MarkerBody {
 }
 
 impl MarkerBody {
-    fn framed(&self) -> Bytes {
+    pub(super) fn framed(&self) -> Bytes {
         let mut bytes = Vec::new();
         frame::write(&mut bytes, |payload| payload.extend(self.to_bytes()));
         bytes.into()
+    }
+
+    /// Reads the body at `key`. `None` means that the upload was torn, so that no node has acted on it.
+    pub(super) async fn read(bucket: &RetryingStore, key: &str) -> Result<Option<Self>, ReadError> {
+        let bucket = bucket.with_priority(StorePriority::GarbageCollection);
+        let mut is_torn = false;
+        for _ in 0..READS_BEFORE_DAMAGE {
+            let found = bucket.try_get(key, 0, None).await?;
+            let found = found.ok_or_else(|| ReadError::Gone(key.to_owned()))?;
+            if let Some(body) = frame::read(&found).and_then(|it| Self::from_bytes(&it).ok()) {
+                return Ok(Some(body));
+            }
+            is_torn = Self::is_torn(&found);
+        }
+        if is_torn {
+            return Ok(None);
+        }
+        Err(ReadError::Damaged(format!("{key} fails its checksum, or is of another release")))
     }
 
     /// Whether `framed` ends too early. A whole body whose frame has a corrupt length does not.
@@ -165,29 +183,6 @@ impl ProgressMarker {
             }
         }
         true
-    }
-
-    /// Reads the body. `None` means that the upload was torn, so that no node has acted on the marker.
-    pub(super) async fn read(
-        &self,
-        bucket: &RetryingStore,
-    ) -> Result<Option<MarkerBody>, ReadError> {
-        let key = self.to_string();
-        let bucket = bucket.with_priority(StorePriority::GarbageCollection);
-        let mut is_torn = false;
-        for _ in 0..READS_BEFORE_DAMAGE {
-            let found = bucket.try_get(&key, 0, None).await?;
-            let found = found.ok_or_else(|| ReadError::Gone(key.clone()))?;
-            if let Some(body) = frame::read(&found).and_then(|it| MarkerBody::from_bytes(&it).ok())
-            {
-                return Ok(Some(body));
-            }
-            is_torn = MarkerBody::is_torn(&found);
-        }
-        if is_torn {
-            return Ok(None);
-        }
-        Err(ReadError::Damaged(format!("{key} fails its checksum, or is of another release")))
     }
 
     /// Whether this marker makes `other` redundant: both are from one node, this one's body is no

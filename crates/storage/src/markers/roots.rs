@@ -8,6 +8,7 @@ use freshet_core::{BatchNo, HashRange, NodeEpoch, ObjectId, StreamEpoch};
 use futures::future::join_all;
 
 use super::marker::{MarkedShard, MarkerBody, ProgressMarker};
+use super::receipt::Receipt;
 use crate::{ReadError, RetryingStore};
 
 /// What a rebuild of the database would start from.
@@ -58,6 +59,35 @@ impl Roots {
             }
             earlier = later;
         }
+    }
+
+    /// Like [`Self::read`], for a backup or a rebuild, which have no database to say who owned a shard
+    /// last. A range whose latest marker is lost gets no root, even if an older marker has it.
+    pub async fn read_checked(bucket: &RetryingStore) -> Self {
+        loop {
+            // A receipt is younger than its marker, so it must be listed before the markers are.
+            let receipts = Receipt::list(bucket).await;
+            let mut roots = Self::read(bucket).await;
+            let unmatched = receipts.iter().filter(|receipt| !roots.have_read(&receipt.0));
+            let mut has_changed = false;
+            for found in join_all(unmatched.map(|receipt| receipt.read(bucket))).await {
+                match found {
+                    Ok(lost) => lost.iter().for_each(|shard| roots.remove_up_to(shard)),
+                    Err(ReadError::Gone(_)) => has_changed = true,
+                    Err(error) => roots.damaged.push(error),
+                }
+            }
+            if !has_changed {
+                return roots;
+            }
+        }
+    }
+
+    /// Removes the roots within the range of `shard` that are of no later adoption.
+    fn remove_up_to(&mut self, shard: &MarkedShard) {
+        self.roots.retain(|root| {
+            root.range.overlap(shard.range).is_none() || root.shard().adoption() > shard.adoption()
+        });
     }
 
     fn of(latest: impl Iterator<Item = Result<LatestMarker, ReadError>>) -> Self {
@@ -111,6 +141,11 @@ impl Roots {
         Some(uncovered)
     }
 
+    /// Whether any marker with shards has been read.
+    pub fn have_markers(&self) -> bool {
+        !self.markers.is_empty()
+    }
+
     pub fn damaged(&self) -> &[ReadError] {
         &self.damaged
     }
@@ -124,6 +159,11 @@ impl Roots {
         !self.damaged.is_empty()
             || self.objects.contains(&object)
             || self.root_of(object.node).is_some_and(|(_, body)| object.serial >= body.floor)
+    }
+
+    /// Whether the marker of `node` is the root of some range.
+    pub fn include(&self, node: NodeEpoch) -> bool {
+        self.nodes.contains(&node)
     }
 
     pub fn need_marker(&self, marker: &ProgressMarker) -> bool {
@@ -162,7 +202,7 @@ impl Roots {
     }
 
     fn root_of(&self, node: NodeEpoch) -> Option<&(ProgressMarker, Arc<MarkerBody>)> {
-        self.markers.get(&node).filter(|_| self.nodes.contains(&node))
+        self.markers.get(&node).filter(|_| self.include(node))
     }
 
     /// Whether every hash in `range` has a root that `is_wanted`.
@@ -243,7 +283,7 @@ async fn read_latest(
 ) -> Result<LatestMarker, ReadError> {
     markers.sort_by_key(|marker| (marker.generation, marker.serial));
     while let Some(marker) = markers.pop().filter(|marker| marker.shards > 0) {
-        if let Some(body) = marker.read(bucket).await? {
+        if let Some(body) = MarkerBody::read(bucket, &marker.to_string()).await? {
             return Ok(Some((marker, Arc::new(body))));
         }
     }

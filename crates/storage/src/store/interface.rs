@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use freshet_core::Timestamp;
 
 /// The most keys in one call of [`Store::delete`], which is what S3 accepts in one request. The
 /// clients of other stores split a call into their own smaller batches.
@@ -35,6 +36,11 @@ pub trait Store: Send + Sync + 'static {
 
     /// Deletes the objects. A key that is absent is no error.
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
+
+    /// When the object was written, to the second and by the store's own clock, if it has one.
+    async fn written_at(&self, _key: &str) -> Result<Option<Timestamp>, StoreError> {
+        Ok(None)
+    }
 
     /// The free space as last measured. This makes no request.
     fn space(&self) -> Space {

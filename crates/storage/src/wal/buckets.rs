@@ -237,7 +237,7 @@ impl WalBuckets {
         self.ask(self.recovery_quorum(), grace, ask).await
     }
 
-    async fn ask<F: Future<Output: Send> + Send + 'static>(
+    pub(super) async fn ask<F: Future<Output: Send> + Send + 'static>(
         &self,
         quorum: usize,
         grace: Duration,

@@ -141,9 +141,12 @@ impl LogStores {
         in_main.or_else(|| self.opened.lock().iter().find_map(in_log_bucket))
     }
 
+    pub fn folder(&self) -> &str {
+        self.folder.get().expect("no WAL is touched before the bucket is claimed")
+    }
+
     fn location(&self, url: &str) -> String {
-        let folder = self.folder.get().expect("no WAL is touched before the bucket is claimed");
-        format!("{}/{}", url.trim_end_matches('/'), folder)
+        format!("{}/{}", url.trim_end_matches('/'), self.folder())
     }
 
     fn store(&self, url: &str) -> RetryingStore {

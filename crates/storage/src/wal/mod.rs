@@ -18,6 +18,7 @@ mod progress;
 mod reader;
 mod seal;
 mod slot;
+mod used_epochs;
 mod visit;
 mod window;
 

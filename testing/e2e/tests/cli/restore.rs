@@ -31,3 +31,35 @@ async fn a_restore_from_a_later_backup_does_not_pass_over_an_unfinished_one() {
     assert_eq!(shell.text("ls").await, "orders/1\norders/2\n");
     cluster.stop().await.unwrap();
 }
+
+#[tokio::test]
+async fn a_second_run_of_an_overwrite_keeps_what_was_appended_to_the_streams_of_the_first() {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    for stream in ["orders/1", "orders/2"] {
+        succeeded(shell.feed(&format!("append {stream} --create"), "1\n").await);
+    }
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    let overwrite = "restore --prefix orders/ --overwrite";
+    shell.text("create shared/1 --fork-of orders/1").await;
+    shell.refuses(overwrite, 1, "some streams failed").await;
+
+    succeeded(shell.feed("append orders/2", "2\n").await);
+    shell.text("rm shared/1").await;
+    // Until the source has dropped its reference to the fork, each run fails as the first did.
+    for runs in 1.. {
+        let has_ended = shell.feed(overwrite, "").await.status.success();
+        assert_eq!(shell.text("read orders/2").await, "1\n2\n");
+        if has_ended {
+            break;
+        }
+        assert!(runs < 100);
+    }
+
+    // That restore is over, so this is another.
+    assert!(shell.feed(overwrite, "").await.status.success());
+    assert_eq!(shell.text("read orders/2").await, "1\n");
+    cluster.stop().await.unwrap();
+}

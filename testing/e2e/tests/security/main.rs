@@ -12,6 +12,7 @@ mod memory;
 mod node;
 mod oidc;
 mod readers;
+mod restore;
 mod rights;
 mod routes;
 mod salvage;

@@ -100,7 +100,8 @@ impl ShardRefuser {
                 self.given_up.store(0, Relaxed);
                 return Some(saved);
             }
-            if let Some(reason) = bucket.longest_failing(keys::MARKERS)
+            let failing = |folder| bucket.longest_failing(folder);
+            if let Some(reason) = failing(keys::MARKERS).or_else(|| failing(keys::RECEIPTS))
                 && let Some(new_owners) = self.other_owners(shards).await
             {
                 tracing::warn!(reason, "an adoption hangs; releasing its shards to other nodes");

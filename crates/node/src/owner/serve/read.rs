@@ -40,6 +40,8 @@ pub(super) struct RunRead {
     max_bytes: usize,
     /// The records in memory that follow `records`.
     top_up: Vec<Span>,
+    /// The refusal for the skipped numbers that follow `records`, if any do.
+    lost: Option<Refusal>,
     awaits_wal: bool,
 }
 
@@ -79,17 +81,12 @@ impl StreamReader {
         }
         let first_in_memory =
             stream.recent.front().map_or(info.next, |(_, span)| span.first.min(info.next));
-        let mut skipped =
-            stream.recent.partition_point(|(_, span)| span.end() <= from || span.timestamp < since);
-        if since == Timestamp(0) && skipped > 0 && stream.skipped_at(skipped - 1, from).is_some() {
-            skipped -= 1;
-        }
-        let needs_runs = from < first_in_memory && skipped == 0;
-        if let Some(lost) =
-            stream.skipped_at(skipped, from).filter(|_| !needs_runs && skipped < visible)
-        {
-            let refusal = Refusal::Lost { first: lost.start, next: lost.end };
-            self.answer(awaits_wal, responder, Err(refusal));
+        let passed = stream.recent_before(from, since);
+        let needs_runs = from < first_in_memory && passed == 0;
+        let lost = stream.skipped_at(passed, from..info.next).filter(|_| passed < visible);
+        let lost = lost.map(|numbers| Refusal::Lost { first: numbers.start, next: numbers.end });
+        if let Some(lost) = lost.clone().filter(|_| !needs_runs) {
+            self.answer(awaits_wal, responder, Err(lost));
             return None;
         }
         let caller = &responder.caller;
@@ -97,7 +94,7 @@ impl StreamReader {
             if responder.is_tail { caller.quantum_bytes() } else { caller.max_read_bytes() };
         let max_bytes = self.context.config.chunk_bytes().min(link_bytes);
         let memory_bytes = if needs_runs { max_bytes.min(MAX_TOP_UP_BYTES) } else { max_bytes };
-        let recent = stream.recent.range(skipped.min(visible)..visible).map(|(_, span)| span);
+        let recent = stream.recent.range(passed.min(visible)..visible).map(|(_, span)| span);
         let recent = recent.take_while(|span| !span.bodies.is_empty());
         let recent = portion(recent, memory_bytes, |span| span.bytes());
         let recent = recent.filter_map(|span| span.clone().starting_at(from)).collect();
@@ -117,6 +114,7 @@ impl StreamReader {
             since,
             max_bytes,
             top_up: recent,
+            lost,
             awaits_wal,
         })
     }
@@ -124,7 +122,8 @@ impl StreamReader {
     /// Reads the runs, and answers. If the manifest was out of date, returns the call to be
     /// retried.
     pub async fn read_runs(&self, read: RunRead) -> Option<PendingCall> {
-        let RunRead { pending, shard, info, records, since, max_bytes, top_up, awaits_wal } = read;
+        let RunRead { pending, shard, info, records, since, max_bytes, top_up, lost, awaits_wal } =
+            read;
         let first_in_memory = records.end;
         let reader = RecordReader {
             tenant: pending.tenant(),
@@ -143,12 +142,9 @@ impl StreamReader {
                 if spans.last().is_none_or(|last| last.end() == first_in_memory) {
                     spans.extend(top_up);
                 }
-                if spans.is_empty() {
-                    // The read ends at the tail, or where skipped numbers begin.
-                    let chunk = Chunk { info, start: first_in_memory, spans };
-                    self.answer(awaits_wal, pending.responder, Ok(Answer::Read(chunk)));
-                } else {
-                    self.answer_with_records(awaits_wal, pending.responder, info, spans);
+                match lost.filter(|_| spans.is_empty()) {
+                    Some(lost) => self.answer(awaits_wal, pending.responder, Err(lost)),
+                    None => self.answer_with_records(awaits_wal, pending.responder, info, spans),
                 }
             }
             Err(error) => {

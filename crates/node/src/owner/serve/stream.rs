@@ -192,11 +192,20 @@ impl ResidentStream {
         }
     }
 
-    /// The skipped numbers from `from` on, if the recent span at `index` stands for any.
-    pub fn skipped_at(&self, index: usize, from: Seq) -> Option<Range<Seq>> {
+    /// How many of the recent spans lie wholly before the number `from`, or before the time `since`.
+    pub fn recent_before(&self, from: Seq, since: Timestamp) -> usize {
+        let ended = self.recent.partition_point(|(_, span)| span.end() <= from);
+        let is_within_skip =
+            ended > 0 && self.skipped_at(ended - 1, from..self.head.next).is_some();
+        let older = self.recent.partition_point(|(_, span)| span.timestamp < since);
+        older.max(ended - usize::from(is_within_skip))
+    }
+
+    /// The skipped numbers among the `wanted`, if the recent span at `index` stands for any.
+    pub fn skipped_at(&self, index: usize, wanted: Range<Seq>) -> Option<Range<Seq>> {
         let (_, span) = self.recent.get(index).filter(|(_, span)| span.bodies.is_empty())?;
         let end = self.recent.get(index + 1).map_or(self.head.next, |(_, next)| next.first);
-        Some(span.first.max(from)..end).filter(|numbers| !numbers.is_empty())
+        Some(span.first.max(wanted.start)..end.min(wanted.end)).filter(|it| !it.is_empty())
     }
 
     /// Frees the records of the batches before `end`.

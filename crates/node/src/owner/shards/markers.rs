@@ -4,7 +4,8 @@ use std::sync::{Arc, Weak};
 
 use freshet_core::cluster::LogBuckets;
 use freshet_meta::{MetadataSnapshot, Pairing};
-use freshet_storage::markers::{MarkerBody, ProgressMarker};
+use freshet_storage::markers::{MarkerBody, ProgressMarker, Receipt};
+use futures::future::join;
 use parking_lot::Mutex;
 
 use super::committer::Committer;
@@ -47,26 +48,49 @@ impl Markers {
         })
     }
 
-    /// Saves a marker with the current manifests, and then deletes the one that it supersedes. The
-    /// marker belongs to the bucket claim in `decided_on`, the snapshot on which the node will act.
-    pub async fn save(&self, decided_on: &MetadataSnapshot) -> ProgressMarker {
-        let mut superseded = Vec::new();
-        let saved = loop {
-            let (marker, floor, set) = self.next(decided_on);
-            if let Some(latest) = &*self.latest.lock()
-                && (ProgressMarker { serial: latest.marker.serial, ..marker }) == latest.marker
-                && latest.floor == floor
-                && latest.set.as_ptr() == Arc::as_ptr(&set)
-                && superseded.is_empty()
-            {
-                return latest.marker;
-            }
-            if marker.save(&self.context.bucket, &self.body(floor, &set)).await {
-                break SavedMarker { marker, floor, set: Arc::downgrade(&set) };
-            }
-            superseded.push(marker);
-        };
+    /// Saves a marker with the current manifests, and its receipt, and then deletes those that they
+    /// supersede. The marker belongs to the bucket claim in `decided_on`, the snapshot on which the node
+    /// will act.
+    pub async fn save(&self, decided_on: &MetadataSnapshot) {
+        self.save_and_then(decided_on, async {}).await;
+    }
 
+    /// Like [`Self::save`], and runs `check` once the marker is in the bucket. That takes no more time,
+    /// since the receipt is being saved meanwhile.
+    pub async fn save_and_then<T>(
+        &self,
+        decided_on: &MetadataSnapshot,
+        check: impl Future<Output = T>,
+    ) -> T {
+        let bucket = &self.context.bucket;
+        let mut torn = Vec::new();
+        let (saved, body) = loop {
+            let (marker, floor, set) = self.next(decided_on);
+            let is_saved = self.latest.lock().as_ref().is_some_and(|latest| {
+                (ProgressMarker { serial: latest.marker.serial, ..marker }) == latest.marker
+                    && latest.floor == floor
+                    && latest.set.as_ptr() == Arc::as_ptr(&set)
+            });
+            if is_saved && torn.is_empty() {
+                return check.await;
+            }
+            let body = self.body(floor, &set);
+            if marker.save(bucket, &body).await {
+                break (SavedMarker { marker, floor, set: Arc::downgrade(&set) }, body);
+            }
+            torn.push(marker);
+        };
+        let finish = async {
+            if let Some(receipt) = Receipt::of(saved.marker) {
+                receipt.save(bucket, body.shards).await;
+            }
+            self.replace_latest(saved, torn);
+        };
+        join(finish, check).await.1
+    }
+
+    /// Notes that a marker is saved, and deletes the `superseded` ones with the latest so far.
+    fn replace_latest(&self, saved: SavedMarker, mut superseded: Vec<ProgressMarker>) {
         // Concurrent saves can end in any order, so this marker may be the superseded one.
         let marker = saved.marker;
         let mut latest = self.latest.lock();
@@ -76,10 +100,10 @@ impl Markers {
         });
         if !superseded.is_empty() {
             let bucket = self.context.bucket.clone();
-            let keys = Vec::from_iter(superseded.iter().map(ProgressMarker::to_string));
+            let mut keys = Vec::from_iter(superseded.iter().map(ProgressMarker::to_string));
+            keys.extend(superseded.into_iter().filter_map(Receipt::of).map(|it| it.to_string()));
             self.context.host.detach(async move { bucket.delete(&keys).await });
         }
-        marker
     }
 
     fn body(&self, floor: u64, set: &ShardSet) -> MarkerBody {

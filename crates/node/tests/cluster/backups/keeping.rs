@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_host::Host;
+use freshet_host::{Host, RealMachine};
 use freshet_meta::Incarnation;
 use freshet_storage::backup::{self, Backup, BackupError, BackupStore, EarlierCopies};
 use freshet_storage::{ListedObject, Put, Store, StoreError};
@@ -190,4 +190,45 @@ async fn mending_one_part_of_a_copy_takes_no_damage_from_another_part_of_the_ori
 
     vault.try_take(EarlierCopies::Recheck).await.unwrap();
     vault.verify(&backup).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_backup_succeeds_that_a_prune_would_take_for_older_than_the_one_before() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let mut vault = Vault::of(&rig);
+    vault.rig.host = Host::new(RealMachine::on_current_runtime());
+    vault.rig.host.set_wall_origin(rig.host.wall() + Duration::from_secs(86_400));
+    vault.take().await;
+    vault.rig.host = rig.host.clone();
+    create(node, &name(0)).await;
+    let Err(BackupError::DatedLater(key)) = vault.try_take(EarlierCopies::Trust).await else {
+        panic!("the backup from the future would count as the latest");
+    };
+
+    vault.rig.store.delete(&[key]).await.unwrap();
+    let later = vault.take().await;
+    backup::prune(&vault.backups, |_, _| false).await.unwrap();
+    assert_eq!(vault.backups.find(None).await.unwrap(), later);
+    vault.verify(&later).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_whose_entry_seems_to_end_early_is_not_passed_over_for_the_one_before() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let vault = Vault::of(&rig);
+    vault.take().await;
+    create(node, &name(0)).await;
+    rig.until_trimmed().await;
+    vault.take().await;
+    let key = vault.rig.keys("backups/").await.pop().unwrap();
+    let whole = vault.rig.store.get(&key, None).await.unwrap();
+    let mut too_long = whole.to_vec();
+    too_long[2] ^= 1;
+    for damaged in [too_long.into(), whole.slice(..whole.len() - 1)] {
+        vault.rig.store.put(&key, vec![damaged], Put::Overwrite).await.unwrap();
+        assert!(matches!(vault.backups.find(None).await, Err(BackupError::DamagedMetadata(_))));
+        assert!(backup::prune(&vault.backups, |_, _| false).await.is_err());
+    }
 }

@@ -193,6 +193,23 @@ async fn salvages_that_wait_for_one_failing_object_refuse_no_append_to_a_sound_s
     assert!(scene.node.map().shards().iter().all(|shard| shard.loss_accepted_in().is_none()));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_salvage_whose_object_never_answers_refuses_no_append_to_a_sound_stream() {
+    let scene = Scene::new(|config| config.reclaim_within = Duration::from_secs(86_400)).await;
+    create(&scene.node, &scene.names[0]).await;
+    let key = scene.newest_table().await.object_key();
+    create(&scene.node, &scene.names[1]).await;
+    scene.newest_table().await;
+    let (scene, faults) = scene.restart_failing(&key, denied()).await;
+    let _silence = faults.hold(format!("get {key}").leak());
+    scene.node.propose(Command::AcceptLoss(scene.shard().id())).await.unwrap();
+    for counter in 0..60 {
+        append(&scene.node, &scene.names[1], counter, "more").await;
+        scene.rig.host.sleep(Duration::from_millis(500)).await;
+    }
+    assert!(scene.shard().loss_accepted_in().is_none());
+}
+
 /// Sixteen salvages run six at a time.
 #[tokio::test(start_paused = true)]
 async fn no_salvage_is_starved_by_the_retries_of_those_that_have_failed() {

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use freshet_core::Timestamp;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use object_store::aws::AmazonS3Builder;
 use object_store::azure::MicrosoftAzureBuilder;
@@ -151,6 +152,16 @@ impl Store for ObjectStoreBackend {
         found.sort();
         found.truncate(limit);
         Ok(found)
+    }
+
+    async fn written_at(&self, key: &str) -> Result<Option<Timestamp>, StoreError> {
+        let objects = self.objects.clone();
+        let path = Path::from(key);
+        let head = async move { objects.head(&path).await };
+        let object = self.run(head.map_err(errors::of_request)).await?;
+        // The client gives the Unix epoch if the store has named no time.
+        let millis = u64::try_from(object.last_modified.timestamp_millis()).ok();
+        Ok(millis.filter(|&millis| millis > 0).map(Timestamp))
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_core::Timestamp;
 use freshet_host::{Event, ThreadPool};
 
 use super::congestion::StoreRequest;
@@ -22,6 +23,20 @@ impl RetryingStore {
     pub(crate) async fn get(&self, key: &str, bytes: u64) -> Option<Bytes> {
         let call = |store| get_if_present(store, key.to_owned(), None);
         self.retry_forever(key, StoreRequest::GetUpTo(bytes), call).await
+    }
+
+    /// [`Store::written_at`], retrying for ever. It is `None` too if the object is absent.
+    pub(crate) async fn written_at(&self, key: &str) -> Option<Timestamp> {
+        let call = |store: Arc<dyn Store>| {
+            let key = key.to_owned();
+            async move {
+                match store.written_at(&key).await {
+                    Err(StoreError::NotFound) => Ok(None),
+                    found => found,
+                }
+            }
+        };
+        self.retry_forever(key, StoreRequest::GetUpTo(0), call).await
     }
 
     /// Makes one attempt to read a small object, outside congestion control. So it waits behind no

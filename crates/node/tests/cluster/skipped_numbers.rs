@@ -1,0 +1,87 @@
+//! Numbers that a restore has skipped read the same from memory as from the runs, in forks too.
+
+use std::time::Duration;
+
+use freshet_core::stream::fork::Fork;
+use freshet_core::stream::{Answer, Op, Refusal, Start};
+use freshet_core::{Seq, StreamName, Timestamp};
+use freshet_node::Node;
+
+use crate::rig::{Rig, append, create, history, history_from, name, soon};
+
+/// A node that makes no checkpoint by itself, and a stream whose one record is in the runs.
+async fn start() -> (Rig, Node) {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let node = rig.start(1).await.remove(0);
+    create(&node, &name(0)).await;
+    append(&node, &name(0), 0, "before").await;
+    let node = restart(&rig, node).await;
+    (rig, node)
+}
+
+/// Moves everything from memory to the runs.
+async fn restart(rig: &Rig, node: Node) -> Node {
+    drop(node);
+    rig.start(1).await.remove(0)
+}
+
+/// Skips the numbers 1 to 4, and appends a record. Returns a time from just before.
+async fn skip_four_and_append(rig: &Rig, node: &Node) -> Timestamp {
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let time = rig.host.wall();
+    rig.host.sleep(Duration::from_secs(1)).await;
+    node.call(name(0), Op::Skip(Seq(1)..Seq(5))).await.unwrap();
+    append(node, &name(0), 1, "after").await;
+    time
+}
+
+async fn fork_at(node: &Node, point: u64) -> StreamName {
+    let fork = Fork { offset: Some(Seq(point)), ..Fork::of(name(0)) };
+    assert!(matches!(node.fork(name(1), fork).await, Ok(Answer::Created(_))));
+    append(node, &name(1), 0, "own").await;
+    name(1)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_that_is_read_by_time_has_the_records_after_its_sources_skipped_numbers() {
+    let (rig, mut node) = start().await;
+    let time = skip_four_and_append(&rig, &node).await;
+    let fork = fork_at(&node, 6).await;
+    for _ in 0..2 {
+        assert_eq!(history_from(&node, &name(0), Start::Time(time)).await, ["4 lost", "after"]);
+        assert_eq!(history_from(&node, &fork, Start::Time(time)).await, ["4 lost", "after", "own"]);
+        node = restart(&rig, node).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_from_among_skipped_numbers_has_its_own_records() {
+    let (rig, mut node) = start().await;
+    skip_four_and_append(&rig, &node).await;
+    let fork = fork_at(&node, 3).await;
+    for _ in 0..2 {
+        assert_eq!(history(&node, &fork).await, ["before", "2 lost", "own"]);
+        node = restart(&rig, node).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_by_time_is_told_of_the_skipped_numbers_that_a_stream_begins_with() {
+    let (rig, mut node) = start().await;
+    let time = skip_four_and_append(&rig, &node).await;
+    node.call(name(0), Op::Trim { before: Seq(2) }).await.unwrap();
+    for _ in 0..2 {
+        assert_eq!(history_from(&node, &name(0), Start::Time(time)).await, ["3 lost", "after"]);
+        node = restart(&rig, node).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_is_told_of_skipped_numbers_before_it_gets_later_records() {
+    let (rig, node) = start().await;
+    let mut tail = node.tail(name(0), Start::Oldest);
+    assert!(tail.next().await.unwrap().is_up_to_date());
+    skip_four_and_append(&rig, &node).await;
+    assert_eq!(soon(tail.next()).await, Err(Refusal::Lost { first: Seq(1), next: Seq(5) }));
+}

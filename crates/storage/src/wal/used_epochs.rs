@@ -1,0 +1,40 @@
+//! The log buckets' own record of the node epochs that have written to them.
+//!
+//! A database and a main bucket that are put back together, from a copy, agree with each other, and give
+//! out node epochs again. The log buckets still have the WALs of those, which would pass for the new ones.
+
+use std::time::Duration;
+
+use freshet_core::{LogPosition, NodeEpoch};
+
+use super::{WalBucket, WalBuckets};
+use crate::{Put, StorePriority, keys};
+
+impl WalBuckets {
+    /// Notes in a majority of the log buckets, if there are any, that `node` is about to write its WAL.
+    pub async fn note_epoch(&self, node: NodeEpoch) {
+        if self.recorded().is_empty() {
+            return;
+        }
+        let note = |bucket: WalBucket| async move {
+            let store = bucket.store.with_priority(StorePriority::Recovery);
+            store.put(&keys::used_epoch(node), &[], Put::IfAbsent).await;
+        };
+        self.ask(self.majority(), Duration::ZERO, note).await;
+    }
+
+    /// The last node epoch that has been noted, if it began after `position` of the command log.
+    pub async fn last_epoch_after(&self, position: LogPosition) -> Option<NodeEpoch> {
+        if self.recorded().is_empty() {
+            return None;
+        }
+        let list = |bucket: WalBucket| async move {
+            let store = bucket.store.with_priority(StorePriority::Recovery);
+            let after = keys::used_epoch(NodeEpoch(position.0));
+            let listed = store.list(keys::EPOCHS, after.as_str()..keys::END).await;
+            listed.iter().filter_map(|it| it.key.strip_prefix(keys::EPOCHS)?.parse().ok()).max()
+        };
+        let noted = self.ask(self.majority(), Duration::ZERO, list).await;
+        noted.into_iter().max().flatten().map(NodeEpoch)
+    }
+}

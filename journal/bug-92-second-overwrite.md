@@ -1,0 +1,17 @@
+# Bug 92: a second run of `restore --prefix --overwrite` deleted acknowledged appends
+
+**How it showed.** Found by a tester. One run restored 19 streams and failed on one, and clients went on appending to the 19. The second run, which the
+command had asked for, deleted and restored all of them again, and exited with 0.
+
+**The cause.** The fix of [bug 19](bug-19-prefix-restore.md) replaced every restored stream that had changed since. It could not tell the same restore, run again,
+from a new one.
+
+**The fix.** An `--overwrite` draws an ID, which goes into its note and its producers' IDs. A run that finds the note goes on under that ID, and so leaves alone
+what earlier runs have completed. Once the note is gone, the next `--overwrite` replaces everything. The comparison of streams is deleted.
+
+**The tests** are `a_second_run_of_an_overwrite_keeps_what_was_appended_to_the_streams_of_the_first`, which failed before, and
+`a_live_stream_is_replaced_only_on_request_even_if_it_is_empty`.
+
+**The cost.** A new `--overwrite` also replaces a stream that is still as it was restored, and a later run without the flag reports such a stream as skipped.
+A stream that a client deletes and creates again between two runs is replaced by the second. A token that may leave no note begins a new restore each time,
+and is told so.

@@ -1,0 +1,12 @@
+# Bug 95: a backup whose entry was damaged in its length vanished from the list
+
+**How it showed.** Found by a tester. With one bit flipped in the length of the latest backup's entry, or its last byte cut off, `backup verify` said that every
+checksum holds, and `restore` used the backup before.
+
+**The cause.** An entry that ends before its length says counted as a torn upload, and so as absent.
+
+**The fix.** A backup deletes an upload of its entry that it finds torn. Any other short entry is damage, which `list`, `verify`, `prune` and `restore` report.
+
+**The test** is `a_backup_whose_entry_seems_to_end_early_is_not_passed_over_for_the_one_before`.
+
+**The cost.** If a store tears that upload and the backup is killed just then, an operator has to delete the entry. Backups go on meanwhile.

@@ -1,0 +1,74 @@
+//! The note of an unfinished `restore --prefix` holds across tokens, and hinders none that may not remove it.
+
+use crate::expect::Expect;
+use crate::node::{AUTH, CLIENTS, Node};
+use crate::vault::ALL_RIGHTS;
+
+struct Scene {
+    node: Node,
+    operator: String,
+}
+
+impl Scene {
+    /// A node with a backup of `orders/1`.
+    async fn start() -> Self {
+        let node = Node::start(AUTH).await;
+        let this = Self { operator: node.vault.token(ALL_RIGHTS), node };
+        this.ask("PUT /v1/stream/orders/1 [1]", 201).await;
+        this.back_up();
+        this
+    }
+
+    async fn ask(&self, line: &str, status: u16) {
+        self.node.ask(line).bearer_auth(&self.operator).expect(status).await;
+    }
+
+    fn back_up(&self) {
+        self.node.vault.freshet("backup --backups backups");
+    }
+
+    /// What the command prints, or else what it complains of.
+    fn run(&self, line: &str, token: &str) -> Result<String, String> {
+        let line = format!("{line} --server http://{} --token {token}", self.node.address(CLIENTS));
+        let output = self.node.vault.command(&line).output().unwrap();
+        match output.status.success() {
+            true => Ok(String::from_utf8(output.stdout).unwrap()),
+            false => Err(String::from_utf8(output.stderr).unwrap()),
+        }
+    }
+
+    fn restore(&self, token: &str) -> Result<String, String> {
+        self.run("restore --backups backups --prefix orders/", token)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_token_that_may_not_delete_leaves_no_note_that_stops_its_next_restore() {
+    let scene = Scene::start().await;
+    let token = scene.node.vault.token("--read orders/ --append orders/");
+    for _ in 0..2 {
+        scene.ask("DELETE /v1/stream/orders/1", 204).await;
+        scene.restore(&token).unwrap();
+        scene.back_up();
+    }
+    scene.ask("HEAD /v1/stream/orders/1", 200).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_admin_does_not_pass_over_the_unfinished_restore_of_another_token() {
+    let scene = Scene::start().await;
+    let token = scene.node.vault.token("--read orders/ --write orders/");
+    // The fork keeps the name, so this run leaves the stream missing, as one that is killed does.
+    scene.run("create shared/1 --fork-of orders/1", &scene.operator).unwrap();
+    scene.ask("DELETE /v1/stream/orders/1", 204).await;
+    assert!(scene.restore(&token).unwrap_err().contains("some streams failed"));
+    scene.back_up();
+    for token in [&token, &scene.operator] {
+        assert!(scene.restore(token).unwrap_err().contains("is unfinished"));
+    }
+
+    // The note is in the later backup, and does not come back from there.
+    scene.run("rm orders/.unfinished-restore", &token).unwrap();
+    assert!(scene.restore(&scene.operator).unwrap_err().contains("no stream with that prefix"));
+    assert_eq!(scene.run("ls orders/", &token).unwrap(), "");
+}
