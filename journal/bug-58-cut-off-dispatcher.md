@@ -13,3 +13,6 @@ owner for 5 s, a node that reaches all owners takes over. That is the oldest nod
 
 **Attempts to break it.** Only the code was read, for a cut from one owner alone, a standby that coordinates, and two nodes that take a
 subscription from each other. Nothing was found.
+
+**The test failed in most runs on a busy machine,** by a fault of the harness. A joining node now shows its epoch only after a peer has answered it,
+and the proxies gave up on telling whose its first links were. Those escaped every cut, so the standby was not cut off. The proxies now go on asking.

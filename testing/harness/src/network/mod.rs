@@ -63,8 +63,15 @@ pub struct Proxies {
 #[derive(Clone, Copy)]
 struct Ends {
     link: Link,
-    caller: Option<usize>,
+    caller: ProxyCaller,
     callee: Option<usize>,
+}
+
+/// The node that has opened a connection. A peer is known only by the epoch in its greeting.
+#[derive(Clone, Copy)]
+enum ProxyCaller {
+    Node(usize),
+    Epoch(u64),
 }
 
 impl Network {
@@ -88,7 +95,7 @@ impl Network {
         let node = admin_urls.len();
         let way_out = |link, target| {
             let (network, port) = (self.clone(), Port::claim()?);
-            let ends = Ends { link, caller: Some(node), callee: None };
+            let ends = Ends { link, caller: ProxyCaller::Node(node), callee: None };
             let relay = move |socket| network.clone().relay(ends, Vec::new(), socket, target);
             anyhow::Ok((Proxy::open(port.address(), relay)?, port))
         };
@@ -128,8 +135,12 @@ impl Network {
         mut socket: TcpStream,
         target: SocketAddr,
     ) -> io::Result<()> {
-        let there = || self.passable(link, caller, callee);
-        let back = || self.passable(link, callee, caller);
+        let caller = || match caller {
+            ProxyCaller::Node(node) => Some(node),
+            ProxyCaller::Epoch(epoch) => self.0.nodes_by_epoch.lock().get(&epoch).copied(),
+        };
+        let there = || self.passable(link, caller(), callee);
+        let back = || self.passable(link, callee, caller());
         there().await;
         let Ok(mut target) = connect(target).await else {
             back().await;
@@ -152,9 +163,18 @@ impl Network {
         // A peer connection opens with a magic number and the caller's node epoch.
         let (magic, epoch) = (socket.read_u64().await?, socket.read_u64().await?);
         let opening = [magic.to_be_bytes(), epoch.to_be_bytes()].concat();
-        let caller = self.node_with_epoch(epoch).await;
-        let ends = Ends { link: Link::Peers, caller, callee: Some(callee) };
-        self.relay(ends, opening, socket, target).await
+        self.node_with_epoch(epoch).await;
+        let ends =
+            Ends { link: Link::Peers, caller: ProxyCaller::Epoch(epoch), callee: Some(callee) };
+        // A joining node shows its epoch only once a peer has answered it, so the search goes on.
+        let search = async {
+            while self.node_with_epoch(epoch).await.is_none() {}
+            std::future::pending().await
+        };
+        tokio::select! {
+            outcome = self.clone().relay(ends, opening, socket, target) => outcome,
+            never = search => never,
+        }
     }
 
     /// A node dials before it shows its epoch, and a link whose caller is unknown escapes its cuts.
