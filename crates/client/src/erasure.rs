@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use freshet_core::StreamName;
-use freshet_core::erasure::{ErasedPage, ForksPage};
+use freshet_core::erasure::{ErasedPage, ErasurePlan, ForksPage};
 use freshet_core::stream::Refusal;
 use http::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -42,15 +42,21 @@ fn is_absent(error: Error) -> bool {
     error == Refusal::NotFound.into()
 }
 
-/// A page is sent again until it is done. The erasure of a prefix happens at no one moment, so any
-/// stream that is created under it meanwhile may be erased, with or without a retry.
+/// Finds the page's streams, and then erases them by their IDs. So the erasure can be sent again until it
+/// is done, and a copy of it that arrives after this has returned harms no later stream.
 pub async fn erase_page(
     cluster: &ClusterHandle,
     prefix: &str,
     after: Option<StreamName>,
 ) -> Result<ErasedPage, Error> {
     let query = [("prefix", prefix), ("after", after.as_ref().map_or("", StreamName::as_str))];
-    call(cluster, Resend::Always, Method::POST, "/v1/erase", &query).await
+    let ErasurePlan { streams, next_after } =
+        call(cluster, Resend::Always, Method::GET, "/v1/erase", &query).await?;
+    let roots = serde_json::to_vec(&streams).expect("they are plain data");
+    match cluster.call_any(Resend::Always, Method::POST, "/v1/erase", roots.into()).await {
+        Ok(erased) => Ok(ErasedPage { next_after, ..erased }),
+        Err(failure) => Err(if failure.in_doubt { Error::UNKNOWN } else { failure.error }),
+    }
 }
 
 async fn call<T: DeserializeOwned>(

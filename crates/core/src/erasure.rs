@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Seq, StreamName};
+use crate::{Seq, StreamId, StreamName};
 
 /// A stream's source, and one page of its forks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,26 @@ pub struct Relative {
     pub before: Seq,
 }
 
+/// One page of the streams that the erasure of a prefix would delete, not counting their forks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+pub struct ErasurePlan {
+    pub streams: Vec<ErasureRoot>,
+    /// The page is complete up to this name. `None` at the end.
+    pub next_after: Option<StreamName>,
+}
+
+/// A stream to erase. Its ID tells it from any later stream of the name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[serde(deny_unknown_fields)]
+pub struct ErasureRoot {
+    pub name: StreamName,
+    #[serde(with = "id_as_text")]
+    #[cfg_attr(feature = "schema", schemars(with = "String"))]
+    pub id: StreamId,
+}
+
 /// The result of erasing one page of streams.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(rename = "Erased"))]
@@ -40,4 +60,20 @@ pub struct ErasedPage {
     pub kept: Vec<StreamName>,
     /// The erasure is complete up to this name. `None` at the end.
     pub next_after: Option<StreamName>,
+}
+
+/// An ID is written as in the results of batch calls.
+mod id_as_text {
+    use serde::{Deserialize, Deserializer, Serializer, de};
+
+    use crate::StreamId;
+
+    pub fn serialize<S: Serializer>(id: &StreamId, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(id)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<StreamId, D::Error> {
+        let id = StreamId::parse(&String::deserialize(deserializer)?);
+        id.ok_or_else(|| de::Error::custom("give a stream's id as a node has written it"))
+    }
 }

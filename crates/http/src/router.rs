@@ -154,7 +154,10 @@ fn route(head: &Parts, access: &Access, is_encrypted: bool) -> Result<ParsedRequ
         "/v1/erase" if head.method == Method::POST => {
             streams::ErasureRequest::parse_erase(head, access).map(ParsedRequest::Erasure)
         }
-        "/v1/erase" => Err(ApiError::MethodNotAllowed { allowed: "POST" }),
+        "/v1/erase" if head.method == Method::GET => {
+            streams::ErasureRequest::parse_plan(head, access).map(ParsedRequest::Erasure)
+        }
+        "/v1/erase" => Err(ApiError::MethodNotAllowed { allowed: "GET, POST" }),
         _ if let Some(parsed) = batch::BatchCall::parse(head) => parsed.map(ParsedRequest::Batch),
         "/" | "/health" | "/ready" | "/metrics" => Err(ApiError::not_found(
             "streams are at /v1/stream/{name}; the console, health checks and metrics are on the \

@@ -1,6 +1,6 @@
 //! The streams of the cluster, as one tenant uses them through this node.
 
-use freshet_core::erasure::ErasedPage;
+use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot};
 use freshet_core::feed::{Assignment, CommitRequest, FeedError, FeedQuery, FeedStart};
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::{Fork, ForkStep, Relatives};
@@ -87,11 +87,37 @@ impl Streams<'_> {
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, Refusal> {
         let erasure = Erasure { calls: &self.relay.calls, requester: self.requester, may_delete };
-        self.within_deadline(erasure.erase(vec![name])).await
+        let erase = async { erasure.erase(erasure.find_roots(vec![name]).await?).await };
+        self.within_deadline(erase).await
     }
 
-    /// [Erases](Self::erase) a page of the streams whose names begin with `prefix` and sort after
-    /// `after`, those that are soft-deleted included.
+    /// [Erases](Self::erase) these very streams, and so no later ones, however late it is called.
+    pub async fn erase_roots(
+        self,
+        roots: Vec<ErasureRoot>,
+        may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
+    ) -> Result<ErasedPage, Refusal> {
+        let erasure = Erasure { calls: &self.relay.calls, requester: self.requester, may_delete };
+        self.within_deadline(erasure.erase(roots)).await
+    }
+
+    /// A page of the streams whose names begin with `prefix` and sort after `after`, those that are
+    /// soft-deleted included. Nothing is deleted.
+    pub async fn plan_erasure(
+        self,
+        prefix: &str,
+        after: Option<StreamName>,
+    ) -> Result<ErasurePlan, Refusal> {
+        let may_delete = &|_: &StreamName| false;
+        let erasure = Erasure { calls: &self.relay.calls, requester: self.requester, may_delete };
+        let names = NameRange { prefix: prefix.to_owned(), after };
+        let ListPage { streams, next_after } =
+            self.relay.lists.list_stored(self.requester, names).await?;
+        let streams = erasure.find_roots(streams.into_iter().map(|it| it.name).collect()).await?;
+        Ok(ErasurePlan { streams, next_after })
+    }
+
+    /// [Erases](Self::erase) the page that [`Self::plan_erasure`] gives now.
     pub async fn erase_prefix(
         self,
         prefix: &str,
@@ -99,12 +125,9 @@ impl Streams<'_> {
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, Refusal> {
         let erasure = Erasure { calls: &self.relay.calls, requester: self.requester, may_delete };
-        let names = NameRange { prefix: prefix.to_owned(), after };
         let erase = async {
-            let ListPage { streams, next_after } =
-                self.relay.lists.list_stored(self.requester, names).await?;
-            let erased = erasure.erase(streams.into_iter().map(|it| it.name).collect()).await?;
-            Ok(ErasedPage { next_after, ..erased })
+            let ErasurePlan { streams, next_after } = self.plan_erasure(prefix, after).await?;
+            Ok(ErasedPage { next_after, ..erasure.erase(streams).await? })
         };
         self.within_deadline(erase).await
     }

@@ -26,7 +26,7 @@ async function exchange(status, line, { json, ...headers } = {}) {
     assert(operation.parameters.some((it) => it.name === name), `${line} takes ${name}`);
   }
   const taken = operation.requestBody?.content["application/json"];
-  if (taken) assertFits(taken.schema, json);
+  if (taken && (json || operation.requestBody.required)) assertFits(taken.schema, json);
 
   if (json) headers["Content-Type"] = "application/json";
   const response = await fetch(url, { method, headers, body: json && JSON.stringify(json) });
@@ -89,7 +89,9 @@ test("a stream's life goes as the document says", async () => {
   await exchange(410, `HEAD ${stream}`);
   await exchange(200, "GET /v1/forks?stream=openapi/s");
   await exchange(200, "GET /v1/forks?stream=openapi/s/fork");
+  const plan = await exchange(200, "GET /v1/erase?prefix=openapi/s");
   await exchange(200, "POST /v1/erase?prefix=openapi/s");
+  await exchange(200, "POST /v1/erase", { json: plan.streams });
   await exchange(404, "GET /v1/forks?stream=openapi/s");
 });
 

@@ -1,8 +1,10 @@
-//! `GET /v1/forks`, which shows a stream's source and forks, and `POST /v1/erase`, which deletes
-//! streams together with their forks.
+//! `GET /v1/forks`, which shows a stream's source and forks, and `/v1/erase`, which deletes streams
+//! together with their forks, or shows which it would.
 
 use freshet_admission::cost;
-use freshet_core::erasure::{ForksPage, Relative};
+use freshet_core::batch::Bounded;
+use freshet_core::erasure::{ErasureRoot, ForksPage, Relative};
+use freshet_core::listing::MAX_LIMIT;
 use freshet_core::stream::fork::ForkRef;
 use freshet_core::{StreamId, StreamName};
 use freshet_node::Node;
@@ -17,10 +19,25 @@ use crate::notation;
 use crate::response::ResponseBuilder;
 use crate::transport::{RequestContext, Upload};
 
+/// The most JSON that the streams of one plan take, even if every character of their names is escaped.
+const MAX_ROOTS_BYTES: usize = MAX_LIMIT * (6 * StreamName::MAX_BYTES + 128);
+
 pub enum ErasureRequest {
-    ShowForks { name: StreamName, after: Option<StreamId> },
+    ShowForks {
+        name: StreamName,
+        after: Option<StreamId>,
+    },
     EraseStream(StreamName),
-    ErasePrefix { prefix: String, after: Option<StreamName> },
+    ErasePrefix {
+        prefix: String,
+        after: Option<StreamName>,
+    },
+    PlanErasure {
+        prefix: String,
+        after: Option<StreamName>,
+    },
+    /// The body lists the streams, each with its ID.
+    EraseRoots,
 }
 
 impl ErasureRequest {
@@ -33,8 +50,16 @@ impl ErasureRequest {
         Ok(Self::ShowForks { name, after })
     }
 
+    pub fn parse_plan(head: &Parts, access: &Access) -> Result<Self, ApiError> {
+        match Self::parse_erase(head, access)? {
+            Self::ErasePrefix { prefix, after } => Ok(Self::PlanErasure { prefix, after }),
+            _ => Err(ApiError::bad_request("give a prefix that is not empty, or use POST")),
+        }
+    }
+
     pub fn parse_erase(head: &Parts, access: &Access) -> Result<Self, ApiError> {
         match parameters(head, ["stream", "prefix", "after"])? {
+            [None, None, None] => Ok(Self::EraseRoots),
             [Some(stream), None, None] => {
                 let name = name(&stream)?;
                 access.may(Right::Delete, &name)?;
@@ -57,7 +82,16 @@ impl ErasureRequest {
         node: &Node,
         context: &RequestContext,
     ) -> Result<ResponseBuilder, ApiError> {
-        upload.ignore(cost::LISTING, context).await;
+        let mut roots = Vec::new();
+        let mut _memory = None;
+        if matches!(self, Self::EraseRoots) {
+            let body = upload.receive(MAX_ROOTS_BYTES, context).await?;
+            context.acquire_cpu(cost::LISTING).await;
+            roots = parse_roots(&body.bytes, access)?;
+            _memory = body.memory;
+        } else {
+            upload.ignore(cost::LISTING, context).await;
+        }
         access.check_unexpired()?;
         let streams = node.streams(context.requester());
         let may_delete = |fork: &StreamName| access.may(Right::Delete, fork).is_ok();
@@ -87,8 +121,26 @@ impl ErasureRequest {
             Self::ErasePrefix { prefix, after } => {
                 respond_with(&streams.erase_prefix(&prefix, after, &may_delete).await?, context)
             }
+            Self::PlanErasure { prefix, after } => {
+                respond_with(&streams.plan_erasure(&prefix, after).await?, context)
+            }
+            Self::EraseRoots => {
+                respond_with(&streams.erase_roots(roots, &may_delete).await?, context)
+            }
         }
     }
+}
+
+fn parse_roots(body: &[u8], access: &Access) -> Result<Vec<ErasureRoot>, ApiError> {
+    let roots = serde_json::from_slice::<Bounded<ErasureRoot>>(body).ok();
+    let Some(Bounded(roots)) = roots.filter(|roots| roots.0.len() <= MAX_LIMIT) else {
+        return Err(ApiError::bad_request(format_args!(
+            "give a stream, or a prefix that is not empty, or send an array of at most {MAX_LIMIT} \
+             streams, each with its name and id"
+        )));
+    };
+    roots.iter().try_for_each(|root| access.may(Right::Delete, &root.name))?;
+    Ok(roots)
 }
 
 /// The values of these query parameters, unless they are empty. Any other parameter is an error, so

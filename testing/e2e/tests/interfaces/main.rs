@@ -6,6 +6,7 @@ mod extensions;
 mod feed;
 mod forks;
 mod headers;
+mod late_copies;
 
 use anyhow::Result;
 use freshet_harness::{Cluster, ClusterOptions};

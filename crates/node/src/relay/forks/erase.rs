@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use freshet_core::erasure::ErasedPage;
+use freshet_core::erasure::{ErasedPage, ErasureRoot};
 use freshet_core::stream::Refusal;
 use freshet_core::stream::fork::{ForkRefCheck, ForkStep, Relatives};
 use freshet_core::{StreamId, StreamName};
@@ -38,14 +38,19 @@ struct Descendant {
 }
 
 impl Erasure<'_> {
-    pub async fn erase(&self, names: Vec<StreamName>) -> Result<ErasedPage, Refusal> {
+    /// The streams that are stored under these names now.
+    pub async fn find_roots(&self, names: Vec<StreamName>) -> Result<Vec<ErasureRoot>, Refusal> {
         let step = ForkStep::ListRelatives { after: None, limit: 0 };
         let found = names.iter().map(|name| self.relatives(name, step.clone()));
         let found = try_join_all(found).await?;
-        let root = |(name, found): (StreamName, Option<Relatives>)| {
-            Some(Descendant { root: name.clone(), name, id: found?.id })
-        };
-        let mut roots = Vec::from_iter(names.into_iter().zip(found).filter_map(root));
+        let root =
+            |(name, found): (_, Option<Relatives>)| Some(ErasureRoot { name, id: found?.id });
+        Ok(names.into_iter().zip(found).filter_map(root).collect())
+    }
+
+    pub async fn erase(&self, roots: Vec<ErasureRoot>) -> Result<ErasedPage, Refusal> {
+        let root = |ErasureRoot { name, id }| Descendant { root: name.clone(), name, id };
+        let mut roots = Vec::from_iter(roots.into_iter().map(root));
         let mut page = ErasedPage::default();
         while !roots.is_empty() {
             let unfinished = self.pass(roots.clone(), &mut page).await?;

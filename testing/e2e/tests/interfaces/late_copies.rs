@@ -1,0 +1,111 @@
+//! A copy of a request that arrives after its call has succeeded undoes nothing that was done since.
+
+use std::sync::{Arc, Mutex};
+
+use anyhow::Result;
+use bytes::Bytes;
+use freshet_client::{Client, Config, ContentType, Seq};
+use freshet_harness::Cluster;
+use h2::RecvStream;
+use h2::server::SendResponse;
+use http::header::CONTENT_LENGTH;
+use http::{Request, Response};
+use tokio::net::TcpListener;
+
+use crate::balanced_cluster;
+
+/// A proxy that keeps a copy of each request, as a frozen node or a stalled connection would.
+#[derive(Clone)]
+struct CopyingProxy {
+    node_url: String,
+    http: reqwest::Client,
+    copies: Arc<Mutex<Vec<reqwest::Request>>>,
+}
+
+impl CopyingProxy {
+    /// Starts a node, and a client that reaches it only through the proxy.
+    async fn start() -> Result<(Cluster, Self, Client)> {
+        let cluster = balanced_cluster(1).await?;
+        let proxy = Self {
+            node_url: cluster.state().urls().remove(0),
+            http: reqwest::Client::builder().no_proxy().build()?,
+            copies: Arc::default(),
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let url = format!("http://{}", listener.local_addr()?);
+        tokio::spawn(proxy.clone().serve(listener));
+        let client = Client::connect_with([url], Config { direct: false, ..Config::default() });
+        Ok((cluster, proxy, client.await?))
+    }
+
+    async fn serve(self, listener: TcpListener) -> Result<()> {
+        loop {
+            let mut connection = h2::server::handshake(listener.accept().await?.0).await?;
+            let proxy = self.clone();
+            tokio::spawn(async move {
+                while let Some(Ok((request, reply))) = connection.accept().await {
+                    tokio::spawn(proxy.clone().forward(request, reply));
+                }
+            });
+        }
+    }
+
+    async fn forward(
+        self,
+        request: Request<RecvStream>,
+        mut reply: SendResponse<Bytes>,
+    ) -> Result<()> {
+        let (mut head, mut frames) = request.into_parts();
+        let mut body = Vec::new();
+        while let Some(frame) = frames.data().await.transpose()? {
+            frames.flow_control().release_capacity(frame.len())?;
+            body.extend(frame);
+        }
+        head.headers.remove(CONTENT_LENGTH);
+        let url = format!("{}{}", self.node_url, head.uri.path_and_query().unwrap());
+        let request =
+            self.http.request(head.method, url).headers(head.headers).body(body).build()?;
+        self.copies.lock().unwrap().extend(request.try_clone());
+        let answer = self.http.execute(request).await?;
+        let mut response = Response::new(());
+        *response.status_mut() = answer.status();
+        *response.headers_mut() = answer.headers().clone();
+        let body = answer.bytes().await?;
+        Ok(reply.send_response(response, false)?.send_data(body, true)?)
+    }
+
+    /// Runs `call`, and returns the copies of the requests that it has made.
+    async fn copies_of<T, E: std::fmt::Debug>(
+        &self,
+        call: impl Future<Output = Result<T, E>>,
+    ) -> Vec<reqwest::Request> {
+        self.copies.lock().unwrap().clear();
+        call.await.unwrap();
+        std::mem::take(&mut self.copies.lock().unwrap())
+    }
+
+    async fn deliver(&self, copies: Vec<reqwest::Request>) -> Result<()> {
+        assert!(!copies.is_empty());
+        for copy in copies {
+            self.http.execute(copy).await?;
+        }
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn the_erasure_of_a_prefix_erases_no_later_stream() -> Result<()> {
+    let (cluster, proxy, client) = CopyingProxy::start().await?;
+    let streams = [client.stream("users/1/again")?, client.stream("users/1/new")?];
+    streams[0].create(ContentType::JSON).await?;
+    let copies = proxy.copies_of(client.erase("users/1/", None)).await;
+    for stream in &streams {
+        stream.create(ContentType::JSON).await?;
+        stream.append(ContentType::JSON, &["1"]).await?;
+    }
+    proxy.deliver(copies).await?;
+    for stream in &streams {
+        assert_eq!(stream.info().await.map(|info| info.next), Ok(Seq(1)));
+    }
+    cluster.stop().await
+}
