@@ -146,6 +146,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 56](bug-56-shards-that-stayed-away.md): several stuck WALs, a busy node's, a hung adoption and one failing slot no longer keep shards away.
 - [Bug 67](bug-67-quarantine-and-false-damage.md): a hung recovery is taken over after 5 s, and a sealed node reports no damage. A chance quarantine still lasts 30 s (open).
 - [Bug 80](bug-80-copied-progress-reports.md): `adopt-copy` deletes the progress reports, which can be newer than a copy's WALs.
+- [Bug 93](bug-93-tools-over-a-reported-gap.md): a gap is reported in the bucket too, so that backups and rebuilds stop at it.
 - [Bug 81](bug-81-failover-in-a-flood.md): a failover is slow while appends fill the store's bandwidth (open).
 
 ### Backups, restores and rebuilds

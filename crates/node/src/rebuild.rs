@@ -19,8 +19,8 @@ use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{LostWalEnd, RunReader};
 use freshet_storage::markers::{MarkerBody, ProgressMarker, Root, Roots};
 use freshet_storage::wal::{
-    BatchRange, LogStores, ProgressReport, RecoveryBudget, SealedLog, StoreOpener, WalRecovery,
-    audit,
+    BatchRange, GapReport, LogStores, RecoveryBudget, SealedLog, StoreOpener, WalRecovery, audit,
+    reported_end,
 };
 use freshet_storage::{ObjectIdAllocator, ReadError, RetryingStore, Store, claim};
 use futures::{StreamExt, TryStreamExt};
@@ -66,6 +66,8 @@ pub enum RebuildError {
     Marker(ReadError),
     #[error("{0}. Restore the object and run this again, or add --accept-loss to go on without it")]
     Gap(String),
+    #[error("{0}. Its streams have gone on, so add --accept-loss to go on without those records")]
+    AuditedGap(String),
     #[error("a write-ahead log was written by another release: {0}")]
     Format(#[from] DecodeError),
     #[error(
@@ -104,6 +106,7 @@ pub async fn rebuild(
         return Err(RebuildError::Overtaken);
     }
 
+    let gone_on = ranges_with_audited_gaps(&bucket, consent).await?;
     let mut by_node = BTreeMap::<NodeEpoch, Vec<Root>>::new();
     roots.all().iter().for_each(|root| by_node.entry(root.node).or_default().push(root.clone()));
     let wals = by_node.len();
@@ -132,6 +135,7 @@ pub async fn rebuild(
     let shards = roots.all().iter().map(free_shard).collect();
     let mut map = ClusterMap::rebuilt(position, shards);
     roots.all().iter().for_each(|root| map.retire_log_buckets(&root.body.log_buckets));
+    map.require_skip(gone_on);
     // Only the lost database knew whether a change feed was in use, so assume that one was.
     let now = retry_until_answered(&host, || database.time()).await;
     map.keeps_tombstones_until = now + replayer.config.feed_retention;
@@ -216,6 +220,21 @@ async fn read_roots(bucket: &RetryingStore) -> Result<(Vec<ProgressMarker>, Root
     roots.uncovered().map_or(Ok((markers, roots)), |range| Err(RebuildError::NoRoot(range)))
 }
 
+/// The ranges of the shards that an audit has stopped. Their roots have moved on from the damaged WALs.
+async fn ranges_with_audited_gaps(
+    bucket: &RetryingStore,
+    consent: RebuildConsent,
+) -> Result<Vec<HashRange>, RebuildError> {
+    let mut reports = GapReport::read_all(bucket).await;
+    reports.retain(|report| !report.gone_on.is_empty());
+    match reports.first() {
+        Some(report) if !consent.accept_loss => {
+            Err(RebuildError::AuditedGap(report.reason.clone()))
+        }
+        _ => Ok(reports.into_iter().flat_map(|report| report.gone_on).collect()),
+    }
+}
+
 /// The life that the cluster has when its bucket is called `name`. Under another name than its nodes had
 /// for it, the bucket may be a copy, which must begin a life of its own.
 fn life_under_name(
@@ -263,7 +282,7 @@ impl Replayer {
         let shards = Vec::from_iter(roots.iter().map(free_shard));
         let lease = ObjectIdAllocator::on_behalf_of(node, bucket.host().random()).lease();
         let log = WalKeys { node, window };
-        let reported = ProgressReport::latest(bucket, node).await.durable.max(trim);
+        let reported = reported_end(bucket, node).await.max(trim);
         let sealed = SealedLog { log, trim, reported, report_age: Duration::ZERO };
         let mut recovery = WalRecovery::open(&buckets, budget, sealed).await;
         while let Some(range) = recovery.next_range(config.largest_checkpoint_bytes()).await? {

@@ -12,7 +12,7 @@ use freshet_storage::ObjectIdLease;
 use freshet_storage::keys::WalKeys;
 use freshet_storage::lsm::LostWalEnd;
 use freshet_storage::lsm::checkpoint::Checkpoint;
-use freshet_storage::wal::{BatchRange, SealedLog, WalBuckets, WalRecovery};
+use freshet_storage::wal::{BatchRange, GapReport, SealedLog, WalBuckets, WalRecovery};
 use futures::future::join;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -79,6 +79,9 @@ impl WalReplay {
             }
             Ok((_, Err(gap))) => {
                 context.claims.check_not_deposed().await;
+                let reason = gap.reason.clone();
+                let report = GapReport { stated_end: gap.stated_end, gone_on: Vec::new(), reason };
+                report.save(&context.bucket, self.sealed.log.node).await;
                 Err(gap)
             }
             Err(error) => {

@@ -117,6 +117,11 @@ pub(crate) fn progress_report(node: NodeEpoch, turn: u64) -> String {
     format!("{PROGRESS}{node}-{turn}")
 }
 
+/// It lies among the node's progress reports, and is deleted with them.
+pub(crate) fn gap_report(node: NodeEpoch) -> String {
+    format!("{PROGRESS}{node}-gap")
+}
+
 pub(crate) fn parse_progress_report(key: &str) -> Option<NodeEpoch> {
     Some(NodeEpoch(key.strip_prefix(PROGRESS)?.split_once('-')?.0.parse().ok()?))
 }

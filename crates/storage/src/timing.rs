@@ -34,6 +34,8 @@ pub const THROTTLED_WAL_PAUSE: Duration = Duration::from_millis(800);
 
 /// How long the last key of a node's progress reports is waited for, once the others have answered.
 pub const LAST_PROGRESS_REPORT_WAIT: Duration = Duration::from_millis(200);
+/// How long the stop of a damaged WAL's shards waits for its gap report to be saved.
+pub const GAP_REPORT_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a recovery waits for the last few reads of a round, before it looks for their batches in
 /// other objects. It is many times a healthy store's latency.
 pub const STRAGGLER_WAIT: Duration = Duration::from_millis(500);

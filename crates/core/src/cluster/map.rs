@@ -78,6 +78,11 @@ impl ClusterMap {
         Self { position, shards: ShardTable::new(shards), ..Self::default() }
     }
 
+    /// Makes the shards in these ranges [skip numbers](Self::must_skip_numbers).
+    pub fn require_skip(&mut self, ranges: Vec<HashRange>) {
+        self.unskipped.extend(ranges);
+    }
+
     /// Remembers those of the `buckets` that no member uses, until a sweep has found them cleared.
     pub fn retire_log_buckets(&mut self, buckets: &[LogBucket]) {
         for bucket in buckets {
@@ -165,6 +170,11 @@ impl ClusterMap {
 
     pub fn unaudited_logs(&self) -> impl Iterator<Item = &FinishedLog> {
         self.audits.pending()
+    }
+
+    /// The ranges of the shards that the writer of an unaudited WAL owned.
+    pub fn unaudited_ranges(&self, writer: NodeEpoch) -> &[HashRange] {
+        self.audits.pending_ranges(writer)
     }
 
     /// The log buckets of every WAL that the map knows of, those of the newest members first. A bucket
@@ -338,7 +348,8 @@ impl ClusterMap {
                 self.retired_log_buckets.retain(|other, since| *other != url || *since > seen);
             }
             Command::Resume(node) => {
-                self.unskipped.extend(self.audits.accept_loss(node));
+                let ranges = self.audits.accept_loss(node);
+                self.require_skip(ranges);
                 self.accept_gaps(node);
             }
             Command::NumbersSkipped(ranges) => {

@@ -47,6 +47,11 @@ impl WalAudits {
         self.pending.values().map(|audited| &audited.log)
     }
 
+    /// The ranges of the shards that the writer of a pending WAL owned.
+    pub fn pending_ranges(&self, writer: NodeEpoch) -> &[HashRange] {
+        self.pending.get(&writer).map_or(&[], |audited| &audited.ranges)
+    }
+
     /// The writers of all these WALs.
     pub fn writers(&self) -> impl Iterator<Item = NodeEpoch> {
         self.pending.keys().chain(self.failed.keys()).copied()

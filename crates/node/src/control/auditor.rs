@@ -8,7 +8,7 @@ use std::sync::Arc;
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::failure_detector::heartbeat_interval;
 use freshet_core::cluster::{ClusterMap, Command, FinishedLog};
-use freshet_storage::wal::audit;
+use freshet_storage::wal::{GapReport, audit};
 use futures::future::join_all;
 
 use crate::context::NodeContext;
@@ -30,6 +30,9 @@ impl WalAuditor {
             let damage = audit(&context.log_stores.buckets(&wal.log_buckets), &wal).await;
             if let Some(damage) = &damage {
                 tracing::error!(node = %wal.node, damage, "stopped a sealed node's shards");
+                let gone_on = context.map().unaudited_ranges(wal.node).to_vec();
+                let report = GapReport { stated_end: wal.end, gone_on, reason: damage.clone() };
+                report.save(&context.bucket, wal.node).await;
             }
             (wal.node, damage)
         };

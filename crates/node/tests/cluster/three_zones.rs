@@ -9,6 +9,7 @@ use freshet_core::{Bodies, StreamName};
 use freshet_node::{Adoption, Node, adopt};
 use futures::future::join_all;
 
+use crate::backups::Vault;
 use crate::faults::Faults;
 use crate::log_stores::ZONES;
 use crate::rebuild::lose_and_rebuild;
@@ -104,6 +105,18 @@ async fn a_recovery_hears_the_last_bucket_before_it_fixes_the_end() {
         rig.log_stores.bring_up("b", Duration::from_millis(latency_ms));
         let read = read_all(&rig.try_start().await.unwrap(), &name).await;
         assert_eq!(read.unwrap(), ["first", "second", "third"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_hears_the_last_bucket_too() {
+    for latency_ms in [50, 400] {
+        let rig = rig_with(&ZONES);
+        let name = leave_one_copy_of_the_last_object(&rig).await;
+        rig.log_stores.bring_up("b", Duration::from_millis(latency_ms));
+        let vault = Vault::of(&rig);
+        let (_, restored) = vault.restore(&vault.take().await).await;
+        assert_eq!(read_all(&restored, &name).await.unwrap(), ["first", "second", "third"]);
     }
 }
 

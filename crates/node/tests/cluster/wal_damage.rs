@@ -11,9 +11,11 @@ use freshet_core::stream::fork::Fork;
 use freshet_core::{NodeEpoch, Seq};
 use freshet_meta::MemoryBackup;
 use freshet_node::{Node, RebuildConsent, RebuildError};
+use freshet_storage::backup::{BackupError, EarlierCopies};
 use freshet_storage::{Put, StoreError};
 use futures::future::join_all;
 
+use crate::backups::Vault;
 use crate::faults::Faults;
 use crate::rebuild::try_rebuild;
 use crate::rig::{Rig, SKIPPED, append, create, history, name, name_at, owns, read_all, stamped};
@@ -113,6 +115,19 @@ impl DeadLog {
             .until("the end of the stop", async || !new_owner.map().has_stopped(self.node))
             .await;
         history(new_owner, &name(0)).await
+    }
+
+    /// Loses the database. Returns why a rebuild refuses, and then rebuilds with the loss accepted.
+    async fn rebuild_with_loss(&self) -> RebuildError {
+        self.rig.database.restore(MemoryBackup::default());
+        let refusal = try_rebuild(&self.rig, RebuildConsent::default()).await.unwrap_err();
+        try_rebuild(&self.rig, RebuildConsent { accept_loss: true, replace: false }).await.unwrap();
+        refusal
+    }
+
+    async fn assert_backup_is_refused(&self) {
+        let taken = Vault::of(&self.rig).try_take(EarlierCopies::Trust).await;
+        assert!(matches!(taken, Err(BackupError::DamagedCluster(_))), "{taken:?}");
     }
 
     async fn until_collected(&self) {
@@ -389,6 +404,42 @@ async fn no_lost_records_number_is_used_again_before_the_audit() {
     let new_owner = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
     let stored = new_owner.call(name(0), stamped(5, "new")).await;
     assert!(stored.is_err(), "bug 7: the stream goes on from before the gap");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_and_a_rebuild_stop_at_a_lost_end_that_the_cluster_has_reported() {
+    let log = DeadLog::of(6, true).await;
+    log.lose(3..7).await;
+    drop(log.start_until_stopped(log.faults()).await);
+    log.assert_backup_is_refused().await;
+
+    let refusal = log.rebuild_with_loss().await;
+    assert!(matches!(refusal, RebuildError::Gap(_)), "{refusal}");
+    assert_eq!(history(&log.rig.try_start().await.unwrap(), &name(0)).await, ["0", "1", SKIPPED]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_stops_at_a_lost_end_that_a_progress_report_tells_of() {
+    let log = DeadLog::with_progress_reports(200, false).await;
+    log.lose(6..201).await;
+    log.assert_backup_is_refused().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_stops_at_a_loss_that_an_audit_has_reported() {
+    let log = DeadLog::of(130, false).await;
+    log.lose(3..76).await;
+    let faults = log.faults();
+    let listings = faults.hold("list log/1-");
+    let node = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    assert_eq!(read_all(&node, &name(0)).await.unwrap(), bodies(2));
+    drop(listings);
+    log.rig.until("the stop", async || node.map().has_stopped(log.node)).await;
+    drop(node);
+
+    let refusal = log.rebuild_with_loss().await;
+    assert!(matches!(refusal, RebuildError::AuditedGap(_)), "{refusal}");
+    assert_eq!(history(&log.rig.try_start().await.unwrap(), &name(0)).await, ["0", "1", SKIPPED]);
 }
 
 #[tokio::test(start_paused = true)]

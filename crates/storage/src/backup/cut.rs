@@ -24,7 +24,7 @@ use crate::keys::WalKeys;
 use crate::lsm::TableSizes;
 use crate::lsm::checkpoint::Checkpoint;
 use crate::markers::{MarkedShard, Root, Roots};
-use crate::wal::{BatchRange, LiveWalReader, LogStores, RecoveryBudget, written_end};
+use crate::wal::{BatchRange, LiveWalReader, LogStores, RecoveryBudget, reported_end, written_end};
 use crate::{ObjectIdAllocator, RetryingStore, timing};
 
 /// The memory for reading WALs.
@@ -46,6 +46,15 @@ pub(super) struct ShardCut {
     pub shard: MarkedShard,
     /// A logical time after every change that was acknowledged before the cut was asked for.
     pub end: LogicalTime,
+}
+
+/// How far a WAL went when its cut was asked for.
+#[derive(Clone, Copy)]
+struct WalEnd {
+    /// No batch from here on had been acknowledged.
+    written: BatchNo,
+    /// All batches before this one had been, by the reports in the bucket.
+    reported: BatchNo,
 }
 
 /// Reads the roots, and fails unless they describe a whole cluster.
@@ -101,7 +110,7 @@ impl ShardCutter {
             let (cuts, ends) = join(try_join_all(cuts), try_join_all(listings)).await;
             wal_ends.extend(ends?);
             for (roots, cut) in listed.iter().zip(cuts?) {
-                let batch = wal_ends[&roots[0].node];
+                let batch = wal_ends[&roots[0].node].written;
                 let with_end = |shard: MarkedShard| ShardCut {
                     end: LogicalTime { epoch: shard.epoch, batch },
                     shard,
@@ -116,17 +125,19 @@ impl ShardCutter {
         Ok(shards)
     }
 
-    async fn list_wal(&self, root: &Root) -> Result<(NodeEpoch, BatchNo), BackupError> {
+    async fn list_wal(&self, root: &Root) -> Result<(NodeEpoch, WalEnd), BackupError> {
         let buckets = self.log_stores.buckets(&root.body.log_buckets);
-        let end = written_end(&buckets, wal_of(root), root.body.trim).await;
-        Ok((root.node, end.ok_or(BackupError::LogBucketsLost(root.node))?))
+        let written = written_end(&buckets, wal_of(root), root.body.trim);
+        let (written, reported) = join(written, reported_end(&self.source, root.node)).await;
+        let written = written.ok_or(BackupError::LogBucketsLost(root.node))?.max(reported);
+        Ok((root.node, WalEnd { written, reported }))
     }
 
     /// Cuts the shards of one node. Returns `None` if its WAL has been trimmed meanwhile.
     async fn cut_node(
         self: Arc<Self>,
         roots: Vec<Root>,
-        wal_end: BatchNo,
+        wal_end: WalEnd,
     ) -> Result<Option<Vec<MarkedShard>>, BackupError> {
         let now = self.source.host().wall();
         let tables = roots.iter().flat_map(|root| &root.shard().tables);
@@ -139,21 +150,22 @@ impl ShardCutter {
     async fn replay_wal(
         &self,
         roots: &[Root],
-        wal_end: BatchNo,
+        WalEnd { written, reported }: WalEnd,
     ) -> Result<Option<Vec<MarkedShard>>, BackupError> {
         let narrowed = |root: &Root| MarkedShard { range: root.range, ..root.shard().clone() };
         let mut shards = Vec::from_iter(roots.iter().map(narrowed));
         let log = wal_of(&roots[0]);
         let trim = roots[0].body.trim;
-        if wal_end <= trim {
+        if written <= trim {
             return Ok(Some(shards));
         }
         let buckets = self.log_stores.buckets(&roots[0].body.log_buckets);
-        let mut wal = LiveWalReader::open(&buckets, &self.budget, log, trim..wal_end).await;
+        let mut wal =
+            LiveWalReader::open(&buckets, &self.budget, log, trim..written, reported).await;
         while let Some(range) = wal.next_range(CHECKPOINT_BYTES).await? {
             self.add_checkpoint(log.node, &mut shards, range).await;
         }
-        if wal.next() < wal_end {
+        if wal.next() < written {
             // A marker precedes every deletion. So if the roots still need the missing batch, it has
             // not been deleted: it was not durable yet, or else it is lost.
             let needed_from = read_roots(&self.source).await?.need_wal_from(log.node);

@@ -5,7 +5,6 @@
 //! In three buckets it may also have a batch that only one has taken, and that a recovery leaves out.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use freshet_core::BatchNo;
 use freshet_core::codec::DecodeError;
@@ -18,17 +17,19 @@ use super::seal::{BatchRange, next_round};
 use super::visit::Visit;
 use super::{WalBucket, WalBuckets};
 use crate::keys::WalKeys;
+use crate::timing;
 
 /// The slot after the last one that has been written, or `from` if that is later, by the listings of a
-/// majority of intact buckets. `None` if too few are intact.
+/// majority of intact buckets, and of the others unless they seem down. `None` if too few are intact.
 pub async fn written_end(buckets: &WalBuckets, log: WalKeys, from: BatchNo) -> Option<BatchNo> {
     let list = |bucket: WalBucket| async move {
         let last = last_written_in(&bucket.store, log, from).await;
         bucket.is_intact().await.then(|| last.map_or(from, |last| last + 1))
     };
     while !buckets.has_lost_recovery_quorum() {
-        let ends =
-            Vec::from_iter(buckets.ask_all(Duration::ZERO, list).await.into_iter().flatten());
+        let ends = Vec::from_iter(
+            buckets.ask_all(timing::LOG_BUCKET_DOWN_AFTER, list).await.into_iter().flatten(),
+        );
         if ends.len() >= buckets.recovery_quorum() {
             return ends.into_iter().max();
         }
@@ -43,14 +44,16 @@ pub struct LiveWalReader {
 }
 
 impl LiveWalReader {
-    /// Waits for a part of the budget. `slots` must end at a [`written_end`].
+    /// Waits for a part of the budget. `slots` must end at a [`written_end`]. The log is known not to
+    /// end before `reported`.
     pub async fn open(
         buckets: &WalBuckets,
         budget: &RecoveryBudget,
         log: WalKeys,
         slots: Range<BatchNo>,
+        reported: BatchNo,
     ) -> Self {
-        let reader = WalReader::open(buckets, budget, log, slots.start, slots.start).await;
+        let reader = WalReader::open(buckets, budget, log, slots.start, reported).await;
         Self { reader, unvisited: slots }
     }
 
@@ -79,7 +82,7 @@ impl LiveWalReader {
             || self.reader.fetch_known().await
             || self
                 .reader
-                .visit(next_round(&mut self.unvisited.start, self.unvisited.end, Visit::Read))
+                .visit(next_round(&mut self.unvisited.start, self.unvisited.end, Visit::Listed))
                 .await
     }
 

@@ -10,6 +10,7 @@
 mod audit;
 mod buckets;
 mod budget;
+mod gap_report;
 mod live;
 mod log_stores;
 mod notice;
@@ -25,6 +26,7 @@ mod window;
 pub use audit::audit;
 pub use buckets::{WalBucket, WalBuckets};
 pub use budget::RecoveryBudget;
+pub use gap_report::{GapReport, reported_end};
 pub use live::{LiveWalReader, written_end};
 pub use log_stores::{LogFolder, LogStores, StoreOpener};
 pub use notice::{has_seal_notice, post_seal_notice};

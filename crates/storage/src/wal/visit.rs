@@ -25,6 +25,8 @@ pub(super) enum Visit {
     Read,
     /// Read it, and wait a little for a copy that only the last bucket may have.
     Search,
+    /// The same for a slot that a listing has shown, so the last bucket is heard unless it seems down.
+    Listed,
     /// Search for an object whose length is known, and read all of it.
     Fetch,
     /// Put a fence into it, or else read what got there first.
@@ -54,7 +56,7 @@ pub(super) async fn visit_slot(
         let slots =
             BucketSlots { bucket: bucket.store.with_priority(StorePriority::Recovery), log };
         let found = match visit {
-            Visit::Read | Visit::Search => slots.read(slot, bytes).await,
+            Visit::Read | Visit::Search | Visit::Listed => slots.read(slot, bytes).await,
             Visit::Fetch => slots.read_whole(ObjectSource { slot, bytes }).await,
             Visit::Fence => Some(slots.fence(slot, bytes).await),
         };
@@ -127,6 +129,7 @@ impl AnswerTally {
     /// lost it and taken the fence, so the last bucket is heard unless it seems to be down.
     fn wait_for_last_bucket(&self, visit: Visit) -> Option<Duration> {
         match visit {
+            Visit::Listed => Some(timing::LOG_BUCKET_DOWN_AFTER),
             Visit::Read | Visit::Fence if !self.closed.is_empty() => {
                 Some(timing::LOG_BUCKET_DOWN_AFTER)
             }

@@ -1,0 +1,60 @@
+//! Gap reports: what the cluster has found missing in a WAL, kept in the bucket.
+//!
+//! The command log has the same, but a backup and a rebuild do without the database. The WAL alone may
+//! look whole to them, since the proof of its gap can be a heartbeat.
+
+use freshet_core::codec::Versioned;
+use freshet_core::{BatchNo, HashRange, NodeEpoch};
+use futures::future::{join, join_all};
+use serde::{Deserialize, Serialize};
+
+use super::ProgressReport;
+use crate::{Put, RetryingStore, StorePriority, frame, keys, timing};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GapReport {
+    /// The WAL cannot end before this batch.
+    pub stated_end: BatchNo,
+    /// If an audit found the gap, the ranges of the shards that have gone on without its batches.
+    pub gone_on: Vec<HashRange>,
+    pub reason: String,
+}
+
+impl Versioned for GapReport {
+    const VERSION: u8 = 1;
+}
+
+impl GapReport {
+    /// Gives up on a store that takes no writes, so that the shards are stopped all the same.
+    pub async fn save(&self, bucket: &RetryingStore, node: NodeEpoch) {
+        let mut body = Vec::new();
+        frame::write(&mut body, |payload| payload.extend(self.to_bytes()));
+        let key = keys::gap_report(node);
+        let body = [body.into()];
+        let bucket = bucket.with_priority(StorePriority::Recovery);
+        let put = bucket.put(&key, &body, Put::Overwrite);
+        bucket.host().timeout(timing::GAP_REPORT_PATIENCE, put).await;
+    }
+
+    async fn read(bucket: &RetryingStore, node: NodeEpoch) -> Option<Self> {
+        let found = bucket.try_get(&keys::gap_report(node), 0, None).await.ok()??;
+        Self::from_bytes(&frame::read(&found)?).ok()
+    }
+
+    /// The sound reports of all WALs.
+    pub async fn read_all(bucket: &RetryingStore) -> Vec<Self> {
+        let listed = bucket.list_all(keys::PROGRESS).await;
+        let nodes = listed.iter().filter_map(|object| {
+            keys::parse_progress_report(&object.key)
+                .filter(|&it| object.key == keys::gap_report(it))
+        });
+        join_all(nodes.map(|node| Self::read(bucket, node))).await.into_iter().flatten().collect()
+    }
+}
+
+/// The highest durable prefix of `node`'s WAL that the bucket tells of, outside that WAL.
+pub async fn reported_end(bucket: &RetryingStore, node: NodeEpoch) -> BatchNo {
+    let (progress, gap) =
+        join(ProgressReport::latest(bucket, node), GapReport::read(bucket, node)).await;
+    gap.map_or(progress.durable, |gap| gap.stated_end.max(progress.durable))
+}
