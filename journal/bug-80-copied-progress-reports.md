@@ -1,6 +1,6 @@
 # Bug 80: the restore drill stopped the shards of a busy cluster's copy
 
-Found by the promise check, with `scripts/promise-check --only copies`.
+Found by the promise check, with `scripts/promise-check --only copies`, and by a tester who ran the drill beside a busy cluster.
 
 **How it showed.** The copy's node stopped every writer's shards, since a WAL object was "lost or unreadable, and may have been acknowledged".
 

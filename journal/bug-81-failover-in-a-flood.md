@@ -6,4 +6,17 @@ Found by the promise check, with `scripts/promise-check --only floods`. It is at
 
 **The cause.** Checkpoints yield to the WAL, so a flooded writer dies with a long WAL. Its recovery must upload all of that again, and yields to its own node's WAL too.
 
-**Open.** The test is `a_failover_takes_under_ten_seconds_though_appends_fill_the_stores_bandwidth`.
+**Open.** The test is `a_failover_takes_under_ten_seconds_though_appends_fill_the_stores_bandwidth`. At first it gave the store a quarter of its usual bandwidth, which
+did not fill it, and failovers took 1 to 5 s. It now gives a tenth.
+
+**What failed.** Each attempt ran the test's first 8 seeds, with the kill after 25 s of flood. The times are until every shard was open again.
+
+| Attempt | Failover | Why it was not kept |
+|---|---|---|
+| None | 34 s to over 40 s | |
+| The recovery's uploads get its own priority, and lagging WALs take no heavy tenant's appends during a failover | 18 s to over 40 s | The WAL is too long even for a store that does little else. |
+| A lagging WAL checkpoints every second, and takes no heavy tenant's appends while a batch has been without a checkpoint for 3 s or a failover is under way | 4 to 8 s | A burst can no longer wait in memory. In `appends_beyond_the_stores_bandwidth_wait_if_their_clients_do`, this with the first attempt refused 1,221 of 2,000 appends. |
+| The same, but only after 12 s of lag | 4 to 11 s, and up to 15 s for a kill after 10 s | Appends stop while the checkpoints catch up. `appends_beyond_the_stores_bandwidth_are_refused_and_the_rest_stay_quick` failed in 11 of 30 runs. |
+
+So the two goals conflict as long as a recovery reads and uploads a WAL before its shards are served. What a writer accepts beyond the store's capacity for checkpoints
+is exactly what its failover must wait for.
