@@ -159,6 +159,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 19](bug-19-prefix-restore.md): `restore --prefix` applies what was due, and checks before it deletes.
 - [Bug 20](bug-20-orphaned-forks.md): a backup tells a fork whose reference is lost from one that is too new.
 - [Bug 24](bug-24-overlapping-rebuilds.md): rebuilds are ordered by their claims.
+- [Bug 102](bug-102-rebuild-recorded-its-address.md): a rebuild records no address of the database, so nodes may reach it another way.
 - [Bug 65](bug-65-commands-never-gave-up.md): one-off commands exit after a minute of nothing but failures.
 - [Bug 74](bug-74-restore-gaps-and-reruns.md): a restore skips lost numbers, and leaves a note until it has ended.
 - [Bug 92](bug-92-second-overwrite.md): each `--overwrite` has an ID, so that its second run keeps what the first has restored.
@@ -188,6 +189,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 35: silent connections failed the probes, and kept new nodes out](bug-35-silent-connections.md)
 - [Bug 36: three ways past a revocation or a refusal](bug-36-past-a-revocation.md)
 - [Bug 58: a subscription on a standby that was cut off sent no wakes](bug-58-cut-off-dispatcher.md)
+- [Bug 86: a claim hid records from a subscription](bug-86-claim-hid-records.md)
 - [Bug 21: a restored cluster accepted a later position of the original](bug-21-positions-after-a-restore.md)
 - [Bug 31: a forged feed position aborted a node](bug-31-forged-positions.md)
 
@@ -224,6 +226,13 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 50: The Rust client locked itself out of a node](bug-50-rust-client-locked-out.md)
 - [Bug 51: One valid record stalled Python's readers](bug-51-python-stalled-on-a-record.md)
 - [Bug 52: The npm recipe resent for ever, and one bad token ended a client](bug-52-endless-409-and-bad-token.md)
+- [Bug 82: a deletion succeeded while its request could still run](bug-82-late-deletion.md)
+- [Bug 84: a change that raised never came again](bug-84-filter-outlived-a-share.md)
+- [Bug 85: `freshet feed` gave up streams whose lines were still in its pipe](bug-85-share-left-with-a-full-pipe.md)
+- [Bug 87: a chat resumed the wrong turn](bug-87-resumed-the-wrong-turn.md)
+- [Bug 88: a name that was used again ended a tail of many streams](bug-88-tail-crashed-on-a-reused-name.md)
+- [Bug 98: a reload dropped the first half of an answer](bug-98-resumed-continuation.md)
+- [Bug 99: workers with slow readers never got through a backlog](bug-99-slow-readers-evicted-each-other.md)
 
 ### Handoffs and load
 

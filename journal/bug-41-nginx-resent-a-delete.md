@@ -11,7 +11,7 @@ they get one more node. HAProxy's settings were right.
 
 **Cost.** A PUT or DELETE gets 502 if its connection breaks, or if two nodes in a row refuse it.
 
-**Attempts to break it.** The Rust client sent the erasure of a name again after a lost answer, which would erase a later stream. Now it looks the name up, and
-reports success only if nothing is stored under it: `the_erasure_of_a_name_is_looked_up_and_not_sent_again_after_a_lost_answer`. So an erasure that a node's death or its
+**Attempts to break it.** The Rust client sent the erasure of a name again after a lost answer, which would erase a later stream. Now it does not. It looked the name up
+instead, until [bug 82](bug-82-late-deletion.md). So an erasure that a node's death or its
 deadline cuts short ends as `UNKNOWN`, or exit code 7, and has to be run again. A prefix's page is still repeated, since even without a retry that erasure takes
 streams that are created while it runs. The other clients cannot erase, and repeat no deletion. The balancers' settings were only read.

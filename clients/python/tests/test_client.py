@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import json
 import subprocess
 import sys
 import threading
@@ -130,14 +131,19 @@ class Plain(TestCase):
             self.client.producer().append_all("halted", slowly())
         self.assertEqual(values(self.client.read("halted")), [0])
 
-    def test_a_deletion_in_doubt_is_looked_up_and_never_sent_again(self):
-        self.client.create("doomed")
-        self.network.plan.append(rig.lose_request)
-        with fails_with("unknown"):
-            self.client.delete("doomed")
-        self.network.plan.append(rig.lose_response)
-        self.client.delete("doomed")
-        self.assertEqual(sum(b"delete" in body for body in self.network.requests), 2)
+    def test_a_change_in_doubt_stays_unknown_and_is_never_sent_again(self):
+        client = self.client
+        client.create("doomed")
+        self.network.requests.clear()
+        # A request that seems lost may still arrive, whatever state the stream is in now.
+        for change in (client.close_stream, lambda it: client.trim(it, before=0), client.delete):
+            for fault in (rig.lose_request, rig.lose_response, rig.lose_request):
+                self.network.plan.append(fault)
+                with fails_with("unknown"):
+                    change("doomed")
+        self.assertEqual(len(self.network.requests), 9)
+        with fails_with("not_found"):
+            client.info("doomed")
 
     def test_one_streams_end_leaves_the_others_of_a_tail_going(self):
         self.client.producer(create=True).append_all("ends/open", [0, 1])
@@ -165,6 +171,21 @@ class Plain(TestCase):
         producer.append_all("reborn", ["new", "newer"])
         with fails_with("not_found"):
             next(tail)
+
+    def test_a_later_stream_of_one_name_does_not_end_a_tail_of_others(self):
+        def line(stream, stream_id, closed=False):
+            page = {"first": 0, "next": 1, "timestamps_ms": [0], "closed": closed}
+            read = page | {"id": stream_id, "records": [stream_id]}
+            return json.dumps({"stream": stream, "read": read}) + "\n"
+
+        async def answer(_):
+            return httpx.Response(200, content=bodies.pop(0))
+
+        bodies = [line("a", "first"), 2 * line("a", "later") + line("b", "other", closed=True)]
+        self.network.plan += [answer, answer]
+        ends = []
+        tail = self.client.tail(["a", "b"], on_end=lambda stream, _: ends.append(stream))
+        self.assertEqual((values(tail), ends), (["first", "other"], ["a", "b"]))
 
     def test_closing_the_client_wakes_a_thread_that_tails(self):
         self.client.create("quiet")

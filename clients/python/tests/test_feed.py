@@ -1,13 +1,15 @@
 """Feeds, and a pool of worker processes of which one is killed."""
 
 import asyncio
+import itertools
+import json
 import os
 import signal
 import subprocess
 import sys
 import threading
 import time
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from unittest import IsolatedAsyncioTestCase, TestCase
 
 import httpx
@@ -64,6 +66,24 @@ class Asyncio(IsolatedAsyncioTestCase):
         await client.delete("cut/b")
         later = client.feed("cut/", live=False, from_position=positions[-1], records=False)
         self.assertIn(("cut/b", True), [(it.stream, it.deleted) async for it in later])
+
+    async def test_a_worker_whose_share_changes_repeats_what_is_unsaved(self):
+        # Another worker may have had the share meanwhile, and left its streams in an earlier state.
+        generations = itertools.count()
+        change = {"stream": "back/a", "id": "1.0", "next": 1, "closed": False, "deleted": False}
+
+        def always_reassign(request):
+            if request.url.path.endswith("/commit"):
+                share = {"generation": next(generations), "position": "saved", "rebalance": False}
+                return httpx.Response(200, json=share)
+            lines = [{"change": change}, {"position": "saved", "up_to_date": True}]
+            return httpx.Response(200, content="".join(json.dumps(it) + "\n" for it in lines))
+
+        transport = httpx.MockTransport(always_reassign)
+        client = await self.enterAsyncContext(AsyncFreshet(URL, transport=transport))
+        changes = client.work("back/", group="groups/back")
+        async with aclosing(changes), asyncio.timeout(30):
+            self.assertEqual([(await anext(changes)).stream for _ in range(2)], ["back/a"] * 2)
 
 
 class Plain(TestCase):

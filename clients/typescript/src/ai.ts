@@ -16,6 +16,7 @@ import {
 
 import type { Freshet } from "./client.js";
 import { hasCode } from "./error.js";
+import { messageChunks } from "./message-chunks.js";
 import type { Producer } from "./producer.js";
 import type { StreamRecord } from "./records.js";
 
@@ -28,6 +29,8 @@ export type ChatRecord =
 
 /** How long a reader waits for an answer's next chunk, by default, before it gives up on its writer. */
 const DEFAULT_STALL_MS = 300_000;
+/** How many of a chat's last records are read at first, in search of its last message. */
+const FIRST_SEARCH_RECORDS = 256;
 
 /**
  * Stores `message`, the last of a request's messages, and begins to store its answer. Send `response`
@@ -132,23 +135,33 @@ export class FreshetChatTransport<
     return messages;
   }
 
+  override sendMessages(options: Parameters<ChatTransport<Message>["sendMessages"]>[0]) {
+    this.#turnsLeftOut.delete(options.chatId);
+    return super.sendMessages(options);
+  }
+
   override async reconnectToStream({
     chatId,
   }: Parameters<ChatTransport<Message>["reconnectToStream"]>[0]) {
     const turn = this.#turnsLeftOut.get(chatId) ?? (await this.#unfinishedTurn(chatId));
     if (turn === undefined) return null;
     const forget = () => this.#turnsLeftOut.delete(chatId);
-    return this.#tailAnswer(async () => ({ stream: this.#streamOf(chatId), turn }), forget);
+    const stream = this.#streamOf(chatId);
+    return this.#tailAnswer(async () => ({ stream, turn, isReplay: true }), forget);
   }
 
   protected override processResponseStream(body: ReadableStream<Uint8Array>) {
     return this.#tailAnswer(() => new Response(body).json());
   }
 
+  /** The last turn, unless it is done. The last records may be those of an earlier one. */
   async #unfinishedTurn(chatId: string): Promise<number | undefined> {
-    const [last] = await this.#records(chatId, 1);
-    if (!last || "done" in last.value) return undefined;
-    return "message" in last.value ? last.seq : last.value.turn;
+    for (let last = FIRST_SEARCH_RECORDS; ; last *= 8) {
+      const records = await this.#records(chatId, last);
+      const turn = records.filter(({ value }) => "message" in value).at(-1)?.seq;
+      if (records.some(({ value }) => "done" in value && value.turn === turn)) return undefined;
+      if (turn !== undefined || records.length < last) return turn;
+    }
   }
 
   /** The records of a chat, or the `last` of them. A chat that has no stream yet has none. */
@@ -165,18 +178,22 @@ export class FreshetChatTransport<
     return records;
   }
 
+  /** The SDK builds a replayed message afresh, so a replay begins with what the answer continues. */
   #tailAnswer(
-    locate: () => Promise<{ stream: string; turn: number }>,
+    locate: () => Promise<{ stream: string; turn: number; isReplay?: boolean }>,
     onDone?: () => void,
   ): ReadableStream<UIMessageChunk> {
     const stop = new AbortController();
     const giveUp = () => stop.abort(new Error("The answer's writer has stopped."));
     const follow = async (output: ReadableStreamDefaultController<UIMessageChunk>) => {
-      const { stream, turn } = await locate();
-      const options = { from: turn + 1, signal: stop.signal };
+      const { stream, turn, isReplay } = await locate();
+      const options = { from: isReplay ? turn : turn + 1, signal: stop.signal };
       let stall = setTimeout(giveUp, this.#stallMs);
       try {
-        for await (const { value } of this.#client.tail<ChatRecord>(stream, options)) {
+        for await (const { seq, value } of this.#client.tail<ChatRecord>(stream, options)) {
+          if (seq === turn && "message" in value && value.message.role === "assistant") {
+            for (const chunk of messageChunks(value.message)) output.enqueue(chunk);
+          }
           if ("message" in value || value.turn !== turn) continue;
           if ("done" in value) break;
           output.enqueue(value.chunk);

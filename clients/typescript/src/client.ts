@@ -124,31 +124,19 @@ export class Freshet {
 
   /** Ends a stream for good. Records that a producer has not yet stored are refused. */
   async close(stream: string): Promise<void> {
-    await this.#destroy({ close: { stream } }, async () => (await this.info(stream)).closed);
+    await sendItem(this.#cluster, { close: { stream } }, "destructive");
   }
 
   /** Drops the records that are numbered below `before`. */
   async trim(stream: string, { before }: { before: number }): Promise<void> {
-    const isTrimmed = async () => (await this.info(stream)).first >= before;
-    await this.#destroy({ trim: { stream, before } }, isTrimmed);
+    await sendItem(this.#cluster, { trim: { stream, before } }, "destructive");
   }
 
   /** Deletes a stream. It is no error if there is none. */
   async delete(stream: string): Promise<void> {
-    const isAbsent = (error: unknown) => hasCode(error, "not_found", "gone");
-    const isDeleted = () => this.info(stream).then(() => false, isAbsent);
-    await this.#destroy({ delete: { stream } }, isDeleted).catch((error) => {
-      if (!isAbsent(error)) throw error;
+    await sendItem(this.#cluster, { delete: { stream } }, "destructive").catch((error) => {
+      if (!hasCode(error, "not_found", "gone")) throw error;
     });
-  }
-
-  /** Makes a change that is unsafe to send twice. If its outcome is unknown, `isDone` is asked. */
-  async #destroy(item: object, isDone: () => Promise<boolean>): Promise<void> {
-    try {
-      await sendItem(this.#cluster, item, "destructive");
-    } catch (error) {
-      if (!hasCode(error, "unknown") || !(await isDone().catch(() => false))) throw error;
-    }
   }
 }
 

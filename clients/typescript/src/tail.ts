@@ -100,7 +100,10 @@ export async function* tail<T>(
     return { method: "POST", path: "/v1/tail", body, signal };
   };
   for await (const { stream, read, error } of resumingLines(cluster, request, isProgress)) {
-    const result = cursors.get(stream)!.advance(read ?? new FreshetError(error!));
+    const cursor = cursors.get(stream);
+    // The node goes on with a later stream of the name, for which the cursor has been dropped.
+    if (!cursor) continue;
+    const result = cursor.advance(read ?? new FreshetError(error!));
     const failure = result instanceof FreshetError ? result : undefined;
     if (failure && !onEnd) throw failure;
     if (!failure) yield* decodeRecords<T>(stream, read!);

@@ -27,7 +27,6 @@ export async function* work<T>(
   options: WorkOptions,
 ): AsyncGenerator<Change<T>> {
   const member = new GroupMember(cluster, prefix, options);
-  const filter = new RepeatFilter();
   try {
     await member.commit();
     for (;;) {
@@ -37,6 +36,8 @@ export async function* work<T>(
         await member.commit();
         continue;
       }
+      // Nothing from an earlier share counts as seen: another worker may have gone back in it since.
+      const filter = new RepeatFilter();
       for await (const event of feedEvents<T>(cluster, prefix, { ...options, from }, filter)) {
         if (typeof event === "string") member.position = event;
         else yield event;

@@ -100,6 +100,80 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     for (const each of [chat, early, late]) assert.deepEqual(each.texts, ["Q", "before after"]);
   });
 
+  /** Asks, and stops the page in mid-answer. The model goes on once `finish` is called. */
+  async function askAndStop(chat, text) {
+    let mayFinish = false;
+    answers.push(say("before ", () => until(() => mayFinish && "after")));
+    const place = chat.messages.length + 1;
+    const sent = chat.sendMessage({ text });
+    await until(() => chat.texts[place] === "before ");
+    await chat.stop();
+    await sent;
+    const stored = outcomes.at(-1);
+    return { finish: () => ((mayFinish = true), stored) };
+  }
+
+  await t.test("a reload does not resume an answer that has been replaced", async () => {
+    let step = 0;
+    const more = (at) => () => until(() => step >= at && "old ");
+    answers.push(say("old ", more(1), more(2)), say("new"));
+    const chat = await open("replaced");
+    const sent = chat.sendMessage({ text: "Q" });
+    await until(() => chat.texts[1] === "old ");
+    await chat.stop();
+    await sent;
+    await chat.regenerate();
+    const client = new Freshet({ url: cluster.urls, token: cluster.token() });
+    const { next } = await client.info("chats/replaced");
+    step = 1;
+    await until(async () => (await client.info("chats/replaced")).next > next);
+
+    const transport = new FreshetChatTransport({ client });
+    const resumed = await transport.reconnectToStream({ chatId: "replaced" });
+    step = 2;
+    await resumed?.cancel();
+    assert.equal(resumed, null);
+  });
+
+  await t.test("the last answer is resumed though an earlier one has ended since", async () => {
+    const first = await askAndStop(await open("overlap"), "A");
+    // This page has left the first answer out, and never resumes it.
+    const chat = await open("overlap");
+    const second = await askAndStop(chat, "B");
+    await first.finish();
+    let isOver = false;
+    const resumed = chat.resumeStream().then(() => (isOver = true));
+    await until(() => isOver || chat.status === "streaming");
+    await second.finish();
+    await resumed;
+    assert.deepEqual(chat.texts, ["A", "B", "before after"]);
+  });
+
+  await t.test("an answer that continues after a tool's result is resumed whole", async () => {
+    async function* askTool() {
+      for await (const chunk of say("Let me look.")) if (chunk.type !== "finish") yield chunk;
+      yield { type: "tool-input-available", toolCallId: "t", toolName: "where", input: { n: 1 } };
+      yield { type: "finish" };
+    }
+    let mayFinish = false;
+    answers.push(
+      askTool(),
+      say("before ", () => until(() => mayFinish && "after")),
+    );
+    const chat = await open("tool");
+    await chat.sendMessage({ text: "Q" });
+    await chat.addToolOutput({ tool: "where", toolCallId: "t", output: "Oslo" });
+    const sent = chat.sendMessage();
+    await until(() => chat.texts[1] === "Let me look.before ");
+
+    const reloaded = await open("tool");
+    reloaded.onToolCall = () => assert.fail("the tool has been run already");
+    mayFinish = true;
+    await Promise.all([sent, reloaded.resumeStream()]);
+    const json = ({ messages }) => JSON.parse(JSON.stringify(messages));
+    assert.deepEqual([json(reloaded), reloaded.error], [json(chat), undefined]);
+  });
+
   await t.test("answers without a start chunk are all there after a reload", async () => {
     const chat = await open("startless");
     for (const text of ["A", "B"]) {

@@ -172,13 +172,19 @@ const cases = {
     assert.deepEqual(await values(client.read("full")), range(30));
   },
 
-  async "a deletion in doubt is looked up, and never sent again"({ client, plan, requests }) {
+  async "a change in doubt stays unknown, and is never sent again"({ client, plan, requests }) {
     await client.create("doomed");
-    plan.push(faults.loseRequest);
-    await assert.rejects(client.delete("doomed"), { code: "unknown" });
-    plan.push(faults.loseResponse);
-    await client.delete("doomed");
-    assert.equal(requests.filter((body) => body.includes("delete")).length, 2);
+    const close = () => client.close("doomed");
+    const trim = () => client.trim("doomed", { before: 0 });
+    // A request that seems lost may still arrive, whatever state the stream is in now.
+    for (const change of [close, trim, () => client.delete("doomed")]) {
+      for (const fault of [faults.loseRequest, faults.loseResponse, faults.loseRequest]) {
+        plan.push(fault);
+        await assert.rejects(change(), { code: "unknown" });
+      }
+    }
+    assert.equal(requests.filter((body) => /close|trim|delete/.test(body)).length, 9);
+    await assert.rejects(client.info("doomed"), { code: "not_found" });
   },
 
   async "one stream's end leaves the others of a tail going"({ client }) {
@@ -210,6 +216,18 @@ const cases = {
     await client.delete("reborn");
     await producer.appendAll("reborn", ["new", "newer"]);
     await assert.rejects(tail.next(), { code: "not_found" });
+  },
+
+  async "a later stream of one name does not end a tail of others"({ client, plan }) {
+    const page = { first: 0, next: 1, timestamps_ms: [0], closed: false };
+    const line = (stream, id, closed = false) =>
+      `${JSON.stringify({ stream, read: { ...page, id, records: [id], closed } })}\n`;
+    const later = line("a", "later") + line("a", "later") + line("b", "other", true);
+    plan.push(...[line("a", "first"), later].map((body) => async () => new Response(body)));
+    const ends = [];
+    const onEnd = (stream, error) => ends.push(`${stream} ${error?.code}`);
+    assert.deepEqual(await values(client.tail(["a", "b"], { onEnd })), ["first", "other"]);
+    assert.deepEqual(ends, ["a not_found", "b undefined"]);
   },
 
   async "a waiting tail ends with its signal"({ client }) {

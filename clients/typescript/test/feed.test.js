@@ -120,7 +120,22 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
     await successor.stop();
   }
 
+  async function newShareRepeatsWhatIsUnsaved() {
+    // Another worker may have had the share meanwhile, and left its streams in an earlier state.
+    let generation = 0;
+    const change = { stream: "back/a", id: "1.0", next: 1, closed: false, deleted: false };
+    const alwaysReassign = async (url) =>
+      url.endsWith("/commit")
+        ? Response.json({ generation: ++generation, position: "saved", rebalance: false })
+        : new Response(`${JSON.stringify({ change })}\n{"position": "saved"}\n`);
+    const options = { group: "groups/back", signal: AbortSignal.timeout(30_000) };
+    const changes = connect({ fetch: alwaysReassign }).work("back/", options);
+    for (const _ of range(2)) assert.equal((await changes.next()).value.stream, "back/a");
+    await changes.return();
+  }
+
   await Promise.all([
+    t.test("a worker whose share changes repeats what is unsaved", newShareRepeatsWhatIsUnsaved),
     t.test("a feed catches up from a saved position", catchesUpFromASavedPosition),
     t.test("a feed that resumes repeats nothing", dropsRepeats),
     t.test("workers share the streams, and one that leaves hands over", workersShareAndHandOver),

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use freshet_core::StreamName;
 use freshet_core::erasure::{ErasedPage, ErasurePlan, ForksPage};
-use freshet_core::stream::Refusal;
 use http::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
@@ -26,20 +25,11 @@ pub async fn forks(cluster: &ClusterHandle, name: &StreamName) -> Result<ForksPa
     }
 }
 
-/// An erasure that may have been done is looked up instead of being sent again, since the name may
-/// belong to a later stream by then. It is complete if nothing is stored under the name.
+/// An erasure that may have been done is not sent again, since the name may belong to a later stream
+/// by then.
 pub async fn erase_stream(cluster: &ClusterHandle, name: &StreamName) -> Result<ErasedPage, Error> {
     let query = [("stream", name.as_str())];
-    match call(cluster, Resend::UnlessInDoubt, Method::POST, "/v1/erase", &query).await {
-        Err(Error::UNKNOWN) if forks(cluster, name).await.is_err_and(is_absent) => {
-            Ok(ErasedPage::default())
-        }
-        erased => erased,
-    }
-}
-
-fn is_absent(error: Error) -> bool {
-    error == Refusal::NotFound.into()
+    call(cluster, Resend::UnlessInDoubt, Method::POST, "/v1/erase", &query).await
 }
 
 /// Finds the page's streams, and then erases them by their IDs. So the erasure can be sent again until it

@@ -69,18 +69,13 @@ impl Stream {
 
     /// Ends the stream for good, and returns the number that follows its last record.
     pub async fn close(&self) -> Result<Seq, Error> {
-        match self.append_with(Append { close: true, ..Append::default() }).await {
-            Err(Error::UNKNOWN) => Ok(self.check_effect(|info| info.closed).await?.next),
-            closed => closed?.closed_at.ok_or(Error::UNKNOWN),
-        }
+        let closed = self.append_with(Append { close: true, ..Append::default() }).await?;
+        closed.closed_at.ok_or(Error::UNKNOWN)
     }
 
     /// Drops the records numbered below `before`.
     pub async fn trim(&self, before: Seq) -> Result<Info, Error> {
-        match self.describe(Op::Trim { before }).await {
-            Err(Error::UNKNOWN) => self.check_effect(|info| info.first >= before).await,
-            trimmed => trimmed,
-        }
+        self.describe(Op::Trim { before }).await
     }
 
     /// The stream's source and all of its forks. The stream may be deleted, and stored only for those.
@@ -100,10 +95,6 @@ impl Stream {
     pub async fn delete(&self) -> Result<(), Error> {
         match self.call(Op::Delete).await {
             Ok(_) | Err(Error::Refused(Refusal::NotFound)) => Ok(()),
-            Err(Error::UNKNOWN) => match self.info().await {
-                Err(Error::Refused(Refusal::NotFound | Refusal::Gone)) => Ok(()),
-                _ => Err(Error::UNKNOWN),
-            },
             Err(error) => Err(error),
         }
     }
@@ -131,12 +122,6 @@ impl Stream {
     /// Reads from `from` on and waits for more, until the stream is closed or an error ends it.
     pub fn tail(&self, from: Start) -> BoxStream<'static, Result<Chunk, Error>> {
         tail::start(&self.cluster, [(self.name.clone(), from)]).map(|(_, chunk)| chunk).boxed()
-    }
-
-    /// Resolves a change that is in doubt and unsafe to resend, by checking whether the stream
-    /// shows its `effect`.
-    async fn check_effect(&self, effect: impl FnOnce(&Info) -> bool) -> Result<Info, Error> {
-        self.info().await.ok().filter(effect).ok_or(Error::UNKNOWN)
     }
 
     async fn describe(&self, op: Op) -> Result<Info, Error> {

@@ -128,10 +128,13 @@ impl TailRequest {
             }
         };
         let Delivery { index, chunk } = response.next().await?;
-        let cursor = self.cursors.get_mut(index).filter(|cursor| !cursor.ended);
-        let cursor = cursor.ok_or_else(|| {
+        let cursor = self.cursors.get_mut(index).ok_or_else(|| {
             response.node.mark_unreachable("a stream that was not asked for").error
         })?;
+        // The node goes on with a later stream of the name, at which the cursor has ended.
+        if cursor.ended {
+            return Ok(None);
+        }
         let delivered = match chunk.map_err(Error::from) {
             Err(error) if error.is_transient() => return Err(error),
             delivered => delivered,

@@ -17,7 +17,8 @@ use crate::{Error, feed};
 /// A member of a group, which gets the changes to its share of the streams.
 ///
 /// Calling [`Self::next`] says that all earlier events have been dealt with, and renews the lease. A worker
-/// that takes longer than its lease over one change loses its streams, and another gets that change again.
+/// that takes longer than its lease over one change loses its streams, and another gets that change again,
+/// unless it runs [`Self::keep_lease`] meanwhile.
 pub struct FeedWorker {
     cluster: ClusterHandle,
     /// The next commit, with the last position that has been dealt with.
@@ -49,31 +50,64 @@ impl FeedWorker {
 
     /// The next event. After an error it may be called again, and joins the group anew.
     pub async fn next(&mut self) -> Result<FeedEvent, Error> {
-        self.next_with_backlog(0, 0).await
+        self.next_with_backlog(0, || 0).await
     }
 
     /// Like [`Self::next`], for a worker that passes changes on through a queue, such as a pipe. In all
-    /// it has `queued` so much, in any unit, of which so much has been `taken`. A position is saved only
-    /// once all that was queued before it has been taken.
-    pub async fn next_with_backlog(&mut self, queued: u64, taken: u64) -> Result<FeedEvent, Error> {
-        self.release_positions(taken);
-        let event = self.next_event().await;
+    /// it has `queued` so much, in any unit, and `taken` says how much of that has left the queue. A
+    /// position is saved, or a share given up, only once all that was queued before it has been taken.
+    pub async fn next_with_backlog(
+        &mut self,
+        queued: u64,
+        taken: impl Fn() -> u64,
+    ) -> Result<FeedEvent, Error> {
+        let event = self.next_event(queued, &taken).await;
         match &event {
             Ok(FeedEvent::Position { position, .. }) => {
                 self.held_positions.pop_back_if(|(behind, _)| *behind == queued);
                 self.held_positions.push_back((queued, position.clone()));
-                self.release_positions(taken);
+                self.release_positions(taken());
             }
             Ok(_) => {}
-            Err(_) => {
-                self.busy_commit = JoinSet::new();
-                self.events = stream::pending().boxed();
-                self.commit.generation = None;
-                self.commit_due = Instant::now();
-                self.must_pause = true;
-            }
+            Err(_) => self.forget_share(),
         }
         event
+    }
+
+    /// Keeps the share for as long as it is polled, while a slow change is dealt with. It returns only
+    /// an error, after which [`Self::next`] joins the group anew.
+    pub async fn keep_lease(&mut self) -> Error {
+        loop {
+            if let Err(error) = self.renew_lease().await {
+                self.forget_share();
+                return error;
+            }
+        }
+    }
+
+    /// Makes the next commit that keeps the share, once it is due. This may be cancelled.
+    async fn renew_lease(&mut self) -> Result<(), Error> {
+        if self.busy_commit.is_empty() {
+            sleep_until(self.commit_due).await;
+        }
+        self.start_busy_commit();
+        let answer = self.busy_commit.join_next().await.and_then(Result::ok);
+        self.accept(answer.unwrap_or(Err(Error::UNKNOWN))?);
+        Ok(())
+    }
+
+    fn start_busy_commit(&mut self) {
+        if self.busy_commit.is_empty() {
+            let commit = CommitRequest { busy: true, ..self.commit.clone() };
+            self.busy_commit.spawn(send_commit(self.cluster.clone(), commit));
+        }
+    }
+
+    fn forget_share(&mut self) {
+        self.busy_commit = JoinSet::new();
+        self.events = stream::pending().boxed();
+        self.commit.generation = None;
+        self.must_pause = true;
     }
 
     fn release_positions(&mut self, taken: u64) {
@@ -82,16 +116,26 @@ impl FeedWorker {
         }
     }
 
-    async fn next_event(&mut self) -> Result<FeedEvent, Error> {
+    async fn next_event(
+        &mut self,
+        queued: u64,
+        taken: &impl Fn() -> u64,
+    ) -> Result<FeedEvent, Error> {
         loop {
-            if self.busy_commit.is_empty() && Instant::now() >= self.commit_due {
-                let commit = CommitRequest { busy: !self.must_pause, ..self.commit.clone() };
-                let sending = send_commit(self.cluster.clone(), commit);
-                if self.must_pause {
-                    self.accept(sending.await?);
+            let taken = taken();
+            self.release_positions(taken);
+            if self.must_pause {
+                let is_at_work = taken < queued && self.commit.generation.is_some();
+                if is_at_work || !self.busy_commit.is_empty() {
+                    self.renew_lease().await?;
                 } else {
-                    self.busy_commit.spawn(sending);
+                    let commit = CommitRequest { busy: false, ..self.commit.clone() };
+                    self.accept(send_commit(self.cluster.clone(), commit).await?);
                 }
+                continue;
+            }
+            if Instant::now() >= self.commit_due {
+                self.start_busy_commit();
             }
             let is_committing = !self.busy_commit.is_empty();
             let event = tokio::select! {
@@ -115,8 +159,7 @@ impl FeedWorker {
     }
 
     fn accept(&mut self, Assignment { generation, position, rebalance, .. }: Assignment) {
-        self.commit_due =
-            if rebalance { Instant::now() } else { Instant::now() + WORKER_COMMIT_INTERVAL };
+        self.commit_due = Instant::now() + WORKER_COMMIT_INTERVAL;
         self.must_pause = rebalance;
         if self.commit.generation.replace(generation) == Some(generation) {
             return;

@@ -5,7 +5,6 @@ use clap::Args;
 use freshet_host::{Host, RealMachine};
 use freshet_node::{NodeConfig, RebuildConsent};
 
-use crate::bucket_name::database_addresses;
 use crate::flags::{LocationFlags, memory_limit_bytes};
 use crate::log_store;
 use crate::stall;
@@ -38,9 +37,7 @@ pub async fn run(flags: RebuildFlags) -> anyhow::Result<()> {
     let host = Host::new(RealMachine::on_current_runtime());
     // Of this, the recoveries get the same small share as in a node.
     let memory_bytes = memory_limit_bytes().try_into()?;
-    let database_addresses = database_addresses(&locations.sql, &bucket_name)?;
-    let config =
-        NodeConfig { bucket_name, database_addresses, memory_bytes, ..NodeConfig::default() };
+    let config = NodeConfig { bucket_name, memory_bytes, ..NodeConfig::default() };
     let consent = RebuildConsent { replace, accept_loss };
     freshet_node::rebuild(
         host,

@@ -144,7 +144,8 @@ pub async fn rebuild(
         pairing: Pairing {
             claim,
             bucket_name: replayer.config.bucket_name.clone(),
-            database_addresses: replayer.config.database_addresses.clone(),
+            // Nodes may reach the database another way, as through a pooler. The first records its own.
+            database_addresses: Vec::new(),
             peer_secret: std::array::from_fn(|_| host.random()),
             life,
         },

@@ -2,8 +2,8 @@
 
 import asyncio
 import inspect
-from collections.abc import AsyncGenerator, AsyncIterable, Awaitable, Callable, Iterable, Sequence
-from contextlib import AsyncExitStack, aclosing, suppress
+from collections.abc import AsyncGenerator, AsyncIterable, Callable, Iterable, Sequence
+from contextlib import AsyncExitStack, aclosing
 from functools import partial
 from typing import Any, Self, Unpack
 from urllib.parse import urlencode
@@ -215,45 +215,20 @@ class AsyncFreshet:
 
     async def close_stream(self, stream: str) -> None:
         """Ends a stream for good. Records that a producer has not yet stored are refused."""
-
-        async def is_closed() -> bool:
-            return (await self.info(stream)).closed
-
-        await self._destroy({"close": {"stream": stream}}, is_closed)
+        await send_item(self._cluster, {"close": {"stream": stream}}, "destructive")
 
     async def trim(self, stream: str, *, before: int) -> None:
         """Drops the records that are numbered below `before`."""
-
-        async def is_trimmed() -> bool:
-            return (await self.info(stream)).first >= before
-
-        await self._destroy({"trim": {"stream": stream, "before": before}}, is_trimmed)
+        item = {"trim": {"stream": stream, "before": before}}
+        await send_item(self._cluster, item, "destructive")
 
     async def delete(self, stream: str) -> None:
         """Deletes a stream. It is no error if there is none."""
-
-        async def is_deleted() -> bool:
-            try:
-                await self.info(stream)
-            except FreshetError as error:
-                return error.code in _ABSENT
-            return False
-
         try:
-            await self._destroy({"delete": {"stream": stream}}, is_deleted)
+            await send_item(self._cluster, {"delete": {"stream": stream}}, "destructive")
         except FreshetError as error:
             if error.code not in _ABSENT:
                 raise
-
-    async def _destroy(self, item: dict[str, Any], is_done: Callable[[], Awaitable[bool]]) -> None:
-        """Makes a change that is unsafe to send twice. If its outcome is unknown, asks `is_done`."""
-        try:
-            await send_item(self._cluster, item, "destructive")
-        except FreshetError as error:
-            with suppress(FreshetError):
-                if error.code == "unknown" and await is_done():
-                    return
-            raise
 
     def _dispatcher(self, options: ProducerOptions) -> Dispatcher:
         dispatcher = Dispatcher(self._cluster, options)

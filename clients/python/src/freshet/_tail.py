@@ -113,6 +113,9 @@ async def tail(
 
     async with aclosing(resuming_lines(cluster, request, is_progress)) as lines:
         async for line in lines:
+            # The node goes on with a later stream of the name, whose cursor has been dropped.
+            if line["stream"] not in cursors:
+                continue
             page = parse_error(line["error"]) if "error" in line else line["read"]
             delivery = cursors[line["stream"]].advance(page)
             if delivery.is_last:

@@ -45,7 +45,6 @@ class GroupWorker:
         self._committing = asyncio.Lock()
 
     async def changes(self) -> AsyncGenerator[Change, None]:
-        repeats = RepeatFilter()
         background_commits = asyncio.create_task(self._commit_until_left())
         try:
             await self._commit()
@@ -55,7 +54,9 @@ class GroupWorker:
                     await self._commit()
                     continue
                 options: ChangeOptions = {**self._options, "from_position": self._position}
-                events = feed_events(self._cluster, self._prefix, options, repeats)
+                # Nothing from an earlier share counts as seen: another worker may have gone back in
+                # it since.
+                events = feed_events(self._cluster, self._prefix, options, RepeatFilter())
                 async with aclosing(events):
                     async for event in events:
                         if isinstance(event, str):

@@ -166,12 +166,6 @@ impl Call {
         self.answer_as_proxy(StatusCode::TOO_MANY_REQUESTS);
     }
 
-    /// Answers that the stream does not exist, as a node does outside of a batch.
-    pub fn answer_not_found(self) {
-        let response = Response::builder().status(404).header("freshet-outcome", "refused");
-        _ = self.reply.send(response.body(Vec::new()).unwrap());
-    }
-
     /// Answers with a status, and none of a node's headers.
     pub fn answer_as_proxy(self, status: StatusCode) {
         _ = self.reply.send(Response::builder().status(status).body(Vec::new()).unwrap());

@@ -7,8 +7,9 @@ use freshet_client::{
     Chunk, Config, ContentType, Error, Expiry, Info, Op, ProducerConfig, Refusal, Seq, Start,
     StreamName,
 };
+use freshet_core::StreamId;
 use freshet_core::batch::{self, Delivery};
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use http::StatusCode;
 use tokio::time::timeout;
 
@@ -75,28 +76,49 @@ async fn a_proxys_answer_to_a_fork_is_not_taken_for_the_streams() {
 }
 
 #[tokio::test]
-async fn the_erasure_of_a_name_is_looked_up_and_not_sent_again_after_a_lost_answer() {
+async fn a_change_in_doubt_stays_unknown_and_is_never_sent_again() {
     let mut node = Node::start().await;
     let stream = node.client(Config::default()).await.stream("a").unwrap();
-    for (is_gone, result) in [(true, Ok(0)), (false, Err(Error::UNKNOWN))] {
-        let answering = async {
+    let changes = [
+        stream.erase().map_ok(drop).boxed(),
+        stream.delete().boxed(),
+        stream.close().map_ok(drop).boxed(),
+        stream.trim(Seq(0)).map_ok(drop).boxed(),
+    ];
+    for change in changes {
+        let next_call = async {
             node.next_call().await.refuse();
             node.next_call().await.answer_as_proxy(StatusCode::BAD_GATEWAY);
-            let next = node.next_call().await;
-            assert_eq!(next.path, "/v1/forks");
-            match is_gone {
-                true => next.answer_not_found(),
-                false => next.answer_as_proxy(StatusCode::FORBIDDEN),
-            }
+            node.next_call().await
         };
-        assert_eq!(tokio::join!(stream.erase(), answering).0.map(|page| page.deleted), result);
+        // The request may still arrive, so nothing that a further call shows can end the doubt.
+        tokio::select! {
+            result = change => assert_eq!(result, Err(Error::UNKNOWN)),
+            call = next_call => panic!("a further call went to {}", call.path),
+        }
     }
 }
 
 #[tokio::test]
-async fn a_tail_that_only_repeats_itself_ends_within_its_patience() {
+async fn a_later_stream_of_one_name_does_not_end_a_tail_of_others() {
     let node = Node::start().await;
-    let info = Info {
+    let mut frames = Vec::new();
+    for (index, serial, closed) in [(0, 0, false), (0, 1, false), (0, 1, false), (1, 2, true)] {
+        let info =
+            Info { id: StreamId { serial, ..StreamId::default() }, closed, ..empty_stream() };
+        let chunk = Ok(Chunk { info, start: Seq(0), spans: Vec::new() });
+        batch::frame(&Delivery { index, chunk }, &mut frames);
+    }
+    node.tail_frames.send_replace(Some(frames));
+
+    let client = node.client(Config { patience: Duration::ZERO, ..Config::default() }).await;
+    let tail = client.tail(["a", "b"].map(|name| (StreamName::new(name).unwrap(), Start::Oldest)));
+    let closed = tail.map(|(_, chunk)| chunk.map(|it| it.info.closed)).collect::<Vec<_>>().await;
+    assert_eq!(closed, [Ok(false), Err(Refusal::NotFound.into()), Ok(true)]);
+}
+
+fn empty_stream() -> Info {
+    Info {
         id: Default::default(),
         settings: ContentType::JSON.into(),
         first: Seq(0),
@@ -104,8 +126,13 @@ async fn a_tail_that_only_repeats_itself_ends_within_its_patience() {
         closed: false,
         epoch: Default::default(),
         activity: None,
-    };
-    let nothing_new = Chunk { info, start: Seq(0), spans: Vec::new() };
+    }
+}
+
+#[tokio::test]
+async fn a_tail_that_only_repeats_itself_ends_within_its_patience() {
+    let node = Node::start().await;
+    let nothing_new = Chunk { info: empty_stream(), start: Seq(0), spans: Vec::new() };
     let mut frames = Vec::new();
     batch::frame(&Delivery { index: 0, chunk: Ok(nothing_new) }, &mut frames);
     batch::frame(&Delivery { index: 1, chunk: Err(Refusal::Unavailable) }, &mut frames);

@@ -9,6 +9,7 @@ use freshet_client::{
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use serde_json::json;
+use tokio::task::spawn_blocking;
 
 use super::connection::ConnectionFlags;
 use super::failure::CommandFailure;
@@ -53,9 +54,21 @@ impl EventSource {
         match self {
             Self::Whole(events) => events.try_next().await,
             Self::Share(worker) => {
-                let taken = printed.saturating_sub(unread_stdout_bytes());
+                let taken = || printed.saturating_sub(unread_stdout_bytes());
                 worker.next_with_backlog(printed, taken).await.map(Some)
             }
+        }
+    }
+
+    /// Prints `lines`, for which a slow reader may take longer than a worker's lease.
+    async fn print(&mut self, lines: Vec<u8>) -> anyhow::Result<()> {
+        let write = move || stdout().write_all(&lines).and_then(|()| stdout().flush());
+        match self {
+            Self::Whole(_) => Ok(write()?),
+            Self::Share(worker) => tokio::select! {
+                written = spawn_blocking(write) => Ok(written??),
+                error = worker.keep_lease() => Err(CommandFailure::from(error).into()),
+            },
         }
     }
 }
@@ -78,13 +91,11 @@ pub async fn feed(flags: FeedFlags) -> anyhow::Result<()> {
     };
     let printing = async {
         let mut printed = 0;
-        let mut lines = Vec::new();
         while let Some(event) = events.next(printed).await.map_err(CommandFailure::from)? {
-            lines.clear();
+            let mut lines = Vec::new();
             flags.print(event, &mut lines)?;
-            stdout().write_all(&lines)?;
-            stdout().flush()?;
             printed += lines.len() as u64;
+            events.print(lines).await?;
         }
         Ok(())
     };

@@ -15,7 +15,6 @@ use serde_json::json;
 
 use self::unfinished::UnfinishedRestore;
 use crate::backup::{BackupChoiceFlags, BackupPlaceFlags, describe_copy, host_on_all_cores};
-use crate::bucket_name::database_addresses;
 use crate::cli::{CommandFailure, ConnectionFlags, OutputFormat, with_progress};
 use crate::flags::LocationFlags;
 use crate::stall;
@@ -100,8 +99,7 @@ async fn restore_cluster(
     let database = freshet_meta::open(&locations.sql).await.context("cannot use --sql")?;
     stall::watch_database(&database);
     let (store, bucket_name) = store::open(&locations, StoreUser::Command).await?;
-    let database_addresses = database_addresses(&locations.sql, &bucket_name)?;
-    let config = NodeConfig { bucket_name, database_addresses, ..NodeConfig::default() };
+    let config = NodeConfig { bucket_name, ..NodeConfig::default() };
     let progress = BackupProgress::default();
     let restoring =
         freshet_node::restore(host, (backups, backup), store, database, config, progress.clone());

@@ -244,7 +244,7 @@ impl SubscriptionHandler<'_> {
                 // The dispatcher may not yet have heard of an append that the worker knows of.
                 let names = state.links.keys().cloned().collect();
                 for seen in inspect_tails(self.store.streams, names).await? {
-                    state.observe(&seen);
+                    state.observe_inspection(&seen);
                 }
             }
             match (state.first_pending(), &state.wake) {

@@ -140,6 +140,18 @@ impl SubscriptionState {
         true
     }
 
+    /// Like [`Self::observe`], for an inspection, which cannot say where the new records begin. So a link
+    /// whose cursor the feed may still move back stays without its stream.
+    pub fn observe_inspection(&mut self, seen: &TailObservation) {
+        let awaits_feed = |link: &StreamLink| link.stream.is_none() && link.acked > Seq(0);
+        match self.links.get_mut(&seen.name) {
+            Some(link) if awaits_feed(link) && self.config.matches(&seen.name) => {
+                link.tail = link.tail.max(seen.tail);
+            }
+            _ => _ = self.observe(seen),
+        }
+    }
+
     /// Links a stream at its tail, unless it is linked already. This needs no room, so that a backlog
     /// cannot refuse it.
     pub fn link_explicitly(&mut self, seen: &TailObservation) {
@@ -260,5 +272,30 @@ mod tests {
         assert!(state.is_current_wake(&format!("w_{:016x}_1", 16873288439726596848u64)));
         assert!(state.wake_principal().is_none());
         assert_eq!(state.first_pending().map(StreamName::as_str), Some("a/s/1"));
+    }
+
+    #[test]
+    fn an_inspection_hides_no_records_that_the_feed_has_yet_to_show() {
+        let stored = r#"{
+            "incarnation": 1, "created_at": 0, "root_url": "", "tenant": 0, "links": {},
+            "config": {"type": "pull-wake", "wake_stream": "w", "pattern": "s/*", "streams": [],
+                "lease_ttl_ms": 600000},
+            "generation": 0, "failures": 0, "next_attempt_at": 0
+        }"#;
+        let mut state: SubscriptionState = serde_json::from_str(stored).unwrap();
+        let name = StreamName::new("s/1").unwrap();
+        let seen = |stream, first, tail| TailObservation {
+            name: name.clone(),
+            stream,
+            first: Seq(first),
+            tail: Seq(tail),
+        };
+        let pending = |state: &SubscriptionState| state.links[&name].acked..state.links[&name].tail;
+        let id = Some(StreamId::default());
+        state.link_explicitly(&seen(None, 3, 3));
+        state.observe_inspection(&seen(id, 4, 4));
+        assert_eq!(pending(&state), Seq(3)..Seq(4));
+        state.observe(&seen(id, 1, 4));
+        assert_eq!(pending(&state), Seq(1)..Seq(4));
     }
 }

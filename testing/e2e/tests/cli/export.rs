@@ -4,13 +4,14 @@ use std::fs::{self, File};
 use std::os::fd::OwnedFd;
 use std::path::Path;
 
+use futures::future::join_all;
 use parquet::file::reader::SerializedFileReader;
 use parquet::record::RowAccessor;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
 
-use crate::shell::{PATIENCE, finish, start, succeeded};
+use crate::shell::{PATIENCE, Shell, finish, start, succeeded};
 
 /// Each record's stream, number and body, sorted.
 fn parquet_rows(file: &Path) -> Vec<(String, i64, Vec<u8>)> {
@@ -104,15 +105,11 @@ async fn a_group_gets_again_what_was_still_in_a_unix_socket_when_its_reader_died
     a_group_gets_again_what_was_unread(reader.into(), writer.into()).await;
 }
 
-async fn a_group_gets_again_what_was_unread(reader: OwnedFd, writer: OwnedFd) {
-    let (cluster, shell) = start(1).await;
-    succeeded(shell.feed("append orders/1 --create --type json", "1").await);
-    let feed = "feed orders/ --records --group billing --worker a";
-    let unread = shell.spawn_into(feed, writer);
-    // Each commit is a record of the group's stream. The first joins, and later ones have positions.
+/// Each commit is a record of the group's stream.
+async fn wait_for_commits(shell: &Shell, wanted: u64) {
     timeout(PATIENCE, async {
         let mut commits = 0;
-        while commits < 4 {
+        while commits < wanted {
             let info = shell.feed("info billing --json", "").await.stdout;
             let info = serde_json::from_slice::<Value>(&info).unwrap_or_default();
             commits = info["next"].as_u64().unwrap_or(0);
@@ -120,6 +117,54 @@ async fn a_group_gets_again_what_was_unread(reader: OwnedFd, writer: OwnedFd) {
     })
     .await
     .unwrap();
+}
+
+#[tokio::test]
+async fn a_worker_keeps_its_streams_until_their_lines_have_left_the_pipe() {
+    let (cluster, shell) = start(1).await;
+    let append_to = async |number| {
+        succeeded(shell.feed(&format!("append orders/{number} --create --type json"), "1").await)
+    };
+    join_all((0..32).map(append_to)).await;
+    let feed = "feed orders/ --records --group billing --worker";
+    let (mut reader, writer) = std::io::pipe().unwrap();
+    let first = shell.spawn_into(&format!("{feed} a"), writer);
+    wait_for_commits(&shell, 4).await;
+    let printed = tempfile::tempfile().unwrap();
+    let second = shell.spawn_into(&format!("{feed} b"), printed.try_clone().unwrap());
+    wait_for_commits(&shell, 16).await;
+    assert_eq!(printed.metadata().unwrap().len(), 0);
+
+    std::thread::spawn(move || std::io::copy(&mut reader, &mut std::io::sink()));
+    timeout(PATIENCE, async {
+        while printed.metadata().unwrap().len() == 0 {
+            join_all((0..32).map(append_to)).await;
+        }
+    })
+    .await
+    .unwrap();
+    drop((first, second));
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_worker_renews_its_lease_while_its_pipe_is_full() {
+    let (cluster, shell) = start(1).await;
+    let large = json!("x".repeat(1 << 20)).to_string();
+    succeeded(shell.feed("append orders/1 --create --type json", &large).await);
+    let (_reader, writer) = std::io::pipe().unwrap();
+    let _worker = shell.spawn_into("feed orders/ --records --group billing --worker a", writer);
+    wait_for_commits(&shell, 5).await;
+    cluster.stop().await.unwrap();
+}
+
+async fn a_group_gets_again_what_was_unread(reader: OwnedFd, writer: OwnedFd) {
+    let (cluster, shell) = start(1).await;
+    succeeded(shell.feed("append orders/1 --create --type json", "1").await);
+    let feed = "feed orders/ --records --group billing --worker a";
+    let unread = shell.spawn_into(feed, writer);
+    // The first commit joins, and later ones have positions.
+    wait_for_commits(&shell, 4).await;
     drop(reader);
     succeeded(finish(unread).await);
 

@@ -1,0 +1,12 @@
+# Bug 102: nodes refused a rebuilt database
+
+**How it showed.** Found by `freshet-lab chaos sql-lost`, whose nodes reach the database through a proxy and whose `rebuild` does not. Every node exited,
+saying that the database looked like a copy. A pooler would do the same.
+
+**Cause.** Since the fix of [bug 12](bug-12-copies-that-pass-for-the-original.md), `rebuild` and `restore` recorded their own address as the database's only one.
+
+**Fix.** They record none, so the first node records its own.
+
+**Test.** `a_lost_database_is_rebuilt_with_every_record`, unchanged.
+
+**Cost.** Until that node starts, a copy of the new database is not told from it by its address.

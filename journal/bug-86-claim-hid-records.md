@@ -1,0 +1,13 @@
+# Bug 86: a claim hid records from a subscription
+
+**How it showed.** Found by a tester. While a subscription's dispatcher was away, a stream that its pattern matches got three records and was then
+added by name. After a worker's claim, those records were in no wake.
+
+**Cause.** Such a link names no stream until the feed has said where its new records begin. A claim inspects every link, and filled the stream in.
+The feed could then only raise the tail.
+
+**Fix.** For such a link, an inspection only raises the tail.
+
+**Test.** `an_inspection_hides_no_records_that_the_feed_has_yet_to_show`.
+
+**Cost.** Records that were claimed before the feed showed them may be offered twice.
