@@ -20,3 +20,7 @@ and `a_deletion_succeeds_only_once_its_folder_is_synced`. Only a trace of system
 **Cost.** A purge takes a second checkpoint, a scan of the directories of each shard with a deletion, and two calls for each reference of a
 deleted or trimmed source. It waits for the shards of those forks. The map is version 9, and version 8 is still read. A log bucket that the
 old version had already forgotten is not found.
+
+**Attempts to break it.** A review found that a sweep could list a directory between another task's unlink and its sync, and confirm the purge. The coordinator
+now calls `Store::sync_deletions` first, which syncs every folder of records in a directory and does nothing elsewhere.
+`a_purge_completes_only_once_the_deletions_that_it_has_seen_are_durable` failed without that call. No real power loss was tried.

@@ -124,6 +124,10 @@ impl Store for WatchedStore {
         self.watch.note(self.store.written_at(key).await)
     }
 
+    async fn sync_deletions(&self) -> Result<(), StoreError> {
+        self.store.sync_deletions().await
+    }
+
     fn space(&self) -> Space {
         self.store.space()
     }

@@ -54,6 +54,10 @@ impl<S: Store> Store for Metered<S> {
         attempt("delete", keys.first().map_or("", String::as_str), self.0.delete(keys)).await
     }
 
+    async fn sync_deletions(&self) -> Result<(), StoreError> {
+        self.0.sync_deletions().await
+    }
+
     fn space(&self) -> Space {
         self.0.space()
     }

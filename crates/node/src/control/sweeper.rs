@@ -75,7 +75,7 @@ impl BucketSweeper {
     /// By then no manifest refers to an object with the deleted records. So they have left the bucket
     /// once every object is gone that no manifest accounted for in the first sweep.
     pub async fn finish_purges_forever(self) -> ! {
-        let NodeContext { host, map_watcher, metadata, .. } = &*self.context;
+        let NodeContext { host, map_watcher, metadata, bucket, .. } = &*self.context;
         let node = self.owner.epoch;
         let stage = PurgeStage::Sweep;
         let due_purge = |map: &ClusterMap| {
@@ -98,6 +98,7 @@ impl BucketSweeper {
                     suspects = Some(left);
                 }
                 if suspects.as_ref().is_some_and(BTreeSet::is_empty) {
+                    bucket.sync_deletions().await;
                     let done = Command::PurgeProgress { node, id, stage, shards: Vec::new() };
                     metadata.propose_and_wait(&done).await;
                 }

@@ -354,3 +354,16 @@ async fn a_wal_leaves_a_log_bucket_that_was_down_within_the_time_for_reclaiming(
     rig.host.sleep(Duration::from_secs(40)).await;
     assert!(!has_wal(&rig, "a").await);
 }
+
+/// A sweep may miss an object that another task has unlinked, and has yet to sync.
+#[tokio::test(start_paused = true)]
+async fn a_purge_completes_only_once_the_deletions_that_it_has_seen_are_durable() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    let syncs = faults.hold("sync deletions");
+    let id = node.request_purge().await.unwrap();
+    rig.host.sleep(Duration::from_secs(60)).await;
+    assert!(!has_completed(&node, id));
+    drop(syncs);
+    rig.until("the purge", async || has_completed(&node, id)).await;
+}

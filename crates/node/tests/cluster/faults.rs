@@ -10,13 +10,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
-use freshet_host::{Host, RealMachine};
+use freshet_host::{Host, RealMachine, watch};
 use freshet_meta::{
     Answered, CatchUp, Commit, Database, EpochRow, HeartbeatRow, MapSnapshot, MemoryDatabase,
     MetadataSnapshot, Pairing, Rebuilt, TableRow, Wanted, WriteOutcome,
 };
 use freshet_storage::{ListedObject, Put, Store, StoreError};
-use tokio::sync::watch;
+
+use crate::rig::{soon, wait_for};
 
 pub struct Faults {
     store: parking_lot::Mutex<Arc<dyn Store>>,
@@ -118,7 +119,7 @@ impl Faults {
     async fn come_to(&self, stage: Stage, call: &str) {
         self.state.send_modify(|state| state.passages.push((stage, call.to_owned())));
         let is_held = |&(at, beginning): &(Stage, &str)| at == stage && call.starts_with(beginning);
-        self.state.subscribe().wait_for(|state| !state.holds.iter().any(is_held)).await.unwrap();
+        wait_for(&self.state, |state| !state.holds.iter().any(is_held)).await;
     }
 }
 
@@ -133,7 +134,7 @@ impl Hold {
     /// Waits until this many calls have been held. A call that the node sends again counts again.
     pub async fn caught(&self, count: usize) {
         let has_caught = |state: &State| state.calls(self.on, self.since).count() >= count;
-        crate::rig::soon(self.state.subscribe().wait_for(has_caught)).await.unwrap();
+        soon(wait_for(&self.state, has_caught)).await;
     }
 }
 
@@ -169,6 +170,10 @@ impl Store for Faults {
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         self.pass("delete", async { self.store().delete(keys).await }).await
+    }
+
+    async fn sync_deletions(&self) -> Result<(), StoreError> {
+        self.pass("sync deletions", async { self.store().sync_deletions().await }).await
     }
 }
 

@@ -6,20 +6,20 @@ use std::time::Duration;
 
 use freshet_core::Timestamp;
 use freshet_core::stream::{Create, Op, Refusal, Start};
-use freshet_host::{Event, Host, Instant, Machine, Network, RealMachine, ThreadPool};
+use freshet_host::{Event, Host, Instant, Machine, Network, ThreadPool, watch};
 use freshet_node::Node;
 use freshet_storage::Store;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tokio::sync::watch;
 
 use crate::faults::Faults;
-use crate::rig::{Rig, append, create, name, name_at, owns, read_all, stamped};
+use crate::rig::{Rig, append, create, name, name_at, owns, read_all, stamped, wait_for};
+use crate::seeded::SeededMachine;
 
 /// A machine on which only the control pool runs while `is_starved` is set.
 struct Starvable {
-    machine: RealMachine,
+    machine: SeededMachine,
     is_starved: watch::Sender<bool>,
 }
 
@@ -37,11 +37,10 @@ impl Machine for Starvable {
     }
 
     fn spawn(&self, pool: ThreadPool, mut task: BoxFuture<'static, ()>) {
-        let mut is_starved = self.is_starved.subscribe();
+        let is_starved = self.is_starved.clone();
         let gated = async move {
             loop {
-                let _ =
-                    is_starved.wait_for(|&starved| !starved || pool == ThreadPool::Control).await;
+                wait_for(&is_starved, |&starved| !starved || pool == ThreadPool::Control).await;
                 let until_starved = poll_fn(|context| {
                     if pool != ThreadPool::Control && *is_starved.borrow() {
                         return std::task::Poll::Ready(false);
@@ -72,7 +71,7 @@ async fn cluster_with(
     store: Arc<dyn Store>,
 ) -> (Vec<Node>, Node, watch::Sender<bool>) {
     let others = rig.start(2).await;
-    let (machine, is_starved) = (RealMachine::on_current_runtime(), watch::Sender::new(false));
+    let (machine, is_starved) = (SeededMachine::new(), watch::Sender::new(false));
     let own = Host::new(Starvable { machine, is_starved: is_starved.clone() });
     let shared = std::mem::replace(&mut rig.host, own);
     let starvable = rig.try_start_with(store, rig.database.clone()).await.unwrap();
@@ -89,10 +88,10 @@ async fn a_node_whose_requests_wait_seconds_for_a_core_is_not_sealed() {
     create(&others[0], &name).await;
 
     for counter in 0..10 {
-        is_starved.send_replace(true);
+        is_starved.send_modify(|it| *it = true);
         let feed = async {
             rig.host.sleep(Duration::from_millis(3800)).await;
-            is_starved.send_replace(false);
+            is_starved.send_modify(|it| *it = false);
         };
         tokio::join!(append(&others[0], &name, counter, "late"), feed);
     }
@@ -109,7 +108,7 @@ async fn a_node_whose_requests_get_no_turn_at_all_loses_its_shards_in_time() {
     create(&others[0], &name).await;
     append(&others[0], &name, 0, "before").await;
 
-    is_starved.send_replace(true);
+    is_starved.send_modify(|it| *it = true);
     append(&others[0], &name, 1, "after").await;
     assert_eq!(read_all(&others[1], &name).await.unwrap(), ["before", "after"]);
 }
@@ -188,9 +187,9 @@ async fn a_busy_node_whose_log_is_stuck_loses_its_shards_in_time() {
     create(&others[0], &name).await;
     let throttle = async {
         loop {
-            is_starved.send_replace(true);
+            is_starved.send_modify(|it| *it = true);
             rig.host.sleep(Duration::from_millis(680)).await;
-            is_starved.send_replace(false);
+            is_starved.send_modify(|it| *it = false);
             rig.host.sleep(Duration::from_millis(100)).await;
         }
     };

@@ -1,5 +1,4 @@
 //! Tests of whole nodes on a paused clock, one situation at a time. The simulation mixes them all.
-#![allow(clippy::disallowed_types, reason = "the rig may use tokio's watch: no test is replayed")]
 
 mod answers;
 mod backups;
@@ -41,6 +40,7 @@ mod rig;
 mod rollbacks;
 mod roots;
 mod rows;
+mod seeded;
 mod short_store;
 mod skipped_numbers;
 mod spills;

@@ -12,7 +12,7 @@ use freshet_core::cluster::{Command, Plan};
 use freshet_core::codec::Versioned;
 use freshet_core::stream::{Ack, Answer, Append, Create, Op, ProducerId, Refusal, Stamp, Start};
 use freshet_core::{Bodies, LogPosition, NodeEpoch, StreamName, Timestamp};
-use freshet_host::{Connection, Host, Network, RealMachine};
+use freshet_host::{Connection, Host, Network, RealMachine, watch};
 use freshet_meta::{Database, Incarnation, MemoryDatabase};
 use freshet_node::{
     Environment, Fatal, Mismatch, Node, NodeConfig, Requester, Tuning, Verification, verify,
@@ -25,6 +25,7 @@ use tokio::sync::mpsc;
 
 use crate::faults::Faults;
 use crate::log_stores::LogStores;
+use crate::seeded::SeededMachine;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -60,7 +61,7 @@ pub struct Rig {
 
 impl Rig {
     pub fn new() -> Self {
-        let host = Host::new(RealMachine::on_current_runtime());
+        let host = Host::new(SeededMachine::new());
         Self {
             database: new_database(&host),
             host,
@@ -225,6 +226,13 @@ fn new_database(host: &Host) -> Arc<MemoryDatabase> {
 pub async fn soon<T>(work: impl Future<Output = T>) -> T {
     let host = Host::new(RealMachine::on_current_runtime());
     host.timeout(PATIENCE, work).await.expect("gave up waiting")
+}
+
+pub async fn wait_for<T>(value: &watch::Sender<T>, condition: impl Fn(&T) -> bool) {
+    let mut changes = value.subscribe();
+    while !condition(&value.borrow()) {
+        changes.changed().await;
+    }
 }
 
 /// A stream name whose shard the node owns.

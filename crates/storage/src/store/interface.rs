@@ -42,6 +42,12 @@ pub trait Store: Send + Sync + 'static {
         Ok(None)
     }
 
+    /// Makes every deletion so far durable, whichever process made it. Only a directory can show an
+    /// object as absent before that.
+    async fn sync_deletions(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// The free space as last measured. This makes no request.
     fn space(&self) -> Space {
         Space { free_bytes: u64::MAX, is_low: false }

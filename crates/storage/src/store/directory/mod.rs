@@ -119,11 +119,24 @@ impl DirectoryFiles {
         for path in &paths {
             unless_missing(fs::remove_file(path))?;
         }
-        for folder in BTreeSet::from_iter(paths.iter().filter_map(|path| path.parent())) {
-            unless_missing(File::open(folder).and_then(|folder| folder.sync_all()))?;
-        }
-        Ok(())
+        let folders = BTreeSet::from_iter(paths.iter().filter_map(|path| path.parent()));
+        folders.into_iter().try_for_each(sync_folder)
     }
+}
+
+/// Syncs the folder, if it exists, and all folders below it.
+fn sync_tree(folder: &Path) -> io::Result<()> {
+    for entry in unless_missing(fs::read_dir(folder))?.into_iter().flatten() {
+        let entry = entry?;
+        if unless_missing(entry.file_type())?.is_some_and(|kind| kind.is_dir()) {
+            sync_tree(&entry.path())?;
+        }
+    }
+    sync_folder(folder)
+}
+
+fn sync_folder(folder: &Path) -> io::Result<()> {
+    unless_missing(File::open(folder).and_then(|folder| folder.sync_all())).map(drop)
 }
 
 /// The size of a file in `folder`, or `None` if it has been deleted since its name was read.
@@ -171,6 +184,12 @@ impl Store for DirectoryStore {
         self.run(move |files| files.delete(&keys)).await
     }
 
+    async fn sync_deletions(&self) -> Result<(), StoreError> {
+        let folders = [keys::LOG, keys::RUNS, keys::STREAMS];
+        self.run(move |files| folders.iter().try_for_each(|it| sync_tree(&files.root.join(it))))
+            .await
+    }
+
     fn space(&self) -> Space {
         self.files.space.latest()
     }
@@ -210,8 +229,10 @@ mod tests {
         let store = DirectoryStore::new(&root).unwrap();
         let keys = ["runs/absent".to_owned()];
         assert_eq!(store.delete(&keys).await, Ok(()));
+        assert_eq!(store.sync_deletions().await, Ok(()));
         std::os::unix::fs::symlink("/proc/self", root.path().join("runs")).unwrap();
         assert!(store.delete(&keys).await.is_err());
+        assert!(store.sync_deletions().await.is_err());
     }
 
     #[tokio::test]

@@ -85,6 +85,12 @@ impl RetryingStore {
         }
     }
 
+    /// Waits until no power loss can bring back an object that a listing has shown to be absent.
+    pub async fn sync_deletions(&self) {
+        let call = |store: Arc<dyn Store>| async move { store.sync_deletions().await };
+        self.retry_forever(keys::RUNS, StoreRequest::Bulk, call).await;
+    }
+
     /// Tests whether the store refuses a conditional PUT to a key that exists, as fencing needs. The
     /// node's key is never deleted, so after the first call this is one request.
     pub async fn honours_conditions(&self, node: NodeEpoch) -> bool {
