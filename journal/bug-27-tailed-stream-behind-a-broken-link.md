@@ -17,3 +17,4 @@ Ending every such tail instead would not reach a client that has stalled, nor he
 **Cost.** During such a cut, or an outage of the database, streams whose readers were cut off by any handoff or link do not expire at that owner.
 
 **Left.** A client that has stalled, at a node that is cut from both the database and the owner, is not told before it reads again.
+`a_stalled_reader_keeps_its_stream_at_a_node_that_is_cut_from_the_owner_and_the_database` shows that, and is expected to fail.

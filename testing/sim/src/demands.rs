@@ -65,12 +65,9 @@ pub async fn read_back(workload: &Arc<Workload>) -> Result<(), String> {
 /// Each feed catches up, so that the history holds its last word.
 pub async fn feeds(workload: &Workload, mut feeds: Vec<Vec<FeedReader>>) -> Result<(), String> {
     const LIMIT: Duration = Duration::from_secs(600);
-    let catching_up =
-        join_all(feeds.iter_mut().map(|readers| workload.catch_up_with_feed(readers)));
-    timeout(LIMIT, catching_up)
-        .await
-        .map(drop)
-        .ok_or(format!("a feed did not catch up in {LIMIT:?}"))
+    let catch_ups = feeds.iter_mut().map(|it| workload.catch_up_with_feed_within(LIMIT, it));
+    let has_caught_up = join_all(catch_ups).await.into_iter().all(|it| it);
+    has_caught_up.then_some(()).ok_or(format!("a feed did not catch up in {LIMIT:?}"))
 }
 
 /// Once every stream is deleted, no fork reference that the faults left behind keeps a name taken.

@@ -185,3 +185,28 @@ async fn a_read_goes_all_the_way_up_a_chain_on_a_full_node() {
     assert_eq!(read_all(&node, &name(DEPTH)).await.unwrap(), ["0"]);
     assert!(calls.into_iter().all(|call| call.now_or_never().is_none()), "the read outwaited them");
 }
+
+/// The relay reads the ancestors one after another, and each has to be loaded at its new owner.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 69")]
+async fn a_new_tail_of_a_cold_fork_has_its_records_within_two_seconds_after_its_shards_have_moved()
+{
+    const GENERATIONS: usize = 64;
+    let rig = Rig::new();
+    let old_owner = rig.start(1).await.remove(0);
+    fill(&old_owner, &name(0), 1).await;
+    for generation in 1..GENERATIONS {
+        fork(&old_owner, name(generation), Fork::of(name(generation - 1))).await;
+        append(&old_owner, &name(generation), 0, "own").await;
+        rig.until_trimmed().await;
+    }
+    let (node, faults) = rig.start_faulty().await;
+    faults.delay_reads(Duration::from_millis(150));
+    old_owner.drain().await;
+
+    let began = rig.host.now();
+    let chunk = node.tail(name(GENERATIONS - 1), Start::Oldest).next().await.unwrap();
+    assert_eq!(chunk.end(), Seq(GENERATIONS as u64));
+    let waited = rig.host.now() - began;
+    assert!(waited <= Duration::from_secs(2), "bug 69: {waited:?}");
+}

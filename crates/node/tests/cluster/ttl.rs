@@ -328,3 +328,28 @@ async fn a_tailed_stream_does_not_expire_however_long_its_relay_cannot_reach_the
         carrying(None, repaired.boxed_local()).await;
     }
 }
+
+/// The owner cannot tell such a node from a dead one, and the node can tell a client only when it reads.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 27")]
+async fn a_stalled_reader_keeps_its_stream_at_a_node_that_is_cut_from_the_owner_and_the_database() {
+    let mut rig = Rig::new();
+    let owner = rig.start(1).await.remove(0);
+    let middle = rig.intercept(&owner, "hidden");
+    rig.config.weight = 0;
+    let start = async {
+        let others = rig.start(2).await;
+        let (relay, faults) = rig.start_faulty().await;
+        let tail = create_and_tail(&relay, &name(0)).await;
+        (others, relay, faults, tail)
+    };
+    let (_others, relay, faults, _tail) = tokio::select! {
+        biased;
+        () = carry_all_but(&middle, None) => unreachable!(),
+        started = start => started,
+    };
+
+    let _silence = faults.hold("sql");
+    rig.host.timeout(LONG, carry_all_but(&middle, relay.epoch())).await;
+    assert!(exists(&owner, &name(0)).await, "bug 27");
+}

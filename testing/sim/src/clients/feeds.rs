@@ -1,7 +1,9 @@
 //! Readers of change feeds. Each comes and goes through any node, and resumes from a position that it
 //! saved some time before it left. Or it is a worker in a group, and the cluster keeps its position.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_checker::{FeedChange, FeedHistory};
@@ -27,6 +29,8 @@ pub struct FeedReader {
     from: FeedStart,
     /// A worker's next commit.
     commit: Option<CommitRequest>,
+    /// How long the feed's readers have slept between pages, in milliseconds.
+    dawdled_ms: Arc<AtomicU64>,
 }
 
 impl Workload {
@@ -45,7 +49,7 @@ impl Workload {
         });
         let from = if is_shared || dice::percent(60) { FeedStart::Start } else { FeedStart::Now };
         let query = FeedQuery { prefix: prefix.clone(), with_records };
-        let reader = FeedReader { history, query, from, commit: None };
+        let reader = FeedReader { history, query, from, commit: None, dawdled_ms: Arc::default() };
         if !is_shared {
             return vec![reader];
         }
@@ -72,9 +76,28 @@ impl Workload {
         }
     }
 
+    /// Returns whether the feed catches up within `limit`, not counting its reader's own pauses.
+    pub async fn catch_up_with_feed_within(
+        &self,
+        limit: Duration,
+        readers: &mut [FeedReader],
+    ) -> bool {
+        let dawdled_ms = readers[0].dawdled_ms.clone();
+        dawdled_ms.store(0, Relaxed);
+        let mut catching_up = pin!(self.catch_up_with_feed(readers));
+        let mut left = limit;
+        while !left.is_zero() {
+            if timeout(left, &mut catching_up).await.is_some() {
+                return true;
+            }
+            left = Duration::from_millis(dawdled_ms.swap(0, Relaxed));
+        }
+        false
+    }
+
     /// The first of a feed's readers reads until it is up to date with all streams. The others leave their
     /// group, since leases do not run out while the group's stream waits for a slow clock to catch up.
-    pub async fn catch_up_with_feed(&self, readers: &mut [FeedReader]) {
+    async fn catch_up_with_feed(&self, readers: &mut [FeedReader]) {
         let (reader, others) = readers.split_first_mut().expect("a feed has a reader");
         others.iter_mut().flat_map(|it| &mut it.commit).for_each(|commit| commit.leave = true);
         while self.visit_feed(reader, Feed::is_up_to_date).await != Some(true) {
@@ -121,8 +144,8 @@ impl Workload {
             if should_leave(&feed) {
                 return Some(has_caught_up);
             }
-            // The last catch-up has a time limit, which is the cluster's to keep.
-            sleep(if self.over.load(Relaxed) { Duration::ZERO } else { dawdle }).await;
+            reader.dawdled_ms.fetch_add(dawdle.as_millis() as u64, Relaxed);
+            sleep(dawdle).await;
             let (page, rest) = ask(&server, async move { (feed.next().await, feed) }).await?;
             feed = rest;
             let mut transcript = self.clients.transcript.lock();
