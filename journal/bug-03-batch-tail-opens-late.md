@@ -10,7 +10,11 @@ owner, or for a record after its empty first chunk had been dropped for lack of 
 and its start. An empty first chunk needs no permit. A permit covers only `Tail::try_read`, which gives up
 when the owner refuses or is out of reach. The stream then waits in `locate` again, without a permit.
 
-**Tests.** The three tests of batch tails in `crates/node/tests/cluster/http_reads.rs`.
+**Tests.** The tests of batch tails in `crates/node/tests/cluster/http_reads.rs`.
 
 **Cost.** One more round trip before the first chunk of a stream that has records to read. All of a tail's cold streams are loaded at
-once, within their owners' memory for waiting calls. An owner that is within reach, but slow to give records, still takes up permits.
+once, within their owners' memory for waiting calls.
+
+**Attempts to break it.** An owner that was within reach, but whose GETs hung, took all 64 permits, and a healthy owner's streams waited.
+`a_batch_tail_does_not_make_healthy_owners_streams_wait_for_a_slow_ones` failed for that. The permits are now divided among the owners. So a response
+can hold one chunk for each owner, all charged to the pool for responses, and streams that happen to share an owner catch up fewer at a time.

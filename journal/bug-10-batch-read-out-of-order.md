@@ -16,3 +16,6 @@ Waiting for each answer before sending the next item would have been simpler, bu
 
 **Cost.** The protocol between nodes has a new version. Such a read takes as long as an append. One that could only be repeated behind a later
 change gets `overloaded` or `unavailable`, and a change with a read behind it is in doubt when its link breaks, as one with a change behind it is.
+
+**Attempts to break it.** Four more tests in `in_doubt_writes.rs` put ordered reads among changes that a crash has stored or lost, delete a read's run under it,
+and alternate appends and reads through backpressure, moves, splits and a crash. No read was out of place in 100 runs of each.

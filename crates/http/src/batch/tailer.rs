@@ -6,22 +6,28 @@
 //!
 //! Only the reading of records takes turns. Every stream is subscribed to at once, so that none
 //! expires or moves its start meanwhile, and no turn is spent on waiting for records or an owner.
+//! Each owner's streams take turns among themselves, a bulkhead that keeps a slow owner from delaying others.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_core::batch::Follow;
 use freshet_core::stream::{Chunk, Refusal};
+use freshet_core::{NodeEpoch, StreamName};
 use freshet_host::{Task, ThreadPool};
 use freshet_node::{Node, Tail};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::records;
 use crate::transport::{EvictableMemory, RequestContext, SMALL_BODY_BYTES};
 
-/// The permits that the streams of one response share. A stream that is catching up holds at least
-/// one until its chunk is in a frame. That bounds both the response's reads and the memory of their
-/// chunks.
+/// The permits of one response, which are divided among the cluster's owners. A stream that is catching
+/// up holds at least one until its chunk is in a frame. That bounds both the response's reads and the
+/// memory of their chunks.
 const READ_PERMITS: usize = 64;
+/// The smallest share of [`READ_PERMITS`] that an owner gets.
+const MIN_PERMITS_PER_OWNER: usize = 4;
 /// The bytes of a chunk that one permit covers.
 const BYTES_PER_PERMIT: usize = 128 << 10;
 
@@ -32,12 +38,34 @@ pub type TailerResult = (StreamTailer, Result<Chunk, Refusal>);
 pub struct TailGroup {
     pub node: Node,
     pub context: Arc<RequestContext>,
+    /// By owner. `None` stands for the shards that have none.
+    shares: Mutex<BTreeMap<Option<NodeEpoch>, PermitShare>>,
+}
+
+/// The permits for reading from one owner.
+#[derive(Clone)]
+struct PermitShare {
     permits: Arc<Semaphore>,
+    size: usize,
 }
 
 impl TailGroup {
     pub fn new(node: Node, context: Arc<RequestContext>) -> Arc<Self> {
-        Arc::new(Self { node, context, permits: Semaphore::new(READ_PERMITS).into() })
+        Arc::new(Self { node, context, shares: Mutex::default() })
+    }
+
+    /// The share of the stream's present owner.
+    fn share_of(&self, name: &StreamName) -> PermitShare {
+        let map = self.node.map();
+        let owner = map.shard_of(self.node.seed().hash(name)).owner();
+        let mut shares = self.shares.lock();
+        if !shares.contains_key(&owner) {
+            let owners = map.owners();
+            shares.retain(|other, _| other.is_some_and(|other| owners.contains(&other)));
+            let size = (READ_PERMITS / owners.len().max(1)).max(MIN_PERMITS_PER_OWNER);
+            shares.insert(owner, PermitShare { permits: Semaphore::new(size).into(), size });
+        }
+        shares[&owner].clone()
     }
 }
 
@@ -114,9 +142,11 @@ impl StreamTailer {
     /// Reads a chunk, and takes permits and memory for it. Gives `None` if it would have to keep
     /// its permits while it waits for the stream's owner.
     async fn read(&mut self) -> Result<Option<Chunk>, Refusal> {
-        let TailGroup { context, permits, .. } = &*self.group;
+        let context = &self.group.context;
         let mut awaited_room = None;
         loop {
+            let PermitShare { permits, size } = self.group.share_of(&self.follow.name);
+            self.permits = self.permits.min(size);
             let mut taken = permits
                 .clone()
                 .acquire_many_owned(self.permits as u32)
@@ -129,7 +159,7 @@ impl StreamTailer {
             let Some(chunk) = chunk else { return Ok(None) };
             let bytes = records::size(&chunk);
             let needed =
-                bytes.saturating_sub(SMALL_BODY_BYTES).div_ceil(BYTES_PER_PERMIT).min(READ_PERMITS);
+                bytes.saturating_sub(SMALL_BODY_BYTES).div_ceil(BYTES_PER_PERMIT).min(size);
             let lacking = needed.saturating_sub(self.permits);
             self.permits += lacking;
             if let Ok(more) = permits.clone().try_acquire_many_owned(lacking as u32)

@@ -113,6 +113,26 @@ async fn a_batch_tail_does_not_make_healthy_owners_streams_wait_for_a_dead_ones(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_batch_tail_does_not_make_healthy_owners_streams_wait_for_a_slow_ones() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let names = Vec::from_iter((0..2 * MANY).map(name));
+    for_each(&node, &names, "create", json!({ "records": ["x".repeat(10_000)] })).await;
+    let (slow_owner, faults) = rig.start_faulty().await;
+    let (healthy, slow): (Vec<_>, Vec<_>) = names.iter().cloned().partition(|it| owns(&node, it));
+    // The heads are in memory, and only the records have to be fetched.
+    for_each(&node, &names, "inspect", json!({})).await;
+
+    let reads = faults.hold("get runs/");
+    let mut lines = tail(&slow_owner, &names, json!({ "from": 0 })).await;
+    reads.caught(1).await;
+    let delivered = rig.host.timeout(TAIL_DELAY, until_each(&mut lines, &healthy, has_records));
+    assert!(delivered.await.is_some());
+    drop(reads);
+    soon(until_each(&mut lines, &slow, has_records)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_poll_that_has_to_wait_for_memory_skips_no_record() {
     for start in ["offset=now", "last=1"] {
         let rig = Rig::new();

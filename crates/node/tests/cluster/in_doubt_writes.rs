@@ -1,11 +1,15 @@
 //! Writes whose answer a relay never got. None is ever stored twice, or out of order.
 
-use freshet_core::stream::{Answer, Append, Create, Expiry, Op, Outcome, Refusal};
+use std::time::Duration;
+
+use freshet_core::cluster::Plan;
+use freshet_core::stream::{Answer, Append, Create, Expiry, Op, Outcome, Refusal, Start};
 use freshet_core::{Bodies, Seq};
 use futures::future::join_all;
 use tokio::io::AsyncWriteExt;
 
-use crate::rig::{Rig, create, name, name_at, read_all, stamped};
+use crate::rig::{Rig, create, name, name_at, plan_shard, read_all, stamped};
+use crate::short_store::{Limits, ShortStore};
 use crate::wiretap::Wiretap;
 
 fn plain(body: &str) -> Op {
@@ -197,4 +201,116 @@ async fn a_trim_that_may_be_in_the_log_is_neither_refused_nor_done_behind_later_
     let (outcomes, records) = through_a_crash(ops).await;
     assert!(matches!(outcomes[..], [Ok(_), Err(Refusal::Unknown), Ok(_)]), "{outcomes:?}");
     assert_eq!(records, ["b"]);
+}
+
+/// The bodies that a read gave.
+fn bodies(outcome: &Outcome) -> Vec<&[u8]> {
+    match outcome {
+        Ok(Answer::Read(chunk)) => chunk.bodies().collect(),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_ordered_read_shows_no_later_change_that_was_stored_before_a_crash() {
+    let read = || Op::read(Start::Oldest);
+    for later in [plain("b"), stamped(0, "b")] {
+        let (outcomes, _) = through_a_crash([create_with("a"), read(), later, read()]).await;
+        assert!(matches!(outcomes[..3], [Ok(_), Err(Refusal::Unavailable), Ok(_)]), "{outcomes:?}");
+        assert_eq!(bodies(&outcomes[3]), [b"a", b"b"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ordered_reads_keep_their_places_among_changes_that_a_crash_has_lost() {
+    let rig = Rig::new();
+    let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let (name, ordered_calls) = (name_at(&owner), relay.ordered_calls());
+    create(&relay, &name).await;
+
+    let unsent = faults.hold("put log/");
+    let read = || Op::read(Start::Oldest);
+    let ops = [plain("a"), read(), stamped(0, "b"), read(), Op::Delete, read()];
+    let calls = ops.map(|op| ordered_calls.call(name.clone(), op));
+    unsent.caught(1).await;
+    drop(owner);
+
+    let outcomes = join_all(calls).await;
+    assert_eq!(bodies(&outcomes[1]), [b"a"]);
+    assert_eq!(bodies(&outcomes[3]), [b"a", b"b"]);
+    assert_eq!(outcomes[4..], [Ok(Answer::Deleted), Err(Refusal::NotFound)]);
+}
+
+/// A read that is not ordered would be decided again, with the runs that have replaced its own.
+#[tokio::test(start_paused = true)]
+async fn an_ordered_read_whose_run_is_collected_is_not_repeated_behind_a_later_change() {
+    let rig = Rig::new();
+    let first = rig.start(1).await.remove(0);
+    first.call(name(0), create_with(&"a".repeat(20_000))).await.unwrap();
+    first.drain().await;
+    let (node, faults) = rig.start_faulty().await;
+    node.call(name(0), Op::Inspect).await.unwrap();
+    let runs = rig.keys("runs/").await;
+    let stalled = faults.hold("get runs/");
+    let ordered_calls = node.ordered_calls();
+    let read = ordered_calls.call(name(0), Op::read(Start::Oldest));
+    stalled.caught(1).await;
+
+    // The checkpoint of this append changes the manifest.
+    ordered_calls.call(name(0), plain("b")).await.unwrap();
+    rig.until_trimmed().await;
+    rig.store.delete(&runs).await.unwrap();
+    drop(stalled);
+    assert_eq!(read.await, Err(Refusal::Unavailable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn ordered_reads_keep_their_places_through_backpressure_moves_splits_and_a_crash() {
+    const ROUNDS: usize = 60;
+    let mut rig = Rig::new();
+    let store = ShortStore::install(&mut rig);
+    let mut nodes = rig.start(3).await;
+    let (host, relay) = (&rig.host, nodes[0].clone());
+    let write_and_read = async |stream: usize| {
+        let name = name(stream);
+        create(&relay, &name).await;
+        let ordered_calls = relay.ordered_calls();
+        let mut rounds = Vec::new();
+        for round in 0..ROUNDS {
+            let padding = String::from_iter((0..50).map(|_| host.random().to_string()));
+            let ops = [plain(&format!("{round} {padding}")), Op::read(Start::Last(1))];
+            rounds.push(join_all(ops.map(|op| ordered_calls.call(name.clone(), op))));
+            host.sleep(host.part_of(Duration::from_millis(200))).await;
+        }
+        let outcomes = join_all(rounds).await;
+        let round_of = |body: &String| body.split(' ').next().unwrap().parse::<usize>().unwrap();
+        let stored = Vec::from_iter(read_all(&relay, &name).await.unwrap().iter().map(round_of));
+        assert!(stored.is_sorted_by(|earlier, later| earlier < later), "{stored:?}");
+        let mut reads = 0;
+        for (round, outcomes) in outcomes.iter().enumerate() {
+            if let Ok(Answer::Read(chunk)) = &outcomes[1] {
+                let before = stored.iter().filter(|&&it| it <= round).count();
+                assert_eq!(chunk.end(), Seq(before as u64), "round {round} of {stored:?}");
+                reads += 1;
+            }
+        }
+        reads
+    };
+    let disturb = async {
+        host.sleep(Duration::from_secs(1)).await;
+        *store.limits.lock() = Limits { bytes_per_s: Some(200e3), ..Limits::default() };
+        for step in 0..12 {
+            host.sleep(host.part_of(Duration::from_millis(800))).await;
+            let target = nodes[host.random() as usize % nodes.len()].epoch().unwrap();
+            let plan = if step % 3 == 0 { Plan::Split } else { Plan::Move(target) };
+            plan_shard(&relay, &name(step), plan).await;
+            match step {
+                6 => *store.limits.lock() = Limits::default(),
+                8 => drop(nodes.pop()),
+                _ => {}
+            }
+        }
+    };
+    let (reads, ()) = futures::join!(join_all((0..24).map(write_and_read)), disturb);
+    assert!(reads.iter().all(|&count| count > 0), "{reads:?}");
 }
