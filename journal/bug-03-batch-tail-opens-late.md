@@ -18,3 +18,4 @@ once, within their owners' memory for waiting calls.
 **Attempts to break it.** An owner that was within reach, but whose GETs hung, took all 64 permits, and a healthy owner's streams waited.
 `a_batch_tail_does_not_make_healthy_owners_streams_wait_for_a_slow_ones` failed for that. The permits are now divided among the owners. So a response
 can hold one chunk for each owner, all charged to the pool for responses, and streams that happen to share an owner catch up fewer at a time.
+Testers found two more faults: bugs [83](bug-83-last-resolved-again.md) and [90](bug-90-last-and-a-trim.md).

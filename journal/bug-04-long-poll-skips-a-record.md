@@ -9,4 +9,6 @@ stay as they were. A read that is not live still begins again: it has waited for
 
 **Test.** `a_long_poll_that_has_to_wait_for_memory_skips_no_record`.
 
-**Cost.** None measured. If the dropped records are trimmed during the wait, the reader now gets 410.
+**Cost.** None measured.
+
+**Attempts to break it.** A trim during the wait gave 410 to a reader that had named no record: see [bug 90](bug-90-last-and-a-trim.md).

@@ -7,6 +7,7 @@ use freshet_core::batch::{Delivery, Follow, MAX_ITEMS};
 use freshet_core::stream::{Chunk, Refusal, Start};
 use freshet_core::{StreamId, StreamName};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::{self, BoxStream};
 
 use crate::Error;
@@ -17,7 +18,8 @@ use crate::retry::CallBackoff;
 
 type TailEvent = (StreamName, Result<Chunk, Error>);
 
-/// Starts one request for each owner's streams, and interleaves what they deliver.
+/// Starts one request for each owner's streams, and interleaves what they deliver. Nothing is delivered
+/// until each start that counts from the end is known as a number, since a new request would count again.
 pub fn start(
     cluster: &ClusterHandle,
     streams: impl IntoIterator<Item = (StreamName, Start)>,
@@ -31,13 +33,13 @@ pub fn start(
     let mut tails = Vec::new();
     for group in cluster.router.view().group(streams.into_iter().map(cursor), |p| &p.follow.name) {
         for cursors in group.chunks(MAX_ITEMS) {
-            let next = |mut tail: TailRequest| async { Some((tail.next().await?, tail)) };
-            tails.push(
-                stream::unfold(TailRequest::new(cluster.clone(), cursors.to_vec()), next).boxed(),
-            );
+            tails.push(TailRequest::new(cluster.clone(), cursors.to_vec()).fix_starts());
         }
     }
-    stream::select_all(tails).boxed()
+    let next = |mut tail: TailRequest| async { Some((tail.next().await?, tail)) };
+    let events = move |tail| stream::unfold(tail, next).boxed();
+    let interleave = move |tails: Vec<_>| stream::select_all(tails.into_iter().map(events));
+    stream::once(join_all(tails)).flat_map(interleave).boxed()
 }
 
 /// How far one stream has been read.
@@ -51,6 +53,10 @@ struct TailCursor {
 }
 
 impl TailCursor {
+    fn has_open_start(&self) -> bool {
+        !self.ended && matches!(self.follow.from, Start::Last(_))
+    }
+
     /// Moves the cursor past what a node delivered. Returns that, unless it tells the caller
     /// nothing new.
     fn advance(&mut self, delivered: Result<Chunk, Error>) -> Option<Result<Chunk, Error>> {
@@ -76,6 +82,8 @@ struct TailRequest {
     cluster: ClusterHandle,
     cursors: Vec<TailCursor>,
     unended: usize,
+    /// How many of the streams have a start that still counts from the end.
+    open_starts: usize,
     /// How many of the streams the current response has had no delivery for.
     unheard: usize,
     response: Option<FrameReader>,
@@ -83,34 +91,46 @@ struct TailRequest {
     node: Option<Arc<NodeClient>>,
     /// The backoff, from a failure until there is progress: news of a stream, or an answer for each.
     backoff: Option<CallBackoff>,
-    final_errors: VecDeque<TailEvent>,
+    undelivered: VecDeque<TailEvent>,
 }
 
 impl TailRequest {
     fn new(cluster: ClusterHandle, cursors: Vec<TailCursor>) -> Self {
         let unended = cursors.len();
-        let final_errors = VecDeque::new();
+        let open_starts = cursors.iter().filter(|cursor| cursor.has_open_start()).count();
         Self {
             cluster,
             cursors,
             unended,
+            open_starts,
             unheard: 0,
             response: None,
             node: None,
             backoff: None,
-            final_errors,
+            undelivered: VecDeque::new(),
         }
     }
 
-    async fn next(&mut self) -> Option<TailEvent> {
-        while self.unended > 0 {
-            match self.step().await {
-                Ok(None) => {}
-                Ok(event) => return event,
-                Err(error) => self.recover(error).await,
-            }
+    /// Reads until no start is open. A node sends no records before that.
+    async fn fix_starts(mut self) -> Self {
+        while self.unended > 0 && self.open_starts > 0 {
+            self.receive().await;
         }
-        self.final_errors.pop_front()
+        self
+    }
+
+    async fn next(&mut self) -> Option<TailEvent> {
+        while self.unended > 0 && self.undelivered.is_empty() {
+            self.receive().await;
+        }
+        self.undelivered.pop_front()
+    }
+
+    async fn receive(&mut self) {
+        match self.step().await {
+            Ok(event) => self.undelivered.extend(event),
+            Err(error) => self.recover(error).await,
+        }
     }
 
     async fn step(&mut self) -> Result<Option<TailEvent>, Error> {
@@ -140,6 +160,7 @@ impl TailRequest {
             delivered => delivered,
         };
         self.unheard -= usize::from(!std::mem::replace(&mut cursor.heard, true));
+        self.open_starts -= usize::from(cursor.has_open_start());
         let event = cursor.advance(delivered);
         if let Some(backoff) = self.backoff.take_if(|_| event.is_some() || self.unheard == 0) {
             backoff.succeed();
@@ -153,8 +174,7 @@ impl TailRequest {
         let backoff = self.backoff.get_or_insert_with(|| self.cluster.backoff());
         if !(error.is_transient() && backoff.pause(&error).await) {
             let unended = self.cursors.drain(..).filter(|cursor| !cursor.ended);
-            self.final_errors
-                .extend(unended.map(|cursor| (cursor.follow.name, Err(error.clone()))));
+            self.undelivered.extend(unended.map(|cursor| (cursor.follow.name, Err(error.clone()))));
             self.unended = 0;
         }
     }

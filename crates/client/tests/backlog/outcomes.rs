@@ -144,3 +144,20 @@ async fn a_tail_that_only_repeats_itself_ends_within_its_patience() {
     let events = timeout(Duration::from_secs(20), tail.collect::<Vec<_>>()).await.unwrap();
     assert_eq!(events.last().unwrap().1, Err(Refusal::Unavailable.into()));
 }
+
+#[tokio::test]
+async fn a_tail_of_several_requests_delivers_nothing_while_a_start_from_the_end_is_open() {
+    let node = Node::start().await;
+    // The second request has only one stream, so this answer never fixes that one's start.
+    let nothing_new = Chunk { info: empty_stream(), start: Seq(0), spans: Vec::new() };
+    let mut frames = Vec::new();
+    batch::frame(&Delivery { index: 1, chunk: Ok(nothing_new) }, &mut frames);
+    node.tail_frames.send_replace(Some(frames));
+
+    let client =
+        node.client(Config { patience: Duration::from_secs(2), ..Config::default() }).await;
+    let name = |number: usize| StreamName::new(&number.to_string()).unwrap();
+    let first_request = (0..batch::MAX_ITEMS).map(|number| (name(number), Start::Oldest));
+    let mut tail = client.tail(first_request.chain([(name(batch::MAX_ITEMS), Start::Last(1))]));
+    assert_eq!(tail.next().await.unwrap().0, name(batch::MAX_ITEMS));
+}

@@ -1,10 +1,14 @@
 //! `POST /v1/tail`: one response that tails many streams. It reads from the streams only as fast as
 //! its client reads the response.
+//!
+//! A client that reconnects can resume a stream only at a position that it has been told. So each stream
+//! that begins with its last records is given an empty line with its start, before any record is sent.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::batch::{Delivery, Follow};
+use freshet_core::stream::Start;
 use freshet_node::Node;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
@@ -28,12 +32,17 @@ pub fn frames(
 ) -> BoxStream<'static, Bytes> {
     let group = TailGroup::new(node.clone(), context.clone());
     let tailer = |(index, follow)| StreamTailer::start(index, follow, group.clone()).boxed();
-    let tailers = FuturesUnordered::from_iter(follows.into_iter().enumerate().map(tailer));
-    let response = TailResponse { tailers, encoding, group };
+    let (from_the_end, others): (Vec<_>, Vec<_>) =
+        follows.into_iter().enumerate().partition(|(_, it)| matches!(it.from, Start::Last(_)));
+    let starts = from_the_end.into_iter().map(tailer).collect();
+    let tailers = others.into_iter().map(tailer).collect();
+    let response = TailResponse { starts, tailers, encoding, group };
     stream::unfold(response, TailResponse::next_frame).boxed()
 }
 
 struct TailResponse {
+    /// The streams that begin with their last records, until each has had its first line.
+    starts: FuturesUnordered<BoxFuture<'static, TailerResult>>,
     tailers: FuturesUnordered<BoxFuture<'static, TailerResult>>,
     encoding: BatchEncoding,
     group: Arc<TailGroup>,
@@ -43,10 +52,11 @@ impl TailResponse {
     /// The next frame, or `None` to end the response. Ending early is safe, since the client
     /// reconnects with its positions.
     async fn next_frame(mut self) -> Option<(Bytes, Self)> {
+        let context = self.group.context.clone();
         let first = tokio::select! {
             biased;
-            () = self.group.context.closing() => return None,
-            result = self.tailers.next() => Some(result?),
+            () = context.closing() => return None,
+            result = self.due().next() => Some(result?),
             () = sleep(TAIL_KEEP_ALIVE_INTERVAL) => None,
         };
         let Some(first) = first else {
@@ -56,7 +66,7 @@ impl TailResponse {
         let mut frame = Vec::new();
         self.add(first, &mut frame);
         while frame.len() < FRAME_BYTES
-            && let Some(result) = self.tailers.next().now_or_never().flatten()
+            && let Some(result) = self.due().next().now_or_never().flatten()
         {
             self.add(result, &mut frame);
         }
@@ -64,6 +74,11 @@ impl TailResponse {
         // Only the length is charged to the client, so the buffer must have no spare capacity.
         frame.shrink_to_fit();
         Some((frame.into(), self))
+    }
+
+    /// The streams whose lines may be sent now.
+    fn due(&mut self) -> &mut FuturesUnordered<BoxFuture<'static, TailerResult>> {
+        if self.starts.is_empty() { &mut self.tailers } else { &mut self.starts }
     }
 
     /// Encodes a tailer's chunk into the frame, and starts its next read unless its stream has

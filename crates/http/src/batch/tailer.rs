@@ -124,7 +124,7 @@ impl StreamTailer {
         loop {
             match self.tail.locate().await {
                 Ok(Some(empty)) => {
-                    self.permits = 0;
+                    self.permits = usize::from(!empty.is_up_to_date());
                     // A frame for which there is no memory would end the response.
                     self.group.context.read_ahead(records::size(&empty)).await;
                     return Ok(empty);

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use freshet_admission::{MemoryPermit, Tenant};
 use freshet_core::stream::{Append, ContentType, Op};
-use freshet_core::{Bodies, StreamName};
+use freshet_core::{Bodies, Seq, StreamName};
 use freshet_node::Node;
+use futures::future::join;
 use futures::join;
 use serde_json::{Value, json};
 
@@ -200,5 +201,85 @@ async fn a_batchs_read_does_not_overtake_a_change_that_waits_for_the_wal() {
     for results in [first, second] {
         assert!(!results[0]["deleted"].is_null(), "{results}");
         assert_eq!(results[1]["error"]["code"], "not_found", "{results}");
+    }
+}
+
+/// A client that has no line for a stream can only ask for its `last` records again.
+#[tokio::test(start_paused = true)]
+async fn a_batch_tail_tells_where_each_last_begins_before_it_gives_any_record() {
+    let rig = Rig::new();
+    let (dying, node) = (rig.start(1).await.remove(0), rig.start(1).await.remove(0));
+    let names = Vec::from_iter((0..MANY).map(name));
+    for_each(&node, &names, "create", json!({ "records": [0, 1] })).await;
+    drop(dying);
+
+    let mut lines = tail(&node, &names, json!({ "last": 1 })).await;
+    for _ in &names {
+        let line = soon(lines.next()).await;
+        assert!(!has_records(&line["read"]) && line["read"]["next"] == 1, "{line}");
+    }
+    soon(until_each(&mut lines, &names, |read| read["records"] == json!([1]))).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 83")]
+async fn a_new_batch_tail_with_last_does_not_make_healthy_owners_streams_wait_for_a_dead_ones() {
+    let rig = Rig::new();
+    let (dying, (node, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let names = Vec::from_iter((0..MANY).map(name));
+    let healthy = Vec::from_iter(names.iter().filter(|name| owns(&node, name)).cloned());
+    for_each(&node, &names, "create", json!({ "records": [0] })).await;
+    let _recovery = faults.hold("sql finish");
+    drop(dying);
+
+    let mut lines = tail(&node, &names, json!({ "last": 1 })).await;
+    let delivered = rig.host.timeout(TAIL_DELAY, until_each(&mut lines, &healthy, has_records));
+    assert!(delivered.await.is_some(), "bug 83");
+}
+
+/// Trims a stream of three records while a live read of it waits for memory, after `appended` more.
+async fn trim_under<T>(
+    node: &Node,
+    appended: u64,
+    before: u64,
+    read: impl Future<Output = T>,
+) -> T {
+    let record = json!("x".repeat(100_000));
+    for_each(node, &[name(0)], "create", json!({ "records": [record, record, record] })).await;
+    let shortage = exhaust_response_memory(node);
+    let trim = async {
+        node.host().sleep(SECOND).await;
+        for _ in 0..appended {
+            node.call(name(0), json_append(&record)).await.unwrap();
+        }
+        node.call(name(0), Op::Trim { before: Seq(before) }).await.unwrap();
+        drop(shortage);
+    };
+    soon(join(read, trim)).await.0
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_tail_with_last_is_told_of_a_trim_only_if_it_has_missed_a_later_record() {
+    for (before, outcome) in [(2, json!(2)), (3, json!(3)), (4, json!("trimmed"))] {
+        let node = &Rig::new().start(1).await[0];
+        let first_records = async {
+            let mut lines = tail(node, &[name(0)], json!({ "last": 9 })).await;
+            loop {
+                let line = lines.next().await;
+                if has_records(&line["read"]) || !line["error"].is_null() {
+                    return line.pointer("/read/first").or(line.pointer("/error/code")).cloned();
+                }
+            }
+        };
+        assert_eq!(trim_under(node, 2, before, first_records).await, Some(outcome));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_poll_that_names_no_record_is_not_refused_for_a_trim_while_it_waits_for_memory() {
+    for start in ["offset=-1", "last=9"] {
+        let node = &Rig::new().start(1).await[0];
+        let path = format!("/v1/stream/{}?live=long-poll&{start}", name(0).as_str());
+        assert_eq!(trim_under(node, 0, 2, get(node, &path)).await.status(), 200);
     }
 }

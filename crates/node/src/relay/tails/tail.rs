@@ -5,6 +5,7 @@
 //! to reading.
 
 use std::future::poll_fn;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,9 @@ pub struct Tail {
     index: usize,
     /// Where the next chunk begins.
     from: Start,
+    /// The records from the start that were there when the tail began, unless the reader gave its start
+    /// as a number. Until it has had one of them, a trim among them only moves the start.
+    backlog: Range<Seq>,
     /// The stream as its owner last described it. `None` before the first answer.
     info: Option<Info>,
     /// Whether the buffer continues at `from`, so that no read is needed.
@@ -59,6 +63,7 @@ impl Tail {
             hash,
             buffer,
             from,
+            backlog: Seq(0)..Seq(0),
             info: None,
             is_caught_up: false,
             pending_read: None,
@@ -107,7 +112,8 @@ impl Tail {
     }
 
     /// Subscribes, and pins the stream and the start, without reading any record. From then on the
-    /// stream counts as tailed. If there is nothing to read, returns the empty chunk that says so.
+    /// stream counts as tailed. If there is nothing to read, or the start was counted from the end,
+    /// returns an empty chunk at the start.
     ///
     /// It waits for an owner as [`Self::next`] does, and may be called again for that alone.
     pub async fn locate(&mut self) -> Result<Option<Chunk>, Refusal> {
@@ -119,15 +125,17 @@ impl Tail {
             }
         };
         let Info { first, next, .. } = end.info;
-        self.from = match self.from {
-            Start::Last(count) => Start::At(Seq(next.0.saturating_sub(count)).max(first)),
-            Start::Oldest | Start::Time(_) if first == next => Start::At(next),
-            from => from,
-        };
         self.info = Some(end.info.clone());
-        let is_at_end = self.from == Start::At(next);
-        self.is_caught_up = is_at_end && !end.is_final();
-        Ok(is_at_end.then_some(end))
+        let start = match self.from {
+            Start::Last(count) => Seq(next.0.saturating_sub(count)).max(first),
+            Start::Oldest | Start::Time(_) if first == next => next,
+            from if from == Start::At(next) => next,
+            _ => return Ok(None),
+        };
+        let empty = Chunk { start, ..end };
+        self.is_caught_up = empty.is_up_to_date();
+        self.move_past(&empty);
+        Ok(Some(empty))
     }
 
     /// Reads the next chunk, and waits neither for records nor for an owner. Gives `None` if the
@@ -162,19 +170,30 @@ impl Tail {
     }
 
     fn move_past(&mut self, chunk: &Chunk) {
+        if !matches!(self.from, Start::At(_)) {
+            self.backlog = chunk.start..chunk.info.next;
+        }
         self.from = Start::At(chunk.end());
         self.info = Some(chunk.info.clone());
         self.is_caught_up &= !chunk.is_final();
     }
 
-    /// Reads from the owner, and subscribes to its updates. Gives `None`, after a pause, if the read
-    /// has failed and should be repeated.
+    /// Reads from the owner, and subscribes to its updates. Gives `None` if the read has failed and
+    /// should be repeated.
     async fn read(&mut self) -> Result<Option<Chunk>, Refusal> {
         if self.pending_read.is_none() {
             self.pending_read = Some(self.subscribe(self.from));
         }
         let outcome = self.pending_read.as_mut().expect("it was just set").await;
         self.pending_read = None;
+        if let Err(Refusal::Trimmed { first }) = outcome
+            && self.from == Start::At(self.backlog.start)
+            && first <= self.backlog.end
+        {
+            self.backlog.start = first;
+            self.from = Start::At(first);
+            return Ok(None);
+        }
         let chunk = self.chunk_or_pause(outcome).await?;
         self.is_caught_up = chunk.as_ref().is_some_and(Chunk::is_up_to_date);
         Ok(chunk)
