@@ -1,7 +1,9 @@
 //! All the streams in memory, in a hash table with striped locks.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use freshet_admission::Tenant;
 use freshet_core::stream::{Change, Entry};
 use freshet_core::{BatchNo, NameHash, StreamName};
 use freshet_host::{Event, Instant};
@@ -117,8 +119,10 @@ impl ResidentStreams {
             let fork_ref_bytes = self.fork_ref_memory.used().min(config.head_bytes() / 2);
             let stripe_limit =
                 (config.head_bytes() - fork_ref_bytes) / Stripes::<StreamStripe>::COUNT;
+            let is_any_over = self.lock_each().any(|stripe| stripe.bytes > stripe_limit);
+            let totals = if is_any_over { self.count_by_tenant() } else { BTreeMap::new() };
             for mut stripe in self.lock_each() {
-                let cutoffs = match stripe.eviction_cutoffs(stripe_limit, now) {
+                let cutoffs = match stripe.eviction_cutoffs(stripe_limit, &totals, now) {
                     None if idle_cutoff.is_none() && pressure == ForkRefPressure::None => continue,
                     cutoffs => cutoffs.unwrap_or_default(),
                 };
@@ -135,6 +139,16 @@ impl ResidentStreams {
                 evicted.into_iter().for_each(|_| host.note(Event::StreamEvicted));
             }
         }
+    }
+
+    /// Estimates the number of each tenant's streams, from a sample of the stripes.
+    fn count_by_tenant(&self) -> BTreeMap<Tenant, usize> {
+        const STEP: usize = 16;
+        let mut counts = BTreeMap::new();
+        for stripe in self.lock_each().step_by(STEP) {
+            stripe.table.iter().for_each(|entry| *counts.entry(entry.tenant).or_default() += STEP);
+        }
+        counts
     }
 }
 
@@ -194,17 +208,20 @@ impl StreamStripe {
     }
 
     /// The cutoffs that bring the stripe an eighth under `limit` bytes, if it is over that limit.
-    fn eviction_cutoffs(&self, limit: usize, now: Instant) -> Option<EvictionCutoffs> {
+    fn eviction_cutoffs(
+        &self,
+        limit: usize,
+        totals: &BTreeMap<Tenant, usize>,
+        now: Instant,
+    ) -> Option<EvictionCutoffs> {
         let excess = self.bytes.checked_sub(limit).filter(|&excess| excess > 0)? + limit / 8;
         let uses = self.table.iter().map(|entry| (entry.tenant, entry.last_used)).collect();
-        Some(EvictionCutoffs::new(uses, self.table.len() * excess / self.bytes + 1, now))
+        Some(EvictionCutoffs::new(uses, totals, self.table.len() * excess / self.bytes + 1, now))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use freshet_admission::Tenant;
-
     use super::*;
     use crate::table_hash::testing::{HASHER, colliding_keys};
 
