@@ -23,6 +23,7 @@ not measured on a large shard. If a run is damaged too, a stream with no sound r
 **Attempts to break it.** Two recoveries that raced after a resume harmed nothing. A loss that only the audit finds broke it: the recovery had been committed
 by then, so the resume skipped nothing. Now the map remembers those shards, and relays hold their calls. Each owner hands them to itself, and commits the same kind of run
 before it opens them again. The test is `a_resume_after_an_audit_gives_no_lost_records_number_to_another_record`. For that the map is version 10, and `Resume` is a new command,
-so that an old log still gives the map that it gave. Numbers can still be used again [before the audit](bug-07-long-gaps.md).
+so that an old log still gives the map that it gave. A database and a bucket in which `070fa5e` had resumed were opened and served.
+Like `LogBucketCleared`, the new commands are last variants, which an older node fails to decode and so cannot misread. Numbers can still be used again [before the audit](bug-07-long-gaps.md).
 
 **The changed tests** were checked by a reviewer. All five demand the same records, and exactly 2^40 skipped numbers besides, so they are as strict.

@@ -22,3 +22,5 @@ A rebuild and a quarantined recovery still replay the whole WAL.
 `a_resume_that_another_node_has_overtaken_harms_nothing` stays. 400 fresh seeds of the simulation with three log buckets passed. Sweeps, splits, releases and compactions
 were only read: the floor spares the objects, a split or a release is committed with its checkpoint, and a recovery reuses nothing from before the trim point.
 The reading also showed that a changed byte, or a lost stream object, is committed unseen, as the writer itself would have done. It is reported when it is read.
+
+**The changed test** was checked by a reviewer. Its limit went from 60 s to 10, which is stricter.

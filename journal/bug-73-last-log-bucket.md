@@ -19,4 +19,4 @@ because requests to it are cancelled after 200 ms.
 **What is left.** If one bucket loses the very last object while the only other copy is out of reach, nothing shows that it was acknowledged.
 
 **Attempts to break it.** The code was read for WALs in two and in three buckets, and 400 fresh seeds of the simulation with three log buckets passed. A loss that only the audit
-finds comes to light after the shards were served: see [bug 7](bug-07-long-gaps.md) and [bug 8](bug-08-resume-reuses-numbers.md).
+finds comes to light after the shards were served: see [bug 7](bug-07-long-gaps.md) and [bug 8](bug-08-resume-reuses-numbers.md). A backup still believed the first two buckets: see [bug 93](bug-93-tools-over-a-reported-gap.md).
