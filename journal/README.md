@@ -165,6 +165,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 92](bug-92-second-overwrite.md): each `--overwrite` has an ID, so that its second run keeps what the first has restored.
 - [Bug 94](bug-94-backup-clocks.md): a fast clock expires nothing in a restore, and backups are listed in their true order or not at all.
 - [Bug 95](bug-95-short-backup-entry.md): a backup's entry that ends early is damaged, and not absent.
+- [Bug 104](bug-104-overwrite-left-lost-records.md): a new `--overwrite` also replaces a stream that only looks as it was restored.
 
 ### Links and memory
 

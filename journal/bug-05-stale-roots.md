@@ -25,7 +25,7 @@ are stored. A backup or rebuild lists the receipts and then reads the roots. For
 shard. Because the shards are compared, a receipt that lands late raises no false alarm. A second full copy of each marker would have survived the loss, but
 doubles every manifest, and every reader of markers would have had to list both.
 
-**The tests** are the last four in `crates/node/tests/cluster/roots.rs`. The first of them was an expected failure before.
+**The tests** are the last four in `crates/node/tests/cluster/roots.rs`. Three fail if the receipts are not read, and the fourth is for false alarms.
 
 **The cost.** A small PUT for each marker, and one more listing for each sweep, and for each reading of the roots by a backup or rebuild. In an adoption the PUT
 runs beside the check of the claim, and adds no round trip. A marker that is lost together with its receipt is still noticed only by `verify`.

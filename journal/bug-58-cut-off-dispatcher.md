@@ -15,4 +15,5 @@ owner for 5 s, a node that reaches all owners takes over. That is the oldest nod
 subscription from each other. Nothing was found.
 
 **The test failed in most runs on a busy machine,** by a fault of the harness. A joining node now shows its epoch only after a peer has answered it,
-and the proxies gave up on telling whose its first links were. Those escaped every cut, so the standby was not cut off. The proxies now go on asking.
+and the proxies gave up on telling whose its first links were. Those escaped every cut, so the standby was not cut off. The proxies now go on asking,
+and close a link that a node opens before it has any epoch, so that it dials again.

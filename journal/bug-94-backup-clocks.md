@@ -14,7 +14,7 @@ The cluster's own timestamps would not do: an idle cluster leaves none, and stre
 claim changes that it does not have.
 
 **The tests** are `nothing_expires_because_the_machine_that_took_the_backup_had_a_fast_clock` and
-`no_backup_succeeds_that_a_prune_would_take_for_older_than_the_one_before`. The tester's script still finds the stale backup to be the latest, but only
+`no_backup_succeeds_that_a_prune_would_take_for_older_than_the_one_before`. Each fails without its fix. The tester's script still finds the stale backup to be the latest, but only
 because the next one now fails.
 
 **The cost.** One more request for a restore, and a listing for a backup. After a backup from the future, none succeeds until an operator has deleted its

@@ -7,6 +7,6 @@ checksum holds, and `restore` used the backup before.
 
 **The fix.** A backup deletes an upload of its entry that it finds torn. Any other short entry is damage, which `list`, `verify`, `prune` and `restore` report.
 
-**The test** is `a_backup_whose_entry_seems_to_end_early_is_not_passed_over_for_the_one_before`.
+**The test** is `a_backup_whose_entry_seems_to_end_early_is_not_passed_over_for_the_one_before`, which fails without the fix.
 
 **The cost.** If a store tears that upload and the backup is killed just then, an operator has to delete the entry. Backups go on meanwhile.

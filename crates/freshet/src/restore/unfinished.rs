@@ -10,15 +10,18 @@ use freshet_client::{
     Answer, Append, Bodies, Client, Create, Error, Item, Op, Refusal, Start, StreamName, Timestamp,
 };
 use freshet_node::StreamSelection;
+use futures::TryStreamExt;
 
 use crate::backup::show_time;
 use crate::cli::CommandFailure;
 
+/// Where an admin's notes are, so that no feed or subscription of their prefixes shows them.
+const ADMIN_NOTES: &str = "_freshet/restores/";
 /// The record with which a token that may not delete a note voids it.
 const FINISHED: &str = "finished";
 
 pub struct UnfinishedRestore {
-    /// The notes that name its backup. There are none if the token may leave none.
+    /// The notes of its prefix and of narrower ones. There are none if the token may leave none.
     notes: Vec<RestoreNote>,
     /// As in [`StreamSelection`].
     pub restore_id: Option<u64>,
@@ -29,11 +32,13 @@ pub struct UnfinishedRestore {
 /// A stream whose last record is the time of the backup with any ID of the restore, or [`FINISHED`].
 struct RestoreNote {
     name: StreamName,
+    /// What the names of the streams that are being restored begin with.
+    prefix: String,
 }
 
 impl UnfinishedRestore {
     /// Notes that streams under `prefix` are being restored from the backup of this `time`. Fails if a
-    /// restore from another is unfinished. The restore gets `new_id`, unless an earlier run gave it one.
+    /// restore of some of them from another is unfinished. The restore gets `new_id`, unless an earlier run gave it one.
     pub async fn begin(
         client: &Client,
         prefix: &str,
@@ -43,19 +48,26 @@ impl UnfinishedRestore {
         let time = show_time(time);
         let mut notes = Vec::new();
         let mut earlier_id = None;
-        for note in RestoreNote::of(prefix) {
+        for note in RestoreNote::overlapping(client, prefix).await.map_err(CommandFailure::from)? {
             let Some((text, _)) = note.read(client).await.map_err(CommandFailure::from)? else {
                 continue;
             };
             let (noted, id) = text.split_once(' ').unwrap_or((&text, ""));
             ensure!(
                 noted == time,
-                "a restore from the backup of {noted} is unfinished, so later backups may have only a \
+                "a restore of '{}' from the backup of {noted} is unfinished, so later backups may have only a \
                  part of these streams. Finish it with --at {noted}, or give it up with `freshet rm {}`",
+                note.prefix,
                 note.name
             );
-            earlier_id = earlier_id.or(id.parse().ok());
-            notes.push(note);
+            if let Ok(id) = id.parse() {
+                ensure!(
+                    *earlier_id.get_or_insert(id) == id,
+                    "several restores of these streams are unfinished. Finish that of '{}' first",
+                    note.prefix
+                );
+            }
+            notes.extend(Some(note).filter(|note| note.prefix.starts_with(prefix)));
         }
         let restore_id = earlier_id.or(new_id);
         let text = restore_id.map_or(time.clone(), |id| format!("{time} {id}"));
@@ -87,11 +99,36 @@ impl UnfinishedRestore {
 }
 
 impl RestoreNote {
-    /// Only an admin may write the first, which no feed or subscription of the prefix shows.
-    fn of(prefix: &str) -> impl Iterator<Item = Self> {
+    fn parse(name: StreamName) -> Option<Self> {
+        let own = name.as_str().strip_prefix(ADMIN_NOTES).unwrap_or(name.as_str());
+        let prefix = own.strip_suffix(StreamSelection::NOTE_SUFFIX)?.to_owned();
+        Some(Self { name, prefix })
+    }
+
+    /// The places for the note of `prefix`: an admin's, and any other token's.
+    fn of(prefix: &str) -> impl Iterator<Item = Self> + use<> {
         let own = format!("{prefix}{}", StreamSelection::NOTE_SUFFIX);
-        let names = [format!("{}restores/{own}", StreamName::SYSTEM_PREFIX), own];
-        names.into_iter().filter_map(|name| Some(Self { name: StreamName::new(&name).ok()? }))
+        let names = [format!("{ADMIN_NOTES}{own}"), own];
+        names.into_iter().filter_map(|name| Self::parse(StreamName::new(&name).ok()?))
+    }
+
+    /// The places for the notes of `prefix` and of wider ones, and the notes of narrower ones.
+    async fn overlapping(client: &Client, prefix: &str) -> Result<Vec<Self>, Error> {
+        let ends = prefix.char_indices().map(|(at, _)| at).chain([prefix.len()]);
+        let mut notes = Vec::from_iter(ends.flat_map(|end| Self::of(&prefix[..end])));
+        for folder in [format!("{ADMIN_NOTES}{prefix}"), prefix.to_owned()] {
+            let mut listing = client.list_all(&folder);
+            loop {
+                match listing.try_next().await {
+                    Ok(Some(listed)) => notes.extend(Self::parse(listed.name)),
+                    Ok(None) | Err(Error::Rejected { status: 403, .. }) => break,
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        notes.sort_by(|one, other| one.name.cmp(&other.name));
+        notes.dedup_by(|one, other| one.name == other.name);
+        Ok(notes)
     }
 
     /// The note's text and timestamp, unless it is absent or void, or the token may not read it.

@@ -72,3 +72,21 @@ async fn an_admin_does_not_pass_over_the_unfinished_restore_of_another_token() {
     assert!(scene.restore(&scene.operator).unwrap_err().contains("no stream with that prefix"));
     assert_eq!(scene.run("ls orders/", &token).unwrap(), "");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wider_or_narrower_restore_does_not_pass_over_an_unfinished_one() {
+    for rights in [ALL_RIGHTS, "--read * --write *"] {
+        let scene = Scene::start().await;
+        let token = scene.node.vault.token(rights);
+        scene.run("create shared/1 --fork-of orders/1", &token).unwrap();
+        scene.ask("DELETE /v1/stream/orders/1", 204).await;
+        assert!(scene.restore(&token).unwrap_err().contains("some streams failed"));
+        scene.back_up();
+        let restore =
+            |prefix| scene.run(&format!("restore --backups backups --prefix={prefix}"), &token);
+        for prefix in ["", "ord", "orders/1"] {
+            assert!(restore(prefix).unwrap_err().contains("is unfinished"), "{prefix}");
+        }
+        restore("shared/").unwrap();
+    }
+}
