@@ -9,6 +9,7 @@ use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::{Event, Network, Task, ThreadPool, watch};
 use freshet_meta::Wanted;
+use freshet_storage::wal::{last_epoch_after, note_epoch};
 use tokio::sync::Notify;
 
 use crate::context::NodeContext;
@@ -161,7 +162,7 @@ impl Supervisor {
             self.save_first_marker(&owner),
             context.bucket_check.check_conditions(epoch)
         );
-        context.log_stores.buckets(&log_buckets).note_epoch(epoch).await;
+        note_epoch(&context.log_stores.buckets(&log_buckets), epoch).await;
         let _same_bucket = same_bucket::check(owner.clone(), self.network.clone()).await;
         let _local_link = host.spawn(ThreadPool::Requests, {
             let relay = self.relay.clone();
@@ -205,7 +206,7 @@ impl Supervisor {
     async fn check_epochs_are_unused(&self, log_buckets: &LogBuckets) {
         let context = &self.context;
         let buckets = context.log_stores.buckets(log_buckets);
-        if let Some(used) = buckets.last_epoch_after(context.map().position).await
+        if let Some(used) = last_epoch_after(&buckets, context.map().position).await
             && context.claims.trusted_snapshot(&Wanted::Epochs).await.0.end < LogPosition(used.0)
         {
             let folder = context.log_stores.folder().to_owned();

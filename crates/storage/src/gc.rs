@@ -19,7 +19,7 @@ use futures::future::{OptionFuture, join, join_all, join5};
 
 use crate::keys::{self, WalKeys};
 use crate::lsm::{Manifest, RunReader, Scan};
-use crate::markers::{ProgressMarker, Receipt, Roots};
+use crate::markers::{MarkerReceipt, ProgressMarker, Roots};
 use crate::wal::LogFolder;
 use crate::{ListedObject, ListingPages, Put, ReadError, RetryingStore, StorePriority, timing};
 
@@ -64,7 +64,7 @@ impl InventoryPages {
         let markers = OptionFuture::from(has_slots.then(|| ProgressMarker::list(&self.bucket)));
         let slots = self.slots.next(SLOTS_PER_PAGE);
         let reports = OptionFuture::from(has_slots.then(|| self.bucket.list_all(keys::PROGRESS)));
-        let receipts = OptionFuture::from(has_slots.then(|| Receipt::list(&self.bucket)));
+        let receipts = OptionFuture::from(has_slots.then(|| MarkerReceipt::list(&self.bucket)));
         let (markers, receipts, reports, slots, runs) =
             join5(markers, receipts, reports, slots, self.runs.next(self.runs_per_page)).await;
         Some(Inventory {
@@ -107,7 +107,7 @@ impl InventoryPages {
 /// One page of a sweep: some run objects, and some WAL slots with all markers, receipts and progress reports.
 pub struct Inventory {
     pub markers: Vec<ProgressMarker>,
-    receipts: Vec<Receipt>,
+    receipts: Vec<MarkerReceipt>,
     reports: Vec<ListedObject>,
     slots: Vec<ListedObject>,
     runs: Vec<ListedObject>,
@@ -201,13 +201,15 @@ impl Inventory {
 
         // A node's last receipt stays until all of its shards are known to have later roots.
         let are_roots_latest = roots.are_up_to(map);
-        let is_obsolete = |Receipt(marker): &&Receipt| {
-            self.receipts.iter().any(|Receipt(other)| other != marker && other.covers(marker))
+        let is_obsolete = |MarkerReceipt(marker): &&MarkerReceipt| {
+            self.receipts.iter().any(|MarkerReceipt(other)| other != marker && other.covers(marker))
                 || are_roots_latest
                     && snapshot.epoch(marker.node).is_none()
                     && !roots.include(marker.node)
         };
-        orphans.delete.extend(self.receipts.iter().filter(is_obsolete).map(Receipt::to_string));
+        orphans
+            .delete
+            .extend(self.receipts.iter().filter(is_obsolete).map(MarkerReceipt::to_string));
         orphans
     }
 

@@ -9,12 +9,12 @@
 //!   the latest marker of each shard, and the WAL that follows it, hold every acknowledged record.
 //!   Those markers are the [`Roots`], and garbage collection spares all that they need.
 //!
-//! A marker's [`Receipt`] shows that the marker is lost, where an older one would pass for the latest.
+//! A marker's [`MarkerReceipt`] shows that the marker is lost, where an older one would pass for the latest.
 
 mod marker;
 mod receipt;
 mod roots;
 
 pub use marker::{MarkedShard, MarkerBody, ProgressMarker};
-pub use receipt::Receipt;
+pub use receipt::MarkerReceipt;
 pub use roots::{Root, Roots};

@@ -11,15 +11,15 @@ use crate::{Put, ReadError, RetryingStore, StorePriority, keys};
 
 /// Says that this marker was in the bucket, whole, and which shards it had. Its `Display` form is its key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Receipt(pub ProgressMarker);
+pub struct MarkerReceipt(pub ProgressMarker);
 
-impl fmt::Display for Receipt {
+impl fmt::Display for MarkerReceipt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}{}", keys::RECEIPTS, &self.0.to_string()[keys::MARKERS.len()..])
     }
 }
 
-impl Receipt {
+impl MarkerReceipt {
     /// A marker without shards is the root of nothing, and has no receipt.
     pub fn of(marker: ProgressMarker) -> Option<Self> {
         (marker.shards > 0).then_some(Self(marker))

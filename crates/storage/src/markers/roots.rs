@@ -8,7 +8,7 @@ use freshet_core::{BatchNo, HashRange, NodeEpoch, ObjectId, StreamEpoch};
 use futures::future::join_all;
 
 use super::marker::{MarkedShard, MarkerBody, ProgressMarker};
-use super::receipt::Receipt;
+use super::receipt::MarkerReceipt;
 use crate::{ReadError, RetryingStore};
 
 /// What a rebuild of the database would start from.
@@ -66,7 +66,7 @@ impl Roots {
     pub async fn read_checked(bucket: &RetryingStore) -> Self {
         loop {
             // A receipt is younger than its marker, so it must be listed before the markers are.
-            let receipts = Receipt::list(bucket).await;
+            let receipts = MarkerReceipt::list(bucket).await;
             let mut roots = Self::read(bucket).await;
             let unmatched = receipts.iter().filter(|receipt| !roots.have_read(&receipt.0));
             let mut has_changed = false;

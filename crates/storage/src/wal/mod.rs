@@ -34,4 +34,5 @@ pub use object::{Contents, SlotObject, encode_batch};
 pub use progress::{ProgressReport, REPORT_KEYS, UncommittedCheckpoint};
 pub use seal::{BatchRange, SealedLog, WalRecovery, read_finished};
 pub use slot::{Landing, write_slot};
+pub use used_epochs::{last_epoch_after, note_epoch};
 pub use window::WalWindow;

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 
 use freshet_core::cluster::LogBuckets;
 use freshet_meta::{MetadataSnapshot, Pairing};
-use freshet_storage::markers::{MarkerBody, ProgressMarker, Receipt};
+use freshet_storage::markers::{MarkerBody, MarkerReceipt, ProgressMarker};
 use futures::future::join;
 use parking_lot::Mutex;
 
@@ -81,7 +81,7 @@ impl Markers {
             torn.push(marker);
         };
         let finish = async {
-            if let Some(receipt) = Receipt::of(saved.marker) {
+            if let Some(receipt) = MarkerReceipt::of(saved.marker) {
                 receipt.save(bucket, body.shards).await;
             }
             self.replace_latest(saved, torn);
@@ -101,7 +101,9 @@ impl Markers {
         if !superseded.is_empty() {
             let bucket = self.context.bucket.clone();
             let mut keys = Vec::from_iter(superseded.iter().map(ProgressMarker::to_string));
-            keys.extend(superseded.into_iter().filter_map(Receipt::of).map(|it| it.to_string()));
+            keys.extend(
+                superseded.into_iter().filter_map(MarkerReceipt::of).map(|it| it.to_string()),
+            );
             self.context.host.detach(async move { bucket.delete(&keys).await });
         }
     }
