@@ -15,8 +15,24 @@ block decompressed. Two lists that grew with the data are bounded too:
 
 **Its cost.** A compaction that finds something expired reads its own directory once more, usually from the cache.
 
-**What is still open.** All of one stream's extents go into one table, and are in memory together. There is an extent for each MiB, which takes about 80 bytes in each of a few copies.
-So by arithmetic a single stream of a terabyte needs some hundreds of MB. Bounding that needs a stream's extents to span tables, which changes the format and every reader of it. It was not tried.
-
 **The tests** are `records_that_only_forks_keep_leave_the_runs_although_their_stream_has_a_retention` in `crates/node/tests/cluster/spills.rs`,
-`a_table_keeps_only_one_small_block_decompressed` in `crates/storage/src/lsm/scan/source.rs`, and the last three in `crates/storage/tests/compaction.rs`. The very last is expected to fail.
+`a_table_keeps_only_one_small_block_decompressed` in `crates/storage/src/lsm/scan/source.rs`, and those on retired objects and expired streams in `crates/storage/tests/compaction.rs`.
+The fixture of that file was split into steps. A reviewer found that it builds the same two runs as before, and that no assertion has changed.
+
+## One stream's extents
+
+**How it showed.** After that fix, all of a stream's extents were still in memory together, in a few copies, and went into one table. There is one for each MiB, so by
+arithmetic a stream of a terabyte took some hundreds of MB.
+
+**The fix.** A scan gives a stream's extents a page at a time, to compactions, salvages and sweeps alike. A compaction cuts them into
+[portions](../crates/storage/src/lsm/compaction/portion.rs), of 8,192 by default and 256 at `--memory 256MiB`, and trims and spills each by itself. The first stays with the head. The
+others are rows of a new kind, which fill further tables, and a read finds its table by their keys. A stream with less than two portions is written as before.
+
+One portion cannot tell whether another still needs an object. So a compaction of such a stream deletes no object itself, and has the shard swept.
+
+**Its cost.** Tables have version 7. A long stream ends a table early, and a compaction that trims it or joins its objects is followed by a sweep. Small objects are not
+joined across the end of a portion. A table of version 6 still has all of a stream's extents read at once, until it has been compacted. `freshet verify` and a backup, which
+have no `--memory`, still list them all.
+
+**The tests** are `a_compactions_table_keeps_its_size_however_many_extents_one_stream_has`, which failed before, and `a_salvage_loses_only_the_records_of_a_long_streams_lost_table` beside it.
+`a_stream_whose_extents_fill_many_tables_is_read_forked_trimmed_and_deleted` reads such a stream from every record and every time.

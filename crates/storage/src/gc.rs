@@ -331,9 +331,9 @@ pub async fn orphaned_stream_objects(
     let mut orphans: BTreeSet<_> = listed.into_iter().map(|o| o.key).filter(settled).collect();
     if !orphans.is_empty() {
         let mut scan = Scan::open(run_reader, seed, manifest.range, &manifest.runs, false).await?;
-        while let Some(stream) = scan.next().await? {
-            for key in stream.object_keys().iter().chain(&stream.superseded) {
-                orphans.remove(key);
+        while scan.next().await?.is_some() {
+            while let Some(page) = scan.next_extents().await? {
+                page.object_keys().iter().for_each(|key| _ = orphans.remove(key));
             }
         }
     }

@@ -7,7 +7,7 @@ use freshet_core::{HashSeed, NodeEpoch, Seq};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::gc::{STREAM_OBJECTS_PER_PAGE, orphaned_stream_objects, stream_object_pages};
-use crate::lsm::{Manifest, RunReader, Scan, ScannedStream, decode_spans, load};
+use crate::lsm::{Manifest, RecordSource, RunReader, Scan, ScannedStream, decode_spans, load};
 use crate::{ReadError, RetryingStore};
 
 const PARALLEL_STREAMS: usize = 32;
@@ -45,9 +45,14 @@ pub async fn shard(
 ) -> Result<Findings, ReadError> {
     let scan = Scan::open(run_reader, seed, manifest.range, &manifest.runs, true).await?;
     let streams = stream::try_unfold(scan, |mut scan| async move {
-        Ok(scan.next().await?.map(|stream| (stream, scan)))
+        let Some(stream) = scan.next().await? else { return Ok(None) };
+        let mut sources = Vec::new();
+        while let Some(page) = scan.next_extents().await? {
+            sources.extend(page.sources.into_iter().filter(|_| !page.is_superseded));
+        }
+        Ok(Some(((stream, sources), scan)))
     });
-    let checks = streams.map_ok(|stream| check(run_reader.bucket(), stream));
+    let checks = streams.map_ok(|(stream, sources)| check(run_reader.bucket(), stream, sources));
     let mut checks = checks.try_buffer_unordered(PARALLEL_STREAMS).boxed();
     let mut findings = Findings::default();
     while let Some(found) = checks.try_next().await? {
@@ -64,9 +69,13 @@ pub async fn shard(
     Ok(findings)
 }
 
-async fn check(bucket: &RetryingStore, stream: ScannedStream) -> Result<Findings, ReadError> {
+async fn check(
+    bucket: &RetryingStore,
+    stream: ScannedStream,
+    sources: Vec<RecordSource>,
+) -> Result<Findings, ReadError> {
     let mut findings = Findings::default();
-    let ScannedStream { name, hash, head, sources, .. } = stream;
+    let ScannedStream { name, hash, head } = stream;
     match head.origin {
         Origin::Created { .. } => findings.streams = (!head.is_soft_deleted()).into(),
         Origin::Deleted { .. } => return Ok(findings),

@@ -1,8 +1,8 @@
 //! What a compaction holds in memory, and what it leaves there.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use freshet_core::{
 use freshet_host::{Host, RealMachine};
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::compaction::{Compaction, CompactionOutput, DueScan, SpillPolicy};
-use freshet_storage::lsm::{CacheSizes, Manifest, Run, RunReader, Table, TableSizes};
+use freshet_storage::lsm::{CacheSizes, Manifest, Part, RowKey, Run, RunReader, Table, TableSizes};
 use freshet_storage::{
     ListedObject, ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, StoreError,
     verify,
@@ -166,22 +166,25 @@ impl Fixture {
         sizes: TableSizes,
         spill: SpillPolicy,
     ) -> CompactionOutput {
+        let output = self.compaction(sizes, spill).run().await.unwrap();
         let inputs = self.manifest.runs.clone();
-        let compaction = Compaction {
+        self.manifest = self.manifest.with(&inputs, Run::new(output.tables.clone()));
+        self.run_reader.forget(inputs.iter().flat_map(Run::tables), |_| false);
+        output
+    }
+
+    fn compaction(&self, sizes: TableSizes, spill: SpillPolicy) -> Compaction {
+        Compaction {
             run_reader: self.run_reader.clone(),
             lease: self.object_ids.lease(),
             seed: SEED,
             sizes,
             spill,
             range: HashRange::ALL,
-            inputs: inputs.clone(),
+            inputs: self.manifest.runs.clone(),
             tombstone_retention: None,
             from_oldest: true,
-        };
-        let output = compaction.run().await.unwrap();
-        self.manifest = self.manifest.with(&inputs, Run::new(output.tables.clone()));
-        self.run_reader.forget(inputs.iter().flat_map(Run::tables), |_| false);
-        output
+        }
     }
 
     async fn assert_whole(&self) {
@@ -319,12 +322,35 @@ async fn expired_streams_are_found_a_page_at_a_time() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 34")]
 async fn a_compactions_table_keeps_its_size_however_many_extents_one_stream_has() {
     let mut shard = Fixture::empty();
     shard.checkpoint((0..8000).map(|record| entry(0, record)).collect()).await;
     let sizes = TableSizes { object_bytes: 8 << 10, ..SIZES };
     let output = shard.compact_all_with(sizes, SpillPolicy::by_size(0)).await;
     let largest = output.tables.iter().map(Table::bytes).max().unwrap();
-    assert!(largest <= 2 * sizes.object_bytes as u64, "bug 34: a table has {largest} bytes");
+    assert!(largest <= 2 * sizes.object_bytes as u64, "a table has {largest} bytes");
+}
+
+#[tokio::test]
+async fn a_salvage_loses_only_the_records_of_a_long_streams_lost_table() {
+    let mut shard = Fixture::empty();
+    shard.checkpoint((0..2000).map(|record| entry(0, record)).collect()).await;
+    let sizes = TableSizes { object_bytes: 8 << 10, ..SIZES };
+    let tables = shard.compact_all_with(sizes, SpillPolicy::by_size(0)).await.tables;
+    let start_of = |table: &Table| match RowKey::parse(&table.first_name).unwrap().part {
+        Part::LaterExtents { after, .. } => after,
+        part => panic!("{part:?}"),
+    };
+    let lost = start_of(&tables[2])..start_of(&tables[3]);
+    shard.store.delete(&[tables[2].object_key()]).await.unwrap();
+    shard.run_reader.forget(&tables, |_| false);
+
+    let losses = Mutex::new(Vec::new());
+    let compaction = shard.compaction(sizes, SpillPolicy::by_size(0));
+    let output = compaction.salvage(|loss| losses.lock().unwrap().push(loss)).await.unwrap();
+    let loss = format!("s/0 lost records {}..{}", lost.start, lost.end);
+    assert_eq!(losses.into_inner().unwrap()[0], loss);
+    shard.manifest.runs = vec![Run::new(output.tables)];
+    let found = verify::shard(&shard.run_reader, SEED, &shard.manifest).await.unwrap();
+    assert_eq!((found.problems, found.records), (Vec::new(), 2000 - (lost.end - lost.start)));
 }

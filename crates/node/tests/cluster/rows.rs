@@ -1,9 +1,12 @@
 //! However large one stream's state grows, a read or a listing fetches only a few rows of it.
 
+use std::time::Duration;
+
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Op, Refusal, Start};
 use freshet_core::{Seq, StreamName};
 use freshet_node::Node;
+use freshet_storage::keys;
 use futures::future::join_all;
 
 use crate::producers::create_with_producers;
@@ -129,5 +132,58 @@ async fn a_read_of_a_long_stream_fetches_only_the_extents_near_its_start() {
         if let Some(before) = first_of_its_time.first.0.checked_sub(1) {
             assert!(read(Start::At(Seq(before))).await.timestamp < span.timestamp);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_whose_extents_fill_many_tables_is_read_forked_trimmed_and_deleted() {
+    const RECORDS: u64 = 600;
+    // Its records are in stream objects, or in the tables themselves.
+    for stream_object_bytes in [0, 1 << 20] {
+        let mut rig = with_small_blocks();
+        rig.config.tuning.sizes.object_bytes = 300;
+        rig.config.stream_object_bytes = stream_object_bytes;
+        rig.config.reclaim_within = Duration::from_secs(6);
+        let node = rig.start(1).await.remove(0);
+        let neighbours = create_neighbours(&node).await;
+        create(&node, &name(0)).await;
+        let records = Vec::from_iter((0..RECORDS).map(|record| record.to_string()));
+        for (record, counter) in records.iter().zip(0..) {
+            append(&node, &name(0), counter, record).await;
+            rig.host.sleep(Duration::from_millis(50)).await;
+        }
+        let fork = StreamName::new("fork").unwrap();
+        node.fork(fork.clone(), Fork { offset: Some(Seq(101)), ..Fork::of(name(0)) })
+            .await
+            .unwrap();
+        let node = replace(&rig, node).await;
+        assert_neighbours_are_cheap(&node, &neighbours).await;
+        assert_eq!(read_all(&node, &name(0)).await.unwrap(), records);
+        let first_span = async |from| match node.call(name(0), Op::read(from)).await {
+            Ok(Answer::Read(mut chunk)) => chunk.spans.remove(0),
+            other => panic!("{other:?}"),
+        };
+        for record in (0..RECORDS).map(Seq) {
+            let span = first_span(Start::At(record)).await;
+            assert_eq!(span.first, record);
+            assert_eq!(first_span(Start::Time(span.timestamp)).await, span);
+        }
+
+        let assert_stored = async |count| {
+            rig.host.sleep(Duration::from_secs(10)).await;
+            let found = rig.verify().await;
+            assert_eq!((found.problems, found.unreferenced), (Vec::new(), Vec::new()));
+            assert_eq!(found.records, count + neighbours.len() as u64);
+        };
+        node.call(name(0), Op::Trim { before: Seq(403) }).await.unwrap();
+        assert_stored(101 + RECORDS - 403).await;
+        assert_eq!(read_all(&node, &name(0)).await.unwrap(), records[403..]);
+        assert_eq!(read_all(&node, &fork).await.unwrap(), records[..101]);
+        node.call(fork, Op::Delete).await.unwrap();
+        assert_stored(RECORDS - 403).await;
+        assert_eq!(read_all(&node, &name(0)).await.unwrap(), records[403..]);
+        node.call(name(0), Op::Delete).await.unwrap();
+        assert_stored(0).await;
+        assert!(rig.keys(keys::STREAMS).await.len() <= neighbours.len());
     }
 }

@@ -160,9 +160,9 @@ impl Pruner {
                 let runs = shard.manifest().runs;
                 let mut scan =
                     Scan::open(&run_reader, backup.seed, shard.range, &runs, false).await?;
-                while let Some(stream) = scan.next().await? {
-                    for key in stream.object_keys().iter().chain(&stream.superseded) {
-                        objects.remove(key);
+                while scan.next().await?.is_some() {
+                    while let Some(page) = scan.next_extents().await? {
+                        page.object_keys().iter().for_each(|key| _ = objects.remove(key));
                     }
                 }
             }

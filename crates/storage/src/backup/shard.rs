@@ -17,7 +17,7 @@ use super::copier::{ObjectCopier, PARALLEL_OBJECTS, StreamObject, run_objects};
 use super::forks::ForkGraph;
 use super::store::Backup;
 use crate::gc::stream_object_pages;
-use crate::lsm::{CacheSizes, Manifest, Run, RunReader, Scan, ScannedStream};
+use crate::lsm::{CacheSizes, Manifest, Run, RunReader, Scan};
 use crate::markers::MarkedShard;
 use crate::{ReadError, RetryingStore, keys};
 
@@ -133,10 +133,8 @@ impl ShardCopier {
         let run_reader = scan_reader(bucket);
         let runs = slice::from_ref(run);
         let mut scan = Scan::open(&run_reader, self.seed, range, runs, true).await?;
-        while let Some(stream) = scan.next().await? {
-            for block in stream.sources.iter().filter_map(|source| source.block.as_ref()) {
-                block.raw()?;
-            }
+        while scan.next().await?.is_some() {
+            scan.check_blocks().await?;
         }
         Ok(())
     }
@@ -153,7 +151,7 @@ impl ShardCopier {
         while let Some(stream) = scan.next().await? {
             contents.streams += u64::from(stream.head.settings().is_some());
             contents.forks.add_stream(&stream.name, &stream.head);
-            for object in stream_objects(stream) {
+            for object in stream_objects(&mut scan).await? {
                 contents.bytes += object.bytes();
                 // A copy that is too short is a torn upload.
                 let is_there = sizes.get(&object.key).is_some_and(|&size| size >= object.bytes());
@@ -173,15 +171,17 @@ impl ShardCopier {
     }
 }
 
-/// The objects of a stream, and those of the deleted streams of its name that compaction has yet to drop.
-fn stream_objects(stream: ScannedStream) -> impl Iterator<Item = StreamObject> {
+/// The objects of the scan's last stream, and those of the deleted streams of its name that compaction has yet
+/// to drop.
+async fn stream_objects(scan: &mut Scan<'_>) -> Result<Vec<StreamObject>, ReadError> {
     let mut blocks_by_key = BTreeMap::new();
-    for extent in stream.sources.iter().map(|source| &source.extent) {
-        if let Some(object) = extent.object.filter(|_| !extent.is_lost()) {
-            let key = keys::stream_object(stream.hash, stream.head.id, object);
-            blocks_by_key.entry(key).or_insert_with(Vec::new).push(extent.block);
+    while let Some(page) = scan.next_extents().await? {
+        for source in &page.sources {
+            let Some(object) = source.object() else { continue };
+            let key = keys::stream_object(page.hash, page.stream, object);
+            let blocks = blocks_by_key.entry(key).or_insert_with(Vec::new);
+            blocks.extend((!page.is_superseded).then_some(source.extent.block));
         }
     }
-    blocks_by_key.extend(stream.superseded.into_iter().map(|key| (key, Vec::new())));
-    blocks_by_key.into_iter().map(|(key, blocks)| StreamObject { key, blocks })
+    Ok(blocks_by_key.into_iter().map(|(key, blocks)| StreamObject { key, blocks }).collect())
 }

@@ -27,7 +27,7 @@ pub use manifest::{Manifest, Run};
 pub use reader::{
     CacheSizes, ChangePage, ChangeQuery, HeadRows, ListQuery, ListScan, RecordReader, RunReader,
 };
-pub(crate) use scan::{LostRowEffects, RecordSource, Scan, ScannedStream, load};
+pub(crate) use scan::{ExtentPage, LostRowEffects, RecordSource, Scan, ScannedStream, load};
 pub(crate) use stream_object::StreamObjectWriter;
 pub use table::{
     BlockRef, ChangeTimes, EpochStarts, Extent, Index, Part, Row, RowKey, StreamRef, Table,

@@ -25,9 +25,8 @@ impl Compaction {
     async fn check(&self, run: &Run) -> Result<(), ReadError> {
         let runs = slice::from_ref(run);
         let mut scan = Scan::open(&self.run_reader, self.seed, self.range, runs, true).await?;
-        while let Some(stream) = scan.next().await? {
-            let mut blocks = stream.sources.iter().filter_map(|source| source.block.as_ref());
-            blocks.try_for_each(|block| block.raw().map(drop))?;
+        while scan.next().await?.is_some() {
+            scan.check_blocks().await?;
         }
         Ok(())
     }
@@ -52,7 +51,7 @@ impl Compaction {
                     .as_ref()
                     .is_some_and(|it| it.name == stream.name && it.head.is_fresh_start())
                 {
-                    output.discard(stream);
+                    output.discard_from(&mut scan).await?;
                     continue;
                 }
                 // No compaction from the oldest run can reach these streams, to see that they expire.

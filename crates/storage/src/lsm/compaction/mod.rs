@@ -4,6 +4,7 @@ mod damage;
 mod due;
 mod ordinary;
 mod output;
+mod portion;
 mod purge;
 mod salvage;
 mod spill;
@@ -44,7 +45,7 @@ pub struct CompactionOutput {
     pub created: Vec<String>,
     /// Stream objects that the output no longer refers to: to be deleted once it is committed.
     pub retired: Vec<String>,
-    /// Whether there were more of those than a table's worth of keys, so that a sweep must find them.
+    /// Whether there may be more such objects, which a sweep must find.
     pub needs_sweep: bool,
     /// Whether a [`DueScan`] of the tables would find anything.
     pub has_due: bool,

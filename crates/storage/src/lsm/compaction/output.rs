@@ -5,15 +5,16 @@ use std::slice;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::stream::{Origin, ProducerId, ProducerState};
+use freshet_core::stream::{Origin, ProducerId, ProducerState, StreamHead};
 use freshet_core::{LogicalTime, Seq, Timestamp};
 use freshet_host::{Task, ThreadPool};
 
 use super::due::has_due;
+use super::portion::{OpenStream, Portion};
 use super::spill::{self, Spill, Spilled};
 use super::{Compaction, CompactionOutput};
 use crate::lsm::{
-    RecordSource, Run, Scan, ScannedStream, StreamRef, Table, TableWriter, WrittenTable,
+    ExtentPage, RecordSource, Run, Scan, ScannedStream, StreamRef, Table, TableWriter, WrittenTable,
 };
 use crate::{ReadError, keys};
 
@@ -38,6 +39,7 @@ pub(super) struct Output<'a> {
 struct Spilling {
     row: usize,
     bytes: usize,
+    is_split: bool,
     task: Task<Result<Spilled, ReadError>>,
 }
 
@@ -54,47 +56,104 @@ impl<'a> Output<'a> {
         }
     }
 
-    /// Adds the stream that the scan returned last, with its producers.
+    /// Adds the stream that the scan returned last, with its extents and producers.
     pub async fn add_from(
         &mut self,
         scan: &mut Scan<'_>,
         stream: ScannedStream,
     ) -> Result<(), ReadError> {
-        let (name, hash, id) = (stream.name.clone(), stream.hash, stream.head.id);
-        self.add(stream).await?;
-        while let Some((producer, state)) = scan.next_producer().await? {
-            self.add_producer(StreamRef { name: &name, hash, id }, &producer, &state).await?;
+        let mut stream = OpenStream::new(stream);
+        while let Some(page) = scan.next_extents().await? {
+            self.add_extents(&mut stream, page).await?;
+        }
+        self.end_stream(scan, stream).await
+    }
+
+    pub async fn add_extents(
+        &mut self,
+        stream: &mut OpenStream,
+        page: ExtentPage,
+    ) -> Result<(), ReadError> {
+        if page.is_superseded || matches!(stream.scanned.head.origin, Origin::Deleted { .. }) {
+            self.retire(page.object_keys());
+            return Ok(());
+        }
+        let size = self.compaction.sizes.extents_per_portion();
+        let mut sources = page.sources.into_iter();
+        while sources.len() > 0 {
+            stream.sources.extend(sources.by_ref().take(size));
+            if let Some(portion) = stream.split_off_portion(size) {
+                self.add_portion(stream, portion, false).await?;
+                // Only then does the table count the portion's extents.
+                self.await_spills(VecDeque::is_empty).await?;
+            }
         }
         Ok(())
     }
 
-    async fn add(&mut self, mut stream: ScannedStream) -> Result<(), ReadError> {
+    /// Adds the rest of a stream whose extents have all been added, and its producers.
+    pub async fn end_stream(
+        &mut self,
+        scan: &mut Scan<'_>,
+        mut stream: OpenStream,
+    ) -> Result<(), ReadError> {
         if self.compaction.from_oldest {
-            // No older run is left for a tombstone to hide.
-            if let Origin::Deleted { cleared } = stream.head.origin {
-                let deleted_at = stream.head.changed;
-                let kept_until = self.compaction.tombstone_retention.map(|it| deleted_at + it);
-                let Some(kept_until) = kept_until.filter(|&until| until > self.now) else {
-                    self.forgotten = self.forgotten.max(cleared);
-                    self.forgotten_at = self.forgotten_at.max(deleted_at);
-                    self.discard(stream);
-                    return Ok(());
-                };
-                self.writer.note_expiry(kept_until);
+            if self.drops_tombstone(&stream.scanned.head) {
+                return Ok(());
             }
-            self.note_what_is_due(&stream);
+            self.note_what_is_due(&stream.scanned);
+        }
+        let portion = stream.take_last_portion();
+        let id = portion.head.id;
+        self.add_portion(&mut stream, portion, true).await?;
+        let ScannedStream { name, hash, .. } = &stream.scanned;
+        while let Some((producer, state)) = scan.next_producer().await? {
+            self.add_producer(StreamRef { name, hash: *hash, id }, &producer, &state).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether the head is a tombstone that need not be kept, given that no older run is left for it to hide.
+    fn drops_tombstone(&mut self, head: &StreamHead) -> bool {
+        let Origin::Deleted { cleared } = head.origin else { return false };
+        let deleted_at = head.changed;
+        let kept_until = self.compaction.tombstone_retention.map(|it| deleted_at + it);
+        if let Some(kept_until) = kept_until.filter(|&until| until > self.now) {
+            self.writer.note_expiry(kept_until);
+            return false;
+        }
+        self.forgotten = self.forgotten.max(cleared);
+        self.forgotten_at = self.forgotten_at.max(deleted_at);
+        true
+    }
+
+    /// The first portion that keeps any records goes into the head row, and the others into later tables.
+    async fn add_portion(
+        &mut self,
+        stream: &mut OpenStream,
+        mut portion: Portion,
+        is_last: bool,
+    ) -> Result<(), ReadError> {
+        let plan = self.compaction.spill.plan(&mut portion, self.compaction.from_oldest, self.now);
+        self.retire_from_portion(std::mem::take(&mut portion.superseded), stream.is_split);
+        let is_first = stream.previous.is_none();
+        if portion.sources.is_empty() && !(is_first && is_last) {
+            return Ok(());
         }
         if self.writer.is_empty() {
             self.make_room();
         }
-        let plan = self.compaction.spill.plan(&mut stream, self.compaction.from_oldest, self.now);
-        self.retire(std::mem::take(&mut stream.superseded));
-        self.copy(&stream, plan.as_ref().map_or(Seq(0), |plan| plan.until))?;
-        let row = self.writer.end_stream(stream.name.as_str(), stream.hash, &stream.head);
+        self.copy(&portion, plan.as_ref().map_or(Seq(0), |plan| plan.until))?;
+        let name = stream.scanned.name.as_str();
+        let row = match &stream.previous {
+            None => self.writer.end_stream(name, portion.hash, &portion.head),
+            Some(previous) => self.writer.end_later_extents(name, portion.head.id, previous),
+        };
+        stream.previous = portion.sources.last().map(|source| source.extent.clone());
         if let Some(plan) = plan {
-            self.start(row, Spill::new(self.compaction, stream, plan)).await?;
+            self.start(row, Spill::new(self.compaction, portion, plan), stream.is_split).await?;
         }
-        if self.writer.is_full() {
+        if self.writer.is_full() || is_first && !is_last {
             self.end_table().await?;
         }
         Ok(())
@@ -114,10 +173,17 @@ impl<'a> Output<'a> {
         Ok(())
     }
 
-    /// Leaves out a stream that has been deleted.
-    pub fn discard(&mut self, stream: ScannedStream) {
-        self.retire(stream.object_keys());
-        self.retire(stream.superseded);
+    /// Leaves out the stream that the scan returned last, because it has been deleted.
+    pub async fn discard_from(&mut self, scan: &mut Scan<'_>) -> Result<(), ReadError> {
+        while let Some(page) = scan.next_extents().await? {
+            self.retire(page.object_keys());
+        }
+        Ok(())
+    }
+
+    /// Notes that some stream objects may have lost their last extent.
+    pub fn note_orphans(&mut self) {
+        self.output.needs_sweep = true;
     }
 
     /// Notes that a deletion before this moment may have left no tombstone.
@@ -136,6 +202,16 @@ impl<'a> Output<'a> {
         self.output.retired.extend(keys.into_iter().take(room));
     }
 
+    /// Retires the objects that a portion no longer refers to. If its stream `is_split`, another portion may
+    /// still do so, which only a sweep can tell.
+    fn retire_from_portion(&mut self, keys: Vec<String>, is_split: bool) {
+        if !is_split {
+            self.retire(keys);
+        } else if !keys.is_empty() {
+            self.note_orphans();
+        }
+    }
+
     /// All at once, since growing would copy the table and leave as much again with the allocator.
     fn make_room(&mut self) {
         let Compaction { inputs, range, sizes, .. } = self.compaction;
@@ -144,10 +220,10 @@ impl<'a> Output<'a> {
         self.writer.records.reserve(bytes + bytes / 16);
     }
 
-    /// Adds the stream's records from `first` on to the table, or their extents if they have objects.
-    fn copy(&mut self, stream: &ScannedStream, first: Seq) -> Result<(), ReadError> {
-        let kept = stream.head.kept();
-        for RecordSource { extent, block } in &stream.sources {
+    /// Adds the portion's records from `first` on to the table, or their extents if they have objects.
+    fn copy(&mut self, portion: &Portion, first: Seq) -> Result<(), ReadError> {
+        let kept = portion.head.kept();
+        for RecordSource { extent, block } in &portion.sources {
             let part = extent.records.start.max(first)..extent.records.end;
             match block {
                 _ if part.is_empty() => {}
@@ -160,7 +236,7 @@ impl<'a> Output<'a> {
         Ok(())
     }
 
-    async fn start(&mut self, row: usize, spill: Spill) -> Result<(), ReadError> {
+    async fn start(&mut self, row: usize, spill: Spill, is_split: bool) -> Result<(), ReadError> {
         let (compaction, bytes) = (self.compaction, spill.bytes());
         self.await_spills(|spills| {
             let under_way: usize = spills.iter().map(|spill| spill.bytes).sum();
@@ -168,7 +244,7 @@ impl<'a> Output<'a> {
         })
         .await?;
         let task = compaction.run_reader.bucket().host().spawn(ThreadPool::Background, spill.run());
-        self.spills.push_back(Spilling { row, bytes, task });
+        self.spills.push_back(Spilling { row, bytes, is_split, task });
         Ok(())
     }
 
@@ -178,13 +254,13 @@ impl<'a> Output<'a> {
         few_enough: impl Fn(&VecDeque<Spilling>) -> bool,
     ) -> Result<(), ReadError> {
         while !few_enough(&self.spills)
-            && let Some(Spilling { row, task, .. }) = self.spills.pop_front()
+            && let Some(Spilling { row, is_split, task, .. }) = self.spills.pop_front()
         {
             let Spilled { extents, created, retired, damage } = task.await?;
             self.output.damage = self.output.damage.take().or(damage);
             self.writer.place(row, extents);
             self.output.created.extend(created);
-            self.retire(retired);
+            self.retire_from_portion(retired, is_split);
         }
         Ok(())
     }

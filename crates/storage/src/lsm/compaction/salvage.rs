@@ -7,14 +7,18 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::pin::pin;
 
+use freshet_core::stream::fork::KeptRecords;
 use freshet_core::stream::{Origin, Settings, StreamHead};
 use freshet_core::{LogicalTime, Seq, Timestamp};
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::output::Output;
+use super::portion::OpenStream;
 use super::{Compaction, CompactionOutput};
-use crate::lsm::{Extent, LostRowEffects, RecordSource, Run, Scan, ScannedStream, Table};
+use crate::lsm::{
+    Extent, ExtentPage, LostRowEffects, RecordSource, Run, Scan, ScannedStream, Table,
+};
 use crate::{ReadError, keys, timing};
 
 const PARALLEL_CHECKS: usize = 16;
@@ -31,14 +35,15 @@ impl Compaction {
                 Scan::salvage(&self.run_reader, self.seed, self.range, &self.inputs).await?;
             while let Some(mut stream) = scan.next().await? {
                 complete_unreferenced_deletion(&mut stream, end);
-                if !matches!(stream.head.origin, Origin::Deleted { .. }) {
-                    let mut losses = repair_head(&mut stream, scan.doubt(), end, now);
-                    self.drop_unreadable(&mut stream).await?;
-                    let holes = mark_holes(&mut stream).into_iter();
-                    losses.extend(holes.map(|it| format!("lost records {}..{}", it.start, it.end)));
-                    losses.iter().for_each(|loss| report(format!("{} {loss}", stream.name)));
+                if matches!(stream.head.origin, Origin::Deleted { .. }) {
+                    output.add_from(&mut scan, stream).await?;
+                    continue;
                 }
-                output.add_from(&mut scan, stream).await?;
+                let name = stream.name.clone();
+                let mut losses = repair_head(&mut stream, scan.doubt(), end, now);
+                let holes = self.add_readable(&mut output, &mut scan, stream).await?.into_iter();
+                losses.extend(holes.map(|it| format!("lost records {}..{}", it.start, it.end)));
+                losses.iter().for_each(|loss| report(format!("{name} {loss}")));
             }
             scan.skipped().for_each(|rows| report(format!("lost {rows}")));
             Ok(())
@@ -66,22 +71,43 @@ impl Compaction {
         )
     }
 
-    async fn drop_unreadable(&self, stream: &mut ScannedStream) -> Result<(), ReadError> {
-        let (bucket, hash, id) =
-            (&self.run_reader.bucket_for_compaction(), stream.hash, stream.head.id);
-        let mut objects = stream.object_keys();
+    /// Adds the stream without the records that cannot be read, and returns the ranges that are missing.
+    async fn add_readable(
+        &self,
+        output: &mut Output<'_>,
+        scan: &mut Scan<'_>,
+        stream: ScannedStream,
+    ) -> Result<Vec<Range<Seq>>, ReadError> {
+        let mut holes = Holes::new(&stream.head);
+        let mut stream = OpenStream::new(stream);
+        while let Some(mut page) = scan.next_extents().await? {
+            if !page.is_superseded {
+                let count = page.sources.len();
+                self.drop_unreadable(&mut page).await?;
+                if page.sources.len() < count {
+                    output.note_orphans();
+                }
+                page.sources = holes.mark_among(page.sources);
+            }
+            output.add_extents(&mut stream, page).await?;
+        }
+        let head = &stream.scanned.head;
+        holes.mark_before(head.next, head.touched, &mut stream.sources);
+        output.end_stream(scan, stream).await?;
+        Ok(holes.found)
+    }
+
+    async fn drop_unreadable(&self, page: &mut ExtentPage) -> Result<(), ReadError> {
+        let (bucket, hash, id) = (&self.run_reader.bucket_for_compaction(), page.hash, page.stream);
         let check = |source: RecordSource| async move {
             match source.clone().check(bucket, hash, id).await {
                 Err(error) if error.is_damage() => Ok(None),
                 checked => checked.map(|()| Some(source)),
             }
         };
-        let checks = stream::iter(std::mem::take(&mut stream.sources)).map(check);
+        let checks = stream::iter(std::mem::take(&mut page.sources)).map(check);
         let checked: Vec<_> = checks.buffered(PARALLEL_CHECKS).boxed().try_collect().await?;
-        stream.sources = checked.into_iter().flatten().collect();
-        let left = BTreeSet::from_iter(stream.object_keys());
-        objects.retain(|key| !left.contains(key));
-        stream.superseded.extend(objects);
+        page.sources = checked.into_iter().flatten().collect();
         Ok(())
     }
 }
@@ -92,8 +118,6 @@ fn complete_unreferenced_deletion(stream: &mut ScannedStream, end: LogicalTime) 
     if stream.head.is_soft_deleted() && stream.head.fork_refs().next().is_none() {
         let StreamHead { id, touched, changed, .. } = stream.head;
         let origin = Origin::Deleted { cleared: end };
-        stream.superseded.extend(stream.object_keys());
-        stream.sources.clear();
         stream.head = StreamHead { id, origin, touched, changed, ..StreamHead::default() };
     }
 }
@@ -122,24 +146,36 @@ fn repair_head(
     losses
 }
 
-/// Adds an extent for each range of records that the stream should have and does not, and returns
-/// those ranges.
-fn mark_holes(stream: &mut ScannedStream) -> Vec<Range<Seq>> {
-    let (head, mut holes) = (&stream.head, Vec::new());
-    let (kept, mut next) = (head.kept(), head.fork_point());
-    let sources = std::mem::take(&mut stream.sources).into_iter().map(Some);
-    for source in sources.chain([None]) {
-        let extent = source.as_ref().map(|source| &source.extent);
-        let (start, latest) =
-            extent.map_or((head.next, head.touched), |it| (it.records.start, it.latest));
-        for hole in kept.within(&(next..start)) {
-            stream
-                .sources
-                .push(RecordSource { extent: Extent::lost(hole.clone(), latest), block: None });
-            holes.push(hole);
-        }
-        next = extent.map_or(next, |it| it.records.end.max(next));
-        stream.sources.extend(source);
+/// The ranges of records that a stream should have and does not. Each gets an extent that says so.
+struct Holes {
+    kept: KeptRecords,
+    /// The end of the extents so far.
+    next: Seq,
+    found: Vec<Range<Seq>>,
+}
+
+impl Holes {
+    fn new(head: &StreamHead) -> Self {
+        Self { kept: head.kept(), next: head.fork_point(), found: Vec::new() }
     }
-    holes
+
+    /// The stream's next extents, with those of the holes before and between them.
+    fn mark_among(&mut self, sources: Vec<RecordSource>) -> Vec<RecordSource> {
+        let mut marked = Vec::new();
+        for source in sources {
+            let Extent { records, latest, .. } = &source.extent;
+            self.mark_before(records.start, *latest, &mut marked);
+            self.next = self.next.max(records.end);
+            marked.push(source);
+        }
+        marked
+    }
+
+    /// Adds the extents of the holes that follow the extents so far, up to `end`.
+    fn mark_before(&mut self, end: Seq, latest: Timestamp, sources: &mut Vec<RecordSource>) {
+        for hole in self.kept.within(&(self.next..end)) {
+            sources.push(RecordSource { extent: Extent::lost(hole.clone(), latest), block: None });
+            self.found.push(hole);
+        }
+    }
 }

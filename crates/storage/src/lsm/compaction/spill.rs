@@ -10,17 +10,17 @@ use freshet_host::Event;
 use futures::TryStreamExt;
 
 use super::Compaction;
+use super::portion::Portion;
 use super::spill_policy::SpillPlan;
 use crate::ReadError;
 use crate::lsm::{
-    Extent, Piece, RecordBlocks, RecordSource, ScannedStream, StreamObjectWriter, TableSizes,
-    decode_spans, load,
+    Extent, Piece, RecordBlocks, RecordSource, StreamObjectWriter, TableSizes, decode_spans, load,
 };
 
 pub(super) struct Spill {
     objects: StreamObjectWriter,
     sizes: TableSizes,
-    stream: ScannedStream,
+    portion: Portion,
     plan: SpillPlan,
 }
 
@@ -35,18 +35,18 @@ pub(super) struct Spilled {
 }
 
 impl Spill {
-    pub fn new(compaction: &Compaction, mut stream: ScannedStream, plan: SpillPlan) -> Self {
-        stream.sources.retain(|source| source.extent.records.start < plan.until);
+    pub fn new(compaction: &Compaction, mut portion: Portion, plan: SpillPlan) -> Self {
+        portion.sources.retain(|source| source.extent.records.start < plan.until);
         if plan.joins_objects {
             compaction.run_reader.bucket().host().note(Event::StreamObjectsJoined);
         }
         let objects = StreamObjectWriter {
             bucket: compaction.run_reader.bucket_for_compaction(),
             lease: compaction.lease.clone(),
-            hash: stream.hash,
-            stream: stream.head.id,
+            hash: portion.hash,
+            stream: portion.head.id,
         };
-        Self { objects, sizes: compaction.sizes, stream, plan }
+        Self { objects, sizes: compaction.sizes, portion, plan }
     }
 
     fn moves(&self, source: &RecordSource) -> bool {
@@ -55,7 +55,7 @@ impl Spill {
 
     /// How much it moves.
     pub fn bytes(&self) -> usize {
-        self.stream.sources.iter().filter(|s| self.moves(s)).map(|s| s.extent.bytes()).sum()
+        self.portion.sources.iter().filter(|s| self.moves(s)).map(|s| s.extent.bytes()).sum()
     }
 
     /// A stream object that is damaged is not rewritten, so it holds up no compaction.
@@ -74,12 +74,12 @@ impl Spill {
     /// Returns whether any of the objects to be rewritten was damaged.
     async fn leave_damaged_objects(&mut self) -> Result<bool, ReadError> {
         let before = self.plan.rewritten.len();
-        for source in &self.stream.sources {
+        for source in &self.portion.sources {
             if let Some(object) = source.extent.object.filter(|it| self.plan.rewritten.contains(it))
             {
                 match source
                     .clone()
-                    .check(&self.objects.bucket, self.stream.hash, self.stream.head.id)
+                    .check(&self.objects.bucket, self.portion.hash, self.portion.head.id)
                     .await
                 {
                     Err(error) if error.is_damage() => _ = self.plan.rewritten.remove(&object),
@@ -91,15 +91,15 @@ impl Spill {
     }
 
     async fn rewrite(&self, spilled: &mut Spilled) -> Result<(), ReadError> {
-        let sources = self.stream.sources.iter().cloned();
+        let sources = self.portion.sources.iter().cloned();
         let (moving, staying): (Vec<_>, Vec<_>) = sources.partition(|source| self.moves(source));
         spilled.extents = staying.into_iter().map(|source| source.extent).collect();
         spilled.retired =
             self.plan.rewritten.iter().map(|&object| self.objects.key(object)).collect();
         let (kept, empty) =
-            (self.stream.head.kept(), || RecordBlocks::new(self.sizes.stream_block_bytes));
+            (self.portion.head.kept(), || RecordBlocks::new(self.sizes.stream_block_bytes));
         let mut blocks = empty();
-        let mut loads = load(&self.objects.bucket, self.stream.hash, self.stream.head.id, moving);
+        let mut loads = load(&self.objects.bucket, self.portion.hash, self.portion.head.id, moving);
         while let Some((extent, block)) = loads.try_next().await? {
             let mut start = extent.records.start;
             let end = extent.records.end.min(self.plan.until);

@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use freshet_core::{ObjectId, Seq, Timestamp};
 
+use super::portion::Portion;
 use crate::keys;
-use crate::lsm::{Extent, Piece, RecordSource, ScannedStream};
+use crate::lsm::{Extent, Piece, RecordSource};
 
 /// Small objects are joined once a stream has this many in a row, so that a byte is rewritten about
 /// once on its way into an object that is not small.
@@ -51,23 +52,23 @@ impl SpillPolicy {
     /// Only a compaction `from_oldest` charges records for their age, since no other sees them all.
     pub(super) fn plan(
         &self,
-        stream: &mut ScannedStream,
+        portion: &mut Portion,
         from_oldest: bool,
         now: Timestamp,
     ) -> Option<SpillPlan> {
-        let mut rewritten = drop_trimmed(stream);
-        let cohorts = stream.head.cohorts.starts_and_deadlines();
+        let mut rewritten = drop_trimmed(portion);
+        let cohorts = portion.head.cohorts.starts_and_deadlines();
         let mut cuts = BTreeSet::from_iter(cohorts.map(|(start, _)| start));
-        let joined = self.objects_to_join(&stream.sources, &cuts);
+        let joined = self.objects_to_join(&portion.sources, &cuts);
         let joins_objects = !joined.is_empty();
         rewritten.extend(joined);
 
-        let due = self.due_until(stream, from_oldest, now);
+        let due = self.due_until(portion, from_oldest, now);
         if due.is_none() && rewritten.is_empty() {
             return None;
         }
         let mut until = due.unwrap_or_default();
-        for RecordSource { extent, .. } in &stream.sources {
+        for RecordSource { extent, .. } in &portion.sources {
             let Some(object) = extent.object else { continue };
             until = until.max(extent.records.end);
             cuts.extend((!rewritten.contains(&object)).then_some(extent.records.end));
@@ -76,11 +77,11 @@ impl SpillPolicy {
     }
 
     /// The record before which the stream's records should leave the tables, if any should.
-    fn due_until(&self, stream: &ScannedStream, from_oldest: bool, now: Timestamp) -> Option<Seq> {
+    fn due_until(&self, portion: &Portion, from_oldest: bool, now: Timestamp) -> Option<Seq> {
         let price = self.stream_object_bytes.max(1) as f64;
-        let in_tables = stream.sources.iter().filter(|source| source.extent.object.is_none());
+        let in_tables = portion.sources.iter().filter(|source| source.extent.object.is_none());
         let end = in_tables.clone().next_back()?.extent.records.end;
-        let cohorts = Vec::from_iter(stream.head.cohorts.starts_and_deadlines());
+        let cohorts = Vec::from_iter(portion.head.cohorts.starts_and_deadlines());
         let newest_start = cohorts.last().map_or(Seq(0), |&(start, _)| start);
         let bytes_of = |records: Range<Seq>| -> f64 {
             in_tables.clone().map(|it| bytes_within(&it.extent, records.clone())).sum()
@@ -139,16 +140,16 @@ impl SpillPolicy {
 
 /// Drops the extents that nobody can read, and supersedes the objects that had no others. Returns the
 /// objects that are trimmed only in part.
-fn drop_trimmed(stream: &mut ScannedStream) -> BTreeSet<ObjectId> {
-    let kept = stream.head.kept();
-    let extents = stream.sources.iter().map(|source| &source.extent);
+fn drop_trimmed(portion: &mut Portion) -> BTreeSet<ObjectId> {
+    let kept = portion.head.kept();
+    let extents = portion.sources.iter().map(|source| &source.extent);
     let trimmed = extents.filter(|extent| !extent.is_lost() && !kept.has_all(&extent.records));
     let mut emptied = BTreeSet::from_iter(trimmed.filter_map(|extent| extent.object));
-    stream.sources.retain(|source| kept.has_any(&source.extent.records));
-    let left = stream.sources.iter().filter_map(|source| source.extent.object);
+    portion.sources.retain(|source| kept.has_any(&source.extent.records));
+    let left = portion.sources.iter().filter_map(|source| source.extent.object);
     let partly_trimmed = left.filter(|object| emptied.remove(object)).collect();
-    let key = |object| keys::stream_object(stream.hash, stream.head.id, object);
-    stream.superseded.extend(emptied.into_iter().map(key));
+    let key = |object| keys::stream_object(portion.hash, portion.head.id, object);
+    portion.superseded.extend(emptied.into_iter().map(key));
     partly_trimmed
 }
 

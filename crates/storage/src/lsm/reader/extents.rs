@@ -1,4 +1,4 @@
-//! Finding some of a stream's extents in one table, without reading all of its pages.
+//! Finding some of a stream's extents in one run, without reading all of its pages.
 
 use std::ops::{ControlFlow, Range};
 
@@ -8,7 +8,7 @@ use freshet_core::{Seq, Timestamp, portion};
 use futures::future::try_join_all;
 
 use super::{BlockAddress, RunReader};
-use crate::lsm::{Extent, Part, Row, RowKey, StreamRef, Table};
+use crate::lsm::{Extent, Part, Row, RowKey, Run, StreamRef, Table};
 use crate::{ReadError, StorePriority};
 
 /// The extents that a read wants.
@@ -21,6 +21,14 @@ pub(crate) struct ExtentQuery<'a> {
     pub limit: usize,
 }
 
+/// The one table of a run in which the wanted extents begin, if the run has any.
+#[derive(Clone, Copy)]
+pub(crate) struct ExtentTable<'a> {
+    pub table: &'a Table,
+    /// Whether the stream's extents go on in the next table.
+    is_continued: bool,
+}
+
 /// A table's answer to an [`ExtentQuery`].
 #[derive(Default)]
 pub(crate) struct FoundExtents {
@@ -28,27 +36,46 @@ pub(crate) struct FoundExtents {
     pub extents: Vec<Extent>,
     /// The pages before this record were skipped: all their records are too early or too old.
     pub skipped_to: Seq,
-    /// The limit was reached, and the table has more.
+    /// The run has more, beyond the limit or in its next table.
     pub truncated: bool,
 }
 
 impl ExtentQuery<'_> {
-    /// Whether no row before this key has a wanted extent. That is true of a prefix of all keys.
-    fn may_start_at(&self, key: &str) -> bool {
-        let name = self.stream.name.as_str();
-        match RowKey::parse(key) {
-            Ok(RowKey { name: own, part: Part::Extents { after, latest } }) if own == name => {
-                after <= self.records.start || latest < self.since
+    pub fn table_in<'a>(&self, run: &'a Run) -> Option<ExtentTable<'a>> {
+        let tables = run.tables();
+        let next = tables.partition_point(|table| self.may_start_at(&table.first_name));
+        let is_continued = tables.get(next).is_some_and(|it| self.is_page(&it.first_name));
+        Some(ExtentTable { table: &tables[next.checked_sub(1)?], is_continued })
+    }
+
+    /// If the key is that of a further page of the stream's extents, returns where the earlier pages end,
+    /// and the time of their last record.
+    fn bound_of_page(&self, key: &str) -> Option<(Seq, Timestamp)> {
+        let key = RowKey::parse(key).ok().filter(|key| key.name == self.stream.name.as_str())?;
+        match key.part {
+            Part::Extents { after, latest } | Part::LaterExtents { after, latest } => {
+                Some((after, latest))
             }
-            _ => key <= name,
+            Part::Head | Part::Forks(_) | Part::Producer(_) => None,
         }
     }
 
-    /// Whether all of the stream's extents lie before this key.
+    fn is_page(&self, key: &str) -> bool {
+        self.bound_of_page(key).is_some()
+    }
+
+    /// Whether no row before this key has a wanted extent. That is true of a prefix of a table's keys,
+    /// and of a prefix of the first keys of a run's tables.
+    fn may_start_at(&self, key: &str) -> bool {
+        match self.bound_of_page(key) {
+            Some((after, latest)) => after <= self.records.start || latest < self.since,
+            None => key <= self.stream.name.as_str(),
+        }
+    }
+
+    /// Whether all of the stream's extents in a table lie before this key of it.
     fn ends_before(&self, key: &str) -> bool {
-        let name = self.stream.name.as_str();
-        let is_page = |key: RowKey| key.name == name && matches!(key.part, Part::Extents { .. });
-        key > name && !RowKey::parse(key).is_ok_and(is_page)
+        key > self.stream.name.as_str() && !self.is_page(key)
     }
 }
 
@@ -67,7 +94,7 @@ impl FoundExtents {
             if query.ends_before(row.key) || row.stream != query.stream.id {
                 return Ok(ControlFlow::Break(()));
             }
-            if let Part::Extents { after, .. } = RowKey::parse(row.key)?.part
+            if let Some((after, _)) = query.bound_of_page(row.key)
                 && query.may_start_at(row.key)
             {
                 *self = Self { skipped_to: after, ..Self::default() };
@@ -93,11 +120,25 @@ impl RunReader {
     pub(crate) async fn extents(
         &self,
         tenant: Tenant,
+        ExtentTable { table, is_continued }: ExtentTable<'_>,
+        query: &ExtentQuery<'_>,
+    ) -> Result<FoundExtents, ReadError> {
+        let mut found = self.extents_in(tenant, table, query).await?;
+        found.truncated |= is_continued;
+        Ok(found)
+    }
+
+    async fn extents_in(
+        &self,
+        tenant: Tenant,
         table: &Table,
         query: &ExtentQuery<'_>,
     ) -> Result<FoundExtents, ReadError> {
         let (mut found, index) = (FoundExtents::default(), self.index(tenant, table).await?);
-        if index.block_of(query.stream.name.as_str(), query.stream.hash).is_none() {
+        // The filter knows only of heads.
+        if !query.is_page(&table.first_name)
+            && index.block_of(query.stream.name.as_str(), query.stream.hash).is_none()
+        {
             return Ok(found);
         }
         let start = index.blocks.partition_point(|(key, _)| query.may_start_at(key));

@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 pub(super) use self::block_address::BlockAddress;
 use self::cache::Cache;
 pub use self::change_scan::{ChangePage, ChangeQuery};
-pub(super) use self::extents::{ExtentQuery, FoundExtents};
+pub(super) use self::extents::{ExtentQuery, ExtentTable, FoundExtents};
 pub use self::list_scan::{ListQuery, ListScan};
 pub use self::lookup::HeadRows;
 use self::read_memory::ReadMemory;

@@ -9,7 +9,7 @@ use freshet_core::{NameHash, Seq, Span, StreamId, StreamName, Timestamp, portion
 use futures::future::try_join_all;
 
 use super::read_memory::BlockReservation;
-use super::{BlockAddress, ExtentQuery, FoundExtents, back_to};
+use super::{BlockAddress, ExtentQuery, ExtentTable, FoundExtents, back_to};
 use crate::lsm::{Extent, Manifest, RunReader, StreamRef, Table, decode_spans};
 use crate::{ReadError, StorePriority, keys, timing};
 
@@ -112,19 +112,28 @@ impl<'a> RecordReader<'a> {
     /// enough for one read and its read-ahead, however long the stream is.
     async fn locate(&self, run_reader: &RunReader) -> Result<Vec<Located<'a>>, ReadError> {
         // A reader that is a little behind needs only the newest runs, which are still in memory.
-        let tables: Vec<_> = self.manifest.tables_of(self.name.as_str()).collect();
+        let query = ExtentQuery {
+            stream: StreamRef { name: self.name, hash: self.hash, id: self.stream },
+            records: self.records.clone(),
+            since: self.since,
+            limit: MOST_EXTENTS,
+        };
+        let tables =
+            Vec::from_iter(self.manifest.runs.iter().filter_map(|run| query.table_in(run)));
         let cold =
-            tables.iter().rposition(|table| run_reader.recent_writes(table.object, 0..0).is_none());
+            tables.iter().rposition(|it| run_reader.recent_writes(it.table.object, 0..0).is_none());
         let (older, newer) = tables.split_at(cold.map_or(0, |newest| newest + 1));
-        let mut found = self.extents(run_reader, newer).await?;
+        let mut found = self.extents(run_reader, newer, &query).await?;
         if !found.first().is_some_and(|found| self.begins_in(found)) {
-            found.splice(..0, self.extents(run_reader, older).await?);
+            found.splice(..0, self.extents(run_reader, older, &query).await?);
         }
 
         let Range { mut start, mut end } = self.records;
         start = found.iter().map(|found| found.skipped_to).fold(start, Seq::max);
         let mut extents = Vec::new();
-        for (&table, found) in tables[tables.len() - found.len()..].iter().zip(found) {
+        for (&ExtentTable { table, .. }, found) in
+            tables[tables.len() - found.len()..].iter().zip(found)
+        {
             let cut_at = found.extents.last().filter(|_| found.truncated).map(|it| it.records.end);
             let own = found.extents.into_iter().filter(|extent| extent.records.end > start);
             extents.extend(own.map(|extent| (table, extent)));
@@ -165,15 +174,10 @@ impl<'a> RecordReader<'a> {
     async fn extents(
         &self,
         run_reader: &RunReader,
-        tables: &[&Table],
+        tables: &[ExtentTable<'_>],
+        query: &ExtentQuery<'_>,
     ) -> Result<Vec<FoundExtents>, ReadError> {
-        let query = ExtentQuery {
-            stream: StreamRef { name: self.name, hash: self.hash, id: self.stream },
-            records: self.records.clone(),
-            since: self.since,
-            limit: MOST_EXTENTS,
-        };
-        let lookups = tables.iter().map(|table| run_reader.extents(self.tenant, table, &query));
+        let lookups = tables.iter().map(|&table| run_reader.extents(self.tenant, table, query));
         back_to(lookups, |found| self.begins_in(found)).await
     }
 

@@ -4,7 +4,7 @@ mod lost_rows;
 mod source;
 mod table_stream;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use freshet_admission::Tenant;
@@ -21,44 +21,37 @@ use self::table_stream::{TableStream, window_bytes};
 use super::{Index, Part, Row, RowKey, Run, RunReader, Table};
 use crate::{ReadError, keys, timing};
 
-/// What some runs add up to for one name, but for the producers that have rows of their own.
+/// What some runs add up to for one name. Its extents, and the producers that have rows of their own, may be
+/// too many for memory, and are taken from the scan afterwards.
 pub(crate) struct ScannedStream {
     pub name: StreamName,
     pub hash: NameHash,
     pub head: StreamHead,
-    pub sources: Vec<RecordSource>,
-    /// The stream objects of earlier streams of this name.
-    pub superseded: Vec<String>,
 }
 
-impl ScannedStream {
+/// Some consecutive extents of a name. An object's extents may be spread over several pages.
+pub(crate) struct ExtentPage {
+    pub hash: NameHash,
+    pub stream: StreamId,
+    /// Whether they belong to an earlier stream of the name, which has been deleted.
+    pub is_superseded: bool,
+    pub sources: Vec<RecordSource>,
+}
+
+impl ExtentPage {
     pub fn object_keys(&self) -> Vec<String> {
-        let mut objects: Vec<_> = self
-            .sources
-            .iter()
-            .filter(|s| !s.extent.is_lost())
-            .filter_map(|s| s.extent.object)
-            .collect();
-        objects.sort_unstable();
-        objects.dedup();
-        objects
-            .into_iter()
-            .map(|object| keys::stream_object(self.hash, self.head.id, object))
-            .collect()
+        let objects = BTreeSet::from_iter(self.sources.iter().filter_map(RecordSource::object));
+        let key = |object| keys::stream_object(self.hash, self.stream, object);
+        objects.into_iter().map(key).collect()
     }
+}
 
-    fn replace(&mut self, newer: Self) {
-        self.superseded.extend(self.object_keys());
-        (self.head, self.sources) = (newer.head, newer.sources);
-    }
-
-    fn absorb(&mut self, newer: Self) {
-        if newer.head.is_fresh_start() {
-            return self.replace(newer);
-        }
-        self.head.absorb(newer.head);
-        self.sources.extend(newer.sources);
-    }
+/// One run's extents of the last stream, as far as they have not been taken.
+struct UntakenExtents {
+    cursor: usize,
+    name: StreamName,
+    /// Those from the table of the head. Any later ones are still ahead of the cursor.
+    page: ExtentPage,
 }
 
 pub(crate) struct Scan<'a> {
@@ -66,6 +59,8 @@ pub(crate) struct Scan<'a> {
     cursors: Vec<Cursor<'a>>,
     /// The stream that was returned last, unless it has been deleted.
     current: Option<(StreamName, StreamId)>,
+    /// Oldest first.
+    extents: VecDeque<UntakenExtents>,
     /// What a lost row may have done to that stream.
     doubt: LostRowEffects,
 }
@@ -125,7 +120,12 @@ impl<'a> Scan<'a> {
         };
         let mut cursors: Vec<_> = runs.iter().map(cursor).collect();
         try_join_all(cursors.iter_mut().map(Cursor::refill)).await?;
-        Ok(Self { cursors, current: None, doubt: LostRowEffects::default() })
+        Ok(Self {
+            cursors,
+            current: None,
+            extents: VecDeque::new(),
+            doubt: LostRowEffects::default(),
+        })
     }
 
     /// What is unknown of the last stream because rows were skipped.
@@ -138,8 +138,9 @@ impl<'a> Scan<'a> {
         self.cursors.iter().flat_map(|cursor| &cursor.lost).flat_map(LostRows::describe)
     }
 
-    /// The next stream. Producers of the last one that have not been taken are skipped.
+    /// The next stream. Extents and producers of the last one that have not been taken are skipped.
     pub async fn next(&mut self) -> Result<Option<ScannedStream>, ReadError> {
+        self.extents.clear();
         for cursor in &mut self.cursors {
             cursor.skip_to_head().await?;
         }
@@ -148,8 +149,8 @@ impl<'a> Scan<'a> {
         let Some((name, _)) = fronts.min() else { return Ok(None) };
         let (name, mut sum) = (name.clone(), None::<ScannedStream>);
         self.doubt = LostRowEffects::default();
-        for cursor in &mut self.cursors {
-            let Some(stream) = cursor.take_stream(&name).await? else {
+        for (at, cursor) in self.cursors.iter_mut().enumerate() {
+            let Some((stream, sources)) = cursor.take_stream(&name).await? else {
                 if cursor.lost.as_ref().is_some_and(|lost| lost.may_include(&name, cursor.seed)) {
                     self.doubt.note_lost_row();
                 }
@@ -162,18 +163,54 @@ impl<'a> Scan<'a> {
                 sum.head.replace_lost_cohorts(&stream.head);
             }
             let follows_lost_row = self.doubt.note_row(&stream.head);
-            match &mut sum {
-                // The lost row must have deleted the older stream, and created this one.
-                Some(sum) if follows_lost_row && sum.head.id != stream.head.id => {
-                    sum.replace(stream)
-                }
-                Some(sum) => sum.absorb(stream),
-                None => sum = Some(stream),
+            let page = ExtentPage {
+                hash: stream.hash,
+                stream: stream.head.id,
+                is_superseded: false,
+                sources,
+            };
+            // A lost row between two streams must have deleted the older, and created the newer.
+            let continues = |sum: &&mut ScannedStream| {
+                !(stream.head.is_fresh_start() || follows_lost_row && sum.head.id != stream.head.id)
+            };
+            if let Some(sum) = sum.as_mut().filter(continues) {
+                sum.head.absorb(stream.head);
+            } else {
+                self.extents.iter_mut().for_each(|older| older.page.is_superseded = true);
+                sum = Some(stream);
             }
+            self.extents.push_back(UntakenExtents { cursor: at, name: name.clone(), page });
         }
         let head = sum.as_ref().map(|sum| &sum.head).filter(|head| !head.is_deleted());
         self.current = head.map(|head| (name, head.id));
         Ok(sum)
+    }
+
+    /// The next page of the last name's extents: first those of its earlier streams, and then the stream's own,
+    /// in the order of their records.
+    pub async fn next_extents(&mut self) -> Result<Option<ExtentPage>, ReadError> {
+        while let Some(UntakenExtents { cursor, name, page }) = self.extents.front_mut() {
+            if !page.sources.is_empty() {
+                return Ok(Some(ExtentPage {
+                    sources: std::mem::take(&mut page.sources),
+                    ..*page
+                }));
+            }
+            match self.cursors[*cursor].take_later_extents(name).await? {
+                Some(sources) => page.sources = sources,
+                None => drop(self.extents.pop_front()),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Takes the last name's extents, and fails if any of their blocks in tables cannot be read.
+    pub async fn check_blocks(&mut self) -> Result<(), ReadError> {
+        while let Some(page) = self.next_extents().await? {
+            let mut blocks = page.sources.iter().filter_map(|source| source.block.as_ref());
+            blocks.try_for_each(|block| block.raw().map(drop))?;
+        }
+        Ok(())
     }
 
     /// The next producer row of the last stream, in the order of IDs, summed over the runs. Those
@@ -181,6 +218,7 @@ impl<'a> Scan<'a> {
     pub async fn next_producer(
         &mut self,
     ) -> Result<Option<(ProducerId, ProducerState)>, ReadError> {
+        assert!(self.extents.is_empty(), "a stream's extents come before its producers");
         let Some(stream) = &self.current else { return Ok(None) };
         let fronts = self.cursors.iter().filter_map(|cursor| cursor.peek_producer(stream));
         let Some(id) = fronts.min().cloned() else { return Ok(None) };
@@ -217,9 +255,10 @@ struct Cursor<'a> {
 
 /// A row, by its kind.
 enum Decoded {
-    Head(Box<ScannedStream>),
+    Head(Box<ScannedStream>, Vec<RecordSource>),
     Extents(Vec<RecordSource>),
     Forks(Box<StreamHead>),
+    LaterExtents(Vec<RecordSource>),
     Producer(StreamId, ProducerId, ProducerState),
 }
 
@@ -229,17 +268,12 @@ impl Decoded {
         let sources = || Ok(row.extents()?.into_iter().map(source).collect());
         Ok(match part {
             Part::Head => {
-                let (name, head, sources) = (name.clone(), row.head()?, sources()?);
-                Self::Head(Box::new(ScannedStream {
-                    name,
-                    hash,
-                    head,
-                    sources,
-                    superseded: Vec::new(),
-                }))
+                let stream = ScannedStream { name: name.clone(), hash, head: row.head()? };
+                Self::Head(Box::new(stream), sources()?)
             }
             Part::Extents { .. } => Self::Extents(sources()?),
             Part::Forks(_) => Self::Forks(Box::new(row.head()?)),
+            Part::LaterExtents { .. } => Self::LaterExtents(sources()?),
             Part::Producer(id) => {
                 let id = ProducerId::new(id).map_err(|_| DecodeError::Malformed)?;
                 Self::Producer(row.stream, id, row.producer()?)
@@ -260,26 +294,29 @@ struct OpenTable<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    /// Takes the head row of `name` and its pages, if they come next.
-    async fn take_stream(&mut self, name: &StreamName) -> Result<Option<ScannedStream>, ReadError> {
-        let mut stream: Option<ScannedStream> = None;
+    /// Takes the head row of `name` and its pages in the same table, if they come next.
+    async fn take_stream(
+        &mut self,
+        name: &StreamName,
+    ) -> Result<Option<(ScannedStream, Vec<RecordSource>)>, ReadError> {
+        let mut stream: Option<(ScannedStream, Vec<RecordSource>)> = None;
         loop {
             let belongs = |(own, row): &mut (StreamName, Decoded)| match row {
-                Decoded::Head(_) => stream.is_none() && own == name,
+                Decoded::Head(..) => stream.is_none() && own == name,
                 Decoded::Extents(_) | Decoded::Forks(_) => own == name,
-                Decoded::Producer(..) => false,
+                Decoded::LaterExtents(..) | Decoded::Producer(..) => false,
             };
             let Some((_, row)) = self.rows.pop_front_if(belongs) else { return Ok(stream) };
             match (row, &mut stream) {
-                (Decoded::Head(mut first), _) => {
-                    self.add_blocks(&mut first.sources).await?;
-                    stream = Some(*first);
+                (Decoded::Head(first, mut sources), _) => {
+                    self.add_blocks(&mut sources).await?;
+                    stream = Some((*first, sources));
                 }
-                (Decoded::Extents(mut page), Some(stream)) => {
+                (Decoded::Extents(mut page), Some((_, sources))) => {
                     self.add_blocks(&mut page).await?;
-                    stream.sources.extend(page);
+                    sources.extend(page);
                 }
-                (Decoded::Forks(page), Some(stream)) => stream.head.absorb(*page),
+                (Decoded::Forks(page), Some((stream, _))) => stream.head.absorb(*page),
                 // A page whose head row was skipped.
                 _ if self.lost.is_some() => {}
                 _ => return Err(DecodeError::Malformed.into()),
@@ -288,8 +325,24 @@ impl<'a> Cursor<'a> {
         }
     }
 
+    /// Takes a page of the later extents of the stream that was taken last, if one comes next.
+    async fn take_later_extents(
+        &mut self,
+        name: &StreamName,
+    ) -> Result<Option<Vec<RecordSource>>, ReadError> {
+        let belongs = |(own, row): &mut (StreamName, Decoded)| {
+            own == name && matches!(row, Decoded::LaterExtents(_))
+        };
+        let Some((_, Decoded::LaterExtents(mut page))) = self.rows.pop_front_if(belongs) else {
+            return Ok(None);
+        };
+        self.add_blocks(&mut page).await?;
+        self.refill().await?;
+        Ok(Some(page))
+    }
+
     async fn skip_to_head(&mut self) -> Result<(), ReadError> {
-        while self.rows.pop_front_if(|(_, row)| !matches!(row, Decoded::Head(_))).is_some() {
+        while self.rows.pop_front_if(|(_, row)| !matches!(row, Decoded::Head(..))).is_some() {
             self.refill().await?;
         }
         Ok(())
@@ -393,7 +446,7 @@ impl<'a> Cursor<'a> {
             };
             if self.range.contains(*hash) {
                 let mut row = Decoded::new(name, *hash, key.part, row)?;
-                if let Decoded::Head(stream) = &mut row {
+                if let Decoded::Head(stream, _) = &mut row {
                     table.resolve_readers(&mut stream.head);
                 }
                 self.rows.push_back((name.clone(), row));

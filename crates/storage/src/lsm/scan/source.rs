@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::codec::DecodeError;
-use freshet_core::{NameHash, StreamId};
+use freshet_core::{NameHash, ObjectId, StreamId};
 use freshet_host::ThreadPool;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -65,6 +65,11 @@ impl Block {
 }
 
 impl RecordSource {
+    /// The stream object with the records, unless they are in a table or are lost.
+    pub fn object(&self) -> Option<ObjectId> {
+        self.extent.object.filter(|_| !self.extent.is_lost())
+    }
+
     /// Reads and decodes the records, to find out whether that can be done.
     pub async fn check(
         self,
@@ -135,7 +140,7 @@ mod tests {
     use std::ops::Range;
     use std::time::Duration;
 
-    use freshet_core::{NodeEpoch, ObjectId};
+    use freshet_core::NodeEpoch;
     use freshet_host::{Host, RealMachine};
     use futures::FutureExt;
 

@@ -19,6 +19,9 @@ pub enum Part<'a> {
     Extents { after: Seq, latest: Timestamp },
     /// A page of the stream's fork references, by its number.
     Forks(u32),
+    /// A page of the extents that are too many for the table of the head. The fields are those of
+    /// [`Self::Extents`]. The first such page begins a table, and the others may fill any number of tables.
+    LaterExtents { after: Seq, latest: Timestamp },
     /// A producer that is not inline in the head, by its ID.
     Producer(&'a str),
 }
@@ -35,12 +38,16 @@ impl<'a> RowKey<'a> {
             return Ok(Self { name: key, part: Part::Head });
         };
         let hex = |digits| u64::from_str_radix(digits, 16).ok();
+        let bound = |suffix: &'a str| {
+            let (after, latest) = suffix.split_at_checked(16)?;
+            Some((Seq(hex(after)?), Timestamp(hex(latest)?)))
+        };
         let part = || match rest.split_at_checked(1)? {
-            ("e", suffix) => {
-                let (after, latest) = suffix.split_at_checked(16)?;
-                Some(Part::Extents { after: Seq(hex(after)?), latest: Timestamp(hex(latest)?) })
-            }
+            ("e", suffix) => bound(suffix).map(|(after, latest)| Part::Extents { after, latest }),
             ("f", page) => Some(Part::Forks(hex(page)?.try_into().ok()?)),
+            ("g", suffix) => {
+                bound(suffix).map(|(after, latest)| Part::LaterExtents { after, latest })
+            }
             ("p", id) => Some(Part::Producer(id)),
             _ => None,
         };
@@ -60,6 +67,9 @@ impl fmt::Display for RowKey<'_> {
             Part::Head => Ok(()),
             Part::Extents { after, latest } => write!(f, "\0e{:016x}{:016x}", after.0, latest.0),
             Part::Forks(page) => write!(f, "\0f{page:08x}"),
+            Part::LaterExtents { after, latest } => {
+                write!(f, "\0g{:016x}{:016x}", after.0, latest.0)
+            }
             Part::Producer(id) => write!(f, "\0p{id}"),
         }
     }
@@ -111,6 +121,7 @@ mod tests {
             extents(16, 7),
             Part::Forks(9),
             Part::Forks(16),
+            Part::LaterExtents { after: Seq(20), latest: Timestamp(7) },
             Part::Producer("\0"),
             Part::Producer("é"),
         ];

@@ -13,7 +13,7 @@ mod writer;
 
 use std::ops::Range;
 
-use freshet_core::codec::Versioned;
+use freshet_core::codec::{self, DecodeError, Versioned};
 use freshet_core::stream::{StreamHead, TailState};
 use freshet_core::{HashRange, LogicalTime, NameHash, ObjectId, Timestamp};
 use freshet_meta::{TableKey, TableRow};
@@ -63,7 +63,12 @@ pub struct Table {
 }
 
 impl Versioned for Table {
-    const VERSION: u8 = 6;
+    const VERSION: u8 = 7;
+
+    /// Version 6 differs only in having no [`Part::LaterExtents`].
+    fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
+        if version == 6 { codec::decode(bytes) } else { Err(DecodeError::Version(version)) }
+    }
 }
 
 impl Table {

@@ -48,6 +48,12 @@ impl TableSizes {
         self.object_bytes.div_ceil(16)
     }
 
+    /// How many of one stream's extents a compaction deals with at a time. It holds about three times
+    /// as many, in a few copies, which together take about half as much as a table.
+    pub(crate) fn extents_per_portion(self) -> usize {
+        (self.object_bytes / 32 / Extent::MOST_BYTES).max(16)
+    }
+
     /// A page of extents is at most half a directory block.
     fn extents_per_row(self) -> usize {
         (self.directory_block_bytes / 2 / Extent::MOST_BYTES).max(1)
@@ -84,7 +90,7 @@ struct OpenRow {
     stream: StreamId,
     key: Range<usize>,
     state: Range<usize>,
-    /// Only a head row has any. They are cut into pages when the table is finished.
+    /// Only a head row and a row of later extents have any. They are cut into pages when the table is finished.
     extents: Range<usize>,
     /// The extents that were [placed](TableWriter::place) later, and come before those.
     placed: Range<usize>,
@@ -124,6 +130,15 @@ impl TableWriter {
         if head.is_tailed() {
             self.tailed = TailState::Now;
         }
+        row
+    }
+
+    /// Adds the records since the last row as [later extents](Part::LaterExtents) of a stream whose head is in
+    /// an earlier table. They follow the extent `previous`. Returns the number of their row.
+    pub fn end_later_extents(&mut self, name: &str, stream: StreamId, previous: &Extent) -> usize {
+        let part = Part::LaterExtents { after: previous.records.end, latest: previous.latest };
+        let row = self.add_row(RowKey { name, part }, stream, &());
+        self.rows[row].extents = self.records.end_stream();
         row
     }
 
@@ -183,9 +198,15 @@ impl TableWriter {
             packer.add(key, row.stream, state, previous);
             packer.note_change(row.changed);
             for page in pages {
-                let Extent { records, latest, .. } = &previous[previous.len() - 1];
-                let part = Part::Extents { after: records.end, latest: *latest };
-                packer.add(&RowKey { name: key, part }.to_string(), row.stream, &[], page);
+                let last = &previous[previous.len() - 1];
+                let (after, latest) = (last.records.end, last.latest);
+                let name = RowKey::name_in(key);
+                let part = if name == key {
+                    Part::Extents { after, latest }
+                } else {
+                    Part::LaterExtents { after, latest }
+                };
+                packer.add(&RowKey { name, part }.to_string(), row.stream, &[], page);
                 previous = page;
             }
         }
