@@ -176,7 +176,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 63: a link that died silently delayed its tails](bug-63-silent-link.md)
 - [Bug 67: a cut-off node blamed overload, and `--peer-ca` was read only once](bug-67-cut-off-refusals-and-peer-ca.md)
 - [Bug 75: the heads of much-forked streams were charged to no pool](bug-75-much-forked-heads.md)
-- [Bug 79: a message that a link is still receiving is charged to no pool](bug-79-messages-being-received.md)
+- [Bug 79: a message that a link was still receiving was charged to no pool](bug-79-messages-being-received.md)
 
 ### Tokens and subscriptions
 
@@ -211,6 +211,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 27: a tailed stream expired behind a broken link](bug-27-tailed-stream-behind-a-broken-link.md): the grace of readers lasts for as long as a live node cannot reach the owner.
 - [Bug 48: a burst of small values got 413](bug-48-burst-of-small-values.md): a body may hold 1,048,576 records, which is the most that the npm producer sends.
 - [Bug 22: a feed gave expired records](bug-22-feed-gives-expired-records.md): a feed that is catching up has the streams inspected that seem to have something due.
+- [Bug 91: on a small node, a feed stalled on an expired stream with a large record](bug-91-feed-starved-its-own-inspections.md)
 - [Bug 59: abandoned commits ended a group](bug-59-group-dead-after-abandoned-commits.md): a snapshot is written by a task of its own, and a long stream is folded.
 
 ### Clients

@@ -16,10 +16,13 @@ listings of forks, and a fork whose first span has 16 MiB. The work was then rep
 | A page of a listing, or of forks | 1,000 names | Waiting calls | Deferred by the relay |
 | Acknowledgements, refusals, the map | About a kilobyte; the map | Send buffers | The owner stops reading that link's requests |
 
-**What was left.** A fork's first span is not split, so a read can return 16 MiB. The one message that a link is receiving is charged only once it is
-whole: that is [bug 79](bug-79-messages-being-received.md).
+**What was left.** A fork's first span is not split, so a read can return 16 MiB. The one message that a link was receiving was charged only once it was
+whole: that was [bug 79](bug-79-messages-being-received.md).
 
 **Its cost.** A tail reads an append that does not fit its link's share, which is 2.5 MB at `--memory 256MiB`. That takes a round trip and an ownership
 check more. A feed over large records may fetch a page and leave it for the next poll.
 
 **The tests** are the first five in `crates/node/tests/cluster/links.rs`.
+
+**Attempts to break it.** A reviewer looked for a deadlock in an owner that stops reading. A link whose pool is taken by other links reads again once its own answers are
+written (`a_full_link_takes_requests_again_once_its_own_answers_are_written`). The eight original scenarios did no harm on real processes after the fixes of bugs 63 and 79.

@@ -1,13 +1,32 @@
-# Bug 79: a message that a link is still receiving is charged to no pool
+# Bug 79: a message that a link was still receiving was charged to no pool
 
-**This bug is open.** It was found by going through every message between nodes for [bug 28](bug-28-full-links.md), and has not been seen to abort a node.
+**How it showed.** Twelve relays sent an append of 8 MiB each to an owner with `--memory 256MiB`, which received them all at once. A relay did the same with the
+large answers of many owners. So a node could hold one largest message for each of its links, beyond its pools. It was found by going through every message
+between nodes for [bug 28](bug-28-full-links.md), and was never seen to abort a node.
 
-**How it shows.** Twelve relays send an append of 8 MiB each to an owner with `--memory 256MiB`, which receives them all at once. A relay does the same with the
-large answers of many owners. So a node can hold one largest message for each of its links, beyond its pools.
+**The cause.** A link made room for whatever its peer announced. A call or an answer was charged only once it was whole.
 
-**The cause.** `read_packets` makes room for whatever a link announces. A call or an answer is charged only once it is whole.
+**The fix** is [flow control](../crates/node/src/receive_memory.rs). Each end of a link announces a window, and all windows together take 1% of the memory, or 64 KiB
+each if that is more. For a larger message the sender asks for room, of which there is another 1%, and at least 25 MiB. A link goes on reading while it waits for room.
 
-**A way to fix it.** A link could wait for memory before it reads a large message. But its acknowledgements and pongs would wait too, behind the messages of other peers that may be slow or
-gone, and a healthy link would then seem silent. So the sender should ask for room first, as with HTTP/2's flow control. That was not tried.
+| Message | While it waits for room | If none comes |
+|---|---|---|
+| A call | The link's later calls wait behind it, so their order holds | After 200 ms it is refused, with the other large calls on its link. The relay defers them, as for any shortage of memory. |
+| An answer or an update | Smaller ones overtake it, and the link is pinged in every tick | It waits |
 
-**The test** is `a_small_owner_receives_only_a_few_large_appends_at_a_time` in `crates/node/tests/cluster/links.rs`. It is expected to fail.
+An owner closes a link whose relay has sent no byte for 3 s, if that relay holds room which another link has had to wait for, or owes the answer to a request for room.
+
+**Its cost.**
+
+- The peer protocol has a new version. The two percent come from the share for short-lived copies, which these messages used to be counted among.
+- A message beyond the window takes a round trip more, and a link has only one on its way at a time. Among three nodes with 2 GiB, a window is 2 MiB.
+- While room is short, a small call can wait 200 ms behind a large one. A large append without a producer gets 429 if it is refused and a later append to its
+  stream has been stored, as it does when the WAL is full.
+- If three peers of a small node vanish in the middle of the largest messages, its other large messages wait for 3 s or a little more. That includes large records for tails.
+- A tail reads again when a small record has overtaken a large one.
+
+**What failed.** At first a page that waited for room had no time limit, since no write was blocked. That brought [bug 60](bug-60-vanished-relay.md) back, and its test failed.
+
+**The tests** are the five from `a_small_owner_receives_only_a_few_large_appends_at_a_time` on, in `crates/node/tests/cluster/links.rs`. With an endless window, the owner in the
+first holds 77 MB and the relay in the second 52 MB. The others have slow peers, peers that vanish, and twelve relays that compete.
+On real processes, 16 relays sent 64 appends of 8 MiB to an owner with 256 MiB. All were stored, and its peak fell from 156 to 120 MiB, in one run each on a busy machine.

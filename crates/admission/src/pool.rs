@@ -145,7 +145,7 @@ impl MemoryPermit {
         self.bytes
     }
 
-    pub fn pool(&self) -> &MemoryPool {
+    pub fn pool(&self) -> &Arc<MemoryPool> {
         &self.pool
     }
 

@@ -227,6 +227,16 @@ impl NodeConfig {
         self.share(memory::SEND_BUFFERS)
     }
 
+    /// The memory for the messages that other nodes send without asking.
+    pub(crate) fn link_windows_bytes(&self) -> usize {
+        self.share(memory::LINK_WINDOWS)
+    }
+
+    /// The memory for the larger messages that are on their way from other nodes.
+    pub(crate) fn link_room_bytes(&self) -> usize {
+        self.share(memory::LINK_ROOM).clamp(memory::LINK_ROOM_FLOOR_BYTES, 1 << 30)
+    }
+
     /// The memory for reading other nodes' WALs. Its floor keeps a failover quick on a tiny node.
     pub(crate) fn recovery_bytes(&self) -> usize {
         self.share(memory::RECOVERY).clamp(1 << 20, 1 << 30)

@@ -21,6 +21,7 @@ use crate::metadata::{
 };
 use crate::pause_detector::PauseDetector;
 use crate::quarantine::Quarantine;
+use crate::receive_memory::ReceiveMemory;
 use crate::table_hash::TableHasher;
 
 pub(crate) struct NodeContext {
@@ -31,6 +32,7 @@ pub(crate) struct NodeContext {
     pub log_stores: Arc<LogStores>,
     pub run_reader: Arc<RunReader>,
     pub recovery_budget: RecoveryBudget,
+    pub receive_memory: ReceiveMemory,
     pub metadata: Arc<MetadataClient>,
     pub map_watcher: Arc<MapWatcher>,
     pub identity: ClusterIdentity,
@@ -86,6 +88,10 @@ impl NodeContext {
             run_reader: Arc::new(run_reader.with_segments(config.tuning.segment_bytes)),
             admission: Admission::new(&host, config.threads, config.client_memory()),
             recovery_budget: RecoveryBudget::new(config.recovery_bytes()),
+            receive_memory: ReceiveMemory::new(
+                config.link_windows_bytes(),
+                config.link_room_bytes(),
+            ),
             hasher: TableHasher::new(&host),
             pause_detector: PauseDetector::new(host.clone()),
             ref_checks: ForkRefCheckQueue::default(),

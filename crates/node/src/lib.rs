@@ -25,6 +25,7 @@ mod pause_detector;
 mod peer;
 mod quarantine;
 mod rebuild;
+mod receive_memory;
 mod relay;
 mod restore;
 mod restore_streams;

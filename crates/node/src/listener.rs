@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use crate::owner::Owner;
 use crate::peer::handshake::{self, Purpose};
-use crate::peer::packets::read_packets;
+use crate::peer::receiver::{LinkEnd, LinkReceiver};
 use crate::peer::send_buffer::SendBuffer;
 use crate::peer::wire::{PeerRequest, PeerResponse};
 use crate::peer::{Caller, probe, witness};
@@ -134,6 +134,9 @@ async fn serve_until_closed(
         for request in requests {
             match request {
                 PeerRequest::Call(call) => owner.server.submit(call, &caller),
+                PeerRequest::Withdrawn(name, serial) => {
+                    owner.server.refuse_withdrawn(&name, serial, &caller)
+                }
                 PeerRequest::List(request) => owner.lister.submit(request, &caller),
                 PeerRequest::Feed(poll) => owner.feeds.submit(poll, &caller),
                 PeerRequest::Ping => caller.send(PeerResponse::Pong),
@@ -162,9 +165,14 @@ async fn serve_until_closed(
     };
     // What waits for a relay that has vanished holds memory that other calls need.
     let give_up = || until_silent_for(LINK_STALL_TIMEOUT);
+    let receiver = LinkReceiver {
+        context: &owner.context,
+        send_buffer: &link.send_buffer,
+        end: LinkEnd::Owner,
+    };
     let ended = tokio::select! {
         biased;
-        read = read_packets(reader, on_bytes, on_packet, || link.send_buffer.until_not_full()) => read,
+        read = receiver.read_packets(reader, on_bytes, on_packet) => read,
         written = link.send_buffer.drain(host, writer, gather, trailer, give_up) => written,
         () = until_silent_for(LINK_IDLE_TIMEOUT) => Err(io::ErrorKind::TimedOut.into()),
     };

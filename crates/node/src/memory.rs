@@ -10,6 +10,9 @@ pub const CLIENT_FLOOR_BYTES: usize = 12 << 20;
 /// The least memory for fork references, most of which a small node takes from [`FIXED_BYTES`]. One stream's
 /// can take 6.7 MB, so a tenant can use four such streams at once, and leave room for another tenant's.
 pub const FORK_REF_FLOOR_BYTES: usize = 40 << 20;
+/// The least room for large messages from other nodes, most of which a small node takes from [`FIXED_BYTES`]. It
+/// holds three of the largest appends, so that no one slow peer can keep the others waiting.
+pub const LINK_ROOM_FLOOR_BYTES: usize = 25 << 20;
 
 /// Declares the shares, in percent, and checks that they add up.
 macro_rules! shares {
@@ -34,6 +37,10 @@ shares! {
     UPDATE_BUFFERS = 2,
     /// Acknowledgements and updates that wait for slow peers.
     SEND_BUFFERS = 3,
+    /// Messages that are arriving from other nodes, and are small enough to be sent without asking.
+    LINK_WINDOWS = 1,
+    /// The larger ones.
+    LINK_ROOM = 1,
     /// WAL entries that are in no checkpoint yet.
     WAL = 12,
     /// The tables and stream objects of the checkpoints that are being written.
@@ -55,7 +62,7 @@ shares! {
     /// The cache of verified tokens. It has room for a typical token for every connection.
     TOKEN_CACHE = 1,
     /// The allocator's overhead, and short-lived copies, such as WAL objects that are being uploaded.
-    SLACK = 5,
+    SLACK = 3,
 }
 
 /// The memory of all running compactions, in tables. Each holds its output table, a copy of it, and

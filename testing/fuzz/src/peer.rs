@@ -1,8 +1,9 @@
 //! What peers say. Requests go to a real node, from a stranger or from one that knows the secret.
 
 use bytes::Bytes;
+use freshet_core::codec;
 use freshet_meta::{Database, Pairing, Wanted};
-use freshet_node::wire::{PeerResponse, Update};
+use freshet_node::wire::{PacketHeader, PeerResponse, Update};
 use freshet_storage::frame;
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
@@ -13,7 +14,7 @@ use crate::cluster::use_map;
 use crate::solo::{Solo, connection, send};
 use crate::{assert_travels, sequence};
 
-/// How a packet begins that brings no slice of a bulky message.
+/// How a packet begins that brings no signal, and no slice of a bulky message.
 const NO_SLICE: &[u8] = &[0, 0];
 
 pub fn run(input: &[u8]) -> Option<()> {
@@ -36,7 +37,9 @@ pub fn run(input: &[u8]) -> Option<()> {
 fn find_answer(mut packets: Bytes) -> Option<()> {
     loop {
         let packet = frame::read(&packets)?;
-        let mut responses = sequence(packet.strip_prefix(NO_SLICE)?);
+        let mut messages = &packet[..];
+        codec::take::<PacketHeader<&[u8]>>(&mut messages).ok()?;
+        let mut responses = sequence(messages);
         if responses.any(|response| matches!(response, PeerResponse::Answer(..))) {
             return Some(());
         }
@@ -70,7 +73,7 @@ fn call(as_a_peer: bool, bytes: &[u8]) -> Vec<u8> {
 async fn greet(solo: &Solo, connection: &mut DuplexStream) {
     let Pairing { claim, peer_secret: secret, .. } =
         solo.database.metadata_snapshot(&Wanted::Epochs).await.unwrap().pairing;
-    let (magic, epoch) = (u64::from_be_bytes(*b"freshetA"), solo.node.epoch().unwrap());
+    let (magic, epoch) = (u64::from_be_bytes(*b"freshetB"), solo.node.epoch().unwrap());
     let hello = [magic, 0, epoch.0, 0, 0, 0, claim.generation.0, claim.nonce];
     let (hello, mut welcome) = (hello.map(u64::to_be_bytes).concat(), [0; 40 + 32]);
     connection.write_all(&hello).await.unwrap();

@@ -29,8 +29,8 @@ impl Caller {
         }
     }
 
-    /// Sends a response of about `bytes` in order, unless that would congest the link. Returns the
-    /// response if it was not sent.
+    /// Sends a response of about `bytes` ahead of the bulk ones, unless that would congest the link.
+    /// Returns the response if it was not sent.
     pub fn try_send(&self, response: PeerResponse, bytes: usize) -> Option<PeerResponse> {
         match self {
             Self::Remote(buffer) if buffer.try_send_gathered(&response, bytes) => {}

@@ -5,12 +5,14 @@
 //! in [`packets`]. A [`probe`] uses a connection of its own. The relay dials and the listener
 //! accepts; this module knows neither of them.
 
+mod bulk;
 mod caller;
 pub(crate) mod cut_schedule;
 pub(crate) mod feed_cursor;
 pub(crate) mod handshake;
-pub(crate) mod packets;
+mod packets;
 pub(crate) mod probe;
+pub(crate) mod receiver;
 pub(crate) mod send_buffer;
 pub mod wire;
 pub(crate) mod witness;

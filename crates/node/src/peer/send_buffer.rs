@@ -11,22 +11,29 @@
 //! - A relay holds its calls while the buffer [is congested](SendBuffer::is_congested).
 //! - A large answer keeps the memory that was reserved for it [until it is written](SendBuffer::send_bulk).
 //! - An update is sent only [if it fits](SendBuffer::try_send_gathered).
+//! - A message that exceeds the peer's window waits until the peer has [room for it](crate::receive_memory).
 //! - Small answers cannot be refused, so the owner reads no requests [while they pile up](SendBuffer::until_not_full).
 
 use std::collections::VecDeque;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_admission::{MemoryPermit, MemoryPool, Priority, Tenant};
 use freshet_core::codec;
 use freshet_host::{Host, Instant};
+use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
+use super::bulk::{BulkMessage, BulkQueue};
 use super::packets::{MAX_KEPT_BUFFER_BYTES, encode_packet};
+use super::wire::{FlowSignal, PacketHeader};
+use crate::receive_memory::MIN_WINDOW_BYTES;
 use crate::timing::relay::{LINK_QUANTUM, PACKET_COALESCING_DELAY, PROMPT_WRITE};
 
 /// A backlog is cut into packets of about this size. A peer acts only on whole packets, so it would
@@ -44,6 +51,8 @@ const MAX_SLICE_BYTES: usize = 128 << 10;
 const QUANTA_PER_READ: usize = 4;
 /// The smallest packet whose writing is timed. A smaller one says little about the link's speed.
 const MIN_MEASURED_BYTES: usize = 2 << 10;
+/// About the most that a large message has beside its records, such as its stream's name.
+const MAX_ENVELOPE_BYTES: usize = 1 << 10;
 /// With this much unsent, the link is congested, and whatever can be refused or held is.
 const CONGESTED_BYTES: usize = 32 << 20;
 /// With this much unsent apart from bulk messages, the link is full, and the owner stops reading it.
@@ -65,15 +74,20 @@ pub(crate) struct SendBuffer {
 #[derive(Default)]
 struct SendBufferState {
     /// Whole packets' worth of messages, which go before those in `unsent`.
-    full: VecDeque<Vec<u8>>,
+    full: VecDeque<FullPacket>,
     full_bytes: usize,
+    /// How many of them are substitutes.
+    large_calls: usize,
     /// The messages of the packet that is being filled.
     unsent: Vec<u8>,
     /// The size of the messages in the packet that is being written.
     writing_bytes: usize,
-    /// What is left of each bulk message, with the memory that it holds.
-    bulk: VecDeque<(Bytes, MemoryPermit)>,
-    bulk_bytes: usize,
+    /// An owner's large answers and updates, or a relay's large calls.
+    bulk: BulkQueue,
+    /// The signals for the next packet.
+    signals: Vec<FlowSignal>,
+    /// The window that the peer has announced.
+    peer_window_bytes: Option<usize>,
     /// Whether `unsent` has a message that must not wait for others.
     has_urgent_message: bool,
     /// The bytes that the link carries in a [`LINK_QUANTUM`], going by the last packet that was measured.
@@ -81,6 +95,13 @@ struct SendBufferState {
     /// The memory of all but the bulk messages. `None` at a relay's end, where calls already count against memory until they are answered.
     memory: Option<MemoryPermit>,
     closed: bool,
+}
+
+struct FullPacket {
+    messages: Vec<u8>,
+    /// Whether it keeps the place of a large call. If so, it holds up all later messages while that call is
+    /// sent as bulk, and is itself sent only if the call is withdrawn.
+    is_substitute: bool,
 }
 
 /// How soon the next packet is to be written.
@@ -102,8 +123,10 @@ impl SendBufferState {
     }
 
     fn urgency(&self) -> Urgency {
-        if self.closed || self.full_bytes + self.bulk_bytes > 0 {
+        if self.closed || !self.signals.is_empty() || self.bulk.can_send() {
             Urgency::Backlogged
+        } else if let Some(next) = self.full.front() {
+            if next.is_substitute { Urgency::Empty } else { Urgency::Backlogged }
         } else if self.has_urgent_message || self.unsent.len() >= GATHERED_BYTES {
             Urgency::Urgent
         } else if self.unsent.is_empty() {
@@ -113,10 +136,31 @@ impl SendBufferState {
         }
     }
 
+    fn peer_window_bytes(&self) -> usize {
+        self.peer_window_bytes.unwrap_or(MIN_WINDOW_BYTES)
+    }
+
+    fn push_full(&mut self, messages: Vec<u8>, is_substitute: bool) {
+        self.full_bytes += messages.len();
+        self.full.push_back(FullPacket { messages, is_substitute });
+    }
+
+    fn pop_full(&mut self) -> Option<Vec<u8>> {
+        let FullPacket { messages, .. } = self.full.pop_front()?;
+        self.full_bytes -= messages.len();
+        Some(messages)
+    }
+
+    fn is_at_large_call(&self) -> bool {
+        self.full.front().is_some_and(|next| next.is_substitute)
+    }
+
     /// Moves the next packet's messages into an empty buffer.
     fn take_messages(&mut self, messages: &mut Vec<u8>) {
-        if let Some(full) = self.full.pop_front() {
-            self.full_bytes -= full.len();
+        if self.is_at_large_call() {
+            return;
+        }
+        if let Some(full) = self.pop_full() {
             *messages = full;
         } else {
             std::mem::swap(messages, &mut self.unsent);
@@ -148,14 +192,20 @@ impl SendBufferState {
         self.memory.iter_mut().for_each(|memory| memory.resize(bytes));
     }
 
-    /// Takes the next slice of a bulk message, and says how many bytes of that message are left.
-    fn take_slice(&mut self, max_bytes: usize) -> (Bytes, usize) {
-        let Some((message, _)) = self.bulk.front_mut() else { return (Bytes::new(), 0) };
-        let slice = message.split_to(message.len().min(max_bytes));
-        let bytes_left = message.len();
-        self.bulk_bytes -= slice.len();
-        self.bulk.pop_front_if(|(rest, _)| rest.is_empty());
-        (slice, bytes_left)
+    /// Takes the next packet's signals and slice. Its messages must have been taken before, since the peer
+    /// acts on them first.
+    fn take_header(&mut self, max_slice_bytes: usize) -> PacketHeader<Bytes> {
+        let is_at_large_call = self.is_at_large_call();
+        if is_at_large_call || self.large_calls == 0 {
+            let wanted_bytes = self.bulk.begin_next(self.peer_window_bytes());
+            self.signals.extend(wanted_bytes.map(FlowSignal::AskForRoom));
+        }
+        let slice = self.bulk.take_slice(max_slice_bytes);
+        if is_at_large_call && matches!(slice, Some((_, 0))) {
+            self.pop_full();
+            self.large_calls -= 1;
+        }
+        (std::mem::take(&mut self.signals), slice)
     }
 }
 
@@ -183,32 +233,89 @@ impl SendBuffer {
     }
 
     /// Like [`Self::send_gathered`], but only if the message's `bytes` would not congest the link.
-    /// Returns whether it was sent.
+    /// Returns whether it was sent. One that exceeds the peer's window goes ahead of the other bulk
+    /// messages instead, and smaller ones may overtake it.
     pub fn try_send_gathered(&self, message: &impl Serialize, bytes: usize) -> bool {
         let mut fits = false;
         self.fill(|state| {
-            fits = state.fits(bytes, CONGESTED_BYTES, CONGESTED_PRIORITY);
-            if fits {
+            let max_bytes = CONGESTED_BYTES.saturating_sub(state.bulk.urgent_bytes());
+            fits = state.fits(bytes, max_bytes, CONGESTED_PRIORITY);
+            if fits && bytes <= state.peer_window_bytes() {
                 codec::encode(message, &mut state.unsent);
+            } else if fits {
+                state.update_memory();
+                let _memory = state.memory.as_ref().map(|it| it.pool().charge(it.tenant(), bytes));
+                state
+                    .bulk
+                    .push_urgent(BulkMessage { bytes: encode_large(message, bytes), _memory });
             }
         });
         fits
     }
 
+    /// Whether a call of this size has to be [sent as a large one](Self::send_large_call).
+    pub fn exceeds_window(&self, bytes: usize) -> bool {
+        bytes > MIN_WINDOW_BYTES && bytes > self.state.lock().peer_window_bytes()
+    }
+
+    /// Sends a call of about `bytes` in its order, once the owner has room for it. If the owner has none,
+    /// `substitute` is sent in its place.
+    pub fn send_large_call(
+        &self,
+        call: &impl Serialize,
+        bytes: usize,
+        substitute: &impl Serialize,
+    ) {
+        let call = BulkMessage { bytes: encode_large(call, bytes), _memory: None };
+        let mut in_its_place = Vec::new();
+        codec::encode(substitute, &mut in_its_place);
+        self.fill(|state| {
+            let earlier = std::mem::take(&mut state.unsent);
+            if !earlier.is_empty() {
+                state.push_full(earlier, false);
+            }
+            state.has_urgent_message = false;
+            state.push_full(in_its_place, true);
+            state.large_calls += 1;
+            state.bulk.push(call);
+        });
+    }
+
+    /// Sends the substitutes of all large calls. If each call asked for room in turn, the small ones
+    /// behind them would wait for every denial.
+    pub(super) fn withdraw_large_calls(&self) {
+        self.fill(|state| {
+            if std::mem::take(&mut state.large_calls) > 0 {
+                state.bulk = BulkQueue::default();
+                state.full.iter_mut().for_each(|packet| packet.is_substitute = false);
+            }
+        });
+    }
+
+    pub(super) fn note_room_granted(&self) {
+        self.fill(|state| state.bulk.note_room_granted());
+    }
+
+    pub(super) fn set_peer_window(&self, bytes: usize) {
+        self.state.lock().peer_window_bytes = Some(bytes);
+    }
+
+    /// Sends a signal in the next packet, ahead of all messages.
+    pub(super) fn signal(&self, signal: FlowSignal) {
+        self.fill(|state| state.signals.push(signal));
+    }
+
     /// Sends a message that later ones may overtake, if it is longer than a slice. `memory` was reserved
     /// for it, and is held until it has been written.
     pub fn send_bulk(&self, message: &impl Serialize, mut memory: MemoryPermit) {
-        // The memory is about the message's size. A buffer that grew to it would be copied as it grew.
-        let mut bytes = Vec::with_capacity(memory.bytes());
-        codec::encode(message, &mut bytes);
+        let bytes = encode_large(message, memory.bytes());
         memory.resize(memory.bytes().max(bytes.len()));
         self.fill(|state| {
             if bytes.len() <= SLICE_BYTES {
-                state.unsent.extend(bytes);
+                state.unsent.extend_from_slice(&bytes);
                 state.has_urgent_message = true;
             } else {
-                state.bulk_bytes += bytes.len();
-                state.bulk.push_back((bytes.into(), memory));
+                state.bulk.push(BulkMessage { bytes, _memory: Some(memory) });
             }
         });
     }
@@ -222,8 +329,7 @@ impl SendBuffer {
         if state.unsent.len() >= PACKET_BYTES {
             let full =
                 std::mem::replace(&mut state.unsent, Vec::with_capacity(PACKET_BYTES * 9 / 8));
-            state.full_bytes += full.len();
-            state.full.push_back(full);
+            state.push_full(full, false);
         }
         add(&mut state);
         if state.urgency() > urgency_before {
@@ -236,7 +342,7 @@ impl SendBuffer {
     pub fn is_congested(&self) -> bool {
         let state = self.state.lock();
         let share = state.memory.as_ref().map_or(usize::MAX, |it| it.pool().limit() / 3 * 2);
-        state.ordered_bytes() + state.bulk_bytes > CONGESTED_BYTES.min(share)
+        state.ordered_bytes() + state.bulk.bytes() > CONGESTED_BYTES.min(share)
     }
 
     /// Waits until there is room for the small answers to more requests.
@@ -270,7 +376,8 @@ impl SendBuffer {
 
     /// Writes packets until the buffer is closed. `gather` gets the time of the previous packet, and
     /// returns a future that ends when gathering must. `trailer` may add a message to each packet.
-    /// It fails if the peer takes no byte before the future from `give_up` ends.
+    /// It fails if the peer takes no byte, or does not answer a request for room, before a future from
+    /// `give_up` ends.
     pub async fn drain<G: Future<Output = ()>, S: Future<Output = ()>>(
         &self,
         host: &Host,
@@ -283,22 +390,33 @@ impl SendBuffer {
         let mut packet = Vec::new();
         let mut last_write = Instant::default();
         let mut slice_bytes = SLICE_BYTES;
+        let mut room_overdue = pin!(Fuse::terminated());
         loop {
-            self.until(Urgency::Gathering).await;
+            tokio::select! {
+                biased;
+                () = self.until(Urgency::Gathering) => {}
+                () = &mut room_overdue => return Err(io::ErrorKind::TimedOut.into()),
+            }
             self.until_or(Urgency::Urgent, gather(last_write)).await;
             let coalescing = (last_write + PACKET_COALESCING_DELAY) - host.now();
             if !coalescing.is_zero() {
                 self.until_or(Urgency::Backlogged, async { host.sleep(coalescing).await }).await;
             }
-            let (slice, bytes_left) = {
+            let header = {
                 let mut state = self.state.lock();
                 if state.closed {
                     return Ok(());
                 }
                 state.take_messages(&mut messages);
-                state.take_slice(slice_bytes)
+                let header = state.take_header(slice_bytes);
+                if !state.bulk.awaits_room() {
+                    room_overdue.set(Fuse::terminated());
+                } else if room_overdue.is_terminated() {
+                    room_overdue.set(give_up().fuse());
+                }
+                header
             };
-            encode_packet(&mut packet, &slice, bytes_left, |payload| {
+            encode_packet(&mut packet, &header, |payload| {
                 payload.extend_from_slice(&messages);
                 trailer(payload);
             });
@@ -308,7 +426,7 @@ impl SendBuffer {
             let took = host.now() - last_write;
             if took > PROMPT_WRITE {
                 slice_bytes = SLICE_BYTES;
-            } else if slice.len() == slice_bytes {
+            } else if matches!(&header, (_, Some((slice, _))) if slice.len() == slice_bytes) {
                 slice_bytes = MAX_SLICE_BYTES.min(2 * slice_bytes);
             }
             if packet.len() >= MIN_MEASURED_BYTES {
@@ -345,6 +463,13 @@ impl SendBuffer {
             () = limit => {}
         }
     }
+}
+
+/// Encodes a message of about `bytes`. A buffer that grew to that size would be copied as it grew.
+fn encode_large(message: &impl Serialize, bytes: usize) -> Bytes {
+    let mut encoded = Vec::with_capacity(bytes + MAX_ENVELOPE_BYTES);
+    codec::encode(message, &mut encoded);
+    encoded.into()
 }
 
 /// Writes a packet, unless the peer takes no byte before a future from `give_up` ends.

@@ -23,6 +23,24 @@ pub enum PeerRequest<C = Call> {
     Map(LogPosition),
     List(ListRequest),
     Feed(FeedPoll),
+    /// Stands for the call with this name and serial, for which the owner had no room. The owner refuses it.
+    Withdrawn(StreamName, u64),
+}
+
+/// What comes before a packet's whole messages: its signals, and its slice with the number of bytes that follow
+/// that in its bulk message.
+pub type PacketHeader<S> = (Vec<FlowSignal>, Option<(S, usize)>);
+
+/// What the two ends of a link tell each other for flow control.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum FlowSignal {
+    /// The size of the largest message that may be sent to this end without asking.
+    Window(usize),
+    /// Asks for room for the next bulk message, which has this size.
+    AskForRoom(usize),
+    RoomGranted,
+    /// Only an owner says this.
+    RoomDenied,
 }
 
 /// Asks an owner for its part of a page of a listing.

@@ -121,6 +121,9 @@ pub(crate) const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long an owner keeps a link whose relay neither takes the bytes that wait for it nor sends any. It
 /// is as long as a relay keeps a silent link.
 pub(crate) const LINK_STALL_TIMEOUT: Duration = PEER_TICK.saturating_mul(LINK_BROKEN_AFTER_TICKS);
+/// How long a large call may wait for room at its owner before it is refused. The calls and pings behind
+/// it on its link wait too.
+pub(crate) const CALL_ROOM_TIMEOUT: Duration = PEER_TICK;
 /// How long the answering end keeps a probe's connection that has fallen silent.
 pub(crate) const PROBE_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The shortest time between two writes on a busy link. System calls are most of what relaying

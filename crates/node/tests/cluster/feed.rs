@@ -485,6 +485,25 @@ async fn a_feed_gives_no_record_past_its_retention_and_none_of_an_expired_stream
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_feed_on_a_small_node_gets_past_a_cold_expired_stream_with_a_large_record() {
+    let mut rig = Rig::new();
+    rig.config.set_process_memory(256 << 20);
+    rig.config.idle_after = Duration::from_secs(1);
+    let node = &rig.start(1).await[0];
+    let settings = Settings { expiry: Expiry::Idle { seconds: 20 }, ..Settings::default() };
+    let bodies = Bodies::one(&vec![b'x'; Bodies::MAX_RECORD_BYTES]).unwrap();
+    node.call(name(0), Op::Create(Create { settings, bodies, ..Create::default() })).await.unwrap();
+    create(node, &name(1)).await;
+    append(node, &name(1), 0, "small").await;
+    rig.host.sleep(Duration::from_secs(25)).await;
+    assert_eq!(node.gauges().warm_streams, 0);
+
+    let mut given = soon(catch_up(node, FeedStart::Start)).await.summary();
+    given.retain(|_, text| !text.is_empty() && text != "deleted");
+    assert_eq!(given, summary([(1, "small")]));
+}
+
 async fn group_length(node: &Node) -> u64 {
     match node.call(StreamName::new("groups/1").unwrap(), Op::Inspect).await {
         Ok(Answer::Found(info)) => info.next - info.first,

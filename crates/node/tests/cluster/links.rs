@@ -17,7 +17,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
 
 use crate::faults::Faults;
 use crate::http::{Lines, post};
-use crate::rig::{Rig, append, create, impatient, name, read_all, soon};
+use crate::rig::{Rig, append, create, impatient, name, name_at, read_all, soon};
 
 const LARGEST: usize = Bodies::MAX_RECORD_BYTES;
 
@@ -31,12 +31,23 @@ struct Pair {
     _network: Task<()>,
 }
 
+/// A small relay and eight owners, each with a stream of one of the largest records.
+struct ManyOwners {
+    relay: Node,
+    names: Vec<StreamName>,
+    wire: Arc<Wire>,
+    _owners: Vec<Node>,
+    _networks: Vec<Task<()>>,
+}
+
 #[derive(Default)]
 struct Wire {
     /// The number of links that the relay has made. Probes do not count.
     links: AtomicUsize,
     /// The links up to this number carry nothing any more, and neither end is told.
     silent_links: AtomicUsize,
+    /// The links up to this number carry only about 2 MB/s.
+    slow_links: AtomicUsize,
     /// Whether the links hold their bytes back for now.
     is_stalled: AtomicBool,
     /// Whether no connection carries anything, old or new.
@@ -50,7 +61,8 @@ impl Pair {
         rig.config.set_process_memory(memory_mib << 20);
         let (owner, owner_faults) = rig.start_faulty().await;
         let wire = Arc::<Wire>::default();
-        let carrying = wire.clone().carry_all(rig.host.clone(), rig.intercept(&owner, "owner"));
+        let middle = rig.intercept(&owner, "owner");
+        let carrying = wire.clone().carry_all(rig.host.clone(), middle, "owner".to_owned());
         let _network = rig.host.spawn(ThreadPool::Requests, carrying);
         rig.config.weight = 0;
         let (relay, relay_faults) = rig.start_faulty().await;
@@ -63,11 +75,34 @@ impl Pair {
     }
 }
 
+impl ManyOwners {
+    async fn start(rig: &mut Rig) -> Self {
+        let owners = rig.start(8).await;
+        let names = Vec::from_iter(owners.iter().map(name_at));
+        let wire = Arc::<Wire>::default();
+        let mut networks = Vec::new();
+        for (owner, name) in owners.iter().zip(&names) {
+            create(owner, name).await;
+            append_largest(owner, std::slice::from_ref(name)).await;
+            let address = format!("owner of {name}");
+            let middle = rig.intercept(owner, &address);
+            let carrying = wire.clone().carry_all(rig.host.clone(), middle, address);
+            networks.push(rig.host.spawn(ThreadPool::Requests, carrying));
+        }
+        rig.config.weight = 0;
+        rig.config.set_process_memory(256 << 20);
+        let relay = rig.start(1).await.remove(0);
+        join_all(names.iter().map(|name| relay.call(name.clone(), Op::Inspect))).await;
+        Self { relay, names, wire, _owners: owners, _networks: networks }
+    }
+}
+
 impl Wire {
-    async fn carry_all(self: Arc<Self>, host: Host, middle: impl Network) {
+    /// Carries the connections that `middle` accepts to the owner at `address`.
+    async fn carry_all(self: Arc<Self>, host: Host, middle: impl Network, address: String) {
         loop {
             let near = middle.accept().await.unwrap();
-            let Ok(far) = middle.connect("owner").await else { return };
+            let Ok(far) = middle.connect(&address).await else { return };
             host.detach(self.clone().carry(host.clone(), near, far));
         }
     }
@@ -106,7 +141,9 @@ impl Wire {
                 return;
             }
             self.bytes.fetch_add(count, Relaxed);
-            host.sleep(Duration::from_millis(1)).await;
+            let is_slow = number <= self.slow_links.load(Relaxed);
+            let micros = if is_slow { count as u64 / 2 } else { 1000 };
+            host.sleep(Duration::from_micros(micros)).await;
         }
     }
 
@@ -367,7 +404,6 @@ async fn a_cut_off_node_does_not_blame_overload_for_the_calls_that_it_had_deferr
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 79")]
 async fn a_small_owner_receives_only_a_few_large_appends_at_a_time() {
     let mut rig = Rig::new();
     let pair = Pair::start(&mut rig, 256).await;
@@ -375,11 +411,107 @@ async fn a_small_owner_receives_only_a_few_large_appends_at_a_time() {
     join_all(relays.iter().map(|relay| relay.call(name(0), Op::Inspect))).await;
 
     let op = Op::Append(Append { bodies: largest_record(), ..Append::default() });
-    let _appends = Vec::from_iter(relays.iter().map(|relay| relay.call(name(0), op.clone())));
+    let appends = Vec::from_iter(relays.iter().map(|relay| relay.call(name(0), op.clone())));
     // No append has arrived whole by then, so the owner still holds all that it has received.
     rig.host.sleep(Duration::from_millis(100)).await;
     let received = pair.wire.bytes.load(Relaxed);
-    assert!(received <= 4 * LARGEST, "bug 79: the owner holds {received} bytes");
+    assert!(received <= 4 * LARGEST, "the owner holds {received} bytes");
+
+    let links = pair.wire.links.load(Relaxed);
+    assert!(join_all(appends).await.iter().all(Result::is_ok));
+    assert_eq!(pair.wire.links.load(Relaxed), links);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_relay_receives_only_a_few_large_answers_at_a_time() {
+    let mut rig = Rig::new();
+    let cluster = ManyOwners::start(&mut rig).await;
+    let reads = cluster.names.iter().map(|name| read_all(&cluster.relay, name));
+    let check = async {
+        rig.host.sleep(Duration::from_millis(100)).await;
+        let received = cluster.wire.bytes.load(Relaxed);
+        assert!(received <= 4 * LARGEST, "the relay holds {received} bytes");
+    };
+    let (reads, ()) = tokio::join!(join_all(reads), check);
+    assert!(reads.into_iter().all(|records| records.unwrap()[0].len() == LARGEST));
+}
+
+#[tokio::test(start_paused = true)]
+async fn answers_that_wait_long_for_room_delay_no_small_call_and_close_no_link() {
+    let mut rig = Rig::new();
+    let cluster = ManyOwners::start(&mut rig).await;
+    let links = cluster.wire.links.load(Relaxed);
+    // Three answers then take 4 s, and the others wait for longer than a silent link is kept.
+    cluster.wire.slow_links.store(links, Relaxed);
+    let reads = cluster.names[..6].iter().map(|name| read_all(&cluster.relay, name));
+    let small_calls = async {
+        for _ in 0..20 {
+            rig.host.sleep(Duration::from_millis(200)).await;
+            let calls = cluster.names.iter().map(|it| cluster.relay.call(it.clone(), Op::Inspect));
+            let outcomes = rig.host.timeout(Duration::from_millis(500), join_all(calls)).await;
+            assert!(outcomes.expect("a small call is late").iter().all(Result::is_ok));
+        }
+    };
+    let (reads, ()) = tokio::join!(join_all(reads), small_calls);
+    assert!(reads.iter().all(Result::is_ok));
+    assert_eq!(cluster.wire.links.load(Relaxed), links);
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_that_vanish_amid_large_appends_delay_no_small_call_and_soon_hold_no_room() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 256).await;
+    let names = create_many(&pair.owner, 4).await;
+    let vanishing = rig.start(8).await;
+    join_all(vanishing.iter().map(|relay| relay.call(name(0), Op::Inspect))).await;
+    let op = Op::Append(Append { bodies: largest_record(), ..Append::default() });
+    let _lost = Vec::from_iter(vanishing.iter().map(|relay| relay.call(name(0), op.clone())));
+    rig.host.sleep(Duration::from_millis(50)).await;
+    pair.wire.silence_open_links();
+    drop((vanishing, pair.relay));
+
+    let relay = rig.start(1).await.remove(0);
+    relay.call(name(0), Op::Inspect).await.unwrap();
+    let links = pair.wire.links.load(Relaxed);
+    let small_appends = async {
+        for counter in 0..20 {
+            let began = rig.host.now();
+            append(&relay, &name(0), counter, "small").await;
+            assert!(rig.host.now() - began < Duration::from_millis(600));
+        }
+    };
+    let appends = async { tokio::join!(append_largest(&relay, &names), small_appends) };
+    assert!(rig.host.timeout(Duration::from_secs(5), appends).await.is_some());
+    assert!(rig.host.count(Event::Overloaded) > 0);
+    assert_eq!(pair.wire.links.load(Relaxed), links);
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_and_small_appends_keep_their_order_while_relays_compete_for_room() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 512).await;
+    let relays = rig.start(12).await;
+    let names = create_many(&pair.owner, relays.len()).await;
+    let write_and_read_back = async |(relay, name): (&Node, &StreamName)| {
+        let mut tail = relay.tail(name.clone(), Start::Oldest);
+        tail.next().await.unwrap();
+        let sizes = [1, LARGEST, 2, 300 << 10, 3, 4 << 20, 1 << 20, 4];
+        let calls = sizes.map(|size| {
+            let bodies = Bodies::one(&vec![b'x'; size]).unwrap();
+            relay.call(name.clone(), Op::Append(Append { bodies, ..Append::default() }))
+        });
+        let mut stored = Vec::new();
+        for (size, outcome) in sizes.into_iter().zip(join_all(calls).await) {
+            assert!(matches!(outcome, Ok(_) | Err(Refusal::Overloaded(_))), "{outcome:?}");
+            stored.extend(outcome.is_ok().then_some(size));
+        }
+        let mut seen = Vec::new();
+        while seen.len() < stored.len() {
+            seen.extend(soon(tail.next()).await.unwrap().bodies().map(<[u8]>::len));
+        }
+        assert_eq!(seen, stored);
+    };
+    join_all(relays.iter().zip(&names).map(write_and_read_back)).await;
 }
 
 #[tokio::test(start_paused = true)]

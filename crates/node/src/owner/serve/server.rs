@@ -7,9 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshet_admission::{MemoryPool, Tenant};
-use freshet_core::stream::{Op, ProducerId, Shortage};
+use freshet_admission::{MemoryPermit, MemoryPool, Tenant};
+use freshet_core::stream::{Op, ProducerId, Refusal, Shortage};
 use freshet_core::{NameHash, NodeEpoch, StreamEpoch, StreamName};
+use freshet_host::Event;
 use freshet_storage::lsm::StreamRef;
 use hashbrown::hash_table::Entry::{Occupied, Vacant};
 
@@ -28,7 +29,7 @@ use crate::owner::responder::Responder;
 use crate::owner::shards::{OwnedShard, OwnedShards, ShardSet};
 use crate::owner::wal::WalBuffer;
 use crate::peer::Caller;
-use crate::peer::wire::{Call, CallKey, CallKind};
+use crate::peer::wire::{Call, CallKey, CallKind, PeerResponse};
 
 /// The number of a stream's waiting calls that are decided in one round, with their producers
 /// loaded in parallel. It bounds both the stream's GETs in flight and how long its stripe is
@@ -90,17 +91,34 @@ impl StreamServer {
 
     /// The owner's entry point for every call. The answer is sent to `caller`.
     pub fn submit(self: &Arc<Self>, call: Call, caller: &Caller) {
+        self.submit_with_memory(call, caller, None);
+    }
+
+    /// Like [`Self::submit`]. A call that is given `memory` waits on that, and is not refused for lack of it.
+    pub(super) fn submit_with_memory(
+        self: &Arc<Self>,
+        call: Call,
+        caller: &Caller,
+        memory: Option<MemoryPermit>,
+    ) {
         let hash = self.context.hash(&call.name);
         let responder = Responder {
             caller: caller.clone(),
             key: CallKey { hash, serial: call.id.serial },
             class: call.class,
             is_tail: matches!(call.kind, CallKind::Subscribe(_)),
-            memory: None,
+            memory,
         };
         let pending =
             PendingCall { call, responder, may_wait_for_predecessor: true, has_prefetched: false };
         self.dispatch(&mut self.streams.lock(hash), pending);
+    }
+
+    /// Refuses a call that was not sent, because there was no room to receive it.
+    pub fn refuse_withdrawn(&self, name: &StreamName, serial: u64, caller: &Caller) {
+        self.context.host.note(Event::Overloaded);
+        let key = CallKey { hash: self.context.hash(name), serial };
+        caller.send(PeerResponse::Answer(key, Err(Refusal::Overloaded(Shortage::Memory))));
     }
 
     /// Deletes or trims the stream if its TTL or its retention says so. Any call does that first,

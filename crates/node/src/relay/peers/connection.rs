@@ -8,7 +8,7 @@
 //! repeated freely, so they move to a *tail link* meanwhile.
 
 use std::convert::Infallible;
-use std::future::{pending, ready};
+use std::future::pending;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -23,7 +23,7 @@ use super::prober::ProbeStatus;
 use super::table::PeerTable;
 use crate::context::NodeContext;
 use crate::peer::handshake::Purpose;
-use crate::peer::packets::read_packets;
+use crate::peer::receiver::{LinkEnd, LinkReceiver};
 use crate::peer::wire::PeerResponse;
 use crate::timing::relay::{
     FAST_REDIAL_INTERVAL, LINK_BROKEN_AFTER_TICKS, LINK_UNUSED_AFTER_TICKS,
@@ -210,9 +210,14 @@ impl PeerConnection {
                 }
             }
         };
+        let receiver = LinkReceiver {
+            context: &self.context,
+            send_buffer: &remote.send_buffer,
+            end: LinkEnd::Relay { expects_large_answer: &remote.expects_large_answer },
+        };
         let ended = tokio::select! {
             biased;
-            read = read_packets(reader, on_bytes, on_packet, || ready(())) => read,
+            read = receiver.read_packets(reader, on_bytes, on_packet) => read,
             written = remote.send_buffer.drain(host, writer, gather, |_| {}, pending) => written,
         };
         ended.err().unwrap_or_else(|| io::ErrorKind::UnexpectedEof.into())
@@ -224,7 +229,8 @@ impl PeerConnection {
         let mut unused_ticks = 0;
         loop {
             let mut pause = PEER_TICK;
-            let is_ping_due = unused_ticks % self.idle_ping_interval_ticks(remote) == 0;
+            let is_ping_due = unused_ticks % self.idle_ping_interval_ticks(remote) == 0
+                || remote.expects_large_answer.load(Relaxed);
             if is_ping_due || remote.unanswered_ticks.load(Relaxed) > 0 {
                 let probe = self.count_silent_tick();
                 remote.ticks_since_pong.fetch_add(1, Relaxed);

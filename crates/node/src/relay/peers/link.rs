@@ -61,6 +61,8 @@ pub(super) struct RemoteLink {
     pub pongs: AtomicU64,
     /// Whether a call or a list request has been sent, or an update received, since the last tick.
     pub was_used: AtomicBool,
+    /// Whether an answer that exceeds the link's window is on its way.
+    pub expects_large_answer: AtomicBool,
     /// Whether any subscription has been made over the link.
     pub carries_tails: AtomicBool,
     /// Notified in each tick in which the link is silent although its peer is well.
@@ -86,6 +88,10 @@ impl RemoteLink {
             self.carries_tails.store(true, Relaxed);
         }
         match request {
+            PeerRequest::Call(call) if self.send_buffer.exceeds_window(call.kind.bytes()) => {
+                let substitute = PeerRequest::<Call>::Withdrawn(call.name.clone(), call.id.serial);
+                self.send_buffer.send_large_call(request, call.kind.bytes(), &substitute)
+            }
             PeerRequest::Call(call) if call.kind.can_wait_for_cut() => {
                 self.send_buffer.send_gathered(request)
             }

@@ -30,7 +30,14 @@ pub(super) struct ExpiryFilter<'a> {
 }
 
 impl ExpiryFilter<'_> {
-    /// Leaves in `changes` only the records that a read would give now.
+    /// The most memory that the inspections for `changes` hold at once.
+    pub fn bytes_for(changes: &[StreamChange]) -> usize {
+        let with_records = changes.iter().filter(|change| !change.spans.is_empty());
+        with_records.take(PARALLEL_CHECKS).count() * CallKind::Do(Op::Inspect).bytes()
+    }
+
+    /// Leaves in `changes` only the records that a read would give now. The caller must have reserved
+    /// [its memory](Self::bytes_for).
     pub async fn apply(&self, changes: &mut [StreamChange]) -> Result<(), Refusal> {
         // Each stream's first record in these changes.
         let mut oldest = BTreeMap::new();
@@ -96,7 +103,9 @@ impl ExpiryFilter<'_> {
         let (sender, mut responses) = mpsc::unbounded_channel();
         let class = TrafficClass { tenant: self.tenant, ..TrafficClass::default() };
         let call = Call::internal(name.clone(), shard.epoch, CallKind::Do(Op::Inspect));
-        self.server.submit(Call { class, ..call }, &Caller::Local(sender));
+        // The poll holds this call's memory. If the call asked for its own, a large page would leave it none.
+        let memory = Some(self.server.waiting_memory.charge(self.tenant, 0));
+        self.server.submit_with_memory(Call { class, ..call }, &Caller::Local(sender), memory);
         match responses.recv().await {
             Some(PeerResponse::Answer(_, outcome)) => match outcome {
                 Ok(Answer::Found(info)) if info.id == id => Ok(info.first),

@@ -148,9 +148,12 @@ impl FeedServer {
             drop((view, batches, scan_permit));
             // A change is never split, so the changes can be far larger than the poll has asked for.
             let change_bytes: usize = response.changes.iter().map(StreamChange::bytes).sum();
-            self.reserve(memory, poll_bytes(&poll) + change_bytes)?;
+            let may_have_expired = has_scanned || behind > 0;
+            let filter_bytes =
+                if may_have_expired { ExpiryFilter::bytes_for(&response.changes) } else { 0 };
+            self.reserve(memory, poll_bytes(&poll) + change_bytes + filter_bytes)?;
 
-            if has_scanned || behind > 0 {
+            if may_have_expired {
                 let filter = ExpiryFilter {
                     server: &self.server,
                     shards: &self.shards,

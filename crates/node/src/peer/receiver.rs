@@ -1,0 +1,154 @@
+//! The loop that reads a link's [packets](super::packets), and keeps its messages within the node's
+//! [memory for them](crate::receive_memory).
+
+use std::io;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::BytesMut;
+use freshet_core::codec;
+use freshet_host::yield_now;
+use freshet_storage::frame;
+use futures::FutureExt;
+use futures::future::Fuse;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::sync::SemaphorePermit;
+
+use super::packets::MAX_KEPT_BUFFER_BYTES;
+use super::send_buffer::SendBuffer;
+use super::wire::{FlowSignal, PacketHeader};
+use crate::context::NodeContext;
+use crate::receive_memory::MIN_WINDOW_BYTES;
+use crate::timing::relay::CALL_ROOM_TIMEOUT;
+
+/// The most that a packet and an unfinished bulk message may take together.
+const MAX_PACKET_BYTES: usize = 192 << 20;
+const MIN_READ_BYTES: usize = 16 << 10;
+/// The reader yields after this much, which is a few milliseconds of calls. A link with a backlog
+/// must not starve the WAL writer, nor the link's own writing, which shares the reader's task.
+const YIELD_AFTER_BYTES: usize = 128 << 10;
+
+#[derive(Clone, Copy)]
+pub(crate) enum LinkEnd<'a> {
+    /// It always reads, and an answer may wait for room for any time, since others overtake it. The flag
+    /// is set while an answer waits for room or holds it, so that the link is pinged: the owner then sees that
+    /// the relay is alive, and the relay ends the link if the owner is not.
+    Relay { expects_large_answer: &'a AtomicBool },
+    /// It reads no requests while its answers pile up. A call that gets no room soon is denied it, since the
+    /// calls behind it wait too.
+    Owner,
+}
+
+pub(crate) struct LinkReceiver<'a> {
+    pub context: &'a NodeContext,
+    /// That of the same end of the link.
+    pub send_buffer: &'a SendBuffer,
+    pub end: LinkEnd<'a>,
+}
+
+impl<'a> LinkReceiver<'a> {
+    /// Reads until the connection ends. `on_bytes` is called whenever bytes arrive, and `on_packet` with
+    /// the messages of each packet.
+    pub async fn read_packets<T: DeserializeOwned>(
+        self,
+        mut reader: impl AsyncRead + Unpin,
+        on_bytes: impl Fn(),
+        mut on_packet: impl FnMut(&mut dyn Iterator<Item = T>),
+    ) -> io::Result<()> {
+        let NodeContext { host, receive_memory, .. } = self.context;
+        let malformed = || io::Error::new(io::ErrorKind::InvalidData, "a packet is malformed");
+        let is_owner = matches!(self.end, LinkEnd::Owner);
+        let window = receive_memory.add_link();
+        let mut announced_bytes = MIN_WINDOW_BYTES;
+        let mut buffer = BytesMut::new();
+        let mut bulk = Vec::new();
+        let mut room = None;
+        let mut making_room = pin!(Fuse::terminated());
+        let mut unyielded_bytes = 0;
+        loop {
+            let size = frame::size(&buffer).unwrap_or(frame::HEADER_BYTES);
+            if size + bulk.len() > MAX_PACKET_BYTES {
+                return Err(malformed());
+            }
+            if buffer.len() < size {
+                buffer.reserve((size - buffer.len()).max(MIN_READ_BYTES));
+                let may_stall = is_owner && room.is_some();
+                tokio::select! {
+                    biased;
+                    made = &mut making_room => room = made,
+                    count = reader.read_buf(&mut buffer) => match count? {
+                        0 => return Ok(()),
+                        _ => on_bytes(),
+                    },
+                    // A relay that has vanished in the middle of a call holds room that others need.
+                    () = receive_memory.until_room_is_missed(host), if may_stall => {
+                        return Err(io::ErrorKind::TimedOut.into());
+                    }
+                }
+                continue;
+            }
+            let packet = frame::read(&buffer.split_to(size).freeze()).ok_or_else(malformed)?;
+            let mut rest = &packet[..];
+            let (signals, slice): PacketHeader<&[u8]> =
+                codec::take(&mut rest).map_err(|_| malformed())?;
+            for signal in signals {
+                match signal {
+                    FlowSignal::Window(bytes) => self.send_buffer.set_peer_window(bytes),
+                    FlowSignal::AskForRoom(bytes) => making_room.set(self.make_room(bytes).fuse()),
+                    FlowSignal::RoomGranted => self.send_buffer.note_room_granted(),
+                    FlowSignal::RoomDenied => self.send_buffer.withdraw_large_calls(),
+                }
+            }
+            let window_bytes = window.bytes();
+            if std::mem::replace(&mut announced_bytes, window_bytes) != window_bytes {
+                self.send_buffer.signal(FlowSignal::Window(window_bytes));
+            }
+            if let Some((slice, bytes_left)) = slice {
+                bulk.reserve_exact(slice.len() + bytes_left.min(MAX_PACKET_BYTES));
+                bulk.extend_from_slice(slice);
+            }
+            let is_last = matches!(slice, Some((_, 0)));
+            let whole = is_last.then(|| codec::decode(&std::mem::take(&mut bulk)));
+            let whole = whole.transpose().map_err(|_| malformed())?;
+            on_packet(&mut std::iter::from_fn(|| codec::take(&mut rest).ok()).chain(whole));
+            if !rest.is_empty() {
+                return Err(malformed());
+            }
+            if is_last {
+                room = None;
+                self.note_large_message(false);
+            }
+            if size > MAX_KEPT_BUFFER_BYTES {
+                buffer = BytesMut::from(&buffer[..]);
+            }
+            unyielded_bytes += size;
+            if unyielded_bytes > YIELD_AFTER_BYTES {
+                unyielded_bytes = 0;
+                yield_now().await;
+            }
+            if is_owner {
+                self.send_buffer.until_not_full().await;
+            }
+        }
+    }
+
+    /// Answers the peer's request for room, and returns the room if it was granted.
+    async fn make_room(&self, bytes: usize) -> Option<SemaphorePermit<'a>> {
+        self.note_large_message(true);
+        let room = self.context.receive_memory.make_room(bytes);
+        let room = match self.end {
+            LinkEnd::Relay { .. } => Some(room.await),
+            LinkEnd::Owner => self.context.host.timeout(CALL_ROOM_TIMEOUT, room).await,
+        };
+        let answer = if room.is_some() { FlowSignal::RoomGranted } else { FlowSignal::RoomDenied };
+        self.send_buffer.signal(answer);
+        room
+    }
+
+    fn note_large_message(&self, is_expected: bool) {
+        if let LinkEnd::Relay { expects_large_answer } = self.end {
+            expects_large_answer.store(is_expected, Relaxed);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! The memory for messages that are still arriving from other nodes. It is handed out by credit-based
+//! flow control, as in HTTP/2.
+//!
+//! Each link has a *window*: the size up to which its peer may send a message without asking. The windows
+//! shrink as links are added. For a larger message the sender asks for *room*, and links get that in the
+//! order of their asking.
+//!
+//! A link goes on reading while it waits for room, so it does not seem silent. Nor can links deadlock: one that
+//! has room needs nothing but its peer's bytes to give it back.
+
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use freshet_host::Host;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::timing::relay::LINK_STALL_TIMEOUT;
+
+/// The window of a link whose peer has announced none yet, and the least that any gets.
+pub(crate) const MIN_WINDOW_BYTES: usize = 64 << 10;
+
+pub(crate) struct ReceiveMemory {
+    /// The memory that the windows of all links share.
+    windows_bytes: usize,
+    links: AtomicUsize,
+    room_bytes: usize,
+    /// A permit for each byte of room.
+    room: Semaphore,
+    /// How often a link has had to wait for room.
+    waits: AtomicU64,
+}
+
+/// One link's claim on a [`ReceiveMemory`], for as long as the link is read.
+pub(crate) struct LinkWindow<'a>(&'a ReceiveMemory);
+
+impl ReceiveMemory {
+    pub fn new(windows_bytes: usize, room_bytes: usize) -> Self {
+        let room = Semaphore::new(room_bytes);
+        Self { windows_bytes, links: 0.into(), room_bytes, room, waits: 0.into() }
+    }
+
+    pub fn add_link(&self) -> LinkWindow<'_> {
+        self.links.fetch_add(1, Relaxed);
+        LinkWindow(self)
+    }
+
+    /// Waits for room for one message. One that is larger than all of the room gets all of it.
+    pub async fn make_room(&self, bytes: usize) -> SemaphorePermit<'_> {
+        let permits = u32::try_from(bytes.min(self.room_bytes)).unwrap_or(u32::MAX);
+        if let Ok(room) = self.room.try_acquire_many(permits) {
+            return room;
+        }
+        self.waits.fetch_add(1, Relaxed);
+        self.room.acquire_many(permits).await.expect("the semaphore is never closed")
+    }
+
+    /// Ends after the first [`LINK_STALL_TIMEOUT`] in which some link has had to wait for room.
+    pub async fn until_room_is_missed(&self, host: &Host) {
+        let waits_before = self.waits.load(Relaxed);
+        loop {
+            host.sleep(LINK_STALL_TIMEOUT).await;
+            if self.waits.load(Relaxed) != waits_before {
+                return;
+            }
+        }
+    }
+}
+
+impl LinkWindow<'_> {
+    /// The window's size. It is a power of two, so that it seldom changes. A link can hold two windows'
+    /// worth: a packet, and a bulk message.
+    pub fn bytes(&self) -> usize {
+        let share = self.0.windows_bytes / (2 * self.0.links.load(Relaxed));
+        1 << share.max(MIN_WINDOW_BYTES).ilog2()
+    }
+}
+
+impl Drop for LinkWindow<'_> {
+    fn drop(&mut self) {
+        self.0.links.fetch_sub(1, Relaxed);
+    }
+}
