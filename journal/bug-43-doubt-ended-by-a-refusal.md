@@ -13,3 +13,5 @@ In Rust an erasure whose answer was lost is `UNKNOWN` too.
 **Cost.** Some changes that were truly refused are reported as `unknown`. TypeScript and Python give the last refusal in the message.
 
 **Attempts to break it.** A failed queue reports the doubt of its oldest append alone. By reading, that is enough, since no later one can be stored without it. The original scenario was run again.
+
+The changed `a_refused_retry_does_not_end_a_doubt` is stricter: it keeps its one refusal, and has four more.

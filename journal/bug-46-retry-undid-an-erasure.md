@@ -27,3 +27,6 @@ Throughput was not measured. The published figures for producers that create str
 **Attempts to break it.** The case that is left was reproduced with real nodes. Looking the stream up before a retry would only narrow it, and needs the right to read.
 A token that may only append still creates streams, and appends to one that has other settings. With a TTL or a retention it gets `forbidden`, as [bug 76](bug-76-expiry-needs-a-right.md) wants.
 The bare create also came through refused, lost and cut calls, in TypeScript and Python. Both checks are now tests.
+
+**The changed tests** were checked by a reviewer, by reading. "Thousands of streams" still counts its calls exactly, now six. "Through every fault" and "a failure says whether…" create their
+streams beforehand, so that their faults hit the appends as they did, and "a producer creates its stream through every fault" covers the creation. They are as strict as before.

@@ -35,3 +35,11 @@ In the order of their names it takes under 10 s.
 **What is left.** A handoff now reads the shards' directories about once, so its time still grows with their size. Loads of the new
 owner's own streams wait in the same queue, and a drain still goes to the nodes that the balancer picks. Neither was changed, since those
 loads now waited for 1.1 s at most. Nodes with under 3 GiB have smaller segments, and were not timed.
+
+**Attempts to break it.** A flipped bit in a segment fails the same lookups as it does block by block (`a_damaged_block_in_a_segment_fails_only_its_own_lookups`). A reviewer
+also judged the changed tests:
+
+- The two that turn segments off have the workloads and limits that they had. With segments their queue never forms, and they fail for that reason alone. But then no test showed that a tenant
+  passes a queue of segments, so `a_cold_load_does_not_wait_behind_a_flood_of_them_even_for_a_segment_that_both_want` was added. It passes.
+- Reading back in the order of names checks every stream as before, and with about the same locality, since the old names ended in their numbers. It does not hide this bug, which shows in the
+  writers' waits during a fault, before the read-back. But no scenario now times a cold read of all streams in random order, which is known to be slow.

@@ -196,14 +196,23 @@ async fn all_nodes_agree_on_a_subjects_tenant_and_no_other_cluster_can_foresee_i
 /// The flood comes first and wants all other streams, so most blocks are already queued for it.
 #[tokio::test(start_paused = true)]
 async fn a_cold_load_does_not_wait_behind_a_flood_of_them_even_for_a_block_that_both_want() {
+    // Each block has a GET of its own, so that they queue.
+    assert_cold_loads_pass_a_flood(0, 20_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_load_does_not_wait_behind_a_flood_of_them_even_for_a_segment_that_both_want() {
+    assert_cold_loads_pass_a_flood(600, 60_000).await;
+}
+
+async fn assert_cold_loads_pass_a_flood(segment_bytes: usize, streams: usize) {
     let mut rig = Rig::new();
     rig.config.tuning.sizes.directory_block_bytes = 160;
-    // Each block has a GET of its own, so that they queue.
-    rig.config.tuning.segment_bytes = 0;
+    rig.config.tuning.segment_bytes = segment_bytes;
     rig.config.idle_after = Duration::from_secs(20);
     ShortStore::install(&mut rig);
     let node = rig.start(1).await.remove(0);
-    let names = Vec::from_iter((0..20_000).map(name));
+    let names = Vec::from_iter((0..streams).map(name));
     join_all(names.iter().map(|name| create(&node, name))).await;
     rig.until("every stream to be cold", async || node.gauges().warm_streams == 0).await;
 
