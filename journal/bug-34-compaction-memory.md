@@ -36,3 +36,6 @@ have no `--memory`, still list them all.
 
 **The tests** are `a_compactions_table_keeps_its_size_however_many_extents_one_stream_has`, which failed before, and `a_salvage_loses_only_the_records_of_a_long_streams_lost_table` beside it.
 `a_stream_whose_extents_fill_many_tables_is_read_forked_trimmed_and_deleted` reads such a stream from every record and every time.
+
+**Its author's checks.** With portions of one extent, 400 seeds of the simulation kept every promise. On real processes at 256 MiB, a stream of 2,000 objects that the previous release had written
+was extended, trimmed twice and read back, and just the trimmed objects were deleted. The original scenario did no harm. Nobody else has attacked this part yet.

@@ -17,3 +17,6 @@
 **The fix.** The file is watched like the others, and each new connection uses what it held last. That costs one more thread, which reads the file once a second.
 
 **The test** is `running_nodes_reach_a_new_one_after_their_authority_has_been_replaced` in `testing/e2e/tests/security/cluster.rs`.
+
+**Attempts to break it.** On real processes, a running node's `--peer-ca` was emptied, cut in half and removed. Each time it warned, kept its authority, and reached a node that joined then. With
+a second authority added, it reached a node that had only a certificate of that.

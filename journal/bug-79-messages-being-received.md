@@ -30,3 +30,8 @@ An owner closes a link whose relay has sent no byte for 3 s, if that relay holds
 **The tests** are the five from `a_small_owner_receives_only_a_few_large_appends_at_a_time` on, in `crates/node/tests/cluster/links.rs`. With an endless window, the owner in the
 first holds 77 MB and the relay in the second 52 MB. The others have slow peers, peers that vanish, and twelve relays that compete.
 On real processes, 16 relays sent 64 appends of 8 MiB to an owner with 256 MiB. All were stored, and its peak fell from 156 to 120 MiB, in one run each on a busy machine.
+
+**Its author's checks.** 300 seeds of the simulation kept every promise with a quarter of all appends sent as large calls, and a sixteenth of those denied their room. Nobody else has attacked this fix yet.
+
+At one commit, seed 2 of `--suite peak` failed: after its recovery, calls were refused for 0.4 s at 82% of the CPU, and two requests used up their three attempts. Over 28 seeds the CPU and the store were
+as busy as without this fix, to within half a percent, and no other seed failed. So it looks like [bug 71](bug-71-loosened-tests.md). The seed passed again after unrelated changes, which is no fix.
