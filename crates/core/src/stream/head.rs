@@ -101,8 +101,11 @@ impl StreamHead {
                         .update(&stamp.producer, ProducerState::after(stamp, &write.span));
                 }
                 if let Some(retention) = write.cohort {
-                    self.cohorts.open(write.span.first, write.span.timestamp, retention);
-                    self.cohorts.trim(self.first);
+                    self.add_cohorts(Cohorts::one(
+                        write.span.first,
+                        write.span.timestamp,
+                        retention,
+                    ));
                 }
                 write.span.timestamp
             }
@@ -131,8 +134,7 @@ impl StreamHead {
                 return;
             }
             &Change::Retain { from, at, retention } => {
-                self.cohorts.open(from, at, retention);
-                self.cohorts.trim(self.first);
+                self.add_cohorts(Cohorts::one(from, at, retention));
                 return;
             }
             Change::AddRef { fork, fork_ref } => {
@@ -168,11 +170,15 @@ impl StreamHead {
         self.writer_seq = newer.writer_seq.or(self.writer_seq.take());
         self.producers.absorb(newer.producers);
         self.overflowed |= newer.overflowed;
-        self.cohorts.absorb(newer.cohorts);
-        self.cohorts.trim(self.first);
+        self.add_cohorts(newer.cohorts);
         if let Some(fork_links) = newer.fork_links {
             self.fork_links.get_or_insert_default().absorb(*fork_links);
         }
+    }
+
+    fn add_cohorts(&mut self, newer: Cohorts) {
+        self.cohorts.absorb(newer, self.is_fresh_start());
+        self.cohorts.trim(self.first);
     }
 
     /// The delta that stands in for whatever changes to this stream have been lost. It skips every

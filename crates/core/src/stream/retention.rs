@@ -53,22 +53,28 @@ impl Cohorts {
 
     /// Whether the record `seq` is kept for the whole retention after `time`.
     pub(super) fn keeps(&self, seq: Seq, time: Timestamp, retention: Retention) -> bool {
-        let cohort = self.0.iter().rfind(|cohort| cohort.first <= seq);
+        let cohort = self.0.iter().rfind(|cohort| cohort.first <= seq).or(self.0.first());
         cohort.is_none_or(|cohort| time + retention.duration() <= cohort.due)
     }
 
-    pub(super) fn open(&mut self, first: Seq, time: Timestamp, retention: Retention) {
-        self.push(Cohort { first, due: time + retention.duration() * 17 / 16 });
+    /// One cohort, which begins with the record `first` at `time`.
+    pub(super) fn one(first: Seq, time: Timestamp, retention: Retention) -> Self {
+        Self(vec![Cohort { first, due: time + retention.duration() * 17 / 16 }])
     }
 
-    pub(super) fn absorb(&mut self, newer: Self) {
-        newer.0.into_iter().for_each(|cohort| self.push(cohort));
-    }
-
-    /// Adds a cohort for all records from its first on, in place of any that began among them.
-    fn push(&mut self, cohort: Cohort) {
-        self.0.truncate(self.0.partition_point(|earlier| earlier.first < cohort.first));
-        self.0.push(cohort);
+    /// Adds the cohorts of a later delta, each in place of any that began among its records.
+    ///
+    /// The oldest cohort of a `whole` head also holds the records before its first, which a fork has
+    /// inherited. It keeps those.
+    pub(super) fn absorb(&mut self, newer: Self, whole: bool) {
+        for cohort in newer.0 {
+            if let Some(oldest) = self.0.first_mut().filter(|it| whole && it.first >= cohort.first)
+            {
+                oldest.first = Seq(0);
+            }
+            self.0.truncate(self.0.partition_point(|earlier| earlier.first < cohort.first));
+            self.0.push(cohort);
+        }
     }
 
     /// Begins a cohort at `first`, in place of any that a lost delta began. `later` are the cohorts
@@ -82,7 +88,7 @@ impl Cohorts {
     ) {
         match later.due() {
             Some(due) => self.0.push(Cohort { first, due }),
-            None => self.open(first, time, retention),
+            None => self.absorb(Self::one(first, time, retention), true),
         }
     }
 

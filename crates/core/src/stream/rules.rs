@@ -68,14 +68,16 @@ pub fn due_retention_trim(head: &StreamHead, acknowledged: Seq, now: Timestamp) 
         .then_some(Change::Trim { before, at: head.touched })
 }
 
-/// The changes that make a TTL and a retention count from `now`, when the write of `span` has become
+/// The changes that make a TTL and a retention count from `now`, when `write` has become
 /// durable. They were set from its timestamp, which is earlier by as long as the store took.
 pub fn due_renewals(
     head: &StreamHead,
-    span: &Span,
+    write: &Write,
     now: Timestamp,
 ) -> impl Iterator<Item = Change> + use<> {
-    let from = span.first.max(head.first);
+    let span = &write.span;
+    // What a fork inherits is as old as its creation.
+    let from = if write.creation.is_some() { head.first } else { span.first.max(head.first) };
     let retention = head.settings().and_then(|settings| settings.retention);
     let retain = retention
         .filter(|&retention| from < span.end() && !head.cohorts.keeps(from, now, retention))

@@ -210,3 +210,43 @@ async fn a_new_tail_of_a_cold_fork_has_its_records_within_two_seconds_after_its_
     let waited = rig.host.now() - began;
     assert!(waited <= Duration::from_secs(2), "bug 69: {waited:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_forks_first_append_does_not_renew_the_retention_of_what_it_inherited() {
+    for is_checkpointed_between in [false, true] {
+        let mut rig = thrifty();
+        if !is_checkpointed_between {
+            rig.config.checkpoint_every = Duration::from_secs(3600);
+        }
+        let node = rig.start(1).await.remove(0);
+        fill(&node, &name(0), 2).await;
+        fork(&node, name(1), Fork { retention: Retention::from_secs(80).ok(), ..at(0, 2) }).await;
+        rig.host.sleep(Duration::from_secs(70)).await;
+        append(&node, &name(1), 0, "own").await;
+        assert_eq!(read_all(&node, &name(1)).await.unwrap(), ["0", "1", "own"]);
+
+        drop(node);
+        rig.host.sleep(Duration::from_secs(15)).await;
+        assert_eq!(read_all(&rig.start(1).await[0], &name(1)).await.unwrap(), ["own"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn inherited_records_age_from_when_their_fork_has_become_durable() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    fill(&node, &name(0), 2).await;
+    // The fork's creation follows the source's entry for it, whose batch this holds first.
+    let check = faults.hold("get claims/000000000001");
+    let slow_store = async {
+        rig.host.sleep(Duration::from_millis(30)).await;
+        let _outage = faults.hold("put log/");
+        drop(check);
+        rig.host.sleep(Duration::from_secs(3)).await;
+    };
+    let brief = Fork { retention: Retention::from_secs(2).ok(), ..at(0, 2) };
+    tokio::join!(fork(&node, name(1), brief), slow_store);
+    assert_eq!(read_all(&node, &name(1)).await.unwrap(), ["0", "1"]);
+    rig.host.sleep(Duration::from_millis(2200)).await;
+    assert_eq!(read_all(&node, &name(1)).await.unwrap(), [""; 0]);
+}

@@ -86,7 +86,7 @@ pub(crate) fn renew_deadlines(server: &StreamServer, key: StreamKey, entry: &Ent
         && stripe.shard_set.find(key.hash).is_some_and(|shard| shard.is_open)
         && let Some(stream) = stripe.find(&entry.name, key)
     {
-        for change in due_renewals(&stream.head, &write.span, context.host.wall()) {
+        for change in due_renewals(&stream.head, write, context.host.wall()) {
             sequencer.add_to_wal(stream, &mut sequencer.wal.open_batch(), entry.stream, change);
         }
     }
