@@ -1,5 +1,6 @@
 //! Errors after which a node must not go on, and the signal that stops it.
 
+use freshet_core::NodeEpoch;
 use freshet_core::codec::DecodeError;
 use freshet_host::watch;
 use freshet_storage::lsm::checkpoint::ForeignEntry;
@@ -17,6 +18,11 @@ pub enum Fatal {
          bucket's versioning. `freshet check-store` tests it"
     )]
     Unconditional,
+    #[error(
+        "node {0} is running another release, which this one cannot work beside. Nothing has been \
+         changed. To change the release, stop every node first"
+    )]
+    OtherRelease(NodeEpoch),
     #[error("cannot read what the database holds: {0}")]
     Unreadable(#[from] DecodeError),
 }

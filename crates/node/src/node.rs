@@ -23,7 +23,7 @@ use crate::admission::Requester;
 use crate::config::NodeConfig;
 use crate::context::NodeContext;
 use crate::fatal::Fatal;
-use crate::metadata::{Claimant, IfEmpty};
+use crate::metadata::{Claimant, IfEmpty, check_release};
 use crate::relay::{OrderedCalls, Tail};
 use crate::streams::Streams;
 use crate::supervisor::Supervisor;
@@ -90,6 +90,7 @@ impl Node {
         let if_empty = if config.must_exist { IfEmpty::Fail } else { IfEmpty::CreateCluster };
         let context =
             NodeContext::open(host, store, open_log_store, database, config, if_empty).await?;
+        check_release(&context.host, &context.metadata).await?;
         context.run_unjoined(context.claims.claim_bucket(Claimant::Starting)).await?;
         context.open_log_folder(&context.claims.pairing());
         let supervisor = Supervisor::new(context, network);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::Versioned;
+use crate::codec::{self, DecodeError, Versioned};
 use crate::timing::{STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT};
 use crate::{BatchNo, NameHash, NodeEpoch, Timestamp};
 
@@ -53,7 +53,18 @@ impl NodeReport {
 }
 
 impl Versioned for NodeReport {
+    /// No node starts beside one whose reports have another version. So raise this too for any
+    /// release that cannot run beside the last.
     const VERSION: u8 = 7;
+
+    /// Version 6 lacks only the `time`. After an upgrade, a killed node's last report is still
+    /// needed as the witness of where its WAL ends.
+    fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
+        let 6 = version else { return Err(DecodeError::Version(version)) };
+        let mut extended = bytes.to_vec();
+        codec::encode(&Timestamp(0), &mut extended);
+        codec::decode(&extended)
+    }
 }
 
 /// The traffic and the size of one shard, as its owner measures them.

@@ -12,8 +12,8 @@ use freshet_core::codec::Versioned;
 use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 use freshet_host::{Event, Host, Instant, ThreadPool};
 use freshet_meta::{
-    Answered, Commit, Database, EpochRow, MapSnapshot, MetadataSnapshot, Pairing, TableRow, Wanted,
-    WriteOutcome,
+    Answered, Commit, Database, EpochRow, HeartbeatRow, MapSnapshot, MetadataSnapshot, Pairing,
+    TableRow, Wanted, WriteOutcome,
 };
 use parking_lot::Mutex;
 
@@ -203,13 +203,17 @@ impl MetadataClient {
 
     /// Reads every node's latest heartbeat. The query shares a connection with this node's own
     /// heartbeats, so it always runs on the control pool, where a busy caller cannot hold them up.
-    pub async fn read_heartbeats(&self) -> Answered<Heartbeats> {
+    pub async fn read_heartbeat_rows(&self) -> Answered<Vec<HeartbeatRow>> {
         let host = self.host.clone();
         let database = self.database.clone();
         let query =
             async move { call_once(&host, DATABASE_TIMEOUT, database.read_heartbeats()).await };
-        let rows = self.host.spawn(ThreadPool::Control, query).await?;
-        let heartbeats = rows.into_iter().map(|row| {
+        self.host.spawn(ThreadPool::Control, query).await
+    }
+
+    /// The same, with the reports decoded.
+    pub async fn read_heartbeats(&self) -> Answered<Heartbeats> {
+        let heartbeats = self.read_heartbeat_rows().await?.into_iter().map(|row| {
             // A node that has sent no heartbeat yet has an empty report, which asks for no shards.
             let report = NodeReport::from_bytes(&row.report).unwrap_or_default();
             (row.node, Heartbeat { age: row.age, report })

@@ -4,6 +4,7 @@
 //! - [`MapWatcher`] follows the command log and keeps the node's copy of the cluster map.
 //! - [`MetadataClient`] makes every other call to the database.
 //! - [`ClusterClock`] takes the time of day from the database.
+//! - [`check_release`] detects running nodes of another release.
 //! - [`RollbackCheck`] detects a database that was restored from an old backup.
 //! - [`BucketClaims`] detects a copy of the database or of the bucket.
 //! - [`BucketCheck`] detects a bucket that was emptied or swapped under a running node.
@@ -14,6 +15,7 @@ mod client;
 mod clock;
 mod identity;
 mod map_watcher;
+mod release_check;
 mod retry;
 mod rollback_check;
 
@@ -23,5 +25,6 @@ pub(crate) use client::MetadataClient;
 pub(crate) use clock::ClusterClock;
 pub(crate) use identity::{ClusterIdentity, IfEmpty};
 pub(crate) use map_watcher::MapWatcher;
+pub(crate) use release_check::check_release;
 pub(crate) use retry::retry_until_answered;
 pub(crate) use rollback_check::RollbackCheck;
