@@ -8,11 +8,11 @@
 **The fix.** An adoption first looks for the cookies. If too few are left, the node releases the shards unopened, hands off any others,
 and joins again with new cookies. It must not simply end its epoch, since the recovery would stop its shards.
 
-An idle *writer* can still acknowledge into an emptied bucket for a second. So a recovery now reads and fences emptied buckets too. What they
+Until the fix of [bug 26](bug-26-appends-to-a-swapped-bucket.md), a *writer* could still acknowledge into an emptied bucket for a second. So a recovery now reads and fences emptied buckets too. What they
 lack proves nothing, but what they have is kept.
 
 **The tests** are `a_standby_whose_buckets_were_emptied_joins_again_before_it_takes_shards` and
-`a_resume_keeps_all_that_was_written_to_a_bucket_after_it_was_emptied`.
+`a_resume_keeps_all_that_is_left_in_a_bucket_without_its_cookie`.
 
 **The cost.** With log buckets, an adoption takes one more round trip to them.
 

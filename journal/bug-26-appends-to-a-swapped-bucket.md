@@ -1,26 +1,41 @@
-# Bug 26: appends are acknowledged from a swapped bucket
+# Bug 26: appends were acknowledged from a swapped bucket
 
-Fixed for a directory. **Open for every other store.**
+**How it showed.** The store's address came to lead to another bucket, as after a wrong DNS record or an unmounted volume. The node acknowledged appends
+from there for up to a second before it stopped. With the right bucket back, those records were not in it. Log buckets had the same fault: a single one
+was never checked, nor were three that all took an object.
 
-**How it shows.** The store's address comes to lead to another bucket, as after a wrong DNS record or an unmounted volume. The node acknowledges appends
-from there for up to a second before it stops. With the right bucket back, those records are not in it.
+**Cause.** The check of the bucket ran beside the WAL's writer, and no acknowledgement waited for it.
 
-**Cause.** The check of the bucket runs beside the WAL's writer, and no acknowledgement waits for it.
+**Fix.** In the main store, a batch that has landed is durable only after a GET of the claim that began afterwards. One GET serves every batch before it.
+It bypasses congestion control, and the window and the carry still go by the PUTs alone. An object in log buckets has landed only once a majority has shown
+its cookie afterwards, without exception. The check once a second is deleted.
 
-**Fix.** With `NodeConfig::checks_bucket_before_acknowledging`, a batch that has landed is durable only after a GET of the claim that began afterwards.
-One GET serves every batch before it. It bypasses congestion control, and the window and the carry still go by the PUTs alone.
-`freshet serve` turns this on for a directory, where the GET is a read of a small local file.
+No way was found to save the second round trip. A PUT's answer does not name its bucket, and a condition can be only on the key that is written. A GET beside the
+PUT may arrive before the swap, and the PUT after it. `If-Match` on a placeholder would do, but needs a second PUT for each slot, and another way to fence.
 
-**What it costs on other stores.** It was tried for all of them. It closes the bug, and adds a round trip to every append:
+**Tests.** `not_even_the_first_append_to_a_swapped_bucket_is_acknowledged`, `no_append_is_acknowledged_from_log_buckets_that_were_swapped` and
+`one_look_that_misses_the_claim_is_enough_though_the_right_bucket_comes_back`.
 
-| | Without | With |
+**What is left.** An address that leads elsewhere for the PUT and is right again for the GET, or that leads to two buckets at once, as a changed DNS record can while
+old connections last. The first GET that goes astray stops the node. `no_append_is_acknowledged_from_a_bucket_that_was_swapped_for_its_put_alone` is expected to fail.
+
+## What it costs
+
+| | Before | After |
 |---|---|---|
-| Median of `freshet-sim --suite peak` before its fault, seeds 0, 1 and 3 | 40, 98 and 103 ms | 69, 172 and 194 ms |
-| p99 of appends in `congestion.rs`, on a store that takes 30 to 150 ms | Within 1.1 times a bare PUT's | 254 ms |
+| Appends in `congestion.rs`, on a store that takes 30 to 150 ms: median and p99 | 84 and 146 ms | 167 and 252 ms |
+| Median of `freshet-sim --suite peak` before its fault, seeds 0, 1 and 3 | 43, 95 and 105 ms | 67, 174 and 182 ms |
+| Their p99 | 194, 450 and 416 ms | 298, 524 and 499 ms |
 
-Five tests in `congestion.rs` hold that p99 to 1.1 or 1.25 times a bare PUT's, and no check that follows the PUT can meet that. Their limits were left
-as they are, and so the setting is off. Turning it on means deciding that an append takes two round trips. Two more tests would then need another set-up,
-since they append while the claim cannot be read, or to a single log bucket that was emptied. A log bucket would need its cookie checked in place of the claim.
+A busy writer sends up to 50 more GETs a second, which is $52 a month beside its PUTs' $650. They are all for one key, and S3 promises 5,500 a second for a prefix,
+so over a hundred busy writers need a lower `--log-puts-per-s`. While the claim cannot be read, no append is acknowledged.
 
-**Tests.** `a_node_that_checks_before_acknowledging_loses_no_append_to_a_swapped_bucket` passes.
-`not_even_the_first_append_to_a_swapped_bucket_is_acknowledged` has the default setting, and is expected to fail.
+## The tests that changed
+
+- Five tests in `congestion.rs` held appends to a multiple of a bare PUT's p99. With the same factors over that of a PUT and a GET, 283 ms, the test of a healthy store passed even without carry.
+  So each now runs twice: against that floor, and against the old one with the claim's GETs made instant.
+- The lab's `short-store-narrow` has the same factor over a PUT and a GET, which it measures.
+- `with_production_silent_a_current_copy_of_its_database_takes_over_every_record` appended while the claim could not be read. Its silence now begins after the append.
+- A test of `cluster resume` appended to an emptied log bucket. It now reaches the same state by deleting the cookie afterwards, and is
+  `a_resume_keeps_all_that_is_left_in_a_bucket_without_its_cookie`.
+- The model of three buckets no longer counts an object that all three have taken without their cookies, as the code no longer does.

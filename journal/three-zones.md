@@ -27,6 +27,7 @@ So each node puts a *cookie* into each bucket before it joins, and records its n
 | Read the cookie after each PUT | Safe, but two round trips for each append. |
 | **The same, unless all three have taken the object first** | One of the three would then have had a fence. The second round trip shows only while a bucket is out. |
 
+The exception for all three has since been removed, since all three can be swapped ([bug 26](bug-26-appends-to-a-swapped-bucket.md)).
 A cookie's GET costs a fortieth of a PUT. Each attempt to create a cookie has a new number, or a late one could bring a lost cookie back.
 
 ## Only the committed end counts

@@ -44,7 +44,6 @@ async fn run_node(flags: ServeFlags) -> anyhow::Result<()> {
     let mut config = flags.config(clients.local_addr()?, peers.local_addr()?)?;
     tokio::spawn(purge_near_memory_limit(config.memory_bytes));
     config.set_process_memory(config.memory_bytes);
-    config.checks_bucket_before_acknowledging = store::is_directory(&locations.store);
     let url = config.url.clone();
     let admin_url =
         format!("{}://{}", flags.security.scheme(PortKind::Admin), operators.local_addr()?);

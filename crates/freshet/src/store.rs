@@ -43,11 +43,6 @@ pub async fn open(locations: &Locations, user: StoreUser) -> anyhow::Result<Name
     Ok((store, store_name.clone().unwrap_or(name)))
 }
 
-/// Whether `url` names a directory, whose reads take microseconds.
-pub fn is_directory(url: &str) -> bool {
-    matches!(StoreUrl::parse(url), Ok(StoreUrl::Directory(_)))
-}
-
 /// Opens a bucket for WALs. A directory cannot be one, since a copy of the cluster's own folder would
 /// go on using it.
 pub async fn open_log_bucket(url: &str) -> anyhow::Result<ObjectStoreBackend> {

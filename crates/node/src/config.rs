@@ -29,9 +29,6 @@ pub struct NodeConfig {
     pub database_addresses: Vec<String>,
     /// Whether to fail, rather than create a cluster, if the database and the bucket are unused.
     pub must_exist: bool,
-    /// Whether acknowledgements wait for a check, begun after their write, that the bucket has not been
-    /// swapped. That takes a round trip to the store.
-    pub checks_bucket_before_acknowledging: bool,
     /// The URLs of the one or three buckets for this node's WAL. With none, it is in the main store.
     pub log_stores: Vec<String>,
     /// This node's failure domain. Writers are spread over the zones.
@@ -108,7 +105,6 @@ impl Default for NodeConfig {
             bucket_name: "bucket".to_owned(),
             database_addresses: Vec::new(),
             must_exist: false,
-            checks_bucket_before_acknowledging: false,
             log_stores: Vec::new(),
             zone: String::new(),
             weight: 1,

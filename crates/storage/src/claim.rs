@@ -10,7 +10,7 @@ use freshet_core::codec::Versioned;
 use freshet_meta::BucketClaim;
 
 use crate::store::retrying::READS_BEFORE_DAMAGE;
-use crate::{Put, RetryingStore, StorePriority, frame, keys};
+use crate::{Put, RetryingStore, StoreError, StorePriority, frame, keys};
 
 /// The newest generation in the chain, and the claim that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,10 +34,13 @@ pub async fn is_in(bucket: &RetryingStore, claim: BucketClaim) -> bool {
     read(bucket, claim.generation).await.is_some_and(|found| found.claim == Some(claim))
 }
 
-/// Whether a single GET, which waits behind nothing, finds this claim. `false` proves nothing.
-pub async fn is_found_at_once(bucket: &RetryingStore, claim: BucketClaim) -> bool {
-    let object = bucket.get_unpaced(keys::claim(claim.generation)).await;
-    object.and_then(|it| frame::read(&it)).is_some_and(|payload| payload == claim.to_bytes())
+/// Like [`is_in`], with a single GET that waits behind nothing. `None` if that fails or is garbled.
+pub async fn is_in_at_once(bucket: &RetryingStore, claim: BucketClaim) -> Option<bool> {
+    match bucket.get_unpaced(keys::claim(claim.generation)).await {
+        Ok(object) => Some(BucketClaim::from_bytes(&frame::read(&object)?).ok()? == claim),
+        Err(StoreError::NotFound) => Some(false),
+        Err(_) => None,
+    }
 }
 
 /// Whether the bucket holds a generation after `generation`.

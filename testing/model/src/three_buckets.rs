@@ -17,7 +17,7 @@ const WINDOW: u8 = 2;
 /// The safeguards, each of which a test can take away.
 #[derive(Clone, Copy, Debug)]
 pub struct ThreeBuckets {
-    /// An object counts once this many intact buckets have taken it, or all buckets have.
+    /// An object counts once this many intact buckets have taken it.
     pub copies: u32,
     /// A slot counts as fenced once this many buckets have closed it.
     pub fenced_buckets: u32,
@@ -65,8 +65,7 @@ struct SlotState {
     /// The batches in the writer's object.
     batches: Set,
     was_started_after_emptying: bool,
-    taken_by: Set,
-    /// Those of `taken_by` that have passed the writer's check.
+    /// The buckets that have taken the object, and have passed the writer's check.
     counted: Set,
     /// The buckets in which the recovery has found the object.
     found_in: Set,
@@ -102,7 +101,7 @@ impl ThreeBuckets {
         let is_durable = |&batch: &u8| {
             let mut carriers = zones.slots.iter().filter(|slot| slot.batches.has(batch));
             if self.counts_by_object {
-                carriers.any(|it| it.counted.count() >= self.copies || it.taken_by.count() == 3)
+                carriers.any(|it| it.counted.count() >= self.copies)
             } else {
                 carriers.fold(Set::default(), |all, it| all | it.counted).count() >= self.copies
             }
@@ -163,7 +162,6 @@ impl Model for ThreeBuckets {
             ZoneStep::Land { slot, bucket } => {
                 let state = &mut zones.slots[usize::from(slot)];
                 state.contents[usize::from(bucket)] = Slot::Data;
-                state.taken_by = state.taken_by | Set::of(bucket);
                 let is_noticed = match self.writer_checks_cookie {
                     CookieCheck::Never => false,
                     CookieCheck::Before => state.was_started_after_emptying,
@@ -210,7 +208,7 @@ impl Model for ThreeBuckets {
                 "every batch is acknowledged without one bucket",
                 |model: &Self, zones: &Zones| {
                     model.durable(zones) == BATCHES
-                        && zones.slots.iter().all(|it| !it.taken_by.has(2))
+                        && zones.slots.iter().all(|it| !it.counted.has(2))
                 },
             ),
             // This is why only the committed end may be shown.

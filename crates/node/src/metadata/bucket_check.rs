@@ -4,18 +4,19 @@
 //! A missing object means something only in the right bucket: an empty WAL may have no records, or
 //! be on a volume that is no longer mounted. The right bucket is the one with the database's claim.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::Host;
 use freshet_storage::wal::{WalBucket, WalBuckets};
-use freshet_storage::{RetryingStore, claim};
-use futures::future::{join, join_all, join3};
+use freshet_storage::{RetryingStore, claim, keys};
+use futures::future::{join, join_all, select};
 
 use super::claims::BucketClaims;
-use crate::fatal::{Fatal, FatalSignal};
+use crate::fatal::{Fatal, FatalSignal, Mismatch};
 use crate::timing::control::{
-    BUCKET_CHECK_INTERVAL, CONDITION_CHECK_INTERVAL, QUICK_BUCKET_CHECK_TIMEOUT,
+    BUCKET_CHECK_HEDGE_AFTER, BUCKET_CHECK_INTERVAL, CONDITION_CHECK_INTERVAL,
 };
 
 pub(crate) struct BucketCheck {
@@ -34,10 +35,21 @@ impl BucketCheck {
 
     /// Like [`check`](Self::check), for a caller that must not queue behind other requests.
     pub async fn check_at_once(&self) {
-        let quick = claim::is_found_at_once(&self.bucket, self.claims.claim());
-        if self.host.timeout(QUICK_BUCKET_CHECK_TIMEOUT, quick).await != Some(true) {
+        let claim = self.claims.claim();
+        let quick = async {
+            match claim::is_in_at_once(&self.bucket, claim).await {
+                Some(true) => {}
+                Some(false) => {
+                    self.fatal.stop_node(Mismatch::WrongBucket(keys::claim(claim.generation))).await
+                }
+                None => self.check().await,
+            }
+        };
+        let hedge = async {
+            self.host.sleep(BUCKET_CHECK_HEDGE_AFTER).await;
             self.check().await;
-        }
+        };
+        select(pin!(quick), pin!(hedge)).await;
     }
 
     /// Runs requests whose outcome counts only if they reached the cluster's bucket, such as reads
@@ -83,8 +95,9 @@ impl BucketCheck {
         self.fatal.stop_node(Fatal::Unconditional).await
     }
 
-    /// Repeats both checks, whenever the `durable` prefix of the node's WAL has grown. So an idle
-    /// node makes no requests. Each log bucket of the WAL is checked in the same way.
+    /// Repeats the test of conditional writes, whenever the `durable` prefix of the node's WAL has
+    /// grown. So an idle node makes no requests. It also looks for the cookie of each log bucket, since
+    /// no write does that in a bucket that is slower than the majority.
     pub async fn check_forever(
         &self,
         node: NodeEpoch,
@@ -93,7 +106,7 @@ impl BucketCheck {
     ) -> ! {
         let log_buckets = wal.log_buckets().map(|it| self.check_until_lost(it, node, &durable));
         let conditions = self.check_conditions_forever(node, &durable);
-        join3(self.check_bucket_forever(&durable), conditions, join_all(log_buckets)).await.0
+        join(conditions, join_all(log_buckets)).await.0
     }
 
     /// The loss of a log bucket does not stop the node. The WAL goes on in the others, and its epoch
@@ -119,17 +132,6 @@ impl BucketCheck {
             self.host.sleep(BUCKET_CHECK_INTERVAL).await;
             while durable() == checked {
                 self.host.sleep(BUCKET_CHECK_INTERVAL).await;
-            }
-        }
-    }
-
-    async fn check_bucket_forever(&self, durable: impl Fn() -> BatchNo) -> ! {
-        let mut checked = BatchNo(0);
-        loop {
-            self.host.sleep(BUCKET_CHECK_INTERVAL).await;
-            if durable() > checked {
-                checked = durable();
-                self.check().await;
             }
         }
     }

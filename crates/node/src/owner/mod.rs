@@ -169,7 +169,7 @@ impl Owner {
     }
 }
 
-/// Notices a store that is emptied or swapped while the WAL is being written to it.
+/// Notices a store that begins to overwrite, or a log bucket that is emptied, while the WAL is written.
 async fn run_bucket_checks(context: Arc<NodeContext>, epoch: NodeEpoch, wal: Arc<WalBuffer>) {
     context.bucket_check.check_forever(epoch, &wal.buckets, || wal.durable()).await
 }

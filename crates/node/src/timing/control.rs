@@ -48,6 +48,8 @@ pub const CLOCK_READ_INTERVAL: Duration = Duration::from_secs(1);
 /// Clocks that differ by no more than this agree. A node that is frozen for longer, clocks and all,
 /// is sealed, and sets its time afresh when it joins again.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
+/// A jump of the database's clock by this much makes no healthy node look silent.
+pub const HARMLESS_AGE_JUMP: Duration = Duration::from_millis(500);
 /// The most that a time loses by being rounded down to a timestamp.
 pub const TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(1);
 
@@ -66,11 +68,11 @@ pub const UNKNOWN_ADDRESS_WAIT: Duration = CLAIM_CONTEST_PERIOD.saturating_mul(2
 /// How long a joining node waits for a running one to find its marker in the bucket. After that it
 /// serves, since the others may be failing, and goes on asking.
 pub const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long the check that acknowledgements wait for gives its first GET, before it falls back on
-/// one with retries. A busy writer does not wait so long: a later check covers the same batches.
-pub const QUICK_BUCKET_CHECK_TIMEOUT: Duration = Duration::from_millis(300);
-/// How often a node that is writing its WAL checks the bucket. Unless appends wait for a check of
-/// their own, this is how long they can be acknowledged from a bucket that was swapped under the node.
+/// How long the check that acknowledgements wait for gives its first GET, before it adds one with
+/// retries. A busy writer does not wait so long: a later check covers the same batches.
+pub const BUCKET_CHECK_HEDGE_AFTER: Duration = Duration::from_millis(300);
+/// How often a node that is writing its WAL looks for its log buckets' cookies and, while the database
+/// is silent, for a sign that it has been replaced.
 pub const BUCKET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a node that is writing its WAL tests conditional writes. Each test is a PUT, so this
 /// adds one to every 500 of a busy WAL.

@@ -231,9 +231,10 @@ async fn with_production_silent_a_current_copy_of_its_database_takes_over_every_
     let mut rig = Rig::new();
     rig.config.checkpoint_every = Duration::from_secs(3600);
     let (original, faults) = rig.start_faulty().await;
-    let (copy, silence) = (rig.copy().await, faults.hold("get claims/"));
+    let copy = rig.copy().await;
     create(&original, &name(0)).await;
     append(&original, &name(0), 0, "after the copy").await;
+    let silence = faults.hold("get claims/");
 
     let successor = rig.start_with_database_of(&copy).await.unwrap();
     append(&successor, &name(0), 1, "after the takeover").await;
@@ -454,4 +455,40 @@ async fn a_node_whose_cluster_must_exist_creates_none() {
     rig.config.must_exist = true;
     assert_eq!(refusal(rig.try_start().await), Mismatch::NoCluster);
     assert_eq!(rig.database.identity().await, Ok(None));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 12")]
+async fn a_copy_of_the_database_at_the_originals_address_does_not_get_the_bucket() {
+    let mut rig = Rig::new();
+    rig.reach_database_at("localhost");
+    drop(rig.start(1).await);
+    let started = rig.start_with_database_of(&rig.copy().await).await;
+    assert!(started.is_err(), "bug 12: the copy has the bucket");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 2:")]
+async fn a_node_that_is_cut_from_the_store_gives_no_stale_read_after_another_database_took_over() {
+    let mut rig = Rig::new();
+    let (old, faults) = rig.start_faulty().await;
+    create(&old, &name(0)).await;
+    append(&old, &name(0), 0, "old").await;
+    let _store_cut = (faults.hold("get"), faults.hold("put"), faults.hold("list"));
+    let _peers_cut = rig.intercept(&old, "hidden");
+    let copy = rig.copy().await;
+
+    rig.reach_database_at("successor");
+    rig.adopt(&copy, Adoption::Database).await.unwrap();
+    let new = rig.start_with_database_of(&copy).await.unwrap();
+    append(&new, &name(0), 1, "new").await;
+    assert_ne!(read_all(&old, &name(0)).await, Ok(vec!["old".to_owned()]), "bug 2: a stale read");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 27")]
+async fn a_node_whose_database_and_bucket_have_both_vanished_creates_no_cluster() {
+    let rig = Rig::new();
+    drop(rig.start(1).await);
+    assert!(rig.empty_beside().try_start().await.is_err(), "bug 27: it serves an empty cluster");
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_host::{Host, RealMachine};
+use freshet_storage::keys::COOKIES;
 use freshet_storage::wal::StoreOpener;
 use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError};
 use parking_lot::Mutex;
@@ -41,6 +42,13 @@ impl LogStores {
         self.folders.lock().retain(|url, _| !url.starts_with(bucket));
     }
 
+    /// Makes the addresses of these buckets lead to empty ones, and returns what puts them back.
+    pub fn swap(&self, buckets: &[&str]) -> impl FnOnce() + use<'_> {
+        let before = self.folders.lock().clone();
+        buckets.iter().for_each(|bucket| self.empty(bucket));
+        || *self.folders.lock() = before
+    }
+
     /// Deletes the bucket's last `count` WAL objects, and leaves its cookies.
     pub async fn lose_last(&self, bucket: &str, count: usize) {
         let slots = self.slots(bucket).await;
@@ -48,6 +56,15 @@ impl LogStores {
         let folders = self.folders.lock().clone();
         for (_, folder) in folders.iter().filter(|(url, _)| url.starts_with(bucket)) {
             folder.delete(&keys).await.unwrap();
+        }
+    }
+
+    /// Deletes the bucket's cookies, and leaves its WAL objects.
+    pub async fn lose_cookies(&self, bucket: &str) {
+        let folders = self.folders.lock().clone();
+        for (_, folder) in folders.iter().filter(|(url, _)| url.starts_with(bucket)) {
+            let cookies = folder.list(COOKIES, COOKIES.."~").await.unwrap();
+            folder.delete(&Vec::from_iter(cookies.into_iter().map(|it| it.key))).await.unwrap();
         }
     }
 

@@ -9,7 +9,7 @@ use freshet_meta::{Database, MemoryBackup, Wanted};
 use freshet_node::{Fatal, Mismatch, Node};
 use freshet_storage::{ObjectStoreBackend, Store};
 
-use crate::faults::Faults;
+use crate::faults::{Faults, Hold};
 use crate::rig::{Rig, append, create, is_behind, name_at, read_all, soon, stamped};
 
 fn empty_store() -> Arc<dyn Store> {
@@ -249,24 +249,41 @@ async fn a_node_stops_acknowledging_appends_from_a_swapped_bucket() {
     assert!(is_wrong_bucket(soon(node.stopped()).await));
 }
 
-async fn first_append_after_a_swap(rig: Rig) -> Outcome {
+#[tokio::test(start_paused = true)]
+async fn not_even_the_first_append_to_a_swapped_bucket_is_acknowledged() {
+    let rig = without_checkpoints();
     let (node, faults) = rig.start_faulty().await;
     let name = write_a_record(&node).await;
     faults.swap_store(empty_store());
-    node.call(name, stamped(1, "astray")).await
+    assert!(node.call(name, stamped(1, "astray")).await.is_err());
+}
+
+/// Appends a record while the bucket is swapped, and swaps it back as the node gets to `swap_back`.
+async fn append_during_a_brief_swap(swap_back: impl Fn(&Faults) -> Hold) -> Outcome {
+    let rig = without_checkpoints();
+    let (node, faults) = rig.start_faulty().await;
+    let name = write_a_record(&node).await;
+    rig.host.sleep(Duration::from_millis(100)).await;
+    let hold = swap_back(&faults);
+    faults.swap_store(empty_store());
+    let mend = async {
+        hold.caught(1).await;
+        faults.swap_store(rig.store.clone());
+        drop(hold);
+    };
+    tokio::join!(node.call(name, stamped(1, "astray")), mend).0
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_that_checks_before_acknowledging_loses_no_append_to_a_swapped_bucket() {
-    let mut rig = without_checkpoints();
-    rig.config.checks_bucket_before_acknowledging = true;
-    assert!(first_append_after_a_swap(rig).await.is_err());
+async fn one_look_that_misses_the_claim_is_enough_though_the_right_bucket_comes_back() {
+    let answer = append_during_a_brief_swap(|it| it.hold_answers("get claims/000000000001")).await;
+    assert!(answer.is_err(), "{answer:?}");
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "bug 26")]
-async fn not_even_the_first_append_to_a_swapped_bucket_is_acknowledged() {
-    let answer = first_append_after_a_swap(without_checkpoints()).await;
+async fn no_append_is_acknowledged_from_a_bucket_that_was_swapped_for_its_put_alone() {
+    let answer = append_during_a_brief_swap(|faults| faults.hold_answers("put log/")).await;
     assert!(answer.is_err(), "bug 26: {answer:?}");
 }
 

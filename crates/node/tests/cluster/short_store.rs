@@ -17,6 +17,8 @@ pub struct ShortStore {
     host: Host,
     pub limits: Arc<Mutex<Limits>>,
     pub traffic: Arc<Mutex<Traffic>>,
+    /// Whether the GETs of claims take no time, so that an append waits for its PUT alone.
+    pub has_instant_claims: Mutex<bool>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -37,9 +39,14 @@ pub struct Traffic {
 
 impl ShortStore {
     pub fn install(rig: &mut Rig) -> Arc<Self> {
-        let (limits, traffic) = Default::default();
-        let store =
-            Arc::new(Self { objects: rig.store.clone(), host: rig.host.clone(), limits, traffic });
+        let (limits, traffic, has_instant_claims) = Default::default();
+        let store = Arc::new(Self {
+            objects: rig.store.clone(),
+            host: rig.host.clone(),
+            limits,
+            traffic,
+            has_instant_claims,
+        });
         rig.store = store.clone();
         store
     }
@@ -92,7 +99,9 @@ impl Store for ShortStore {
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
         let found = self.objects.get(key, range).await;
-        self.serve(found.as_ref().map_or(0, Bytes::len)).await;
+        if !(key.starts_with(keys::CLAIMS) && *self.has_instant_claims.lock()) {
+            self.serve(found.as_ref().map_or(0, Bytes::len)).await;
+        }
         found
     }
 

@@ -62,6 +62,23 @@ async fn an_append_waits_for_no_single_bucket() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_append_is_acknowledged_from_log_buckets_that_were_swapped() {
+    for buckets in [&ZONES[..1], &ZONES] {
+        let rig = rig_with(buckets);
+        let node = rig.start(1).await.remove(0);
+        let name = stream_at(&node).await;
+        let swap_back = rig.log_stores.swap(buckets);
+        let astray = node.call(name.clone(), stamped(1, "astray"));
+        let answer = rig.host.timeout(Duration::from_millis(200), astray).await;
+        assert!(!matches!(answer, Some(Ok(_))), "{buckets:?}: {answer:?}");
+
+        drop(node);
+        swap_back();
+        assert_eq!(read_all(&rig.start(1).await[0], &name).await.unwrap(), ["first"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_is_lost_when_a_node_dies_with_a_bucket_that_had_one_of_two_copies() {
     for comes_back_empty in [false, true] {
         let rig = rig_with(&ZONES);
@@ -249,13 +266,11 @@ async fn a_standby_whose_buckets_were_emptied_joins_again_before_it_takes_shards
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_resume_keeps_all_that_was_written_to_a_bucket_after_it_was_emptied() {
+async fn a_resume_keeps_all_that_is_left_in_a_bucket_without_its_cookie() {
     let mut rig = rig_with(&["a"]);
     let node = rig.try_start().await.unwrap();
-    // The node looks for its cookie at whole seconds from its start.
     rig.host.sleep(Duration::from_millis(15_300)).await;
     let (name, epoch) = (name_at(&node), node.epoch().unwrap());
-    rig.log_stores.empty("a");
     create(&node, &name).await;
     let mut records = Vec::from_iter(
         (0..3).map(|_| String::from_iter((0..20_000).map(|_| format!("{:x}", rig.host.random())))),
@@ -264,6 +279,7 @@ async fn a_resume_keeps_all_that_was_written_to_a_bucket_after_it_was_emptied() 
         append(&node, &name, counter, record).await;
     }
     drop(node);
+    rig.log_stores.lose_cookies("a").await;
 
     rig.config.memory_bytes = 16 << 20;
     let new_owner = rig.try_start().await.unwrap();

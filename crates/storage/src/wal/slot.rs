@@ -28,10 +28,9 @@ enum WriteStep {
 }
 
 /// Writes the object to all buckets. It has landed once a majority has taken it and is intact
-/// afterwards, or as soon as all have taken it: a recovery fences two of three, so the loss of one
-/// bucket leaves a fence for the object to meet. Of two it may fence only one, so both must be intact.
+/// afterwards. Even an object that all have taken needs that: their addresses may lead elsewhere.
 pub async fn write_slot(buckets: &WalBuckets, log: WalKeys, object: &SlotObject) -> Landing {
-    if buckets.count() == 1 {
+    if buckets.recorded().is_empty() {
         return write_to_majority(buckets, log, object).await;
     }
     // Each of the steps would otherwise wait for a turn of the caller, whose threads may be busy.
@@ -51,20 +50,15 @@ async fn write_to_majority(buckets: &WalBuckets, log: WalKeys, object: &SlotObje
         .boxed()
     };
     let mut steps = FuturesUnordered::from_iter(buckets.remaining().map(write));
-    let mut taken = 0;
     let mut intact = 0;
-    let enough_unchecked = if buckets.count() == 2 { usize::MAX } else { buckets.count() };
-    while taken < enough_unchecked && intact < buckets.majority() {
+    while intact < buckets.majority() {
         match steps.next().await {
             None => return Landing::Spoiled,
             Some(WriteStep::Written(_, Landing::Fenced)) => return Landing::Fenced,
             Some(WriteStep::Written(_, Landing::Spoiled)) => {}
             Some(WriteStep::Written(bucket, Landing::Landed)) => {
-                taken += 1;
-                if taken < enough_unchecked {
-                    let check = async move { bucket.is_intact().await };
-                    steps.push(check.map(|is_intact| WriteStep::Checked { is_intact }).boxed());
-                }
+                let check = async move { bucket.is_intact().await };
+                steps.push(check.map(|is_intact| WriteStep::Checked { is_intact }).boxed());
             }
             Some(WriteStep::Checked { is_intact }) => intact += usize::from(is_intact),
         }

@@ -111,18 +111,7 @@ impl StoreMeter {
     /// Measures for as long as `period` takes.
     pub async fn during(&self, period: impl Future<Output = ()>) -> anyhow::Result<StoreUse> {
         let (before, began) = (self.control.stats().await?, Instant::now());
-        let mut period = std::pin::pin!(period);
-        let mut ticks = tokio::time::interval(PROBE_EVERY);
-        let (mut in_flight, mut bare_put) = (FuturesUnordered::new(), Latencies::default());
-        loop {
-            tokio::select! {
-                () = &mut period => break,
-                _ = ticks.tick() => in_flight.push(self.probe()),
-                Some(outcome) = in_flight.next() => if let Ok(latency) = outcome {
-                    bare_put.record(latency);
-                },
-            }
-        }
+        let bare_put = sample_during(period, || self.probe()).await;
         let (after, seconds) = (self.control.stats().await?, began.elapsed().as_secs_f64());
         let rate = |count: fn(&Stats) -> u64| (count(&after) - count(&before)) as f64 / seconds;
         let per_s = Requests {
@@ -153,6 +142,18 @@ impl StoreMeter {
         })
     }
 
+    /// Times what an append needs at the least, for as long as `period` takes: a PUT, and then a GET
+    /// of next to nothing.
+    pub async fn time_puts_with_gets(&self, period: impl Future<Output = ()>) -> Latencies {
+        let put_and_get = || async {
+            let began = Instant::now();
+            self.probe().await?;
+            self.client.get_range(&probe_key(), 0..1).await?;
+            Ok(began.elapsed())
+        };
+        sample_during(period, put_and_get).await
+    }
+
     /// Stores the object that [`Self::bare_get`] reads.
     pub async fn prepare_bare_gets(&self) -> anyhow::Result<()> {
         let attempts = (0..8).map(|_| Box::pin(self.probe()));
@@ -169,6 +170,25 @@ impl StoreMeter {
         let (key, began) = (probe_key(), Instant::now());
         self.client.put(&key, PutPayload::from_static(PROBE_BODY)).await?;
         Ok(began.elapsed())
+    }
+}
+
+/// Starts a probe at each tick until `period` is over, and returns the latencies of those that succeed.
+async fn sample_during<F: Future<Output = object_store::Result<Duration>>>(
+    period: impl Future<Output = ()>,
+    probe: impl Fn() -> F,
+) -> Latencies {
+    let mut period = std::pin::pin!(period);
+    let mut ticks = tokio::time::interval(PROBE_EVERY);
+    let (mut in_flight, mut latencies) = (FuturesUnordered::new(), Latencies::default());
+    loop {
+        tokio::select! {
+            () = &mut period => return latencies,
+            _ = ticks.tick() => in_flight.push(probe()),
+            Some(outcome) = in_flight.next() => if let Ok(latency) = outcome {
+                latencies.record(latency);
+            },
+        }
     }
 }
 

@@ -132,7 +132,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
                         Some(Landing::Spoiled) | None => {}
                         Some(Landing::Landed) => {
                             let end = self.note_landed(&object);
-                            checks.extend(end.map(|end| confirm(self.context, end)));
+                            checks.extend(end.map(|end| confirm(self.context, self.wal, end)));
                         }
                     }
                 }
@@ -282,8 +282,11 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
 }
 
 /// Gives back `end` once the batches before it, which have landed, may be acknowledged.
-async fn confirm(context: &NodeContext, end: BatchNo) -> BatchNo {
-    if context.config.checks_bucket_before_acknowledging {
+///
+/// A PUT's answer does not tell which bucket took it, so the main store must show its claim afterwards.
+/// A log bucket has shown its cookie already, as a part of the landing.
+async fn confirm(context: &NodeContext, wal: &WalBuffer, end: BatchNo) -> BatchNo {
+    if wal.buckets.recorded().is_empty() {
         context.bucket_check.check_at_once().await;
     }
     end

@@ -41,9 +41,9 @@ impl RetryingStore {
 
     /// Makes one attempt to read a small object, outside congestion control. So it waits behind no
     /// other request, and its speed does not pass for that of a class with large ones.
-    pub(crate) async fn get_unpaced(&self, key: String) -> Option<Bytes> {
+    pub(crate) async fn get_unpaced(&self, key: String) -> Result<Bytes, StoreError> {
         let store = self.store.clone();
-        self.host.spawn(ThreadPool::Store, async move { store.get(&key, None).await.ok() }).await
+        self.host.spawn(ThreadPool::Store, async move { store.get(&key, None).await }).await
     }
 
     /// Reads a whole object, or at most its first `limit` bytes. `bytes` is a guess at its size.

@@ -24,7 +24,7 @@ const TOO_NARROW: f64 = 1.0;
 /// Under a third of what a writer's log sends by default.
 const LOG_PUTS_PER_WRITER: u32 = 15;
 
-const P99_OVER_BARE_PUT_LIMIT: f64 = 2.0;
+const P99_OVER_BARE_WRITE_LIMIT: f64 = 2.0;
 const ATTEMPTS_OVER_ALLOWED_LIMIT: f64 = 1.2;
 /// About half can get through, since the log and the checkpoints share the bandwidth.
 const LEAST_ACCEPTED_SHARE: f64 = 0.3;
@@ -103,7 +103,11 @@ impl ShortStoreVariant {
             Self::Narrow => {
                 let delivery_ms = short.and_then(|phase| phase.delivery_p99_ms);
                 let ratio = delivery_ms.zip(measured).map(|(delivery, bare)| delivery / bare);
-                vec![("delivery p99 over a bare PUT's", ratio, AtMost(P99_OVER_BARE_PUT_LIMIT))]
+                vec![(
+                    "delivery p99 over a bare PUT and GET's",
+                    ratio,
+                    AtMost(P99_OVER_BARE_WRITE_LIMIT),
+                )]
             }
             Self::TooNarrow => {
                 let during = during.unwrap_or_default();
@@ -158,7 +162,7 @@ async fn end_trouble(trial: &mut Trial) -> Result<()> {
     trial.mend().await
 }
 
-/// Returns the p99 of a bare PUT in that time, in ms.
+/// Returns the p99 of a bare PUT and GET in that time, in ms.
 async fn narrow(trial: &mut Trial, times_the_records: f64, time: Duration) -> Result<Option<f64>> {
     let records_mb_s = trial.load.rate() * COMPRESSED_RECORD_BYTES / 1e6;
     trial.note("compressed_records_mb_s", records_mb_s);
@@ -166,10 +170,10 @@ async fn narrow(trial: &mut Trial, times_the_records: f64, time: Duration) -> Re
     let total_bandwidth_mb_s = Some(times_the_records * records_mb_s + StoreMeter::MB_PER_S);
     run_short_of(trial, Limits { total_bandwidth_mb_s, ..Limits::default() }).await?;
     let mut outcome = Ok(());
-    let store_use = meter.during(async { outcome = trial.run_phase_for(time).await }).await?;
+    let bare = meter.time_puts_with_gets(async { outcome = trial.run_phase_for(time).await }).await;
     outcome?;
     trial.recover(end_trouble).await?;
-    Ok(store_use.bare_put.percentile_ms(99.0))
+    Ok(bare.percentile_ms(99.0))
 }
 
 /// Returns the log's attempts, as a multiple of those allowed.
