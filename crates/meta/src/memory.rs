@@ -272,7 +272,7 @@ impl Database for MemoryDatabase {
         let now = (self.clock)();
         let heartbeat = |epoch: &StoredEpoch| HeartbeatRow {
             node: epoch.row.node,
-            age: now.saturating_sub(epoch.heartbeat_at),
+            age: now.abs_diff(epoch.heartbeat_at),
             report: epoch.report.clone(),
         };
         Ok(self.state.lock().epochs.values().map(heartbeat).collect())

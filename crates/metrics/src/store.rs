@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use freshet_core::Timestamp;
 use freshet_storage::{ListedObject, Put, Space, Store, StoreError, keys};
 use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_int_counter_vec};
 
@@ -52,6 +53,10 @@ impl<S: Store> Store for Metered<S> {
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         attempt("delete", keys.first().map_or("", String::as_str), self.0.delete(keys)).await
+    }
+
+    async fn written_at(&self, key: &str) -> Result<Option<Timestamp>, StoreError> {
+        attempt("get", key, self.0.written_at(key)).await
     }
 
     async fn sync_deletions(&self) -> Result<(), StoreError> {

@@ -139,7 +139,7 @@ impl Supervisor {
             context.bucket_check.check(),
             context.claims.trusted_snapshot(&Wanted::Epochs)
         );
-        let clock = ClusterClock::set(host.clone(), context.metadata.clone(), &map).await;
+        let clock = ClusterClock::set(&context.bucket, context.metadata.clone(), &map).await;
         let _clock = host.spawn(ThreadPool::Requests, clock.run_forever());
         let (epoch, log_buckets) = self.join().await;
         let owner = Owner::new(context.clone(), epoch, &log_buckets);

@@ -2,6 +2,7 @@
 //! itself, and seals the suspects. The rules that name the suspects are in
 //! [`freshet_core::cluster::failure_detector`].
 
+use std::mem::replace;
 use std::sync::Arc;
 
 use freshet_core::NodeEpoch;
@@ -19,7 +20,8 @@ use super::store_probe::StoreProbe;
 use crate::context::NodeContext;
 use crate::relay::Relay;
 use crate::timing::control::{
-    HEARTBEAT_READ_INTERVAL_PER_NODE, longest_detector_sleep, shortest_detector_sleep,
+    HARMLESS_AGE_JUMP, HEARTBEAT_READ_INTERVAL_PER_NODE, longest_detector_sleep,
+    shortest_detector_sleep,
 };
 
 /// This many of the oldest nodes read the heartbeats at every heartbeat interval: the coordinator,
@@ -34,6 +36,8 @@ pub(super) struct FailureDetector {
     store_probe: Arc<StoreProbe>,
     /// The result of the latest read.
     heartbeats: Mutex<Arc<Heartbeats>>,
+    /// When that read began.
+    read_at: Mutex<Instant>,
 }
 
 impl FailureDetector {
@@ -44,7 +48,16 @@ impl FailureDetector {
         heartbeater: Arc<Heartbeater>,
         store_probe: Arc<StoreProbe>,
     ) -> Self {
-        Self { context, own, relay, heartbeater, store_probe, heartbeats: Mutex::default() }
+        let read_at = Mutex::new(context.host.now());
+        Self {
+            context,
+            own,
+            relay,
+            heartbeater,
+            store_probe,
+            heartbeats: Mutex::default(),
+            read_at,
+        }
     }
 
     /// Every node's heartbeat, as this node last read them.
@@ -110,8 +123,7 @@ impl FailureDetector {
     /// Reads the heartbeats, seals the nodes that have failed, and tells `failover` of those.
     async fn seal_suspects(&self, failover: &mut Failover) {
         let context = &self.context;
-        let Ok(heartbeats) = context.metadata.read_heartbeats().await.map(Arc::new) else { return };
-        *self.heartbeats.lock() = heartbeats.clone();
+        let Some(heartbeats) = self.read_heartbeats().await else { return };
         self.store_probe.note_heartbeats(&heartbeats);
         let map = context.map();
         let observer = self.observe(&map, &heartbeats, failover);
@@ -136,6 +148,23 @@ impl FailureDetector {
         for node in sealed {
             failover.note_own_seal(node);
         }
+    }
+
+    /// The database's clock gives the heartbeats their ages. If one has aged faster than time has
+    /// passed, that clock has jumped, and no silence before now counts.
+    async fn read_heartbeats(&self) -> Option<Arc<Heartbeats>> {
+        let NodeContext { host, metadata, .. } = &*self.context;
+        let began = host.now();
+        let heartbeats = Arc::new(metadata.read_heartbeats().await.ok()?);
+        let earlier = replace(&mut *self.heartbeats.lock(), heartbeats.clone());
+        let passed = host.now() - replace(&mut *self.read_at.lock(), began);
+        let has_jumped = heartbeats.iter().any(|(node, heartbeat)| {
+            earlier.get(node).is_some_and(|it| heartbeat.age > it.age + passed + HARMLESS_AGE_JUMP)
+        });
+        if has_jumped {
+            self.heartbeater.break_contact();
+        }
+        Some(heartbeats)
     }
 
     /// Gathers what this node has seen for itself, and starts probes of the nodes that are late.

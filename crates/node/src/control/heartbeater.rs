@@ -139,6 +139,11 @@ impl Heartbeater {
         contact.map_or(Duration::ZERO, |it| it.last - it.first)
     }
 
+    /// Makes [`Self::time_in_contact`] count anew from the next heartbeat.
+    pub(super) fn break_contact(&self) {
+        *self.contact.lock() = None;
+    }
+
     /// Measures the loads in a task of its own, because that takes locks which busy request threads
     /// hold, and a heartbeat must never wait for those.
     async fn measure_loads_forever(self: Arc<Self>) -> ! {

@@ -3,7 +3,8 @@
 //! Streams expire by one node's time, from deadlines that another has set, so all nodes need the same
 //! time. They take it from the database, by Cristian's algorithm, and let it run with their uptime
 //! between two readings. The database's clock can jump too, so a jump is followed only if the node's
-//! own clock has made it as well.
+//! own clock has made it as well. A joining node that disagrees with the database asks the running
+//! nodes, or else the store.
 //!
 //! Clocks are compared by their *origins*: the time that each would have shown when this machine's
 //! uptime was zero. An origin stays the same for as long as its clock neither jumps nor drifts.
@@ -15,6 +16,7 @@ use freshet_core::Timestamp;
 use freshet_core::cluster::ClusterMap;
 use freshet_host::Host;
 use freshet_meta::{Answered, Unavailable};
+use freshet_storage::RetryingStore;
 
 use super::client::MetadataClient;
 use super::retry::retry_until_answered;
@@ -47,10 +49,15 @@ struct ClockReading {
 
 impl ClusterClock {
     /// Sets the time for a node that is about to join. It is the database's, unless running nodes
-    /// confirm the time that this node has: they have then refused a jump of the database's clock.
+    /// or the store confirm the time that this node has.
     ///
     /// A node that joins again starts afresh too, since it may have been frozen with all its clocks.
-    pub async fn set(host: Host, metadata: Arc<MetadataClient>, map: &ClusterMap) -> Self {
+    pub async fn set(
+        store: &RetryingStore,
+        metadata: Arc<MetadataClient>,
+        map: &ClusterMap,
+    ) -> Self {
+        let host = store.host().clone();
         let reading = retry_until_answered(&host, || ClockReading::take(&host, &metadata)).await;
         let origin = origin_of(host.wall(), host.uptime());
         let mut clock = Self {
@@ -64,11 +71,8 @@ impl ClusterClock {
         let off_by = reading.distance_to(origin);
         if off_by <= CLOCK_TOLERANCE {
             clock.follow(reading);
-        } else if clock.is_confirmed_by_peers(map, reading).await {
-            tracing::warn!(
-                ?off_by,
-                "the database's clock is wrong; keeping the running nodes' time"
-            );
+        } else if clock.is_confirmed(store, map, reading).await {
+            tracing::warn!(?off_by, "the database's clock is wrong; keeping this node's time");
             clock.host.set_wall_origin(origin);
         } else {
             tracing::warn!(?off_by, "this node's clock differs from the database's, which counts");
@@ -95,13 +99,14 @@ impl ClusterClock {
         }
     }
 
-    /// Whether the database's clock has run steadily, or has jumped as far as the machine's own.
+    /// Whether the database's clock has run steadily, has jumped as far as the machine's own, or has
+    /// been corrected to what the machine's own shows.
     fn is_credible(&self, reading: ClockReading) -> bool {
         let drift = self.host.uptime().saturating_sub(self.set_at) / DRIFT_DIVISOR;
-        let after_own_jump =
-            Timestamp((self.origin.0 + own_origin(&self.host).0).saturating_sub(self.own_origin.0));
-        let distance = reading.distance_to(self.origin).min(reading.distance_to(after_own_jump));
-        distance <= CLOCK_TOLERANCE + self.error + drift
+        let own = own_origin(&self.host);
+        let after_own_jump = Timestamp((self.origin.0 + own.0).saturating_sub(self.own_origin.0));
+        let is_near = |origin| reading.distance_to(origin) <= CLOCK_TOLERANCE + self.error + drift;
+        [self.origin, after_own_jump, own].into_iter().any(is_near)
     }
 
     /// Changes the time as little as the reading demands, so that a slow reading spoils no quick one.
@@ -113,8 +118,13 @@ impl ClusterClock {
         self.host.set_wall_origin(self.origin);
     }
 
-    /// Whether a running node has this node's time, and none has the database's.
-    async fn is_confirmed_by_peers(&self, map: &ClusterMap, reading: ClockReading) -> bool {
+    /// Whether no running node has the database's time, and one of them or the store has this node's.
+    async fn is_confirmed(
+        &self,
+        store: &RetryingStore,
+        map: &ClusterMap,
+        reading: ClockReading,
+    ) -> bool {
         let heartbeats = retry_until_answered(&self.host, || self.metadata.read_heartbeats()).await;
         let uptime = self.host.uptime();
         let origins: Vec<_> = heartbeats
@@ -125,8 +135,15 @@ impl ClusterClock {
         let is_shared = |clock: ClockReading| {
             origins.iter().any(|&origin| clock.distance_to(origin) <= CLOCK_TOLERANCE)
         };
-        is_shared(ClockReading { earliest: self.origin, latest: self.origin })
-            && !is_shared(reading)
+        let own = ClockReading { earliest: self.origin, latest: self.origin };
+        !is_shared(reading) && (is_shared(own) || self.is_confirmed_by_store(store, reading).await)
+    }
+
+    /// The store's clock is too coarse to set the time by, but can tell which of two is right.
+    async fn is_confirmed_by_store(&self, store: &RetryingStore, reading: ClockReading) -> bool {
+        let Some(time) = store.time().await else { return false };
+        time.0.abs_diff(self.host.wall().0)
+            < reading.distance_to(self.origin).as_millis() as u64 / 2
     }
 }
 

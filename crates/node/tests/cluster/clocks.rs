@@ -11,6 +11,7 @@ use freshet_meta::MemoryDatabase;
 use freshet_node::Node;
 use futures::future::BoxFuture;
 
+use crate::faults::Faults;
 use crate::rig::{Rig, append, name, owns, read_all};
 
 const DAY_MS: i64 = 86_400_000;
@@ -188,4 +189,82 @@ async fn a_node_that_was_frozen_with_its_clocks_has_the_right_time_when_it_joins
     rig.seal(frozen.unwrap()).await;
     rig.until("a new epoch", async || node.epoch() > frozen).await;
     assert!(is_ahead_by(&rig, &node, 0));
+}
+
+/// Writes streams, and starts a node on `rig` after the database's clock has jumped while none ran.
+async fn restart_after_jump(
+    rig: &mut Rig,
+    database_clock: &Skew,
+    by: i64,
+) -> (Node, Vec<StreamName>) {
+    let names = write_streams(&Skewed::by(0, rig).start(rig).await).await;
+    database_clock.set(by);
+    (Skewed::by(0, rig).start(rig).await, names)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_jump_of_the_databases_clock_expires_nothing_though_no_node_was_running() {
+    for jump in [DAY_MS, -DAY_MS] {
+        let (mut rig, database_clock) = rig_with_database_clock();
+        let (node, names) = restart_after_jump(&mut rig, &database_clock, jump).await;
+        assert!(is_ahead_by(&rig, &node, 0));
+        assert_are_kept(&node, &names).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 1:")]
+async fn a_jump_of_the_databases_clock_expires_nothing_even_on_a_store_without_a_clock() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    // Like a directory, this store tells no time.
+    rig.store = Faults::new(rig.store.clone(), rig.database.clone());
+    let (node, names) = restart_after_jump(&mut rig, &database_clock, DAY_MS).await;
+    let read = read_all(&node, &names[0]).await;
+    assert!(read.is_ok(), "bug 1: {read:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_all_join_again_keep_the_time_that_they_had_before_the_databases_jump() {
+    for jump in [DAY_MS, -DAY_MS] {
+        let (mut rig, database_clock) = rig_with_database_clock();
+        let first = Skewed::by(0, &rig).start(&mut rig).await;
+        let nodes = [first, Skewed::by(0, &rig).start(&mut rig).await];
+        let names = write_streams(&nodes[0]).await;
+        database_clock.set(jump);
+        rig.host.sleep(Duration::from_secs(10)).await;
+
+        let epochs = nodes.each_ref().map(Node::epoch);
+        for epoch in epochs {
+            rig.seal(epoch.unwrap()).await;
+        }
+        let have_joined = async || nodes.iter().all(|node| node.epoch() > epochs[1]);
+        rig.until("new epochs", have_joined).await;
+        assert!(nodes.iter().all(|node| is_ahead_by(&rig, node, 0)));
+        assert_are_kept(&nodes[0], &names).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_took_a_wrong_time_from_the_database_follows_its_correction() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    rig.store = Faults::new(rig.store.clone(), rig.database.clone());
+    database_clock.set(-DAY_MS);
+    let node = Skewed::by(0, &rig).start(&mut rig).await;
+    assert!(is_ahead_by(&rig, &node, -DAY_MS));
+    database_clock.set(0);
+    rig.until("the right time", async || is_ahead_by(&rig, &node, 0)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_jump_of_the_databases_clock_has_a_node_sealed() {
+    let (rig, database_clock) = rig_with_database_clock();
+    let nodes = rig.start(3).await;
+    let epochs = || Vec::from_iter(nodes.iter().map(Node::epoch));
+    let before = epochs();
+    // It matters whose heartbeat comes first after a jump, so there are many.
+    for skew in [DAY_MS, 0, -DAY_MS, 0, 3000, 0].repeat(5) {
+        database_clock.set(skew);
+        rig.host.sleep(Duration::from_millis(5030)).await;
+        assert_eq!(epochs(), before, "after a jump to {skew} ms");
+    }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::{NodeEpoch, ObjectId};
+use freshet_core::{NodeEpoch, ObjectId, Timestamp};
 use freshet_host::ThreadPool;
 use tokio::sync::oneshot;
 
@@ -97,6 +97,13 @@ impl RetryingStore {
         let key = keys::condition_check(node);
         let is_stored = async || self.put(&key, &[], Put::IfAbsent).await;
         !(is_stored().await && is_stored().await)
+    }
+
+    /// The time of day by the store's clock, to about a second, if it has a clock of its own.
+    pub async fn time(&self) -> Option<Timestamp> {
+        let key = keys::probe(self.host.random());
+        self.put(&key, &[], Put::Overwrite).await;
+        self.written_at(&key).await
     }
 
     /// Tests whether the store accepts writes now. It makes a few attempts, so that a store that
