@@ -131,8 +131,11 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 13](bug-13-fences-without-conditions.md): a failover trusted fences in a store that had begun to overwrite.
 - [Bug 14](bug-14-checkpoint-in-swapped-bucket.md): a checkpoint in a swapped bucket was committed.
 - [Bug 23](bug-23-retention-before-acknowledgement.md): a retention trimmed a record before it was acknowledged.
-- [Bug 26](bug-26-appends-to-a-swapped-bucket.md): appends are acknowledged from a swapped bucket. Fixed for a directory, and open otherwise.
+- [Bug 26](bug-26-appends-to-a-swapped-bucket.md): appends were acknowledged from a swapped bucket, and what the GET after each PUT costs.
 - [Bug 27](bug-27-missing-volume-and-adopt-copy.md): an empty cluster on a missing volume, and `adopt-copy` on a restarted original.
+- [Bug 89](bug-89-fork-renewed-inherited-records.md): a fork's first append renewed the retention of what it had inherited.
+- [Bug 100](bug-100-mixed-releases.md): a node of this release crippled a running cluster of the last.
+- [Bug 103](bug-103-clock-jump-seals-nodes.md): a jump of the database's clock had healthy nodes sealed.
 
 ### The WAL and its recovery
 

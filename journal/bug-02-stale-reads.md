@@ -21,3 +21,7 @@ a second after a restart of the database, reads take as long as appends. The sch
 
 **What is left.** A node that is cut from the store, and still reaches its own database, cannot learn that an operator has given the bucket to
 another database. Only a proof from the store for every read could tell it, and reads would then end whenever the store is down.
+That is `a_node_that_is_cut_from_the_store_gives_no_stale_read_after_another_database_took_over`, which is expected to fail.
+
+**Attempts to break it.** The test on PostgreSQL fails when `make_durable` is taken out of the query. A review found only the case above. The database's contract
+tests now also compare the incarnation, and the simulation excuses less, so both are stricter.

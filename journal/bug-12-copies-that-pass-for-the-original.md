@@ -20,3 +20,11 @@ cookie, so there is no new object to clean up. It waits for the answer for 2 s b
 or 2 s if the older nodes are silent. The pairing has version 2.
 
 **What is left.** A copy at the original's very address, or a copy of the bucket with no running node to ask: see [the promises](../docs/promises.md#copies).
+`a_copy_of_the_database_at_the_originals_address_does_not_get_the_bucket` is expected to fail.
+
+**Attempts to break it.** On real processes, a synchronous standby was promoted under running nodes, with all nodes stopped, and behind an address that stayed the same.
+None needed a command, and a node that knew only the new host started. At an address that no node had used, the node refused until `adopt-database` had run, and then had
+every record. That command refused a stale copy, an empty database, and a current copy beside running nodes. One fault came out: after a rebuild, nodes that
+reached the database by another address than the command were refused (bug 102).
+
+`Rig::intercept` now passes a joining node's question about its marker on to the node. Tests still get every link and probe, and no assertion changed, so they are as strict.

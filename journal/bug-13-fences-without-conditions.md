@@ -14,3 +14,5 @@ A node that finds them overwriting stops, and the shards stay with their owner. 
 
 **What is left.** A store that begins to overwrite only after a failover can still be fooled by an old owner that wakes up cut from the database and its
 peers, until that node's next test.
+
+**Attempts to break it.** Its test fails without the two tests of conditions, and the case that first showed it does no harm. A reading of the fix found nothing more.

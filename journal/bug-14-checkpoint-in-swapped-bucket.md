@@ -13,3 +13,6 @@ one after it now covers. No other decision about the bucket rested on a duration
 **Cost.** One more GET in a row for each of those, so also for a handoff and a failover.
 
 **What is left.** A bucket that is swapped and swapped back between the two looks goes unnoticed.
+The README lists that under [bug 26](bug-26-appends-to-a-swapped-bucket.md).
+
+**Attempts to break it.** Its test fails without the second look, and the case that first showed it does no harm. A reading of the fix found nothing more.

@@ -17,3 +17,13 @@ each batch if the store takes longer than that. Each durable write looks its str
 
 **What is left.** The acknowledgement does not wait for the renewal, which could be late again. So if the owner dies or hands the shard off within
 that one batch, the record ages from its timestamp. Listings and feeds see only what is durable, and go by the timestamp for that batch too.
+That is `a_slow_record_is_kept_though_its_owner_dies_right_after_acknowledging_it`, which is expected to fail.
+
+An acknowledgement can also come long after its record became durable: when a failover delays it, the record may be trimmed already. That was found by a tester, and is
+`a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement`, also expected to fail. No fix can be complete. An owner may pause for longer than the retention just
+before it sends an acknowledgement, or just after, and the new owner cannot tell which. In one case it would have to keep the record, and in the other to trim it.
+
+**Attempts to break it.** A tester found that the fix [renewed what a fork had inherited](bug-89-fork-renewed-inherited-records.md), and the case above.
+
+The simulation's `check_ages` is looser than it was, and had to be: it demanded the trim of a record that was not yet durable. It now allows only the time until a client
+first heard of the record, which is the earliest proof of durability that the clients have. A record that nobody has heard of passes once, at its first read.

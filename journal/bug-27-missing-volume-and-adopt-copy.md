@@ -5,9 +5,13 @@ A node keeps no other state, so by its own files this is exactly a first start. 
 to create a SQLite file below a mount point that `/etc/fstab` lists and that is not mounted. Where there is no such table, as in a container, `--must-exist`
 says that the cluster has been created. Without either, the two cases stay the same. Demanding a flag for every first start would refuse what works.
 
-Tests: `a_file_is_refused_only_below_a_listed_volume_that_is_not_mounted` and `a_node_whose_cluster_must_exist_creates_none`.
+Tests: `no_cluster_is_created_on_a_volume_that_fstab_lists_and_that_is_not_mounted` and `a_node_whose_cluster_must_exist_creates_none`.
+What is left is `a_node_whose_database_and_bucket_have_both_vanished_creates_no_cluster`, which is expected to fail.
 
 **A restarted original.** `adopt-copy` knew the original database only by its claim, which a restart ends. With every node stopped, it paired the
 original with the copy of the bucket. It now also refuses a database at one of the [recorded addresses](bug-12-copies-that-pass-for-the-original.md).
 
 Test: `adopt_copy_takes_a_restarted_original_only_if_told_to`. Cost: moving a cluster to another bucket needs `--same-address`.
+
+**Attempts to break it.** The only test of `/etc/fstab` was of the table's parser, and passed with the check switched off. The test above starts a real node with a table
+of its own, and fails without the check.

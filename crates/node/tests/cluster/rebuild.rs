@@ -426,3 +426,14 @@ async fn of_two_overlapping_rebuilds_the_later_one_writes_the_database() {
         rig.start(1).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn nodes_may_reach_a_rebuilt_database_at_another_address_than_the_rebuild_did() {
+    let mut rig = Rig::new();
+    rig.config.database_addresses = vec!["pooler".to_owned()];
+    create(&rig.start(1).await[0], &name(0)).await;
+    rig.config.database_addresses = vec!["direct".to_owned()];
+    lose_and_rebuild(&rig).await;
+    rig.config.database_addresses = vec!["pooler".to_owned()];
+    assert!(read_all(&rig.start(1).await[0], &name(0)).await.is_ok());
+}

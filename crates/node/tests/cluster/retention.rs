@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use freshet_core::Seq;
+use freshet_core::cluster::Command;
 use freshet_core::stream::{Answer, Create, Expiry, Op, Retention, Settings};
 use freshet_node::Node;
 
-use crate::rig::{Rig, append, name, read_all, stamped};
+use crate::rig::{Rig, append, name, owns, read_all, stamped};
 
 async fn create(node: &Node, retention_s: u64) {
     let retention = Retention::from_secs(retention_s).ok();
@@ -80,4 +81,49 @@ async fn a_retention_and_a_ttl_count_from_the_acknowledgement_under_any_owner() 
         let kept_ms = (rig.host.now() - acknowledged).as_millis();
         assert!((5000..5500).contains(&kept_ms), "it was kept for {kept_ms} ms");
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 23")]
+async fn a_slow_record_is_kept_though_its_owner_dies_right_after_acknowledging_it() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, 5).await;
+    let outage = faults.hold("put log/");
+    let mend = async {
+        rig.host.sleep(Duration::from_secs(6)).await;
+        let _check = faults.hold("get claims/");
+        drop(outage);
+        rig.host.sleep(Duration::from_millis(10)).await;
+        faults.hold("put log/")
+    };
+    let (answer, _renewal) = tokio::join!(node.call(name(0), stamped(0, "slow")), mend);
+    answer.unwrap();
+    let acknowledged = rig.host.now();
+    drop(node);
+
+    let records = read_all(&rig.try_start().await.unwrap(), &name(0)).await.unwrap();
+    assert!(rig.host.now() - acknowledged < Duration::from_secs(5));
+    assert_eq!(records, ["slow"], "bug 23");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 23")]
+async fn a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement() {
+    let rig = Rig::new();
+    let (owner, owner_faults) = rig.start_faulty().await;
+    let (relay, relay_faults) = rig.start_faulty().await;
+    let shard = owner.seed().hash(&name(0));
+    owner.propose(Command::Pin { shard, node: owner.epoch() }).await.unwrap();
+    rig.until("the move", async || owns(&owner, &name(0))).await;
+    create(&relay, 2).await;
+    let answer = owner_faults.hold_answers("put log/");
+    let failover = async {
+        answer.caught(1).await;
+        let _fences = relay_faults.hold("put log/");
+        drop(owner);
+        rig.host.sleep(Duration::from_secs(3)).await;
+    };
+    tokio::join!(relay.call(name(0), stamped(0, "late")), failover).0.unwrap();
+    assert_eq!(read_all(&relay, &name(0)).await.unwrap(), ["late"], "bug 23");
 }
