@@ -12,5 +12,5 @@ silent link. A seal closes nothing by itself: a sealed node that is alive keeps 
 
 **The test** is `a_relay_that_vanishes_with_a_large_page_on_its_way_soon_holds_no_memory` in `crates/node/tests/cluster/links.rs`.
 
-**Attempts to break it.** A first fix of [bug 79](bug-79-messages-being-received.md) left the page waiting without a write, and the test failed. The 3 s now cover that wait too.
+**Attempts to break it.** The test fails with the idle timeout in place of the 3 s. A first fix of [bug 79](bug-79-messages-being-received.md) left the page waiting without a write, and the test failed. The 3 s now cover that wait too.
 The original scenario did no harm afterwards.

@@ -13,7 +13,7 @@ at least every 800 ms. Closing the link sooner would have been simpler, but woul
 
 **The test** is `tails_get_their_records_in_time_although_their_link_has_died_silently` in `crates/node/tests/cluster/links.rs`.
 
-**Attempts to break it.** A review found two tails that still waited for the 3 s. A `/v1/tail` that had records to catch up on did not count the tail link as a
+**Attempts to break it.** The test fails if no tail link is dialled, and the original scenario does no harm. A review found two tails that still waited for the 3 s. A `/v1/tail` that had records to catch up on did not count the tail link as a
 route. And a tail whose read the owner had refused for lack of memory waited for a pong on the silent link. Both now move. Their tests,
 `a_batch_tail_catches_up_in_time…` and `a_tail_that_waited_for_the_owners_memory…`, fail without that. A link that stalls five times for 0.7 to 1.8 s, under four
 tails and records that are too large to be pushed, made none of them miss or repeat a record (`tails_miss_and_repeat_nothing…`).

@@ -10,6 +10,8 @@
 
 **The test** is `a_cut_off_node_does_not_blame_overload_for_the_calls_that_it_had_deferred` in `crates/node/tests/cluster/links.rs`.
 
+**Attempts to break it.** The test fails without the fix. By reading, a call that runs out of time before its node knows that it is cut off still gets 429.
+
 ## A new authority split the cluster
 
 **How it showed.** A node read its certificate again when that changed, but not `--peer-ca`. So once the authority was replaced, running nodes refused all new connections to their peers.

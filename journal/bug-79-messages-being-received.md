@@ -26,6 +26,7 @@ An owner closes a link whose relay has sent no byte for 3 s, if that relay holds
 - A tail reads again when a small record has overtaken a large one.
 
 **What failed.** At first a page that waited for room had no time limit, since no write was blocked. That brought [bug 60](bug-60-vanished-relay.md) back, and its test failed.
+And a silent relay kept its room if the links that missed it had all begun to wait before its last byte (`room_is_missed_only_if_a_link_waits…`).
 
 **The tests** are the five from `a_small_owner_receives_only_a_few_large_appends_at_a_time` on, in `crates/node/tests/cluster/links.rs`. With an endless window, the owner in the
 first holds 77 MB and the relay in the second 52 MB. The others have slow peers, peers that vanish, and twelve relays that compete.

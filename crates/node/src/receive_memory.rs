@@ -58,7 +58,8 @@ impl ReceiveMemory {
         let waits_before = self.waits.load(Relaxed);
         loop {
             host.sleep(LINK_STALL_TIMEOUT).await;
-            if self.waits.load(Relaxed) != waits_before {
+            // A link that began to wait earlier has been given whatever was free.
+            if self.waits.load(Relaxed) != waits_before || self.room.available_permits() == 0 {
                 return;
             }
         }
@@ -77,5 +78,30 @@ impl LinkWindow<'_> {
 impl Drop for LinkWindow<'_> {
     fn drop(&mut self) {
         self.0.links.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use freshet_host::RealMachine;
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn room_is_missed_only_if_a_link_waits_even_one_that_has_waited_for_long() {
+        let host = Host::new(RealMachine::on_current_runtime());
+        let memory = ReceiveMemory::new(0, 10);
+        let is_missed = async || {
+            host.timeout(2 * LINK_STALL_TIMEOUT, memory.until_room_is_missed(&host)).await.is_some()
+        };
+        let _stalled = memory.make_room(8).await;
+        assert!(!is_missed().await);
+
+        let mut waiter = pin!(memory.make_room(8));
+        assert!((&mut waiter).now_or_never().is_none());
+        assert!(is_missed().await);
     }
 }
