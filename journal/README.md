@@ -209,6 +209,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 4: a long-poll skipped a record](bug-04-long-poll-skips-a-record.md): a live read keeps one tail while it waits for memory.
 - [Bug 10: a batch's read overtook its changes](bug-10-batch-read-out-of-order.md): a read of a stream that the batch changes is ordered as a change is.
 - [Bug 11: a purge confirmed records that were still there](bug-11-purge-confirms-too-much.md): it settles fork references, sweeps retired log buckets, and a directory syncs its deletions.
+- [Bug 105](bug-105-deleted-fork-in-a-chain.md), partly open: the reference of a deleted fork is narrowed to what its own forks inherit.
+- [Bug 107](bug-107-erasure-misses-an-orphan.md), open: an erasure misses a fork whose reference was given up as lost.
 - [Bug 64: purges hung, and a WAL stayed in a log bucket](bug-64-purges-hang.md): an idle owner commits its floor, a deleted bucket counts as swept, and log buckets are swept often.
 - [Bug 67: a tail outlived `expires_at`](bug-67-tail-outlives-expiry.md): a quiet tail reads again when that time has come.
 - [Bug 27: a tailed stream expired behind a broken link](bug-27-tailed-stream-behind-a-broken-link.md): the grace of readers lasts for as long as a live node cannot reach the owner.
@@ -244,6 +246,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 ### Handoffs and load
 
 - [Bug 53](bug-53-scattered-names.md): with real names, a handoff needed a GET for each active stream.
+- [Bug 106](bug-106-drains-of-all-nodes.md): the command log decides whether a drain leaves a node with a weight.
+- [Bug 110](bug-110-stale-owner.md): `/owner` reads the command log before it answers.
 - [Bug 61](bug-61-busy-failover.md), open: a failover's backlog delays healthy streams and their tails.
 - [Bug 62](bug-62-retry-storms.md), open: retries keep an overload alive.
 - [Bug 70](bug-70-mass-suite.md), open: the simulation fails with 30 nodes, and at peak with three log buckets.

@@ -27,7 +27,7 @@ use crate::metadata::{Claimant, IfEmpty, check_release};
 use crate::relay::{OrderedCalls, Tail};
 use crate::streams::Streams;
 use crate::supervisor::Supervisor;
-use crate::timing::control::{DRAIN_SPREAD, DRAIN_TIMEOUT};
+use crate::timing::control::{DRAIN_SPREAD, DRAIN_TIMEOUT, OPERATORS_MAP_QUERY_TIMEOUT};
 use crate::wait::until;
 
 /// Everything outside the node. The simulation replaces each of these.
@@ -143,6 +143,13 @@ impl Node {
         self.supervisor.context.map()
     }
 
+    /// The map with every command that was in the log before this call. If the database does not answer,
+    /// it is the [map](Self::map) that this node has.
+    pub async fn current_map(&self) -> Arc<ClusterMap> {
+        self.supervisor.context.map_watcher.current_within(OPERATORS_MAP_QUERY_TIMEOUT).await;
+        self.map()
+    }
+
     /// Waits for a map that is newer than `position`.
     pub async fn map_after(&self, position: LogPosition) -> Arc<ClusterMap> {
         self.supervisor.context.map_watcher.wait_for(|map| map.position > position).await
@@ -244,17 +251,30 @@ impl Node {
     ///
     /// If the command is not one of those that an operator may give.
     pub async fn propose(&self, command: Command) -> Result<(), Unavailable> {
+        self.append_order(command).await.map(drop)
+    }
+
+    /// Like [`Self::propose`], but waits until this node's map reflects the command, and returns that map.
+    pub async fn apply(&self, command: Command) -> Result<Arc<ClusterMap>, Unavailable> {
+        let context = &self.supervisor.context;
+        let position = self.append_order(command).await?;
+        let reached = context.fatal.run_until_stopped(context.map_watcher.reach(position)).await;
+        reached.map_err(|fatal| Unavailable(fatal.to_string()))
+    }
+
+    async fn append_order(&self, command: Command) -> Result<LogPosition, Unavailable> {
         let allowed = matches!(
             command,
             Command::ChangePlans(_)
                 | Command::Pin { .. }
                 | Command::SetWeight { .. }
+                | Command::Drain(_)
                 | Command::Resume(_)
                 | Command::AcceptLoss(_)
                 | Command::Jobs(JobEvent::Retried, _)
         );
         assert!(allowed, "any other command needs a guard, or is the coordinator's");
-        self.append_command(command).await.map(drop)
+        self.append_command(command).await
     }
 
     /// Asks for a [purge](freshet_core::cluster::Purge) of all that has been deleted so far, and

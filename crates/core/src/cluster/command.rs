@@ -76,6 +76,8 @@ pub enum Command {
     Resume(NodeEpoch),
     /// The owner has committed the runs in which the streams of these shards skip numbers.
     NumbersSkipped(Vec<HashRange>),
+    /// An operator sets a node's weight to 0, provided that another live node has a weight.
+    Drain(NodeEpoch),
 }
 
 impl Versioned for Command {

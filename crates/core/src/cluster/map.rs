@@ -274,10 +274,10 @@ impl ClusterMap {
                 }
                 self.members.insert(NodeEpoch(self.position.0), member.into());
             }
-            Command::SetWeight { node, weight } => {
-                self.members.entry(node).and_modify(|member| Arc::make_mut(member).weight = weight);
-                if weight == 0 {
-                    self.shards.unpin(node);
+            Command::SetWeight { node, weight } => self.set_weight(node, weight),
+            Command::Drain(node) => {
+                if self.live().any(|(other, member)| other != node && member.weight > 0) {
+                    self.set_weight(node, 0);
                 }
             }
             Command::Seal(node) => self.seal(node),
@@ -357,6 +357,13 @@ impl ClusterMap {
                 let unskipped = unskipped.map(|shard| shard.range);
                 self.unskipped = unskipped.filter(|range| !ranges.contains(range)).collect();
             }
+        }
+    }
+
+    fn set_weight(&mut self, node: NodeEpoch, weight: u16) {
+        self.members.entry(node).and_modify(|member| Arc::make_mut(member).weight = weight);
+        if weight == 0 {
+            self.shards.unpin(node);
         }
     }
 

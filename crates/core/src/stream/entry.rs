@@ -72,6 +72,11 @@ pub enum Change {
         numbers: Range<Seq>,
         at: Timestamp,
     },
+    /// Replaces the reference of a soft-deleted fork with one that keeps fewer records.
+    NarrowRef {
+        fork: StreamId,
+        fork_ref: Box<ForkRef>,
+    },
 }
 
 /// An atomic change that may create the stream, append records and close the stream, in that order.

@@ -28,6 +28,7 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
         }
         ForkStep::Resolve { id, since } => resolve(head, id, since, context),
         ForkStep::DropRef { id } => drop_ref(head, id, context),
+        ForkStep::NarrowRef { id, records } => narrow_ref(head, id, &records),
         ForkStep::ReadSource(source_range) => read_source(head, source_range, context),
         ForkStep::ListRelatives { .. } if head.stored_settings().is_none() => {
             refuse(Refusal::NotFound)
@@ -140,7 +141,7 @@ fn create_fork(
 /// deletion later than `since`.
 fn resolve(head: &StreamHead, id: StreamId, since: LogicalTime, context: &Context) -> Decision {
     if head.is(id) {
-        answer_with(ForkReply::Alive)
+        answer_with(needed_by_forks(head).map_or(ForkReply::Alive, ForkReply::NeedsOnly))
     } else if since >= context.after {
         // The probe was answered by a later owner than this one.
         refuse(Refusal::Unavailable)
@@ -151,6 +152,30 @@ fn resolve(head: &StreamHead, id: StreamId, since: LogicalTime, context: &Contex
     } else {
         let tombstone = Change::Delete { cleared: context.after, at: context.timestamp(head) };
         Decision::Log(id, tombstone, ForkReply::Aborted.into())
+    }
+}
+
+/// The least range that holds all that the forks of a soft-deleted fork inherit from its source, if that
+/// is less than the fork itself inherited.
+fn needed_by_forks(head: &StreamHead) -> Option<Range<Seq>> {
+    let own = &head.lineage().filter(|_| head.is_soft_deleted())?.fork_ref;
+    let inherited = head.fork_refs().map(|(_, fork_ref)| own.overlap(&fork_ref.records));
+    let needed = inherited
+        .filter(|records| !records.is_empty())
+        .reduce(|all, records| all.start.min(records.start)..all.end.max(records.end))
+        .unwrap_or(own.records.start..own.records.start);
+    (needed != own.records).then_some(needed)
+}
+
+/// Narrows a fork's reference. It never widens one, so a late copy of the step does no harm.
+fn narrow_ref(head: &StreamHead, id: StreamId, records: &Range<Seq>) -> Decision {
+    match head.fork_links.as_ref().and_then(|links| links.fork_refs.get(&id)) {
+        Some(wide) if wide.overlap(records) != wide.records => {
+            let fork_ref = Box::new(ForkRef { records: wide.overlap(records), ..wide.clone() });
+            let change = Change::NarrowRef { fork: id, fork_ref };
+            Decision::Log(head.id, change, ForkReply::RefNarrowed.into())
+        }
+        _ => answer_with(ForkReply::RefNarrowed),
     }
 }
 
@@ -173,9 +198,9 @@ fn read_source(
     SourceRange { stream, records, since }: SourceRange,
     context: &Context,
 ) -> Decision {
-    let covers = |held: &Range<Seq>| held.start <= records.start && records.end <= held.end;
-    let is_kept = !head.is_soft_deleted() && covers(&(head.first..head.next))
-        || head.fork_refs().any(|(_, fork_ref)| covers(&fork_ref.records));
+    let is_kept =
+        !head.is_soft_deleted() && head.first <= records.start && records.end <= head.next
+            || head.fork_refs().any(|(_, fork_ref)| fork_ref.covers(&records));
     match head.stored_info(context.after.epoch) {
         Some(info) if is_kept => {
             let read = Read { from: Start::Time(since), stream: Some(stream) };

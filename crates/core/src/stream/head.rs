@@ -146,6 +146,13 @@ impl StreamHead {
                 self.fork_links.get_or_insert_default().drop_fork_ref(*fork);
                 return;
             }
+            Change::NarrowRef { fork, fork_ref } => {
+                // The drop hides the wide reference in an earlier delta, also once the narrow one is gone.
+                let links = self.fork_links.get_or_insert_default();
+                links.drop_fork_ref(*fork);
+                links.add_fork_ref(*fork, ForkRef::clone(fork_ref));
+                return;
+            }
         };
         self.touched = self.touched.max(used_at);
     }
@@ -366,7 +373,7 @@ impl StreamHead {
 
     /// The records that a compaction of this delta's runs must keep. Other deltas' fork references
     /// do not matter: earlier ones cover only earlier records, and later ones only records that
-    /// this delta has not trimmed.
+    /// this delta has not trimmed, or that a wider reference covered before.
     pub fn kept(&self) -> KeptRecords {
         let from = if self.is_soft_deleted() { Seq(u64::MAX) } else { self.first };
         KeptRecords::new(

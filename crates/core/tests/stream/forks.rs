@@ -103,6 +103,28 @@ fn a_trim_spares_the_records_that_forks_refer_to_and_no_others() {
 }
 
 #[test]
+fn a_narrowed_fork_ref_never_widens_again_and_stays_dropped() {
+    let narrow = |start, end| ForkStep::NarrowRef {
+        id: StreamId { serial: 0, ..ID },
+        records: Seq(start)..Seq(end),
+    };
+    let mut owner = Owner::with_stream(Expiry::Never);
+    owner.append(records(5)).unwrap();
+    owner.take(fork_ref(owner.head.id, 0)).unwrap();
+    let (mut head, logged) = (owner.head.clone(), owner.log.len());
+    owner.take(narrow(1, 3)).unwrap();
+    owner.take(narrow(0, 4)).unwrap();
+    assert_eq!(owner.head.fork_refs().next().unwrap().1.records, Seq(1)..Seq(3));
+
+    owner.take(drop_ref(0)).unwrap();
+    owner.take(narrow(1, 2)).unwrap();
+    let mut delta = freshet_core::stream::StreamHead::default();
+    owner.log[logged..].iter().for_each(|entry| delta.apply(entry));
+    head.absorb(delta);
+    assert_eq!(head.fork_refs().count(), 0);
+}
+
+#[test]
 fn a_source_takes_only_so_many_fork_refs_at_a_time() {
     let mut owner = Owner::with_stream(Expiry::Never);
     let (source, most) = (owner.head.id, Fork::MAX_PER_SOURCE as u64);

@@ -48,23 +48,25 @@ pub async fn accept_loss(
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Sets a node's weight, which decides its share of the shards. A weight of 0 drains it.
+/// Sets a node's weight, which decides its share of the shards. A weight of 0 drains it. Whether
+/// another node is left is decided in the log, since other drains may be under way.
 pub async fn weigh(
     State(admin): State<AdminState>,
     Path((epoch, weight)): Path<(NodeEpoch, u16)>,
 ) -> Result<StatusCode, ApiError> {
     let node = admin.node()?;
-    let map = node.map();
-    if !map.is_live(epoch) {
+    if !node.map().is_live(epoch) {
         return Err(ApiError::not_found(format!("no live node has the epoch {epoch}")));
     }
-    if weight == 0 && !map.live().any(|(other, member)| other != epoch && member.weight > 0) {
+    let command = match weight {
+        0 => Command::Drain(epoch),
+        _ => Command::SetWeight { node: epoch, weight },
+    };
+    let map = node.apply(command).await.map_err(ApiError::unavailable)?;
+    if weight == 0 && map.takes_shards(epoch) {
         let advice = "no other node could take its shards; start one, or give one a weight";
         return Err(ApiError::conflict(advice));
     }
-    node.propose(Command::SetWeight { node: epoch, weight })
-        .await
-        .map_err(ApiError::unavailable)?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -79,7 +81,7 @@ pub async fn pin(
         let advice = format!("node {epoch} takes no shards; choose a live node that has a weight");
         return Err(ApiError::conflict(advice));
     }
-    node.propose(Command::Pin { shard, node: Some(epoch) }).await.map_err(ApiError::unavailable)?;
+    node.apply(Command::Pin { shard, node: Some(epoch) }).await.map_err(ApiError::unavailable)?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -88,7 +90,7 @@ pub async fn unpin(
     Path(shard): Path<String>,
 ) -> Result<StatusCode, ApiError> {
     let command = Command::Pin { shard: shard_at(&shard)?, node: None };
-    admin.node()?.propose(command).await.map_err(ApiError::unavailable)?;
+    admin.node()?.apply(command).await.map_err(ApiError::unavailable)?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -38,7 +38,7 @@ pub async fn owner(
 ) -> Result<Json<Value>, ApiError> {
     let name = StreamName::new(&name).map_err(ApiError::bad_request)?;
     let node = admin.node()?;
-    let map = node.map();
+    let map = node.current_map().await;
     let hash = node.seed().hash(&name);
     let shard = map.shard_of(hash);
     let member = shard.owner().and_then(|owner| map.members.get(&owner));

@@ -117,7 +117,12 @@ impl MapWatcher {
     /// The map as of a query that begins after this call, which makes it a linearizable read,
     /// and the incarnation of the database that answered. `None` means that the database is slow.
     pub async fn current(&self) -> Option<(Arc<ClusterMap>, Incarnation)> {
-        let timeout = (SLOW_MAP_QUERY + self.query_interval()).checked_sub(self.silence())?;
+        self.current_within(SLOW_MAP_QUERY).await
+    }
+
+    /// Like [`Self::current`], but the database counts as slow only once a query has taken so long.
+    pub async fn current_within(&self, slow: Duration) -> Option<(Arc<ClusterMap>, Incarnation)> {
+        let timeout = (slow + self.query_interval()).checked_sub(self.silence())?;
         let next = self.queries.borrow().last_begun + 1;
         self.refresh_soon();
         let answered = until(&self.queries, |queries| {

@@ -81,6 +81,8 @@ fn bulk_bytes(answer: &Answer) -> usize {
             | ForkReply::Alive
             | ForkReply::Aborted
             | ForkReply::RefDropped
+            | ForkReply::NeedsOnly(_)
+            | ForkReply::RefNarrowed
             | ForkReply::Inherited { .. } => 0,
         },
         Answer::Created(_) | Answer::Found(_) | Answer::Appended(_) | Answer::Deleted => 0,

@@ -105,10 +105,10 @@ impl Relay {
         }
     }
 
-    /// Drops a fork reference, unless a stream that clients can read still inherits through it.
+    /// Drops a fork reference, or narrows it to what streams that clients can read inherit through it.
     pub fn settle_fork_ref(&self, check: ForkRefCheck) -> BoxFuture<'static, Result<(), Refusal>> {
         let calls = self.calls.clone();
-        Box::pin(async move { forks::drop_ref_unless_needed(&calls, check).await.map(drop) })
+        Box::pin(async move { forks::settle_ref(&calls, check).await.map(drop) })
     }
 
     /// Closes every link, and fails the calls that are waiting and all that come later.

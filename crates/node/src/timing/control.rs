@@ -22,6 +22,8 @@ pub const MAP_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a read barrier waits for a query of the command log. Past this, writing a batch to the
 /// WAL is the quicker way to confirm ownership.
 pub const SLOW_MAP_QUERY: Duration = Duration::from_millis(100);
+/// How long an operator's question waits for the command log, before the node's own map answers it.
+pub const OPERATORS_MAP_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The least time between one node's queries of the command log when a large answer waits for the
 /// next. It holds the whole cluster to 10,000 queries a second.

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::StreamName;
 use freshet_core::cluster::Plan;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Append, Op, Refusal};
+use freshet_core::{Seq, StreamName};
 use freshet_host::Event;
 use freshet_node::{Fatal, Mismatch, Node, RestoreError, restore};
 use freshet_storage::backup::{
@@ -248,6 +248,41 @@ async fn a_fork_that_is_newer_than_the_cut_of_its_source_is_left_out_with_its_ow
     assert_eq!(read_all(&restored, &source).await, Ok(Vec::new()));
     assert_eq!(read_all(&restored, &fork).await, Err(Refusal::NotFound));
     assert_eq!(read_all(&restored, &grandchild).await, Err(Refusal::NotFound));
+}
+
+#[tokio::test(start_paused = true)]
+async fn forks_whose_records_a_later_cut_of_their_source_has_given_up_are_restored_as_deleted() {
+    let rig = Rig::new();
+    let nodes = rig.start(2).await;
+    let (node, source) = (&nodes[0], name_at(&nodes[1]));
+    let mut names = (1000..2000).map(name).filter(|it| crate::rig::owns(node, it));
+    let [middle, long, short] = [(); 3].map(|()| names.next().unwrap());
+    create(node, &source).await;
+    append(node, &source, 0, "kept").await;
+    append(node, &source, 1, "given up").await;
+    for (fork, of, point) in [(&middle, &source, 2), (&long, &middle, 2), (&short, &middle, 1)] {
+        let request = Fork { offset: Some(Seq(point)), ..Fork::of(of.clone()) };
+        node.fork(fork.clone(), request).await.unwrap();
+    }
+    rig.until_trimmed().await;
+    // Only the source's node has a WAL to read. Its trimming makes the backup cut that node again.
+    node.call(source.clone(), Op::Delete).await.unwrap();
+    let vault = Vault::of(&rig);
+    let reading = vault.source_faults.hold("get log/");
+    let (backup, ()) = tokio::join!(vault.take(), async {
+        reading.caught(1).await;
+        node.call(long.clone(), Op::Delete).await.unwrap();
+        node.call(middle.clone(), Op::Delete).await.unwrap();
+        let streams = node.streams(freshet_admission::Tenant::DEFAULT);
+        let kept = async || streams.relatives(&source, None).await.unwrap().fork_refs.remove(0).1;
+        rig.until("a narrower reference", async || kept().await.records.end == Seq(1)).await;
+        rig.until_trimmed().await;
+        drop(reading);
+    });
+    let (_rig, restored) = vault.restore(&backup).await;
+    assert_eq!(read_all(&restored, &middle).await, Err(Refusal::Gone));
+    assert_eq!(read_all(&restored, &long).await, Err(Refusal::NotFound));
+    assert_eq!(read_all(&restored, &short).await.unwrap(), ["kept"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -403,6 +403,22 @@ async fn a_fork_whose_fork_ref_is_lost_loses_only_what_its_source_has_trimmed() 
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 107")]
+async fn an_erasure_deletes_a_fork_whose_fork_ref_is_lost() {
+    let scene = Scene::new(|config| config.tuning.compaction_fan_in = 12).await;
+    create(&scene.node, &scene.names[0]).await;
+    scene.add_run(&[0], "old").await;
+    scene.fork(1, 0).await;
+    let fork_ref = scene.add_run(&[1], "own").await;
+    let scene = scene.damage(&fork_ref, Block::FirstRow).await;
+    scene.accept_loss().await;
+    let streams = scene.node.streams(freshet_admission::Tenant::DEFAULT);
+    assert_eq!(streams.erase(scene.names[0].clone(), &|_| true).await.unwrap().kept, []);
+    let fork = scene.node.call(scene.names[1].clone(), Op::Inspect).await;
+    assert_eq!(fork, Err(Refusal::NotFound), "bug 107");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_fork_is_told_of_the_lost_last_records_of_a_source_that_has_been_deleted() {
     let scene = Scene::new(|config| config.tuning.compaction_fan_in = 12).await;
     create(&scene.node, &scene.names[0]).await;

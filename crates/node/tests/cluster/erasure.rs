@@ -6,7 +6,7 @@ use freshet_admission::Tenant;
 use freshet_core::cluster::{Plan, PurgeStage};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Append, Op, Refusal};
-use freshet_core::{Bodies, LogPosition, NodeEpoch, ObjectId, StreamId, StreamName};
+use freshet_core::{Bodies, LogPosition, NodeEpoch, ObjectId, Seq, StreamId, StreamName};
 use freshet_meta::{Database, Wanted};
 use freshet_node::Node;
 use freshet_storage::{Put, keys};
@@ -273,6 +273,95 @@ async fn a_purge_removes_a_deleted_source_whose_references_a_crash_has_left_behi
     purge(&rig, node).await;
     assert_eq!(keys_holding(&rig, &secrets[0]).await, [""; 0]);
     assert_eq!(read_all(node, &named("kept/4")).await.unwrap().len(), 1);
+}
+
+/// Stores ten secrets in the stream `source`, and returns them.
+async fn store_ten_secrets(rig: &Rig, node: &Node) -> Vec<Vec<u8>> {
+    let secrets = Vec::from_iter((0..10).map(|_| secret(rig)));
+    for secret in &secrets {
+        store(node, named("source"), secret).await;
+    }
+    secrets
+}
+
+/// The numbers of the `secrets` that some object holds.
+async fn still_stored(rig: &Rig, secrets: &[Vec<u8>]) -> Vec<usize> {
+    let holding = join_all(secrets.iter().map(|secret| keys_holding(rig, secret))).await;
+    (0..secrets.len()).filter(|&number| !holding[number].is_empty()).collect()
+}
+
+async fn fork_at(node: &Node, name: &str, source: &str, point: u64) {
+    let fork = Fork { offset: Some(Seq(point)), ..Fork::of(named(source)) };
+    node.fork(named(name), fork).await.unwrap();
+}
+
+async fn delete_all(node: &Node, names: &[&str]) {
+    for name in names {
+        node.call(named(name), Op::Delete).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_removes_what_only_deleted_forks_in_the_middle_of_a_chain_had_inherited() {
+    for loses_queued_checks in [false, true] {
+        let rig = Rig::new();
+        let mut nodes = rig.start(3).await;
+        let node = &nodes[0];
+        let secrets = store_ten_secrets(&rig, node).await;
+        fork_at(node, "upper", "source", 10).await;
+        node.call(named("upper"), Op::Trim { before: Seq(1) }).await.unwrap();
+        fork_at(node, "lower", "upper", 9).await;
+        // The reference that keeps most is on a later page than those that are still needed.
+        join_all((0..70).map(async |n| fork_at(node, &format!("short/{n}"), "lower", 3).await))
+            .await;
+        fork_at(node, "long", "lower", 7).await;
+        delete_all(node, &["source", "upper", "lower"]).await;
+        rig.until_trimmed().await;
+        assert_eq!(read_all(node, &named("long")).await.unwrap().len(), 6);
+        delete_all(node, &["long"]).await;
+        if loses_queued_checks {
+            drop(nodes);
+            nodes = rig.start(2).await;
+        }
+
+        purge(&rig, &nodes[0]).await;
+        assert_eq!(still_stored(&rig, &secrets).await, [1, 2]);
+        assert_eq!(read_all(&nodes[0], &named("short/0")).await.unwrap().len(), 2);
+
+        // The narrowed reference goes for good.
+        erase(&nodes[0], "short/", |_| true).await;
+        purge(&rig, &nodes[0]).await;
+        assert_eq!(still_stored(&rig, &secrets).await, [0; 0]);
+        assert_erased(&nodes[0], &["source".to_owned()]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_only_a_deleted_fork_had_inherited_leaves_within_the_time_for_reclaiming() {
+    let mut rig = Rig::new();
+    rig.config.reclaim_within = Duration::from_secs(60);
+    let node = &rig.start(1).await[0];
+    let secrets = store_ten_secrets(&rig, node).await;
+    fork_at(node, "middle", "source", 10).await;
+    fork_at(node, "short", "middle", 2).await;
+    delete_all(node, &["source", "middle"]).await;
+    rig.host.sleep(rig.config.reclaim_within).await;
+    assert_eq!(still_stored(&rig, &secrets).await, [0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 105")]
+async fn a_purge_removes_what_lies_between_the_records_that_forks_of_a_deleted_fork_inherit() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let secrets = store_ten_secrets(&rig, node).await;
+    fork_at(node, "middle", "source", 10).await;
+    fork_at(node, "early", "middle", 2).await;
+    node.call(named("middle"), Op::Trim { before: Seq(5) }).await.unwrap();
+    fork_at(node, "late", "middle", 7).await;
+    delete_all(node, &["source", "middle"]).await;
+    purge(&rig, node).await;
+    assert_eq!(still_stored(&rig, &secrets).await, [0, 1, 5, 6], "bug 105");
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,17 +7,22 @@
 //! The exception is an *orphaned* fork, whose reference has been given up as lost, and whose own
 //! records are sound. A fork that is older than a round, and has no reference in it, is either orphaned
 //! or was deleted during the round. The next round still has it only in the first case.
+//!
+//! In the same way, a reference is narrowed only to what forks still inherit. So if an ancestor's cut has
+//! given up records that a fork can read, the fork had been deleted by the moment of that cut.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use freshet_core::stream::StreamHead;
-use freshet_core::{LogicalTime, StreamId, StreamName};
+use freshet_core::{LogicalTime, Seq, StreamId, StreamName};
 
 #[derive(Default)]
 pub(super) struct ForkGraph {
     forks: BTreeMap<StreamId, ScannedFork>,
-    /// The forks for which some stream holds a reference, and those that are kept without one.
-    referenced: BTreeSet<StreamId>,
+    /// The forks for which some stream holds a reference, each with the records that it keeps, and with
+    /// `None` those that are kept without one.
+    referenced: BTreeMap<StreamId, Option<Range<Seq>>>,
 }
 
 pub(super) struct ScannedFork {
@@ -30,6 +35,9 @@ pub(super) struct ScannedFork {
     is_old: bool,
     /// Whether clients can see it, which they cannot once it is soft-deleted.
     pub is_visible: bool,
+    pub has_forks: bool,
+    /// The records of its ancestors that it has not trimmed.
+    inherited: Range<Seq>,
 }
 
 impl ForkGraph {
@@ -42,10 +50,12 @@ impl ForkGraph {
                 since: lineage.fork_ref.since,
                 is_old: true,
                 is_visible: !head.is_soft_deleted(),
+                has_forks: head.fork_refs().next().is_some(),
+                inherited: head.first..head.fork_point(),
             };
             self.forks.insert(head.id, fork);
         }
-        self.referenced.extend(head.fork_refs().map(|(fork, _)| fork));
+        self.referenced.extend(head.fork_refs().map(|(fork, it)| (fork, Some(it.records.clone()))));
     }
 
     /// Notes the `end` of the cut of the one shard whose streams have been added.
@@ -56,12 +66,14 @@ impl ForkGraph {
     /// The forks that may be orphaned. Ask once all shards are added.
     pub fn old_and_unreferenced(&self) -> Vec<StreamId> {
         let old = self.forks.values().filter(|fork| fork.is_old).map(|fork| fork.id);
-        old.filter(|fork| !self.referenced.contains(fork)).collect()
+        old.filter(|fork| !self.referenced.contains_key(fork)).collect()
     }
 
     /// Keeps these forks from counting as dangling.
     pub fn keep(&mut self, forks: Vec<StreamId>) {
-        self.referenced.extend(forks);
+        for fork in forks {
+            self.referenced.entry(fork).or_default();
+        }
     }
 
     pub fn add(&mut self, other: Self) {
@@ -71,9 +83,34 @@ impl ForkGraph {
 
     /// The forks that lack a reference, or descend from one that does. Ask once all shards are added.
     pub fn dangling(&self) -> impl Iterator<Item = &ScannedFork> {
-        self.forks.values().filter(|&fork| {
-            let mut lineage = std::iter::successors(Some(fork), |it| self.forks.get(&it.source));
-            lineage.any(|ancestor| !self.referenced.contains(&ancestor.id))
-        })
+        self.forks.values().filter(|fork| self.is_dangling(fork))
+    }
+
+    /// The other visible forks whose records an ancestor no longer keeps. Ask once all shards are added.
+    pub fn narrowed_away(&self) -> impl Iterator<Item = &ScannedFork> {
+        let visible = self.forks.values().filter(|fork| fork.is_visible && !self.is_dangling(fork));
+        visible.filter(|fork| self.is_narrowed_away(fork))
+    }
+
+    fn is_dangling(&self, fork: &ScannedFork) -> bool {
+        self.lineage(fork).any(|ancestor| !self.referenced.contains_key(&ancestor.id))
+    }
+
+    fn is_narrowed_away(&self, fork: &ScannedFork) -> bool {
+        let mut needed = fork.inherited.clone();
+        for ancestor in self.lineage(fork) {
+            // Nothing is kept for an orphan, so what is missing beyond it shows no deletion.
+            let Some(Some(kept)) = self.referenced.get(&ancestor.id) else { break };
+            needed.end = needed.end.min(ancestor.inherited.end);
+            if !needed.is_empty() && (needed.start < kept.start || kept.end < needed.end) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// The fork, and those of its ancestors that are forks.
+    fn lineage<'a>(&'a self, fork: &'a ScannedFork) -> impl Iterator<Item = &'a ScannedFork> {
+        std::iter::successors(Some(fork), |it| self.forks.get(&it.source))
     }
 }

@@ -185,16 +185,22 @@ impl BackupJob {
         Ok(round)
     }
 
-    /// Deletes the [dangling](super::forks) forks, in one more run of their shards.
+    /// Deletes the forks that are [dangling or narrowed away](super::forks), in one more run of their shards.
     async fn delete_dangling_forks(&self, node: NodeEpoch, round: &mut CopyRound) {
         let CopyRound { time, shards, contents, .. } = round;
         let end = BatchNo(u64::MAX);
         let mut entries = Vec::new();
-        for fork in contents.forks.dangling() {
-            tracing::info!(name = %fork.name, "left out a fork that its source has no reference to");
+        let dangling = contents.forks.dangling().map(|fork| (fork, false));
+        let deleted = contents.forks.narrowed_away().map(|fork| (fork, fork.has_forks));
+        for (fork, stays_for_its_forks) in dangling.chain(deleted) {
+            tracing::info!(name = %fork.name, "left out a fork whose records its source does not keep");
             let hash = self.seed.hash(&fork.name);
             let epoch = shards[shards.partition_point(|shard| shard.range.last < hash)].epoch;
-            let change = Change::Delete { cleared: LogicalTime { epoch, batch: end }, at: *time };
+            let cleared = LogicalTime { epoch, batch: end };
+            let change = match stays_for_its_forks {
+                true => Change::SoftDelete { cleared, at: *time },
+                false => Change::Delete { cleared, at: *time },
+            };
             entries.push(Entry { name: fork.name.clone(), stream: fork.id, change });
             contents.streams -= u64::from(fork.is_visible);
         }

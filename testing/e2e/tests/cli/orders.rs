@@ -79,6 +79,38 @@ async fn a_drained_node_only_relays_until_it_is_weighed_again() {
 }
 
 #[tokio::test]
+async fn of_drains_of_all_nodes_at_once_one_is_refused() {
+    let (cluster, _) = start(3).await;
+    let nodes = cluster.state().nodes;
+    let mut orders = Vec::new();
+    for (index, node) in nodes.iter().enumerate() {
+        let epoch = cluster.view(index).await.unwrap().node_epoch.unwrap();
+        orders.push(reqwest::Client::new().post(format!("{}/weigh/{epoch}/0", node.admin_url)));
+    }
+    let answers = futures::future::join_all(orders.into_iter().map(|order| order.send())).await;
+    let mut statuses = Vec::from_iter(answers.into_iter().map(|it| it.unwrap().status().as_u16()));
+    statuses.sort();
+    assert_eq!(statuses, [204, 204, 409]);
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn once_a_move_has_returned_every_node_names_the_new_owner() {
+    let (cluster, _) = start(4).await;
+    let nodes = cluster.state().nodes;
+    for round in 0..8 {
+        let target = &nodes[round % 2].url;
+        Shell::at(&nodes[round % 3..][..1]).text(&format!("cluster move s --to {target}")).await;
+        for node in nodes.iter().rev() {
+            let answer = reqwest::get(format!("{}/owner/s", node.admin_url)).await.unwrap();
+            let owner: Value = serde_json::from_slice(&answer.bytes().await.unwrap()).unwrap();
+            assert_eq!(owner["url"], **target, "at {} in round {round}", node.url);
+        }
+    }
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
 async fn a_proxys_answer_to_an_order_passes_neither_for_success_nor_for_a_refusal() {
     let (cluster, _) = start(1).await;
     for (status, code, advice) in [

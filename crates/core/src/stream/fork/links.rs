@@ -27,7 +27,7 @@ pub struct Lineage {
     pub source: StreamName,
     /// The source's ID.
     pub stream: StreamId,
-    /// A copy of the reference that the source holds for this fork.
+    /// A copy of the reference that the source added for this fork.
     pub fork_ref: ForkRef,
     /// The number of ancestors: 1 if the source is not itself a fork.
     pub depth: u8,
@@ -40,7 +40,8 @@ pub struct Lineage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForkRef {
     pub fork: StreamName,
-    /// The inherited records: from the oldest that the source had, up to the fork point.
+    /// The inherited records: from the oldest that the source had, up to the fork point. The source's
+    /// copy is narrowed once the fork is soft-deleted.
     pub records: Range<Seq>,
     /// A logical time of the fork's shard, from before this reference was added. The fork cannot be
     /// created if its name has been deleted since then, so logging a tombstone aborts its creation.
@@ -61,6 +62,17 @@ impl ForkRef {
     /// About the memory that the reference takes in its source's head, whose map may be half empty.
     pub fn bytes(&self) -> usize {
         160 + self.fork.as_str().len()
+    }
+
+    /// Whether the reference keeps all of these records.
+    pub fn covers(&self, records: &Range<Seq>) -> bool {
+        self.records.start <= records.start && records.end <= self.records.end
+    }
+
+    /// Those of these records that the reference keeps.
+    pub fn overlap(&self, records: &Range<Seq>) -> Range<Seq> {
+        let kept = |seq: Seq| seq.max(self.records.start).min(self.records.end);
+        kept(records.start)..kept(records.end)
     }
 
     pub fn ref_check(&self, source: &StreamName, id: StreamId) -> ForkRefCheck {

@@ -37,6 +37,8 @@ pub enum ForkStep {
     /// Deletes the stream with this `id`, unless it is soft-deleted already. Asks for its source and up
     /// to `limit` of its forks.
     Erase { id: StreamId, limit: usize },
+    /// Asks the source to keep, for the fork with this `id`, no records but [these](ForkReply::NeedsOnly).
+    NarrowRef { id: StreamId, records: Range<Seq> },
 }
 
 /// The records of a source that a read of its fork needs.
@@ -75,6 +77,10 @@ pub enum ForkReply {
         source_range: SourceRange,
     },
     Relatives(Relatives),
+    /// The fork is soft-deleted, and its own forks inherit no records of its source but these. It can
+    /// get no new fork, so it will never need more.
+    NeedsOnly(Range<Seq>),
+    RefNarrowed,
 }
 
 impl ForkStep {

@@ -23,8 +23,8 @@ const PARALLEL_REF_CHECKS: usize = 256;
 /// About the most checks of fork references that are held. Each such page costs a scan of its shard.
 const REF_CHECKS_PER_PAGE: usize = 1 << 16;
 
-/// Drops a fork reference unless a stream that clients can read still inherits through it. It is the
-/// relay's work, since it takes other owners.
+/// Drops a fork reference, or narrows it to what streams that clients can read inherit through it. It is
+/// the relay's work, since it takes other owners.
 pub(crate) type SettleForkRef =
     Box<dyn Fn(ForkRefCheck) -> BoxFuture<'static, Result<(), Refusal>> + Send + Sync>;
 

@@ -190,6 +190,10 @@ impl Sequencer {
         batch.add_entry(stream.key, entry);
         if stream.head.is_soft_deleted() {
             check_first_fork_ref(&self.context, stream);
+            if let Some(lineage) = stream.head.lineage() {
+                // Its source may now keep fewer records for it.
+                self.context.ref_checks.push(lineage.fork_ref.ref_check(&lineage.source, id));
+            }
         }
     }
 

@@ -71,6 +71,7 @@ impl ResidentStreams {
             | Change::Tailed { .. }
             | Change::Skip { .. }
             | Change::AddRef { .. }
+            | Change::NarrowRef { .. }
             | Change::DropRef { .. } => {}
         }
     }

@@ -10,5 +10,5 @@ mod requests;
 pub(super) use create::ForkCreator;
 pub(crate) use erase::Erasure;
 pub(super) use inherited::InheritedReader;
-pub(super) use ref_checks::{ForkRefChecker, drop_ref_unless_needed};
+pub(super) use ref_checks::{ForkRefChecker, settle_ref};
 pub(crate) use requests::relatives;

@@ -1,11 +1,12 @@
 //! The task that checks fork references, and removes those whose forks are gone or were never created.
 
+use std::cmp::Reverse;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use freshet_admission::Tenant;
 use freshet_core::stream::Refusal;
-use freshet_core::stream::fork::{ForkRefCheck, ForkReply, ForkStep};
+use freshet_core::stream::fork::{ForkRef, ForkRefCheck, ForkReply, ForkStep};
 use freshet_host::Event;
 use futures::future::{BoxFuture, join_all};
 
@@ -15,6 +16,8 @@ use crate::relay::calls::CallTable;
 use crate::timing::relay::{FORK_REF_CHECK_PAUSE, FORK_REF_CHECK_PAUSE_AFTER_FAILURE};
 
 const PARALLEL_CHECKS: usize = 64;
+/// How many references of a soft-deleted fork are listed at a time.
+const REFS_PER_PAGE: usize = 64;
 
 pub(crate) struct ForkRefChecker {
     calls: Arc<CallTable>,
@@ -46,45 +49,66 @@ impl ForkRefChecker {
     }
 }
 
-/// Asks the fork's owner whether the fork exists, and returns the answer. If it does not, that owner
-/// makes sure that it never will, and then the source's owner is told to drop the reference.
+/// [Checks](check_ref) a reference, and returns whether its fork exists.
 pub(super) async fn drop_ref_unless_alive(
     calls: &CallTable,
     requester: Requester,
     check: &ForkRefCheck,
 ) -> Result<bool, Refusal> {
-    let &ForkRefCheck { id, since, .. } = check;
-    let step = |name, step| fork_step(calls, requester, name, step);
-    let is_alive = step(&check.fork, ForkStep::Resolve { id, since }).await? != ForkReply::Aborted;
-    if !is_alive {
-        step(&check.source, ForkStep::DropRef { id }).await?;
-        calls.context.host.note(Event::ForkRefDropped);
-    }
-    Ok(is_alive)
+    Ok(check_ref(calls, requester, check).await? != ForkReply::Aborted)
 }
 
-/// Like [`drop_ref_unless_alive`], but a fork that is soft-deleted counts only if one of its own
-/// references is needed. So it goes down the forks until it meets one that clients can read, and drops
-/// the references of those that it finds no use for on the way.
-pub(crate) fn drop_ref_unless_needed(
+/// Asks the fork's owner whether the fork exists, and returns the reply. If it does not, that owner
+/// makes sure that it never will, and then the source's owner is told to drop the reference. If it needs
+/// only some of the records, the source's owner is told to narrow the reference.
+async fn check_ref(
+    calls: &CallTable,
+    requester: Requester,
+    check: &ForkRefCheck,
+) -> Result<ForkReply, Refusal> {
+    let &ForkRefCheck { id, since, .. } = check;
+    let step = |name, step| fork_step(calls, requester, name, step);
+    let reply = step(&check.fork, ForkStep::Resolve { id, since }).await?;
+    if reply == ForkReply::Aborted {
+        step(&check.source, ForkStep::DropRef { id }).await?;
+        calls.context.host.note(Event::ForkRefDropped);
+    } else if let ForkReply::NeedsOnly(records) = &reply {
+        step(&check.source, ForkStep::NarrowRef { id, records: records.clone() }).await?;
+    }
+    Ok(reply)
+}
+
+/// Like [`check_ref`], but first does the same for the references of a fork that is soft-deleted. So
+/// it goes down the forks until it meets those that clients can read, and leaves what they inherit.
+pub(crate) fn settle_ref(
     calls: &CallTable,
     check: ForkRefCheck,
-) -> BoxFuture<'_, Result<bool, Refusal>> {
+) -> BoxFuture<'_, Result<ForkReply, Refusal>> {
     let requester = Tenant::DEFAULT.into();
     Box::pin(async move {
-        while drop_ref_unless_alive(calls, requester, &check).await? {
-            let step = ForkStep::ListRelatives { after: None, limit: 1 };
-            let fork = match relatives(calls, requester, &check.fork, step).await {
-                Ok(fork) if fork.id == check.id => fork,
-                Ok(_) | Err(Refusal::NotFound) => continue,
+        // The references that are needed whole. One that lies within any of them need not be settled.
+        let mut needed = Vec::<ForkRef>::new();
+        let mut after = None;
+        loop {
+            let step = ForkStep::ListRelatives { after, limit: REFS_PER_PAGE };
+            let mut fork = match relatives(calls, requester, &check.fork, step).await {
+                Ok(fork) if fork.id == check.id && fork.is_soft_deleted => fork,
+                Ok(_) | Err(Refusal::NotFound) => break,
                 Err(refusal) => return Err(refusal),
             };
-            let first_ref = fork.fork_refs.first().filter(|_| fork.is_soft_deleted);
-            let Some((id, fork_ref)) = first_ref else { return Ok(true) };
-            if drop_ref_unless_needed(calls, fork_ref.ref_check(&check.fork, *id)).await? {
-                return Ok(true);
+            after = fork.fork_refs.last().map(|&(id, _)| id);
+            fork.fork_refs.sort_by_key(|(_, it)| (it.records.start, Reverse(it.records.end)));
+            for (id, fork_ref) in fork.fork_refs {
+                if needed.iter().any(|wider| wider.covers(&fork_ref.records)) {
+                    continue;
+                }
+                let reply = settle_ref(calls, fork_ref.ref_check(&check.fork, id)).await?;
+                needed.extend((reply == ForkReply::Alive).then_some(fork_ref));
+            }
+            if !fork.has_more {
+                break;
             }
         }
-        Ok(false)
+        check_ref(calls, requester, &check).await
     })
 }

@@ -1,0 +1,27 @@
+# Bug 105: a deleted fork in the middle of a chain kept all that it had inherited
+
+**Partly open.**
+
+**How it showed.** Found by a tester. A had ten records, B forked A at 10, and C forked B at 2. A and B were deleted. Two purges were confirmed,
+and records 2 to 9, which no stream could read, were still in the bucket.
+
+**The cause.** A soft-deleted fork kept its whole reference for as long as it had any fork.
+
+**The fix.** When a reference is checked, a soft-deleted fork answers with the range that its own forks inherit, and the source narrows the reference
+to that. Such a fork gets no new forks, so the range only shrinks, and a late step does no harm. A purge settles all references below a soft-deleted fork
+first, where it used to stop at the first that was needed.
+
+A backup cuts shards at different moments. So it could now hold a fork from before its deletion, and the source from after the narrowing, and the fork's
+records would read as lost. The backup takes such a fork as deleted, as it does one whose reference is gone.
+
+**The tests** are `a_purge_removes_what_only_deleted_forks_in_the_middle_of_a_chain_had_inherited`,
+`what_only_a_deleted_fork_had_inherited_leaves_within_the_time_for_reclaiming` and
+`forks_whose_records_a_later_cut_of_their_source_has_given_up_are_restored_as_deleted`. Each failed without its part of the fix.
+`a_narrowed_fork_ref_never_widens_again_and_stays_dropped` tests the new step.
+
+**Its cost.** A new kind of WAL entry, and new messages between nodes. A purge makes a call more for each reference that it settles, and settles
+more of them. `freshet forks` shows the narrowed end for a deleted fork.
+
+**What is open.** A reference is one range. If B was trimmed between two forks, so that C inherits 0 and 1, and D 5 and 6, the records 2 to 4 stay until
+C or D is deleted. `a_purge_removes_what_lies_between_the_records_that_forks_of_a_deleted_fork_inherit` shows it. A reference with several ranges would fix it,
+and has not been tried: it changes the rows of every table, whose blocks have no version of their own.
