@@ -7,6 +7,6 @@ saying that the database looked like a copy. A pooler would do the same.
 
 **Fix.** They record none, so the first node records its own.
 
-**Test.** `a_lost_database_is_rebuilt_with_every_record`, unchanged.
+**Test.** `a_lost_database_is_rebuilt_with_every_record`, unchanged, and `nodes_may_reach_a_rebuilt_database_at_another_address_than_the_rebuild_did`.
 
 **Cost.** Until that node starts, a copy of the new database is not told from it by its address.

@@ -25,6 +25,6 @@ or 2 s if the older nodes are silent. The pairing has version 2.
 **Attempts to break it.** On real processes, a synchronous standby was promoted under running nodes, with all nodes stopped, and behind an address that stayed the same.
 None needed a command, and a node that knew only the new host started. At an address that no node had used, the node refused until `adopt-database` had run, and then had
 every record. That command refused a stale copy, an empty database, and a current copy beside running nodes. One fault came out: after a rebuild, nodes that
-reached the database by another address than the command were refused (bug 102).
+reached the database by another address than the command were refused ([bug 102](bug-102-rebuild-recorded-its-address.md)).
 
 `Rig::intercept` now passes a joining node's question about its marker on to the node. Tests still get every link and probe, and no assertion changed, so they are as strict.

@@ -23,9 +23,16 @@ old connections last. The first GET that goes astray stops the node. `no_append_
 
 | | Before | After |
 |---|---|---|
+| `bench steady --rate 1500 --tailers 1500 --streams 3000 --duration 10s`: median and p99 of deliveries | 92 and 157 ms | 180 and 267 ms |
+| The same with `--log-stores 3` | 19 and 40 ms | 25 and 42 ms |
 | Appends in `congestion.rs`, on a store that takes 30 to 150 ms: median and p99 | 84 and 146 ms | 167 and 252 ms |
 | Median of `freshet-sim --suite peak` before its fault, seeds 0, 1 and 3 | 43, 95 and 105 ms | 67, 174 and 182 ms |
 | Their p99 | 194, 450 and 416 ms | 298, 524 and 499 ms |
+| Seeds that fail, of the first 42 of `--suite peak` | 0 | 2 |
+| Of the first 10 of `--suite mass` | 1 | 3 |
+
+Each benchmark is one run on a busy machine, and only "before" had the `release` profile. The two columns also differ by the other fixes since `9df53373`.
+The failing seeds are about time, with the symptoms of [bug 70](bug-70-mass-suite.md) and [bug 71](bug-71-loosened-tests.md). None of 500 seeds of `--suite faults` failed.
 
 A busy writer sends up to 50 more GETs a second, which is $52 a month beside its PUTs' $650. They are all for one key, and S3 promises 5,500 a second for a prefix,
 so over a hundred busy writers need a lower `--log-puts-per-s`. While the claim cannot be read, no append is acknowledged.
