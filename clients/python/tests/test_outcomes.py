@@ -42,6 +42,12 @@ def run_program(text, url=URL):
     assert (ended.returncode, ended.stderr) == (0, ""), ended.stderr
 
 
+def deliver(copies):
+    with httpx.Client() as http:
+        for request in copies:
+            http.send(request)
+
+
 class Plain(TestCase):
     def setUp(self):
         self.client = self.connect()
@@ -170,6 +176,45 @@ class Plain(TestCase):
             self.client.producer(create=True).append_all("erased", ["secret"])
         with fails_with("not_found"):
             self.client.info("erased")
+
+    def copies_of_requests(self, call):
+        """Runs `call`, whose first request is held up on its way, and returns all of its requests."""
+        copies = []
+
+        class Copying(httpx.AsyncHTTPTransport):
+            async def handle_async_request(self, request):
+                copies.append(request)
+                if len(copies) == 1:
+                    raise httpx.ReadError("held up")
+                return await super().handle_async_request(request)
+
+        call(self.connect(transport=Copying()))
+        return copies
+
+    def test_a_late_copy_of_a_creation_brings_no_deleted_stream_back(self):
+        self.client.create("late/source")
+        for creation in (
+            lambda client: client.create("late/doomed"),
+            lambda client: client.fork("late/doomed", source="late/source"),
+            lambda client: client.producer(create=True).append_all("late/doomed", [1]),
+            lambda client: client.create("late/doomed"),
+        ):
+            copies = self.copies_of_requests(creation)
+            self.client.delete("late/doomed")
+            deliver(copies)
+            with fails_with("not_found"):
+                self.client.info("late/doomed")
+
+    def test_a_producer_that_creates_puts_no_deleted_record_in_a_later_stream(self):
+        # The producer creates the first stream, and finds the second.
+        for _ in range(2):
+            copies = self.copies_of_requests(
+                lambda client: client.producer(create=True).append_all("late/reused", ["secret"])
+            )
+            self.client.delete("late/reused")
+            self.client.create("late/reused")
+            deliver(copies)
+            self.assertEqual(values(self.client.read("late/reused")), [])
 
     def test_calls_tails_and_feeds_leave_a_node_that_is_cut_off(self):
         class CutOff(httpx.AsyncHTTPTransport):

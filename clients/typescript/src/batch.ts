@@ -1,6 +1,6 @@
 // `POST /v1/batch`: sends items, and retries those that are safe to retry.
 
-import type { Cluster } from "./cluster.js";
+import { type Cluster, laterDeletion, NO_DELETION } from "./cluster.js";
 import {
   afterDoubt,
   type ErrorFields,
@@ -16,41 +16,58 @@ import {
  */
 export type Effect = "none" | "idempotent" | "destructive";
 
+/** An item in JSON, or the fields of a create, to which each attempt adds the name's last deletion. */
+export type Item = string | { create: object };
+
 /** What came of all attempts at an item. */
 export interface Attempts<Reply> {
   last: Reply | FreshetError;
   /** Whether some attempt may have changed the stream. */
   inDoubt: boolean;
+  /** For a create, the last deletion of the name that its last attempt knew of. */
+  lastDeletion?: string;
 }
 
 /** The kinds of result, other than `error`, that a node gives an item. */
 const REPLY_KINDS = ["created", "found", "appended", "read", "deleted"];
 
 /**
- * Sends items, each in JSON, and returns what came of them, in order. Items for one stream must be
+ * Sends items, and returns what came of them, in order. Items for one stream must be
  * appends of one producer, whose counters keep them in order through retries.
  */
 export async function sendBatch<Reply>(
   cluster: Cluster,
-  items: string[],
+  items: Item[],
   effect: Effect,
   signal?: AbortSignal,
 ): Promise<Attempts<Reply>[]> {
   const results: Attempts<Reply>[] = [];
   const backoff = cluster.backoff();
-  let open = items.map((json, index) => ({ json, index }));
+  let open = items.map((item, index) => ({ item, index, lastDeletion: NO_DELETION }));
+  let needsPause;
   do {
-    const body = `[${open.map((item) => item.json).join(",")}]`;
+    const body = `[${open.map(({ item, lastDeletion }) => encode(item, lastDeletion)).join(",")}]`;
     const turn = cluster.urlTurn;
     const outcomes = await attempt<Reply>(cluster, body, open.length, signal);
-    open = open.filter(({ index }, place) => {
+    needsPause = false;
+    open = open.filter((entry, place) => {
+      const { item, index, lastDeletion } = entry;
       const last = outcomes[place]!;
       cluster.moveOnAfter(last, turn);
       const inDoubt = results[index]?.inDoubt || (effect !== "none" && hasCode(last, "unknown"));
-      results[index] = { last, inDoubt };
-      return isTransient(last) && !(inDoubt && effect === "destructive");
+      results[index] = { last, inDoubt, lastDeletion };
+      const later = typeof item === "string" ? undefined : laterDeletion(last, lastDeletion);
+      if (later) {
+        entry.lastDeletion = later;
+        // This is the result if the other items use up the call's patience.
+        results[index].last = new FreshetError({ code: "unavailable", message: `${last}` });
+        return true;
+      }
+      const isRetried = isTransient(last) && !(inDoubt && effect === "destructive");
+      needsPause ||= isRetried;
+      return isRetried;
     });
-  } while (open.length > 0 && (await backoff.pause(signal)));
+  } while (open.length > 0 && (!needsPause || (await backoff.pause(signal))));
   if (!results.some(({ last }) => isTransient(last))) backoff.succeed();
   return results;
 }
@@ -62,10 +79,16 @@ export async function sendItem<Reply>(
   effect: Effect,
   signal?: AbortSignal,
 ): Promise<Reply> {
-  const [attempts] = await sendBatch<Reply>(cluster, [JSON.stringify(item)], effect, signal);
+  const sent = "create" in item ? (item as Item) : JSON.stringify(item);
+  const [attempts] = await sendBatch<Reply>(cluster, [sent], effect, signal);
   const { last, inDoubt } = attempts!;
   if (last instanceof FreshetError) throw inDoubt ? afterDoubt(last) : last;
   return last;
+}
+
+function encode(item: Item, lastDeletion: string): string {
+  if (typeof item === "string") return item;
+  return JSON.stringify({ create: { ...item.create, last_deletion: lastDeletion } });
 }
 
 async function attempt<Reply>(

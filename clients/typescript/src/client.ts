@@ -1,7 +1,7 @@
 // The client: the calls on one stream, listing, and the way to producers, tails and feeds.
 
 import { sendItem } from "./batch.js";
-import { type ClientOptions, Cluster } from "./cluster.js";
+import { type ClientOptions, Cluster, LAST_DELETION_HEADER, NO_DELETION } from "./cluster.js";
 import { hasCode } from "./error.js";
 import { type Change, feed, type FeedOptions } from "./feed.js";
 import { Producer, type ProducerOptions } from "./producer.js";
@@ -57,7 +57,10 @@ export class Freshet {
    * and copies none of them. It is no error if the same fork exists.
    */
   async fork(stream: string, { source, before }: { source: string; before?: number }) {
-    const headers: Record<string, string> = { "stream-forked-from": streamPath(source) };
+    const headers: Record<string, string> = {
+      "stream-forked-from": streamPath(source),
+      [LAST_DELETION_HEADER]: NO_DELETION,
+    };
     if (before !== undefined) {
       headers["stream-fork-offset"] = `${`${before}`.padStart(16, "0")}_${"0".repeat(16)}`;
     }

@@ -30,6 +30,13 @@ export interface NodeRequest {
   signal?: AbortSignal;
 }
 
+/**
+ * What a creation first names as the last deletion of its name. A node refuses it if there has been a
+ * later one, and says which. So an attempt that arrives late cannot bring a deleted stream back.
+ */
+export const NO_DELETION = "0.0";
+export const LAST_DELETION_HEADER = "freshet-last-deletion";
+
 /** The most calls in flight, tails aside. Over HTTP/1.1 each takes a connection. */
 const MAX_CALLS = 64;
 /** The most new tokens for one request. A short-lived one can expire while a failover holds it up. */
@@ -99,6 +106,12 @@ export class Cluster {
         backoff.succeed();
         return reply;
       } catch (error) {
+        const lastDeletion = laterDeletion(error, request.headers?.[LAST_DELETION_HEADER]);
+        if (lastDeletion) {
+          const headers = { ...request.headers, [LAST_DELETION_HEADER]: lastDeletion };
+          request = { ...request, headers };
+          continue;
+        }
         inDoubt ||= request.method === "PUT" && hasCode(error, "unknown");
         if (isTransient(error) && (await backoff.pause(request.signal))) continue;
         throw inDoubt && error instanceof FreshetError ? afterDoubt(error) : error;
@@ -189,6 +202,13 @@ export class Cluster {
   }
 }
 
+/** The deletion that an outcome tells of, unless that is the one which its request has named. */
+export function laterDeletion(outcome: unknown, named: string | undefined): string | undefined {
+  if (hasCode(outcome, "deleted_since") && outcome.lastDeletion !== named) {
+    return outcome.lastDeletion;
+  }
+}
+
 /** Parses a node's JSON. A proxy can cut a response short with no other sign that it has. */
 export function parseJson<T>(text: string): T {
   try {
@@ -215,10 +235,13 @@ function checkToken(text: string | undefined): string | undefined {
 }
 
 function rejection({ status, headers }: Response, text: string): FreshetError {
+  const message = `status ${status}: ${text.trim()}`;
+  const last_deletion = headers.get(LAST_DELETION_HEADER);
+  if (last_deletion) return new FreshetError({ code: "deleted_since", message, last_deletion });
   const refusal =
     headers.get("freshet-outcome") === "refused" ? REFUSALS_BY_STATUS[status] : undefined;
   const code = refusal ?? CODES_BY_STATUS[status] ?? (status >= 500 ? "unknown" : "invalid");
-  return new FreshetError({ code, message: `status ${status}: ${text.trim()}` });
+  return new FreshetError({ code, message });
 }
 
 function noAnswer(url: string, cause: unknown): FreshetError {

@@ -5,6 +5,7 @@ export type ErrorCode =
   | "not_found"
   | "gone"
   | "exists"
+  | "deleted_since"
   | "closed"
   | "wrong_content_type"
   | "stale_producer"
@@ -28,6 +29,7 @@ export interface ErrorFields {
   message: string;
   first?: number;
   next?: number;
+  last_deletion?: string;
 }
 
 /** A failed call. After `unknown` a change may have been stored. After any other code it was not. */
@@ -38,12 +40,15 @@ export class FreshetError extends Error {
   readonly first: number | undefined;
   /** For `closed` and `beyond_tail`, the stream's end. For `lost`, the first record after the loss. */
   readonly next: number | undefined;
+  /** For `deleted_since`, which the client deals with by itself. */
+  readonly lastDeletion: string | undefined;
 
-  constructor({ code, message, first, next }: ErrorFields, options?: ErrorOptions) {
+  constructor({ code, message, first, next, last_deletion }: ErrorFields, options?: ErrorOptions) {
     super(message, options);
     this.code = code;
     this.first = first;
     this.next = next;
+    this.lastDeletion = last_deletion;
   }
 }
 

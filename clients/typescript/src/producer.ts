@@ -4,7 +4,7 @@
 // stay in their streams' queues until a call has room. So the longer a node takes, the more streams
 // share a call and the more records share an append.
 
-import { sendBatch } from "./batch.js";
+import { type Item, sendBatch } from "./batch.js";
 import type { Cluster } from "./cluster.js";
 import { FreshetError } from "./error.js";
 import {
@@ -51,7 +51,7 @@ interface CallItem {
   queue: StreamQueue;
   /** The stream's creation has none. */
   append?: Append;
-  json: string;
+  item: Item;
 }
 
 /** The one error that stands for some failed records: the first, unless a later one may be stored. */
@@ -210,11 +210,11 @@ export class Producer<T = unknown> {
     for (const queue of this.#due) {
       if (items.length === CALL_ITEMS || bytes >= CALL_BYTES) break;
       this.#due.delete(queue);
-      const item = this.#nextItem(queue);
-      if (!item) continue;
+      const next = this.#nextItem(queue);
+      if (!next) continue;
       this.#due.add(queue);
-      items.push(item);
-      bytes += item.json.length;
+      items.push(next);
+      bytes += typeof next.item === "string" ? next.item.length : queue.stream.length;
     }
     return items;
   }
@@ -222,15 +222,17 @@ export class Producer<T = unknown> {
   #nextItem(queue: StreamQueue): CallItem | undefined {
     if (queue.beginCreation()) {
       const create = { stream: queue.stream, ...encodeSettings(this.#options) };
-      return { queue, json: JSON.stringify({ create }) };
+      return { queue, item: { create } };
     }
     const append = queue.nextAppend();
-    return append && { queue, append, json: this.#encodeAppend(queue, append) };
+    return append && { queue, append, item: this.#encodeAppend(queue, append) };
   }
 
-  #encodeAppend({ stream, epoch }: StreamQueue, { counter, records }: Append): string {
+  #encodeAppend(queue: StreamQueue, { counter, records }: Append): string {
+    const { stream, epoch, lastDeletion: last_deletion } = queue;
+    const content_type = this.#options.contentType;
     const producer = { id: this.#id, epoch, seq: counter };
-    const fields = JSON.stringify({ stream, producer, content_type: this.#options.contentType });
+    const fields = JSON.stringify({ stream, producer, content_type, last_deletion });
     const bodies = records.map((record) => record.json).join(",");
     const headers = records.some((record) => record.headersJson)
       ? `"headers":[${records.map((record) => record.headersJson ?? "null").join(",")}],`
@@ -241,8 +243,8 @@ export class Producer<T = unknown> {
   async #send(items: CallItem[]): Promise<void> {
     this.#callsInFlight++;
     const sentAt = performance.now();
-    const texts = items.map((item) => item.json);
-    const results = await sendBatch<Appended>(this.#cluster, texts, "idempotent").catch((cause) => {
+    const sent = items.map(({ item }) => item);
+    const results = await sendBatch<Appended>(this.#cluster, sent, "idempotent").catch((cause) => {
       const error = new FreshetError({ code: "unknown", message: `${cause}` }, { cause });
       return items.map(() => ({ last: error, inDoubt: true }));
     });

@@ -39,6 +39,8 @@ export interface Appended {
 }
 
 export class StreamQueue {
+  /** The name's last deletion before the creation. Appends carry it, so none reaches a later stream. */
+  lastDeletion: string | undefined;
   /** The records that are not yet part of an append. */
   readonly #records: QueuedRecord[] = [];
   /** The appends from the oldest that is not settled. */
@@ -74,8 +76,9 @@ export class StreamQueue {
   }
 
   /** Takes the result of the creation. A stream that exists with other settings will do. */
-  finishCreation({ last, inDoubt }: Attempts<unknown>): void {
+  finishCreation({ last, inDoubt, lastDeletion }: Attempts<unknown>): void {
     this.#creation = "done";
+    this.lastDeletion = lastDeletion;
     if (last instanceof FreshetError && last.code !== "exists") this.#failAll(last, inDoubt);
   }
 
@@ -117,7 +120,9 @@ export class StreamQueue {
   finish(append: Append, { last: result, inDoubt }: Attempts<Appended>): void {
     if (!this.#appends.includes(append)) return;
     append.inDoubt ||= inDoubt;
-    if (result instanceof FreshetError) {
+    if (hasCode(result, "deleted_since")) {
+      append.state = new FreshetError({ code: "not_found", message: "the stream was deleted" });
+    } else if (result instanceof FreshetError) {
       const isGap = hasCode(result, "producer_gap", "epoch_starts_late");
       // Only a later stream of the same name can have forgotten what was acknowledged.
       append.state = isGap ? (append.wasOldest ? streamReplaced() : "overtook") : result;

@@ -358,6 +358,31 @@ const cases = {
     await expectFailure("bug 46", () => assert.deepEqual(found, []));
   },
 
+  async "a late copy of a creation brings no deleted stream back"({ client, plan }) {
+    await client.create("late/source");
+    const create = () => client.create("late/doomed");
+    const fork = () => client.fork("late/doomed", { source: "late/source" });
+    const produce = () => client.producer({ create: true }).append("late/doomed", 1);
+    for (const creation of [create, fork, produce, create]) {
+      const copies = await copiesOfRequests(plan, creation);
+      await client.delete("late/doomed");
+      for (const deliver of copies) await (await deliver(null)).text();
+      await assert.rejects(client.info("late/doomed"), { code: "not_found" });
+    }
+  },
+
+  async "a producer that creates puts no deleted record in a later stream"({ client, plan }) {
+    const produce = () => client.producer({ create: true }).append("late/reused", "secret");
+    // The producer creates the first stream, and finds the second.
+    for (const _ of range(2)) {
+      const copies = await copiesOfRequests(plan, produce);
+      await client.delete("late/reused");
+      await client.create("late/reused");
+      for (const deliver of copies) await (await deliver(null)).text();
+      assert.deepEqual(await values(client.read("late/reused")), []);
+    }
+  },
+
   async "a token that may only append is enough for a producer that creates"({
     cluster,
     client,
@@ -428,6 +453,19 @@ async function expectFailure(bug, assertion) {
   await assert.rejects(async () => assertion(), assert.AssertionError, `${bug} is fixed`);
 }
 
+/** Runs `call`, whose first request is held up on its way, and returns how to send each request again. */
+async function copiesOfRequests(plan, call) {
+  const copies = [];
+  const copy = (forward) => {
+    plan.push(copy);
+    return copies.push(forward) === 1 ? faults.loseRequest() : forward();
+  };
+  plan.push(copy);
+  await call();
+  plan.length = 0;
+  return copies;
+}
+
 function deferred() {
   let resolve;
   return { promise: new Promise((it) => (resolve = it)), resolve };
@@ -442,7 +480,10 @@ test("TypeScript", { timeout: 180_000 }, async (t) => {
       const requests = [];
       const faultyFetch = (url, init) => {
         requests.push(init.body ?? "");
-        return (plan.shift() ?? faults.none)(() => fetch(url, init));
+        return (plan.shift() ?? faults.none)(
+          // The client aborts each request that it is done with, which a late copy must outlast.
+          (signal = init.signal) => fetch(url, { ...init, signal }),
+        );
       };
       const defaults = { url: cluster.urls, token: cluster.token(), fetch: faultyFetch };
       const connect = (options) => new Freshet({ ...defaults, ...options });

@@ -1,9 +1,14 @@
 //! Batch calls: sends items to their owners, and retries those that are safe to retry.
+//!
+//! An attempt whose answer is lost can still arrive after its retry has succeeded. So that it cannot
+//! bring back a stream that has been deleted since, a creation names the last deletion that the client
+//! knows of. That is none at first, and the owner's refusal tells it of a later one.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use freshet_core::batch::{self, Item, MAX_ITEMS, MAX_READS, MAX_REQUEST_BYTES};
+use freshet_core::LogicalTime;
+use freshet_core::batch::{self, ConditionalItem, Item, MAX_ITEMS, MAX_READS, MAX_REQUEST_BYTES};
 use freshet_core::stream::{Answer, Append, Op, Outcome, Refusal};
 use futures::future::join_all;
 use http::Method;
@@ -20,6 +25,8 @@ pub struct ItemAttempts {
     pub last: Result<Answer, Error>,
     /// Whether some attempt may have changed the stream.
     pub in_doubt: bool,
+    /// The condition of the last attempt.
+    pub last_deletion: Option<LogicalTime>,
 }
 
 impl ItemAttempts {
@@ -39,11 +46,11 @@ pub async fn send(
     let mut valid = Vec::new();
     for (index, item) in items.into_iter().enumerate() {
         match batch::check_op(&item.op) {
-            Ok(()) => valid.push((index, item)),
+            Ok(()) => valid.push((index, ConditionalItem::from(item))),
             Err(invalid) => results.push((index, Err(invalid.into()))),
         }
     }
-    let groups = Vec::from_iter(cluster.router.view().group(valid, |(_, item)| &item.name));
+    let groups = Vec::from_iter(cluster.router.view().group(valid, |(_, it)| &it.item.name));
     let settled = join_all(groups.into_iter().map(|group| async {
         let (indexes, items): (Vec<_>, Vec<_>) = group.into_iter().unzip();
         let attempts = send_to_owner(cluster, &items).await;
@@ -55,7 +62,10 @@ pub async fn send(
 }
 
 /// Sends valid items that have one owner, in as many requests as it takes, one after another.
-pub async fn send_to_owner(cluster: &ClusterHandle, mut items: &[Item]) -> Vec<ItemAttempts> {
+pub async fn send_to_owner(
+    cluster: &ClusterHandle,
+    mut items: &[ConditionalItem],
+) -> Vec<ItemAttempts> {
     let mut results = Vec::with_capacity(items.len());
     while !items.is_empty() {
         let (request, rest) = items.split_at(items_that_fit(items));
@@ -67,15 +77,15 @@ pub async fn send_to_owner(cluster: &ClusterHandle, mut items: &[Item]) -> Vec<I
 
 async fn send_with_retries(
     cluster: &ClusterHandle,
-    items: &[Item],
+    items: &[ConditionalItem],
 ) -> impl Iterator<Item = ItemAttempts> {
     let mut entries = Vec::from_iter(items.iter().map(BatchEntry::new));
+    add_conditions(&mut entries);
     let mut backoff = cluster.backoff();
     let mut failed = None;
     loop {
-        let open =
-            Vec::from_iter(entries.iter().filter(|entry| entry.open).map(|entry| &*entry.item));
-        let node = cluster.router.view().pick(&open[0].name, failed.as_ref());
+        let open = Vec::from_iter(entries.iter().filter(|it| it.open).map(BatchEntry::attempt));
+        let node = cluster.router.view().pick(&open[0].item.name, failed.as_ref());
         let answers = exchange(&node, &open).await;
         let sent = entries.iter_mut().filter(|entry| entry.open);
         match answers {
@@ -83,8 +93,14 @@ async fn send_with_retries(
             Err(failure) => sent.for_each(|entry| entry.fail(&failure)),
         }
         keep_order(&mut entries);
-        let mut open = entries.iter().filter(|entry| entry.open);
-        let Some(error) = open.find_map(|entry| entry.result.as_ref().err()) else {
+        let open = entries.iter().filter(|entry| entry.open);
+        let Some(error) =
+            open.clone().filter(|it| !it.is_corrected).find_map(|it| it.result.as_ref().err())
+        else {
+            // Those that have only learnt of a deletion are sent again at once.
+            if open.count() > 0 {
+                continue;
+            }
             if !entries.iter().any(|entry| entry.result.as_ref().is_err_and(Error::is_transient)) {
                 backoff.succeed();
             }
@@ -100,10 +116,10 @@ async fn send_with_retries(
 }
 
 /// How many of `items` fit in one request.
-fn items_that_fit(items: &[Item]) -> usize {
+fn items_that_fit(items: &[ConditionalItem]) -> usize {
     let mut bytes = 0;
     let mut reads = 0;
-    let fits = |item: &&Item| {
+    let fits = |ConditionalItem { item, .. }: &&ConditionalItem| {
         bytes += ITEM_BYTES + item.op.bytes();
         reads += usize::from(matches!(item.op, Op::Read(_)));
         bytes <= MAX_REQUEST_BYTES && reads <= MAX_READS
@@ -111,9 +127,12 @@ fn items_that_fit(items: &[Item]) -> usize {
     items.iter().take(MAX_ITEMS).take_while(fits).count()
 }
 
-async fn exchange(node: &NodeClient, items: &[&Item]) -> Result<Vec<Outcome>, RequestFailure> {
-    let mut request = Vec::with_capacity(items.iter().map(|item| 96 + item.op.bytes()).sum());
-    batch::encode(items, &mut request);
+async fn exchange(
+    node: &NodeClient,
+    items: &[ConditionalItem<&Item>],
+) -> Result<Vec<Outcome>, RequestFailure> {
+    let mut request = Vec::with_capacity(items.iter().map(|it| 96 + it.item.op.bytes()).sum());
+    batch::encode_items(items, &mut request);
     let response = node.call(Method::POST, "/v1/batch", request.into()).await?;
     let outcomes: Vec<Outcome> =
         batch::decode(&response).map_err(|error| node.mark_unreachable(error))?;
@@ -127,26 +146,49 @@ async fn exchange(node: &NodeClient, items: &[&Item]) -> Result<Vec<Outcome>, Re
 /// An item, and the result of its attempts so far.
 struct BatchEntry<'a> {
     item: Cow<'a, Item>,
+    last_deletion: Option<LogicalTime>,
+    /// Whether the item is meant for the stream that followed `last_deletion`, and for no later one.
+    is_pinned: bool,
     result: Result<Answer, Error>,
     /// Whether some attempt may have changed the stream.
     in_doubt: bool,
     /// Whether the item is to be sent, for the first time or again.
     open: bool,
+    /// Whether the last attempt failed only for its condition, so that the next needs no pause.
+    is_corrected: bool,
 }
 
 impl<'a> BatchEntry<'a> {
-    fn new(item: &'a Item) -> Self {
+    fn new(ConditionalItem { item, last_deletion }: &'a ConditionalItem) -> Self {
         Self {
             item: Cow::Borrowed(item),
+            last_deletion: *last_deletion,
+            is_pinned: last_deletion.is_some(),
             result: Err(Refusal::Unavailable.into()),
             in_doubt: false,
             open: true,
+            is_corrected: false,
         }
+    }
+
+    fn attempt(&self) -> ConditionalItem<&Item> {
+        ConditionalItem { item: &self.item, last_deletion: self.last_deletion }
     }
 
     fn answer(&mut self, outcome: Outcome) {
         let in_doubt = matches!(outcome, Err(Refusal::Unknown));
-        self.note(outcome.map_err(Error::from), in_doubt);
+        match outcome {
+            Err(Refusal::DeletedSince { .. }) if self.is_pinned => {
+                self.note(Err(Refusal::NotFound.into()), false);
+            }
+            Err(Refusal::DeletedSince { last_deletion }) => {
+                // This is the result if a later item keeps this one from being sent again.
+                self.note(Err(Refusal::Unavailable.into()), false);
+                self.is_corrected = self.last_deletion < Some(last_deletion);
+                self.last_deletion = Some(last_deletion);
+            }
+            outcome => self.note(outcome.map_err(Error::from), in_doubt),
+        }
     }
 
     fn fail(&mut self, failure: &RequestFailure) {
@@ -158,6 +200,7 @@ impl<'a> BatchEntry<'a> {
         let harmless = !self.in_doubt || is_idempotent(&self.item.op);
         self.open = harmless && result.as_ref().is_err_and(Error::is_transient);
         self.result = result;
+        self.is_corrected = false;
         // The stream that the earlier attempt created may have been erased since.
         if self.in_doubt
             && matches!(self.item.op, Op::Append(Append { or_create: Some(_), .. }))
@@ -169,7 +212,30 @@ impl<'a> BatchEntry<'a> {
     }
 
     fn finish(self) -> ItemAttempts {
-        ItemAttempts { last: self.result, in_doubt: self.in_doubt }
+        ItemAttempts {
+            last: self.result,
+            in_doubt: self.in_doubt,
+            last_deletion: self.last_deletion,
+        }
+    }
+}
+
+/// Gives a condition to each item that may create its stream and may be repeated. The later items of that
+/// stream get it too, so that they are refused with it, and keep their order.
+fn add_conditions(entries: &mut [BatchEntry]) {
+    let mut conditional = HashSet::new();
+    for entry in entries {
+        let Item { name, op } = &*entry.item;
+        let may_create = matches!(
+            op,
+            Op::Create(_) | Op::Import(_) | Op::Append(Append { or_create: Some(_), .. })
+        );
+        if may_create && is_idempotent(op) {
+            conditional.insert(name.clone());
+        }
+        if conditional.contains(name) {
+            entry.last_deletion.get_or_insert_default();
+        }
     }
 }
 
@@ -225,6 +291,7 @@ mod tests {
     }
 
     fn retried<const N: usize>(attempt: [(Item, Outcome); N]) -> [bool; N] {
+        let attempt = attempt.map(|(item, outcome)| (item.into(), outcome));
         let mut entries = attempt.each_ref().map(|(item, outcome)| {
             let mut entry = BatchEntry::new(item);
             entry.answer(outcome.clone());
@@ -261,7 +328,7 @@ mod tests {
 
     #[test]
     fn a_refused_retry_does_not_end_a_doubt() {
-        let item = append("a", Some(0));
+        let item = append("a", Some(0)).into();
         for refusal in [
             Refusal::Unavailable,
             Refusal::Damaged(String::new()),
@@ -287,7 +354,7 @@ mod tests {
         );
 
         let op = Op::Append(Append { or_create: Some(Expiry::Never), ..append });
-        let creating = Item { op, ..plain.clone() };
+        let creating = Item { op, ..plain.clone() }.into();
         let mut entry = BatchEntry::new(&creating);
         entry.answer(Err(Refusal::Unknown));
         assert_eq!((entry.open, &*entry.item), (true, &plain));

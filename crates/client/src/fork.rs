@@ -1,7 +1,8 @@
 //! Forking a stream. This uses a PUT of the stream protocol, since batch calls cannot fork.
 
 use bytes::Bytes;
-use freshet_core::{Seq, StreamName};
+use freshet_core::stream::Refusal;
+use freshet_core::{LogicalTime, Seq, StreamName};
 use http::Method;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
@@ -12,7 +13,8 @@ use crate::cluster::ClusterHandle;
 /// escaped.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/');
 
-/// Creates `name` as a fork of `source`, retrying after transient failures.
+/// Creates `name` as a fork of `source`, retrying after transient failures. Each attempt names the last
+/// deletion that is known of, so that a late one cannot undo the next.
 pub async fn create(
     cluster: &ClusterHandle,
     name: &StreamName,
@@ -30,13 +32,22 @@ pub async fn create(
     let mut backoff = cluster.backoff();
     let mut failed = None;
     let mut in_doubt = false;
+    let mut known_deletion = LogicalTime::default();
     loop {
+        let condition = known_deletion.to_string();
+        let headers = [&headers[..], &[("freshet-last-deletion", condition.as_str())]].concat();
         let node = cluster.router.view().pick(name, failed.as_ref());
         let failure = match node.send(Method::PUT, &own, &headers, Bytes::new()).await {
             Ok((answer, _)) if answer.contains_key("freshet-stream-epoch") => break,
             Ok(_) => node.mark_unreachable("the answer is not a node's"),
             Err(failure) => failure,
         };
+        if let Error::Refused(Refusal::DeletedSince { last_deletion }) = failure.error
+            && known_deletion < last_deletion
+        {
+            known_deletion = last_deletion;
+            continue;
+        }
         in_doubt |= failure.in_doubt;
         if !(failure.error.is_transient() && backoff.pause(&failure.error).await) {
             return Err(if in_doubt { Error::UNKNOWN } else { failure.error });

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_core::LogicalTime;
 use freshet_core::batch::MEDIA_TYPE;
 use freshet_core::stream::{Refusal, Shortage};
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
@@ -143,7 +144,12 @@ impl NodeClient {
         }
         let refused = head.headers.get("freshet-outcome").is_some_and(|is| is == "refused");
         let in_doubt = !(refused || head.status.is_client_error());
+        let last_deletion = (head.headers.get("freshet-last-deletion"))
+            .and_then(|value| LogicalTime::parse(value.to_str().ok()?));
         let error = match head.status.as_u16() {
+            412 if let Some(last_deletion) = last_deletion => {
+                Refusal::DeletedSince { last_deletion }.into()
+            }
             429 => {
                 let reason = head.headers.get("freshet-refusal-reason");
                 let is_named = |shortage: &Shortage| reason.is_some_and(|it| it == shortage.name());

@@ -92,6 +92,20 @@ pub struct LogicalTime {
     pub batch: BatchNo,
 }
 
+impl fmt::Display for LogicalTime {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.epoch, self.batch)
+    }
+}
+
+impl LogicalTime {
+    /// The inverse of `Display`.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (epoch, batch) = text.split_once('.')?;
+        Some(Self { epoch: StreamEpoch(epoch.parse().ok()?), batch: BatchNo(batch.parse().ok()?) })
+    }
+}
+
 macro_rules! unique_id {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*

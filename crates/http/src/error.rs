@@ -158,6 +158,10 @@ fn response_for(refusal: &Refusal) -> ResponseBuilder {
         Refusal::NotNext { next } => {
             ResponseBuilder::new(StatusCode::PRECONDITION_FAILED).offset(STREAM_NEXT_OFFSET, next)
         }
+        Refusal::DeletedSince { last_deletion } => {
+            ResponseBuilder::new(StatusCode::PRECONDITION_FAILED)
+                .text(FRESHET_LAST_DELETION, last_deletion.to_string())
+        }
         Refusal::StaleProducer { epoch } => {
             ResponseBuilder::new(StatusCode::FORBIDDEN).number(PRODUCER_EPOCH, epoch)
         }

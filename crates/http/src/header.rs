@@ -12,6 +12,7 @@ names! {
     FRESHET_CHANGED_AT = "freshet-changed-at",
     FRESHET_FIRST_OFFSET = "freshet-first-offset",
     FRESHET_FIRST_SEQ = "freshet-first-seq",
+    FRESHET_LAST_DELETION = "freshet-last-deletion",
     FRESHET_OUTCOME = "freshet-outcome",
     FRESHET_RECORD_COUNT = "freshet-record-count",
     FRESHET_REFUSAL_REASON = "freshet-refusal-reason",

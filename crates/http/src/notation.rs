@@ -4,7 +4,7 @@
 use std::borrow::Cow;
 
 use freshet_core::batch::MAX_NUMBER;
-use freshet_core::{Seq, Timestamp};
+use freshet_core::{LogicalTime, Seq, Timestamp};
 
 use crate::error::ApiError;
 use crate::offset::{Offset, decimal};
@@ -15,6 +15,12 @@ pub fn offset(what: &str, text: &[u8]) -> Result<Seq, ApiError> {
         ApiError::bad_request(format_args!(
             "give {what} an offset from this stream, such as 0000000000000042_0000000000000000"
         ))
+    })
+}
+
+pub fn last_deletion(what: &str, text: &[u8]) -> Result<LogicalTime, ApiError> {
+    str::from_utf8(text).ok().and_then(LogicalTime::parse).ok_or_else(|| {
+        ApiError::bad_request(format_args!("give {what} as a node has written it, or 0.0 at first"))
     })
 }
 

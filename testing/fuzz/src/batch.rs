@@ -1,7 +1,7 @@
 //! The batch calls' binary encoding in both directions, and the routes that a client is sent.
 
 use freshet_core::StreamName;
-use freshet_core::batch::{self, Bounded, Delivery, Follow, Item, Routes};
+use freshet_core::batch::{self, Bounded, Delivery, Follow, Routes};
 use freshet_core::stream::{Answer, Chunk, Outcome};
 
 use crate::assert_travels;
@@ -10,9 +10,9 @@ pub fn run(input: &[u8]) -> Option<()> {
     let (kind, mut message) = input.split_first()?;
     match kind % 5 {
         0 => {
-            let Bounded::<Item>(items) = batch::decode(message).ok()?;
+            let items = batch::decode_items(message).ok()?;
             assert_travels(&items);
-            batch::check(&items).ok()?;
+            batch::check(&Vec::from_iter(items.into_iter().map(|it| it.item))).ok()?;
         }
         1 => assert_travels(&batch::decode::<Bounded<Follow>>(message).ok()?.0),
         2 => batch::decode::<Vec<Outcome>>(message).ok()?.iter().for_each(use_outcome),

@@ -4,12 +4,15 @@ import json
 from dataclasses import dataclass
 from typing import Any, Literal
 
-from ._cluster import Cluster, Request
-from ._error import FreshetError, after_doubt, foreign_answer, parse_error
+from ._cluster import NO_DELETION, Cluster, Request
+from ._error import DeletedSince, FreshetError, after_doubt, foreign_answer, parse_error
 
 # What an item does, which decides what follows an attempt whose outcome is unknown. A close, a trim
 # or a deletion is destructive: it is not sent again, since the name may be a later stream's by then.
 Effect = Literal["none", "idempotent", "destructive"]
+
+# An item in JSON, or the fields of a create, to which each attempt adds the name's last deletion.
+Item = str | dict[str, Any]
 
 Result = dict[str, Any] | FreshetError
 
@@ -24,43 +27,64 @@ class Attempts:
     last: Result
     in_doubt: bool
     """Whether some attempt may have changed the stream."""
+    last_deletion: str = NO_DELETION
+    """For a create, the last deletion of the name that its last attempt knew of."""
 
 
-async def send_batch(cluster: Cluster, items: list[str], effect: Effect) -> list[Attempts]:
-    """Sends items, each in JSON, and returns what came of them, in order.
+async def send_batch(cluster: Cluster, items: list[Item], effect: Effect) -> list[Attempts]:
+    """Sends items, and returns what came of them, in order.
 
     Items for one stream must be appends of one producer, whose counters keep them in order.
     """
     results: dict[int, Result] = {}
     in_doubt: set[int] = set()
+    deletions = [NO_DELETION] * len(items)
     backoff = cluster.backoff()
     to_send = list(range(len(items)))
     while True:
         turn = cluster.url_turn
-        outcomes = await _attempt(cluster, [items[index] for index in to_send])
+        outcomes = await _attempt(cluster, [_encode(items[it], deletions[it]) for it in to_send])
         sent, to_send = to_send, []
+        needs_pause = False
         for index, outcome in zip(sent, outcomes):
             results[index] = outcome
             if not isinstance(outcome, FreshetError):
+                continue
+            if (
+                isinstance(outcome, DeletedSince)
+                and not isinstance(items[index], str)
+                and outcome.last_deletion != deletions[index]
+            ):
+                deletions[index] = outcome.last_deletion
+                # This is the result if the other items use up the call's patience.
+                results[index] = FreshetError("unavailable", outcome.message)
+                to_send.append(index)
                 continue
             cluster.move_on_after(outcome, turn)
             if outcome.code == "unknown" and effect != "none":
                 in_doubt.add(index)
             if outcome.is_transient and not (index in in_doubt and effect == "destructive"):
                 to_send.append(index)
-        if not to_send or not await backoff.pause():
+                needs_pause = True
+        if not to_send or (needs_pause and not await backoff.pause()):
             break
     if not any(isinstance(it, FreshetError) and it.is_transient for it in results.values()):
         backoff.succeed()
-    return [Attempts(last, index in in_doubt) for index, last in results.items()]
+    return [Attempts(last, it in in_doubt, deletions[it]) for it, last in results.items()]
 
 
 async def send_item(cluster: Cluster, item: dict[str, Any], effect: Effect) -> dict[str, Any]:
     """Sends one item, and raises if it fails."""
-    [attempts] = await send_batch(cluster, [json.dumps(item)], effect)
+    [attempts] = await send_batch(cluster, [item.get("create") or json.dumps(item)], effect)
     if isinstance(attempts.last, FreshetError):
         raise after_doubt(attempts.last) if attempts.in_doubt else attempts.last
     return attempts.last
+
+
+def _encode(item: Item, last_deletion: str) -> str:
+    if isinstance(item, str):
+        return item
+    return json.dumps({"create": {**item, "last_deletion": last_deletion}})
 
 
 async def _attempt(cluster: Cluster, items: list[str]) -> list[Result]:

@@ -12,7 +12,7 @@ import httpx
 
 from . import _tail, _timing
 from ._batch import send_item
-from ._cluster import Cluster, Request, Token
+from ._cluster import LAST_DELETION_HEADER, NO_DELETION, Cluster, Request, Token
 from ._dispatcher import Dispatcher, ProducerOptions, RecordSequence
 from ._error import FreshetError
 from ._feed import Change, ChangeOptions, RepeatFilter, feed_events
@@ -139,7 +139,7 @@ class AsyncFreshet:
 
         No record is copied. It is no error if the same fork exists.
         """
-        headers = {"stream-forked-from": stream_path(source)}
+        headers = {"stream-forked-from": stream_path(source), LAST_DELETION_HEADER: NO_DELETION}
         if before is not None:
             headers["stream-fork-offset"] = f"{before:016}_{0:016}"
         await self._cluster.call_with_retries(Request("PUT", stream_path(stream), headers=headers))

@@ -11,12 +11,17 @@ from typing import Any
 import httpx
 
 from . import _timing
-from ._error import FreshetError, after_doubt, foreign_answer
+from ._error import DeletedSince, FreshetError, after_doubt, foreign_answer
 from ._json import parse_json
 from ._process import ProcessLocal, current_process
 from ._retry import Backoff, RetryBudget
 
 Token = str | Callable[[], str | Awaitable[str]]
+
+# What a creation first names as the last deletion of its name. A node refuses it if there has been a
+# later one, and says which. So an attempt that arrives late cannot bring a deleted stream back.
+NO_DELETION = "0.0"
+LAST_DELETION_HEADER = "freshet-last-deletion"
 
 # The most calls in flight, tails aside. Each takes a connection.
 _MAX_CALLS = 64
@@ -108,6 +113,10 @@ class Cluster:
             try:
                 reply = await self.call(request)
             except FreshetError as error:
+                named = request.headers.get(LAST_DELETION_HEADER)
+                if isinstance(error, DeletedSince) and error.last_deletion != named:
+                    request.headers[LAST_DELETION_HEADER] = error.last_deletion
+                    continue
                 in_doubt |= request.method == "PUT" and error.code == "unknown"
                 if not error.is_transient or not await backoff.pause():
                     raise after_doubt(error) if in_doubt else error
@@ -201,6 +210,8 @@ def _check_token(text: str | None) -> str | None:
 
 
 def _rejection(response: httpx.Response) -> FreshetError:
+    if last_deletion := response.headers.get(LAST_DELETION_HEADER):
+        return DeletedSince(last_deletion)
     status = response.status_code
     code = _CODES_BY_STATUS.get(status, "unknown" if status >= 500 else "invalid")
     if response.headers.get("freshet-outcome") == "refused":

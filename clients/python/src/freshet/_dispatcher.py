@@ -18,7 +18,7 @@ from typing import Any
 from weakref import WeakKeyDictionary
 
 from . import _timing
-from ._batch import send_batch
+from ._batch import Item, send_batch
 from ._cluster import Cluster
 from ._error import FreshetError
 from ._records import Headers, StreamSettings, check_name, encode_record, encode_settings
@@ -33,7 +33,7 @@ _MIN_WINDOW = 2
 _RECORD_OVERHEAD_BYTES = 1024
 
 # An item of a call: its stream's queue, its append unless it is the creation, and its JSON.
-_CallItem = tuple[StreamQueue, Append | None, str]
+_CallItem = tuple[StreamQueue, Append | None, Item]
 
 
 class ProducerOptions(StreamSettings, total=False):
@@ -246,15 +246,16 @@ class Dispatcher:
         while self._due and len(items) < _CALL_ITEMS and size < _CALL_BYTES:
             queue, _ = self._due.popitem(last=False)
             append = queue.next_append()
+            item: Item
             if append:
-                text = self._encode_append(queue, append)
+                item = self._encode_append(queue, append)
             elif queue.begin_creation():
-                text = json.dumps({"create": {"stream": queue.stream, **self._settings}})
+                item = {"stream": queue.stream, **self._settings}
             else:
                 continue
             self._due[queue] = None
-            items.append((queue, append, text))
-            size += len(text)
+            items.append((queue, append, item))
+            size += len(item if append else queue.stream)
         return items
 
     def _encode_append(self, queue: StreamQueue, append: Append) -> str:
@@ -264,16 +265,19 @@ class Dispatcher:
         if any(record.headers_json for record in append.records):
             objects = ",".join(record.headers_json or "null" for record in append.records)
             headers = f'"headers":[{objects}],'
+        condition = (
+            f'"last_deletion":{json.dumps(queue.last_deletion)},' if queue.last_deletion else ""
+        )
         return (
             f'{{"append":{{"stream":{json.dumps(queue.stream)},"producer":{producer},{headers}'
-            f'"{"records" if self._is_json else "base64"}":[{bodies}],'
+            f'"{"records" if self._is_json else "base64"}":[{bodies}],{condition}'
             f'"content_type":{self._content_type_json}}}}}'
         )
 
     async def _send(self, items: list[_CallItem]) -> None:
         sent_at = monotonic()
         try:
-            results = await send_batch(self._cluster, [text for *_, text in items], "idempotent")
+            results = await send_batch(self._cluster, [item for *_, item in items], "idempotent")
         finally:
             self._calls_in_flight -= 1
         for (queue, append, _), result in zip(items, results):

@@ -28,7 +28,17 @@ class FreshetError(Exception):
         return self.code in ("overloaded", "unavailable", "unknown")
 
 
+class DeletedSince(FreshetError):
+    """The refusal of a request whose name has had a later deletion than the one that it knew of."""
+
+    def __init__(self, last_deletion: str) -> None:
+        super().__init__("deleted_since", f"the name's last deletion is {last_deletion}")
+        self.last_deletion = last_deletion
+
+
 def parse_error(fields: dict[str, Any]) -> FreshetError:
+    if "last_deletion" in fields:
+        return DeletedSince(fields["last_deletion"])
     return FreshetError(fields["code"], fields["message"], fields.get("first"), fields.get("next"))
 
 

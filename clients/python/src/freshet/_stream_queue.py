@@ -54,6 +54,8 @@ class StreamQueue:
     def __init__(self, stream: str, epoch: int, creates: bool) -> None:
         self.stream = stream
         self.epoch = epoch
+        # The name's last deletion before the creation. Appends carry it, so none reaches a later stream.
+        self.last_deletion: str | None = None
         # The records that are not yet part of an append.
         self.records: list[QueuedRecord] = []
         # The appends from the oldest that is not settled.
@@ -77,6 +79,7 @@ class StreamQueue:
     def finish_creation(self, attempts: Attempts) -> Iterator[tuple[QueuedRecord, Outcome]]:
         """Like `finish`, for the creation. A stream that exists with other settings will do."""
         self._creation = "done"
+        self.last_deletion = attempts.last_deletion
         if isinstance(attempts.last, FreshetError) and attempts.last.code != "exists":
             yield from self._fail_all(attempts.last, attempts.in_doubt)
 
@@ -123,6 +126,8 @@ class StreamQueue:
             if result.code in ("producer_gap", "epoch_starts_late"):
                 # Only a later stream of the same name can have forgotten what was acknowledged.
                 append.state = stream_replaced() if append.was_oldest else "overtook"
+            elif result.code == "deleted_since":
+                append.state = FreshetError("not_found", "the stream was deleted")
         elif result["first"] is None:
             append.state = FreshetError("unknown", "the record's number is lost")
         else:

@@ -11,7 +11,7 @@ use std::collections::{HashMap, VecDeque};
 use std::pin::pin;
 use std::time::Duration;
 
-use freshet_core::batch::Item;
+use freshet_core::batch::{ConditionalItem, Item};
 use freshet_core::stream::{Append, Create, Op, ProducerId, Settings, Stamp};
 use freshet_core::{LogPosition, StreamName};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -42,7 +42,7 @@ struct Destination {
 struct SettledCall {
     owner: OwnerUrl,
     took: Duration,
-    items: Vec<Item>,
+    items: Vec<ConditionalItem>,
     results: Vec<ItemAttempts>,
 }
 
@@ -164,7 +164,7 @@ impl Dispatcher {
     }
 
     /// Takes an append from each queued stream in turn, until they make a full call.
-    fn next_call(&mut self, queue: &mut VecDeque<StreamName>) -> Vec<Item> {
+    fn next_call(&mut self, queue: &mut VecDeque<StreamName>) -> Vec<ConditionalItem> {
         let mut items = Vec::with_capacity(queue.len().min(CALL_ITEMS));
         let mut bytes = 0;
         while items.len() < CALL_ITEMS
@@ -177,7 +177,8 @@ impl Dispatcher {
             {
                 let content_type = self.config.content_type.clone();
                 let settings = Settings { content_type, expiry, retention: self.config.retention };
-                items.push(Item { name, op: Op::Create(Create { settings, ..Create::default() }) });
+                let op = Op::Create(Create { settings, ..Create::default() });
+                items.push(Item { name, op }.into());
                 continue;
             }
             let Some((counter, bodies)) = stream_queue.next_append() else { continue };
@@ -195,13 +196,14 @@ impl Dispatcher {
                 ..Append::default()
             });
             bytes += op.bytes();
-            items.push(Item { name, op });
+            let last_deletion = stream_queue.last_deletion;
+            items.push(ConditionalItem { item: Item { name, op }, last_deletion });
         }
         items
     }
 
     fn finish(&mut self, SettledCall { owner, took, items, results }: SettledCall) {
-        for (Item { name, op }, result) in items.into_iter().zip(results) {
+        for (Item { name, op }, result) in items.into_iter().map(|it| it.item).zip(results) {
             let Entry::Occupied(mut entry) = self.stream_queues.entry(name) else { continue };
             let stream_queue = entry.get_mut();
             let was_due = stream_queue.has_something_to_send();

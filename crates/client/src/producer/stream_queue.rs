@@ -5,8 +5,8 @@
 
 use std::collections::VecDeque;
 
-use freshet_core::Bodies;
 use freshet_core::stream::{Answer, Refusal};
+use freshet_core::{Bodies, LogicalTime};
 
 use super::buffer::{QueuedRecord, ReceiptSender};
 use crate::Error;
@@ -20,6 +20,8 @@ const APPEND_BYTES: usize = 256 << 10;
 
 pub struct StreamQueue {
     pub epoch: u64,
+    /// The name's last deletion before the creation. Appends carry it, so none reaches a later stream.
+    pub last_deletion: Option<LogicalTime>,
     creation: CreationState,
     /// The records that are not yet part of an append.
     records: Vec<QueuedRecord>,
@@ -65,6 +67,7 @@ impl StreamQueue {
     pub fn new(epoch: u64, creates: bool) -> Self {
         Self {
             epoch,
+            last_deletion: None,
             creation: if creates { CreationState::Due } else { CreationState::Done },
             records: Vec::with_capacity(1),
             appends: VecDeque::with_capacity(1),
@@ -98,6 +101,7 @@ impl StreamQueue {
     /// Takes the result of the creation. A stream that exists with other settings will do.
     pub fn finish_creation(&mut self, attempts: ItemAttempts) {
         self.creation = CreationState::Done;
+        self.last_deletion = attempts.last_deletion;
         if attempts.last != Err(Refusal::Exists.into())
             && let Err(error) = attempts.result()
         {
@@ -244,11 +248,11 @@ mod tests {
     fn stored(at: u64) -> ItemAttempts {
         let (records, epoch) = (Some(Seq(at)..Seq(at + 1)), StreamEpoch(1));
         let ack = Ack { records, duplicate: false, highest_counter: None, closed_at: None, epoch };
-        ItemAttempts { last: Ok(Answer::Appended(ack)), in_doubt: false }
+        ItemAttempts { last: Ok(Answer::Appended(ack)), in_doubt: false, last_deletion: None }
     }
 
     fn refused(error: impl Into<Error>) -> ItemAttempts {
-        ItemAttempts { last: Err(error.into()), in_doubt: false }
+        ItemAttempts { last: Err(error.into()), in_doubt: false, last_deletion: None }
     }
 
     fn gap() -> ItemAttempts {

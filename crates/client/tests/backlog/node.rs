@@ -122,7 +122,8 @@ impl Handler {
             _ => {
                 let (reply, response) = oneshot::channel();
                 let items =
-                    if body.is_empty() { Vec::new() } else { batch::decode(&body).unwrap() };
+                    if body.is_empty() { Vec::new() } else { batch::decode_items(&body).unwrap() };
+                let items = items.into_iter().map(|it| it.item).collect();
                 let path = head.uri.path().to_owned();
                 _ = self.calls.send(Call { path, headers: head.headers, items, reply });
                 response.await?

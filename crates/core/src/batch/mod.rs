@@ -12,13 +12,15 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 
 pub use self::check::{Invalid, MAX_NUMBER, MAX_WRITER_SEQ_BYTES, check, check_op, check_record};
 pub use self::routes::{Routes, ShardRoute};
-use crate::StreamName;
 use crate::codec::{self, DecodeError};
 use crate::stream::{Chunk, Op, Refusal, Start};
+use crate::{LogicalTime, StreamName};
 
 /// The `Content-Type` of the binary encoding.
 pub const MEDIA_TYPE: &str = "application/vnd.freshet.batch";
 const VERSION: u8 = 2;
+/// The version of a list of [`ConditionalItem`]s. A list of plain items has [`VERSION`].
+const CONDITIONAL_VERSION: u8 = 3;
 
 /// The most items in one batch, and the most streams in one tail.
 pub const MAX_ITEMS: usize = 10_000;
@@ -31,6 +33,20 @@ pub const MAX_REQUEST_BYTES: usize = 16 << 20;
 pub struct Item {
     pub name: StreamName,
     pub op: Op,
+}
+
+/// An item that may depend on its name not having been deleted again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConditionalItem<I = Item> {
+    pub item: I,
+    /// If the name has had a later deletion, the result is [`Refusal::DeletedSince`].
+    pub last_deletion: Option<LogicalTime>,
+}
+
+impl From<Item> for ConditionalItem {
+    fn from(item: Item) -> Self {
+        Self { item, last_deletion: None }
+    }
 }
 
 /// One of the streams that a tail request follows, and where to start.
@@ -86,6 +102,21 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
         Some((&VERSION, message)) => codec::decode(message),
         Some((&version, _)) => Err(DecodeError::Version(version)),
         None => Err(DecodeError::Malformed),
+    }
+}
+
+/// Adds the request of a batch to the end of `bytes`.
+pub fn encode_items(items: &[ConditionalItem<&Item>], bytes: &mut Vec<u8>) {
+    codec::encode(&(CONDITIONAL_VERSION, items), bytes);
+}
+
+/// Decodes the request of a batch, also as clients send it that know no conditions.
+pub fn decode_items(bytes: &[u8]) -> Result<Vec<ConditionalItem>, DecodeError> {
+    match bytes.split_first() {
+        Some((&CONDITIONAL_VERSION, list)) => codec::decode(list).map(|Bounded(items)| items),
+        _ => {
+            decode::<Bounded<Item>>(bytes).map(|list| list.0.into_iter().map(Into::into).collect())
+        }
     }
 }
 
@@ -146,6 +177,7 @@ mod tests {
             b"\x02\x02\x01s\x01\x0atext/plain\x04\0\x02hi\x01\x01p\x02\x03\0\0\0\0\0\x01s\x04\x07";
         assert_eq!(encoded(&items), sent);
         assert_eq!(decode::<Bounded<Item>>(sent).unwrap().0, items);
+        assert_eq!(decode_items(sent), Ok(items.into_iter().map(Into::into).collect()));
     }
 
     #[test]

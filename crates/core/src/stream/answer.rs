@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fork::{Fork, ForkReply};
 use super::{ContentType, Info};
-use crate::{Record, Seq, Span, StreamEpoch};
+use crate::{LogicalTime, Record, Seq, Span, StreamEpoch};
 
 /// The result of an [`Op`](super::Op).
 pub type Outcome = Result<Answer, Refusal>;
@@ -128,6 +128,12 @@ pub enum Refusal {
     StoreFull,
     #[error("records from {first} up to {next} were lost to damage in storage; read from {next}")]
     Lost { first: Seq, next: Seq },
+    /// Only a request that has named a last deletion gets this, so a client that names none need not
+    /// know it.
+    #[error(
+        "a stream of this name may have been deleted since; its last deletion is {last_deletion}"
+    )]
+    DeletedSince { last_deletion: LogicalTime },
 }
 
 /// The resource that an overloaded node is short of.

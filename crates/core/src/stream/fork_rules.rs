@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use super::fork::{Fork, ForkRef, ForkReply, ForkStep, Lineage, Relatives, SourceRange};
-use super::rules::{cleared, deletion, may_have_been_deleted_since_sent, refuse};
+use super::rules::{
+    check_last_deletion, cleared, deletion, may_have_been_deleted_since_sent, refuse,
+};
 use super::{
     Answer, Change, Context, Create, Creation, Decision, Info, Read, Refusal, Start, StreamHead,
     Write,
@@ -63,6 +65,7 @@ fn probe(head: &StreamHead, context: &Context) -> Decision {
     let LogicalTime { epoch, batch } = context.after;
     match (head.info(epoch), head.lineage()) {
         _ if head.is_soft_deleted() => refuse(Refusal::Gone),
+        _ if let Err(refusal) = check_last_deletion(head, context) => refuse(refusal),
         (Some(info), Some(lineage)) => answer_with(ForkReply::Taken(info, lineage.clone())),
         (Some(_), None) => refuse(Refusal::Exists),
         // The time is from before the open batch, so that even a deletion in that batch counts as

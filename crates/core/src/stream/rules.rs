@@ -27,6 +27,9 @@ pub struct Context<'a> {
     pub call: StreamId,
     /// For a change that a relay has resent: a logical time no later than its first attempt.
     pub first_sent: Option<LogicalTime>,
+    /// The last deletion of the name that the client knows of, if the op is conditional on there being
+    /// no later one.
+    pub last_deletion: Option<LogicalTime>,
     /// The most producers that a head holds inline. Owners need not agree on it.
     pub inline_producers: usize,
     /// The row of the append's producer, if it has one. The caller must have looked for it wherever
@@ -91,6 +94,9 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
     if op.is_change() && may_have_been_deleted_since_sent(head, context) {
         return refuse(Refusal::Unknown);
     }
+    if let Err(refusal) = check_last_deletion(head, context) {
+        return refuse(refusal);
+    }
     match (op, head.info(context.after.epoch)) {
         (Op::Read(read), _) if read.stream.is_some_and(|id| id != head.id) => {
             refuse(Refusal::NotFound)
@@ -149,6 +155,18 @@ pub(super) fn may_have_been_deleted_since_sent(head: &StreamHead, context: &Cont
     context
         .first_sent
         .is_some_and(|sent| sent < head.soft_deleted().unwrap_or(cleared(head, context)))
+}
+
+/// Refuses a call whose client has not heard of the name's last deletion, and tells it of that one.
+///
+/// This is a fencing token for the name. A refusal is sent only once the deletion is durable, so every
+/// later one has a later time. Hence no copy of a request outlasts the next deletion.
+pub(super) fn check_last_deletion(head: &StreamHead, context: &Context) -> Result<(), Refusal> {
+    let last_deletion = cleared(head, context);
+    match context.last_deletion {
+        Some(known) if known < last_deletion => Err(Refusal::DeletedSince { last_deletion }),
+        _ => Ok(()),
+    }
 }
 
 pub(super) fn refuse(refusal: Refusal) -> Decision {

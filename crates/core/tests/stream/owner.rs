@@ -37,6 +37,8 @@ pub struct Owner {
     pub now_ms: u64,
     pub tailed: TailState,
     pub forgotten: LogicalTime,
+    /// The condition that each call has.
+    pub last_deletion: Option<LogicalTime>,
 }
 
 impl Owner {
@@ -108,6 +110,7 @@ impl Owner {
             forgotten: self.forgotten,
             call: StreamId { node: NodeEpoch(1), serial: moment.batch.0 },
             first_sent,
+            last_deletion: self.last_deletion,
             inline_producers: INLINE_PRODUCERS,
             producer_row: None,
         }

@@ -1,13 +1,13 @@
 //! The two encodings of the batch calls: JSON, and the binary one that the Rust client uses.
 
 use freshet_core::batch::{self, Bounded, Delivery, Follow, Invalid, Item};
+use freshet_core::codec::DecodeError;
 use freshet_core::feed::FeedEvent;
 use freshet_core::stream::{Chunk, Outcome, Refusal};
-use freshet_core::{BadHeaders, Record};
+use freshet_core::{BadHeaders, LogicalTime, Record};
 use http::StatusCode;
 use http::header::CONTENT_TYPE;
 use http::request::Parts;
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::json;
@@ -49,19 +49,22 @@ impl BatchEncoding {
         }
     }
 
-    pub fn items(self, body: &[u8]) -> Result<Vec<Item>, ApiError> {
+    /// The items, and for each the last deletion that it is conditional on.
+    pub fn items(self, body: &[u8]) -> Result<(Vec<Item>, Vec<Option<LogicalTime>>), ApiError> {
         let items = match self {
             Self::Json => json::items(body)?,
-            Self::Binary => binary_list(body)?,
+            Self::Binary => batch::decode_items(body).map_err(bad_list)?,
         };
+        let (items, last_deletions): (Vec<_>, _) =
+            items.into_iter().map(|it| (it.item, it.last_deletion)).unzip();
         batch::check(&items).map_err(|(index, invalid)| ApiError::from(invalid).at_item(index))?;
-        Ok(items)
+        Ok((items, last_deletions))
     }
 
     pub fn follows(self, body: &[u8]) -> Result<Vec<Follow>, ApiError> {
         match self {
             Self::Json => json::follows(body),
-            Self::Binary => binary_list(body),
+            Self::Binary => batch::decode(body).map(|Bounded(list)| list).map_err(bad_list),
         }
     }
 
@@ -123,13 +126,11 @@ impl BatchEncoding {
     }
 }
 
-fn binary_list<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<Vec<T>, ApiError> {
-    batch::decode(body).map(|Bounded(list)| list).map_err(|error| {
-        ApiError::bad_request(format_args!(
-            "send a list of at most {} items: {error}",
-            batch::MAX_ITEMS
-        ))
-    })
+fn bad_list(error: DecodeError) -> ApiError {
+    ApiError::bad_request(format_args!(
+        "send a list of at most {} items: {error}",
+        batch::MAX_ITEMS
+    ))
 }
 
 impl From<Invalid> for ApiError {

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_admission::cost;
-use freshet_core::StreamName;
 use freshet_core::batch::Item;
 use freshet_core::stream::{Answer, Op, Outcome, Refusal, Shortage};
+use freshet_core::{LogicalTime, StreamName};
 use freshet_node::Node;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -29,6 +29,7 @@ pub enum SubmittedCall<F> {
 /// for CPU would be too long. If the token ends partway, the remaining items are left out.
 pub async fn submit(
     items: Vec<Item>,
+    last_deletions: Vec<Option<LogicalTime>>,
     access: &Access,
     node: &Node,
     context: &RequestContext,
@@ -42,6 +43,7 @@ pub async fn submit(
     let only_read = streams_only_read(&items);
     let mut calls = Vec::with_capacity(items.len());
     let mut items = items.into_iter();
+    let mut last_deletions = last_deletions.into_iter();
     while items.len() > 0 {
         let count = items.len().min(ITEMS_PER_YIELD);
         work.acquire_cpu(cost_of(&items.as_slice()[..count])).await;
@@ -52,9 +54,10 @@ pub async fn submit(
         }
         calls.extend(items.by_ref().take(count).map(|Item { name, op }| {
             let is_read = matches!(op, Op::Read(_));
-            let call = match only_read.contains(&name) {
+            let last_deletion = last_deletions.next().flatten();
+            let call = match last_deletion.is_none() && only_read.contains(&name) {
                 true => streams.call(name, op).left_future(),
-                false => ordered.call(name, op).right_future(),
+                false => ordered.call_conditional(name, op, last_deletion).right_future(),
             };
             if is_read { SubmittedCall::Read(call) } else { SubmittedCall::Other(call) }
         }));

@@ -102,9 +102,11 @@ impl BatchCall {
         };
         Ok(match self {
             Self::Batch(encoding, coding) => {
-                let mut items = encoding.items(&body)?;
+                let (mut items, last_deletions) = encoding.items(&body)?;
                 if let Some(memory) = &mut memory {
-                    memory.resize(body.len() + size_of_val(&items[..]));
+                    memory.resize(
+                        body.len() + size_of_val(&items[..]) + size_of_val(&last_deletions[..]),
+                    );
                 }
                 drop(body);
                 check_each(&items, |item| access.may_perform(&item.name, &item.op))?;
@@ -116,7 +118,7 @@ impl BatchCall {
                 let count = items.len();
                 access.while_valid(context.pay_for_items(count, has_reads, &mut memory)).await?;
                 let _for_results = context.reserve_response(count * RESULT_BYTES).await?;
-                let calls = submit(items, access, node, context).await?;
+                let calls = submit(items, last_deletions, access, node, context).await?;
                 drop(memory);
                 let (mut outcomes, _for_records) = collect(calls, encoding, context).await;
                 if access.check_unexpired().is_err() {

@@ -38,7 +38,11 @@ const ERRORS: &[(u16, &str, &str)] = &[
         "The offset is trimmed or lost, or the stream is deleted and has forks.",
         "Freshet-First-Offset Freshet-Outcome",
     ),
-    (412, "The stream does not end at `Freshet-If-Next`.", "Stream-Next-Offset"),
+    (
+        412,
+        "The stream does not end at `Freshet-If-Next`, or was deleted after `Freshet-Last-Deletion`.",
+        "Stream-Next-Offset Freshet-Last-Deletion",
+    ),
     (413, "The body, or a record, is too large.", ""),
     (415, "The body is compressed, or of the wrong type.", ""),
     (421, "The node is of another cluster than `Freshet-Cluster` names.", ""),
@@ -74,12 +78,12 @@ pub fn paths(schemas: &mut Schemas) -> Value {
 }
 
 fn create() -> Operation {
-    let fork = "Stream-Forked-From Stream-Fork-Offset Stream-Fork-Sub-Offset";
+    let fork = "Stream-Forked-From Stream-Fork-Offset Stream-Fork-Sub-Offset Freshet-Last-Deletion";
     Operation::new("create", "Create a stream, or fork one", &[SETTINGS, fork])
         .takes(json!({"*/*": {}}), false)
         .answers(200, "It exists just so.", &[STATE])
         .answers(201, "It has been created.", &[STATE, RECORDS, "Location"])
-        .fails(&[404, 408, 409, 410, 413, 415, 507])
+        .fails(&[404, 408, 409, 410, 412, 413, 415, 507])
 }
 
 fn append() -> Operation {

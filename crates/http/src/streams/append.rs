@@ -28,7 +28,7 @@ impl AppendRequest {
         fields: &WriteHeaders,
         access: &Access,
     ) -> Result<Self, ApiError> {
-        if fields.fork != [None; 3] {
+        if fields.fork != [None; 4] {
             return Err(ApiError::bad_request("fork a stream with PUT"));
         }
         let or_create = if fields.creates()? { Some(fields.expiry()?) } else { None };

@@ -26,8 +26,9 @@ pub struct WriteHeaders<'a> {
     retention: Option<&'a [u8]>,
     create: Option<&'a [u8]>,
     if_next: Option<&'a [u8]>,
-    /// `Stream-Forked-From`, `Stream-Fork-Offset` and `Stream-Fork-Sub-Offset`.
-    pub fork: [Option<&'a [u8]>; 3],
+    /// `Stream-Forked-From`, `Stream-Fork-Offset`, `Stream-Fork-Sub-Offset` and
+    /// `Freshet-Last-Deletion`.
+    pub fork: [Option<&'a [u8]>; 4],
 }
 
 impl<'a> WriteHeaders<'a> {
@@ -49,6 +50,7 @@ impl<'a> WriteHeaders<'a> {
                 "stream-forked-from" => &mut fields.fork[0],
                 "stream-fork-offset" => &mut fields.fork[1],
                 "stream-fork-sub-offset" => &mut fields.fork[2],
+                "freshet-last-deletion" => &mut fields.fork[3],
                 _ => continue,
             };
             if field.replace(value.as_bytes()).is_some() {

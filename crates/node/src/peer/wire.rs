@@ -80,6 +80,8 @@ pub struct Call {
     pub epoch: StreamEpoch,
     /// When the call was first sent, if that attempt may have taken effect.
     pub first_sent: Option<LogicalTime>,
+    /// The client's condition: the call is refused if the name has had a later deletion than this.
+    pub last_deletion: Option<LogicalTime>,
     pub class: TrafficClass,
     pub kind: CallKind,
 }
@@ -88,7 +90,15 @@ impl Call {
     /// A call that no client has made. It has no ID of its own, so it must create nothing.
     pub(crate) fn internal(name: StreamName, epoch: StreamEpoch, kind: CallKind) -> Self {
         let class = TrafficClass::default();
-        Self { id: StreamId::default(), name, epoch, first_sent: None, class, kind }
+        Self {
+            id: StreamId::default(),
+            name,
+            epoch,
+            first_sent: None,
+            last_deletion: None,
+            class,
+            kind,
+        }
     }
 }
 

@@ -4,7 +4,10 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use bytes::Bytes;
-use freshet_client::{Client, Config, ContentType, Seq};
+use freshet_client::{
+    Append, Bodies, Client, Config, ContentType, Create, Expiry, Item, Op, ProducerConfig, Refusal,
+    Seq, Start,
+};
 use freshet_harness::Cluster;
 use h2::RecvStream;
 use h2::server::SendResponse;
@@ -106,6 +109,63 @@ async fn the_erasure_of_a_prefix_erases_no_later_stream() -> Result<()> {
     proxy.deliver(copies).await?;
     for stream in &streams {
         assert_eq!(stream.info().await.map(|info| info.next), Ok(Seq(1)));
+    }
+    cluster.stop().await
+}
+
+#[tokio::test]
+async fn no_creation_brings_a_deleted_stream_back() -> Result<()> {
+    let (cluster, proxy, client) = CopyingProxy::start().await?;
+    let source = client.stream("source")?;
+    source.create(ContentType::JSON).await?;
+    let producer = client.producer(ProducerConfig::of(ContentType::JSON).or_create(Expiry::Never));
+    let stream = client.stream("doomed")?;
+    // Only the first of these finds a name that has never been deleted.
+    for way in ["create", "fork", "produce", "create"] {
+        let creation = async {
+            match way {
+                "create" => stream.create(ContentType::JSON).await.map(drop),
+                "fork" => stream.fork_from(source.name(), None).await,
+                _ => producer.append(stream.name(), "1").await?.await.map(drop),
+            }
+        };
+        let copies = proxy.copies_of(creation).await;
+        stream.erase().await?;
+        proxy.deliver(copies).await?;
+        assert_eq!(stream.info().await, Err(Refusal::NotFound.into()), "{way}");
+    }
+    cluster.stop().await
+}
+
+#[tokio::test]
+async fn a_producer_that_creates_puts_no_deleted_record_in_a_later_stream() -> Result<()> {
+    let (cluster, proxy, client) = CopyingProxy::start().await?;
+    let producer = client.producer(ProducerConfig::of(ContentType::JSON).or_create(Expiry::Never));
+    let stream = client.stream("reused")?;
+    // The producer creates the first stream, and finds the second.
+    for _ in 0..2 {
+        let copies =
+            proxy.copies_of(async { producer.append(stream.name(), "1").await?.await }).await;
+        stream.delete().await?;
+        stream.create(ContentType::JSON).await?;
+        proxy.deliver(copies).await?;
+        assert_eq!(stream.info().await?.next, Seq(0));
+    }
+    cluster.stop().await
+}
+
+#[tokio::test]
+async fn a_batch_keeps_its_order_though_its_creates_must_learn_of_deletions() -> Result<()> {
+    let (cluster, _, client) = CopyingProxy::start().await?;
+    let stream = client.stream("s")?;
+    let create = Op::Create(Create::default());
+    let append = Op::Append(Append { bodies: Bodies::one(b"x")?, ..Append::default() });
+    let ops = [&create, &append, &Op::Delete, &create, &append, &Op::read(Start::Oldest)];
+    for _ in 0..3 {
+        let items = ops.map(|op| Item { name: stream.name().clone(), op: op.clone() });
+        let results = client.batch(items).await;
+        assert!(results.iter().all(Result::is_ok), "{results:?}");
+        assert_eq!(stream.info().await?.next, Seq(1));
     }
     cluster.stop().await
 }

@@ -211,6 +211,7 @@ impl Transcript {
             }
             Ok(Answer::Deleted) => Reply::Deleted,
             Ok(Answer::Fork(word)) => panic!("a client was told {word:?}"),
+            Err(Refusal::DeletedSince { .. }) => panic!("a call without a condition has failed it"),
             Err(Refusal::Gone) => Reply::Gone,
             Err(Refusal::BeyondRecord | Refusal::ForkTooDeep | Refusal::TooManyForks) => {
                 Reply::Rejected

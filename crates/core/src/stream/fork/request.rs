@@ -2,7 +2,7 @@
 
 use super::links::Lineage;
 use crate::stream::{ContentType, Expiry, Info, Retention, Settings};
-use crate::{Bodies, Seq, StreamName};
+use crate::{Bodies, LogicalTime, Seq, StreamName};
 
 /// A request to create a fork. Settings that it leaves out are inherited from the source.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,6 +21,8 @@ pub struct Fork {
     pub closed: bool,
     /// The settings that the source must have, if the right to inherit them has been checked.
     pub source_settings: Option<Settings>,
+    /// A condition: create the fork only if its name has had no later deletion than this.
+    pub last_deletion: Option<LogicalTime>,
 }
 
 impl Fork {
@@ -43,6 +45,7 @@ impl Fork {
             bodies: Bodies::default(),
             closed: false,
             source_settings: None,
+            last_deletion: None,
         }
     }
 

@@ -2,11 +2,11 @@
 //! silently ignored.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use freshet_core::batch::{Bounded, Follow, Item};
+use freshet_core::batch::{Bounded, ConditionalItem, Follow, Item};
 use freshet_core::stream::{
     Append, ContentType, Create, Expiry, Op, ProducerId, Retention, Settings, Stamp, Start,
 };
-use freshet_core::{Bodies, Seq, StreamName};
+use freshet_core::{Bodies, LogicalTime, Seq, StreamName};
 use schemars::JsonSchema;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -60,6 +60,8 @@ pub struct JsonWrite<'a> {
     producer: Option<JsonProducer>,
     stream_seq: Option<String>,
     if_next: Option<Seq>,
+    /// Do this only if the name has had no later deletion than this one, which is `0.0` at first.
+    last_deletion: Option<String>,
 }
 
 /// Identifies an append of an idempotent producer, so that a retry is not stored twice.
@@ -83,7 +85,7 @@ pub struct JsonRead {
     since: Option<String>,
 }
 
-pub fn items(body: &[u8]) -> Result<Vec<Item>, ApiError> {
+pub fn items(body: &[u8]) -> Result<Vec<ConditionalItem>, ApiError> {
     list(body, JsonItem::item)
 }
 
@@ -101,7 +103,11 @@ fn list<'a, Given: Deserialize<'a>, T>(
 }
 
 impl JsonItem<'_> {
-    fn item(self) -> Result<Item, ApiError> {
+    fn item(self) -> Result<ConditionalItem, ApiError> {
+        let last_deletion = match &self {
+            Self::Create(write) | Self::Append(write) => write.last_deletion()?,
+            _ => None,
+        };
         let (op, name) = match self {
             Self::Create(write) => (Op::Create(write.create()?), write.stream),
             Self::Append(write) => (Op::Append(write.append()?), write.stream),
@@ -113,7 +119,7 @@ impl JsonItem<'_> {
             Self::Trim { stream, before } => (Op::Trim { before }, stream),
             Self::Delete { stream } => (Op::Delete, stream),
         };
-        Ok(Item { name, op })
+        Ok(ConditionalItem { item: Item { name, op }, last_deletion })
     }
 }
 
@@ -151,6 +157,11 @@ impl JsonWrite<'_> {
             retention: self.retention()?,
             close: self.close,
         })
+    }
+
+    fn last_deletion(&self) -> Result<Option<LogicalTime>, ApiError> {
+        let parse = |text: &String| notation::last_deletion("last_deletion", text.as_bytes());
+        self.last_deletion.as_ref().map(parse).transpose()
     }
 
     fn content_type(&self) -> Result<ContentType, ApiError> {

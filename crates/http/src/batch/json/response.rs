@@ -22,8 +22,8 @@ pub enum JsonResult<'a> {
     Appended(JsonReceipt),
     Read(JsonPage<'a>),
     Deleted {},
-    /// A failure, with a `code`, a `message`, and `next`, `first`, `epoch` or `expected` where they
-    /// help.
+    /// A failure, with a `code`, a `message`, and `next`, `first`, `epoch`, `expected` or
+    /// `last_deletion` where they help.
     Error(Value),
 }
 
@@ -205,6 +205,9 @@ pub(super) fn error(refusal: &Refusal) -> Value {
         Refusal::Gone => json!({"code": "gone"}),
         Refusal::BeyondRecord | Refusal::ForkTooDeep | Refusal::TooManyForks => {
             json!({"code": "bad_fork"})
+        }
+        Refusal::DeletedSince { last_deletion } => {
+            json!({"code": "deleted_since", "last_deletion": last_deletion.to_string()})
         }
         Refusal::Exists => json!({"code": "exists"}),
         Refusal::Closed { next } => json!({"code": "closed", "next": next}),

@@ -53,7 +53,7 @@ impl Sequencer {
         pending: PendingCall,
     ) -> Option<RunRead> {
         let PendingCall { call, mut responder, may_wait_for_predecessor, has_prefetched } = pending;
-        let Call { id, name, epoch, first_sent, class, kind } = call;
+        let Call { id, name, epoch, first_sent, last_deletion, class, kind } = call;
         let host = &self.context.host;
         if matches!(kind, CallKind::Unsubscribe) {
             stream.unsubscribe(&responder.caller, host.wall());
@@ -73,6 +73,7 @@ impl Sequencer {
             forgotten: shard.manifest.forgotten(),
             call: id,
             first_sent,
+            last_deletion,
             inline_producers: self.context.config.tuning.inline_producers,
             producer_row: None,
         };
@@ -144,7 +145,7 @@ impl Sequencer {
                 drop(batch);
                 let stamp = append.stamp.clone().expect("only a stamp puts an append in order");
                 let kind = CallKind::Do(Op::Append(append));
-                let call = Call { id, name, epoch, first_sent, class, kind };
+                let call = Call { id, name, epoch, first_sent, last_deletion, class, kind };
                 let pending =
                     PendingCall { call, responder, may_wait_for_predecessor, has_prefetched };
                 self.wait_for_predecessor(stream, stamp, pending);

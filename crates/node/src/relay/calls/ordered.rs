@@ -7,8 +7,8 @@
 
 use std::sync::Arc;
 
-use freshet_core::StreamName;
 use freshet_core::stream::{Op, Outcome};
+use freshet_core::{LogicalTime, StreamName};
 
 use super::pending::OrderGroup;
 use super::table::CallTable;
@@ -34,6 +34,17 @@ impl OrderedCalls {
         name: StreamName,
         op: Op,
     ) -> impl Future<Output = Outcome> + Send + Unpin + use<> {
-        self.calls.submit_in_group(self.requester, name, CallKind::Do(op), Some(self.group))
+        self.call_conditional(name, op, None)
+    }
+
+    /// Like [`Self::call`], but refused if the name has had a later deletion than `last_deletion`.
+    pub fn call_conditional(
+        &self,
+        name: StreamName,
+        op: Op,
+        last_deletion: Option<LogicalTime>,
+    ) -> impl Future<Output = Outcome> + Send + Unpin + use<> {
+        let kind = CallKind::Do(op);
+        self.calls.submit_in_group(self.requester, name, kind, last_deletion, Some(self.group))
     }
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use freshet_admission::{MemoryPool, Patience};
 use freshet_core::stream::fork::ForkReply;
 use freshet_core::stream::{Answer, Op, Outcome, Read, Refusal, Shortage};
-use freshet_core::{NameHash, StreamEpoch, StreamId, StreamName};
+use freshet_core::{LogicalTime, NameHash, StreamEpoch, StreamId, StreamName};
 use freshet_host::Event;
 use futures::FutureExt;
 use hashbrown::HashTable;
@@ -61,7 +61,18 @@ impl CallTable {
         name: StreamName,
         kind: CallKind,
     ) -> CallFuture {
-        self.submit_in_group(requester.into(), name, kind, None)
+        self.submit_in_group(requester.into(), name, kind, None, None)
+    }
+
+    /// Starts a call that is refused if its name has had a later deletion than `last_deletion`.
+    pub fn submit_conditional(
+        &self,
+        requester: Requester,
+        name: StreamName,
+        kind: CallKind,
+        last_deletion: Option<LogicalTime>,
+    ) -> CallFuture {
+        self.submit_in_group(requester, name, kind, last_deletion, None)
     }
 
     pub(super) fn submit_in_group(
@@ -69,6 +80,7 @@ impl CallTable {
         requester: Requester,
         name: StreamName,
         kind: CallKind,
+        last_deletion: Option<LogicalTime>,
         group: Option<OrderGroup>,
     ) -> CallFuture {
         let Requester { tenant, patience, .. } = requester;
@@ -86,7 +98,15 @@ impl CallTable {
         let id = self.next_id();
         let pending = RelayedCall {
             _memory: self.memory().charge(tenant, kind.bytes()),
-            call: Call { id, name, epoch: StreamEpoch(0), first_sent: None, class, kind },
+            call: Call {
+                id,
+                name,
+                epoch: StreamEpoch(0),
+                first_sent: None,
+                last_deletion,
+                class,
+                kind,
+            },
             sent: None,
             group,
             successors: Successors::None,

@@ -74,11 +74,14 @@ impl ForkCreator {
         name: &StreamName,
         fork: &Fork,
     ) -> Result<Option<Answer>, Refusal> {
+        // Only the probe needs the client's condition, since any later deletion fails the attempt.
+        let probe = ForkStep::Probe.into();
         let (probed, source) = futures::join!(
-            fork_step(&self.calls, requester, name, ForkStep::Probe),
+            self.calls.submit_conditional(requester, name.clone(), probe, fork.last_deletion),
             inspect(&self.calls, requester, &fork.source)
         );
-        match probed? {
+        let Answer::Fork(probed) = probed? else { return Err(Refusal::Unavailable) };
+        match *probed {
             ForkReply::Vacant(since) => {
                 self.add_ref_and_create(requester, name, fork, source?, since).await
             }
