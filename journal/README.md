@@ -203,6 +203,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 8](bug-08-resume-reuses-numbers.md): after the accepted loss of a WAL, every stream of its shards skips the numbers that may have been given out.
 - [Bug 9](bug-09-salvage-and-retention.md): a salvage repairs cohorts and last uses, always towards keeping.
 - [Bug 66](bug-66-salvage-holds-sound-streams.md): a salvage ends within seconds of an object that keeps failing, and frees a deleted source without references.
+- [Bug 101](bug-101-wakes-after-a-lost-state.md): a dispatcher reads its feed again when its subscription's state has gone back.
 - [Bug 78](bug-78-own-streams-after-a-salvage.md): the readers of the cluster's own streams step over lost records.
 - [Bug 3: a batch tail opened its streams late](bug-03-batch-tail-opens-late.md): every stream is subscribed to at once, and only the reading of records takes turns.
 - [Bug 83: a tail with `last` skipped records when it reconnected](bug-83-last-resolved-again.md), partly open: every such start is told before any record.

@@ -53,6 +53,8 @@ struct WakeDispatcher {
     reload: Arc<Notify>,
     /// The incarnation of the subscription that `feed` belongs to.
     incarnation: u64,
+    /// The `feed_saves` of a state that has all the changes which `feed` has passed, but for `backlog`.
+    feed_saves: u64,
     feed: Option<Feed>,
     /// The feed is not read while there is one, which is the backpressure of a worker that is behind.
     backlog: Option<Arc<ChangeBacklog>>,
@@ -71,6 +73,7 @@ pub fn ensure_dispatcher(service: &Arc<SubscriptionService>, name: &StreamName, 
         tenant,
         reload: dispatchers.entry(name.clone()).or_default().clone(),
         incarnation: 0,
+        feed_saves: 0,
         feed: None,
         backlog: None,
         position_saved_at: Instant::now(),
@@ -152,6 +155,7 @@ impl WakeDispatcher {
         let explicit_cost = state.config.cost_of_matching(state.explicit_streams());
         self.pay(cost::LISTING + explicit_cost).await;
         let observed = self.observe_backlog(state);
+        state.feed_saves += u64::from(observed.count > 0);
         self.open_feed(store.streams, state).await?;
         let is_position_due = self.position_saved_at.elapsed() >= IDLE_SUBSCRIPTION_SAVE_INTERVAL;
         let saves_position = observed.is_all && (observed.count > 0 || is_position_due);
@@ -174,6 +178,7 @@ impl WakeDispatcher {
             return Ok(());
         }
         memory.resize(loaded.bytes());
+        self.feed_saves = loaded.state.feed_saves;
         self.backlog.take_if(|_| observed.is_all);
         self.backlog.iter().for_each(|backlog| backlog.advance(observed.count));
         if saves_position {
@@ -201,15 +206,19 @@ impl WakeDispatcher {
         self.wait_for_work(store, idle).await
     }
 
-    /// Names this node as the state's dispatcher. The feed is kept only if the state was this one's already.
+    /// Names this node as the state's dispatcher. The feed is kept only if the state was this one's already,
+    /// and has all that this one has saved in it. After a loss of records, the state may be an older one.
     fn adopt(&mut self, state: &mut SubscriptionState) -> Result<(), Refusal> {
         let own =
             Some(DispatcherId { node: self.service.node.epoch().ok_or(Refusal::Unavailable)? });
-        if (state.dispatcher, state.incarnation) != (own, self.incarnation) {
+        if (state.dispatcher, state.incarnation, state.feed_saves)
+            != (own, self.incarnation, self.feed_saves)
+        {
             self.close_feed();
         }
         state.dispatcher = own;
         self.incarnation = state.incarnation;
+        self.feed_saves = state.feed_saves;
         self.tenant = state.tenant;
         Ok(())
     }

@@ -162,6 +162,7 @@ impl SubscriptionHandler<'_> {
             creator,
             dispatcher: None,
             position,
+            feed_saves: 0,
             links: Default::default(),
             generation: 0,
             wake: None,

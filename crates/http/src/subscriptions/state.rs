@@ -34,6 +34,10 @@ pub struct SubscriptionState {
     pub dispatcher: Option<DispatcherId>,
     /// The position in the pattern's feed before which every change is in `links`.
     pub position: Option<String>,
+    /// The number of saves that have put changes from the feed into `links`. It shows the dispatcher when
+    /// one of them has been lost with its record.
+    #[serde(default)]
+    pub feed_saves: u64,
     pub links: BTreeMap<StreamName, StreamLink>,
     /// The number of wakes so far, which is the fencing token.
     pub generation: u64,

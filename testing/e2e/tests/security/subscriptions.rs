@@ -106,6 +106,31 @@ async fn webhooks_miss_no_stream_though_the_receiver_fails_and_the_sending_node_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_record_is_in_a_wake_though_the_saves_that_told_of_it_are_lost() {
+    const STATE: &str = "stream/_freshet/subscriptions/a/billing";
+    let vault = Vault::new();
+    let (_cluster, api) = Api::start(&vault, 1).await;
+    let token = vault.token(ALL_RIGHTS);
+    let (url, mut webhooks) = receive_webhooks().await;
+    let mut next_webhook = async || timeout(PATIENCE, webhooks.recv()).await.unwrap().unwrap();
+    let config = json!({"type": "webhook", "pattern": "a/*", "webhook": {"url": url}});
+    api.send(0, Method::PUT, SUBSCRIPTION, &token).json(&config).expect(201).await;
+    let earlier = api.send(0, Method::GET, &format!("{STATE}?last=1"), &token).expect(200).await;
+    let content_type = earlier.headers()["content-type"].clone();
+    let earlier = earlier.bytes().await.unwrap();
+    api.send(0, Method::PUT, "stream/a/1", &token).json(&json!([1])).expect(201).await;
+    let (_, answer) = next_webhook().await;
+
+    // After an accepted loss, the last state that can be read is an earlier one.
+    let rollback = api.send(0, Method::POST, STATE, &token).header("content-type", content_type);
+    rollback.body(earlier).expect(204).await;
+    let _ = answer.send((StatusCode::INTERNAL_SERVER_ERROR, Json(Value::Null)));
+    let (wake, _) = next_webhook().await;
+    let link = &wake["streams"][0];
+    assert_eq!((&link["path"], &link["has_pending"]), (&json!("a/1"), &json!(true)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_claim_needs_rights_and_its_token_is_fenced_once_its_lease_has_run_out() {
     let vault = Vault::new();
     let (_cluster, api) = Api::start(&vault, 2).await;
