@@ -8,8 +8,13 @@
 that never arrived could not be told from an erased one, and every new stream's record would fail in a failover. For a caller's own items, Rust does drop it from a retry,
 and does not repeat a create that has records.
 
-**What is left.** If somebody else creates the name again before the retry, the record is stored there too. Ruling that out needs the stream's ID in an append,
-which would break deployed clients' binary batches. "A retry puts no deleted record in a later stream of the name" is expected to fail.
+If somebody else created the name again before the retry, the record was still stored there too. Since [bug 97](bug-97-late-creations.md), the create tells the producer the name's last
+deletion. Its appends carry that, and fail with `not_found` after a later one, or `unknown` if they were in doubt. That takes no further call. The tests are
+"a producer that creates puts no deleted record in a later stream", in all three clients.
+
+**What is left** is the producer without `create`, which sends a record before it has heard of its stream. If that attempt is in doubt, and the retry learns of a deletion,
+nothing tells whether the deletion came before the attempt or after it. Reporting `unknown` would fail a failover's records on most streams of an old cluster. Asking first is sound,
+but would double the calls for all records that go to idle streams, which is most of the target load. That was not built. "A retry puts no deleted record in a later stream of the name" is expected to fail.
 
 **Tests.** "A retry does not bring back a stream that was deleted" in TypeScript and Python, `a_producer_creates_a_stream_first_and_never_with_a_record`
 and `no_retry_can_create_a_stream_with_records_that_may_have_been_erased`.
