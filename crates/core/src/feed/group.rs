@@ -109,6 +109,10 @@ impl Group {
         {
             self.position.update(position);
         }
+        if commit.is_leaving && commit.generation.is_some() && !is_current {
+            // It may be a late copy, and the member a worker that has taken the name since.
+            return self.workers.extend(old.map(|old| (commit.worker.clone(), old)));
+        }
         if commit.is_leaving || self.workers.len() >= Self::MAX_WORKERS {
             return;
         }
@@ -160,6 +164,27 @@ mod tests {
         let mut shares = Vec::from_iter(group.workers.values().filter_map(|it| it.share));
         shares.sort_by_key(|share| share.start);
         shares
+    }
+
+    #[test]
+    fn a_late_leave_evicts_no_worker_that_has_taken_the_name_since() {
+        let mut group = Group::new(FeedPosition::start(), 0);
+        commit(&mut group, 1, false, Timestamp(0));
+        let (generation, position) = group.assignment("1").unwrap();
+        let leave = WorkerCommit {
+            worker: "1".to_owned(),
+            generation: Some(generation),
+            position,
+            lease_s: 10,
+            is_busy: false,
+            is_leaving: true,
+        };
+        group.apply(&leave, Timestamp(0));
+        assert_eq!(group.workers(), 0);
+        commit(&mut group, 1, false, Timestamp(0));
+        let joined = group.clone();
+        group.apply(&leave, Timestamp(0));
+        assert_eq!(group, joined);
     }
 
     proptest! {
