@@ -189,6 +189,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 96](bug-96-late-erasure.md): a prefix is erased by its streams' IDs, so a late copy of the request erases no newer stream.
 - [Bug 97](bug-97-late-creations.md): a creation names its name's last deletion, so a late copy brings no deleted stream back.
 - [Bug 108](bug-108-late-leave.md): a worker's `leave` is fenced by its generation.
+- [Bug 109](bug-109-rm-hid-a-doubt.md): `freshet rm` reports a deletion that is done or in doubt, whatever else has failed.
 - [Bug 77: a late `tenant resume` undid a suspension](bug-77-late-settings.md)
 - [Bug 32: each repeated PUT started another dispatcher](bug-32-many-dispatchers.md)
 - [Bug 33: subscriptions were outside admission](bug-33-subscriptions-outside-admission.md)

@@ -227,16 +227,12 @@ pub async fn remove(
     }
     let bar = progress("{wide_bar} {human_pos} of {human_len} streams", Some(names.len() as u64));
     let mut kept = Vec::new();
-    for names in names.chunks(DELETES_AT_ONCE) {
-        for (name, deleted) in names.iter().zip(ask(names, Op::Delete).await) {
-            if !matches!(deleted, Err(Error::Refused(Refusal::NotFound | Refusal::Gone))) {
-                deleted.about(name)?;
-            }
-        }
-        let found = names.iter().zip(ask(names, Op::Inspect).await);
+    for (earlier, chunk) in names.chunks(DELETES_AT_ONCE).enumerate() {
+        check_deletions(&names, earlier * DELETES_AT_ONCE, ask(chunk, Op::Delete).await)?;
+        let found = chunk.iter().zip(ask(chunk, Op::Inspect).await);
         let gone = found.filter(|(_, found)| matches!(found, Err(Error::Refused(Refusal::Gone))));
         kept.extend(gone.map(|(name, _)| name));
-        bar.inc(names.len() as u64);
+        bar.inc(chunk.len() as u64);
     }
     drop(bar);
     let text = match (&names[..], &kept[..]) {
@@ -257,6 +253,30 @@ pub async fn remove(
         json["kept"] = json!(kept);
     }
     format.print(json, text)
+}
+
+/// Fails if a deletion has. `results` are those of the names from `first` on. One that is in doubt decides
+/// the exit code, and the message says how many streams are gone all the same.
+fn check_deletions(
+    names: &[StreamName],
+    first: usize,
+    results: Vec<Result<Answer, Error>>,
+) -> anyhow::Result<()> {
+    let asked = first + results.len();
+    let failures = names[first..].iter().zip(results).filter_map(|(name, result)| match result {
+        Ok(_) | Err(Error::Refused(Refusal::NotFound | Refusal::Gone)) => None,
+        Err(error) => Some((name, error)),
+    });
+    let failures = Vec::from_iter(failures);
+    let (gone, failed) = (asked - failures.len(), failures.len());
+    match failures.into_iter().min_by_key(|(_, error)| *error != Error::UNKNOWN) {
+        None => Ok(()),
+        Some((name, error)) if names.len() == 1 => Err(error).about(name),
+        Some((name, error)) => Err(error).about(format_args!(
+            "{gone} of {} streams are gone, and deleting {failed} has failed, such as {name}",
+            names.len()
+        )),
+    }
 }
 
 /// The stream as JSON, with the field names that batch calls use.
@@ -294,4 +314,20 @@ fn extent(&Info { first, next, .. }: &Info) -> String {
 
 fn period(seconds: u64) -> humantime::FormattedDuration {
     humantime::format_duration(Duration::from_secs(seconds))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_failure_hides_a_deletion_that_is_done_or_in_doubt() {
+        let names = ["a", "b", "c"].map(|name| StreamName::new(name).unwrap());
+        let results =
+            vec![Err(Refusal::Unavailable.into()), Ok(Answer::Deleted), Err(Error::UNKNOWN)];
+        let message = format!("{:#}", check_deletions(&names, 0, results).unwrap_err());
+        let start = "1 of 3 streams are gone, and deleting 2 has failed, such as c: ";
+        assert!(message.starts_with(start), "{message}");
+        assert!(message.contains("may have been stored"), "{message}");
+    }
 }
