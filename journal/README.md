@@ -261,3 +261,4 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 - [Bug 68](bug-68-balanced-with-pins.md): a writer whose shards are all pinned does not keep a cluster from reporting balance.
 - [Bug 69](bug-69-seeds-that-blamed-the-test.md), partly open: two of five failing seeds were the test's fault, and two showed a group that missed a deletion.
+- [Bug 72](bug-72-flaky-tests.md): tests on a paused clock print a seed, and two rare failures were faults of the node.

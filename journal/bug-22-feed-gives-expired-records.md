@@ -12,3 +12,6 @@ inspected, and the page keeps what that shows. The heads alone cannot decide, si
 
 **Cost.** A feed that is catching up takes each stream's lock once. In a shard with a deadline that has passed it looks each cold stream up, and waits for a WAL
 write for each 256 that are due. It no longer gives the records of a stream that has just been deleted or trimmed.
+
+**Attempts to break it.** On real nodes, 1,200 streams with a retention or a TTL of a few seconds were written, and one of two nodes was killed. A feed 20 s later gave none of their records,
+and gave those of a stream without either. Nor did it give any of 200 streams whose `expires_at` had passed.

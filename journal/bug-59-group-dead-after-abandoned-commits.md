@@ -12,3 +12,5 @@ count towards the 8 MiB. Groups that were refused already work again.
 **Tests.** `a_groups_stream_stays_short_although_every_commit_is_abandoned` and `a_group_goes_on_however_long_its_stream_has_become`.
 
 **Cost.** One more read of the group's stream for each snapshot. The 64th commit no longer waits for two more writes.
+
+**Attempts to break it.** The original script found no harm. A review of the folding and of late snapshots found nothing that the fix has caused. No new test was written.

@@ -15,3 +15,5 @@ and at least every 10 minutes. Unlike a queue of deletions to retry, that needs 
 and `a_wal_leaves_a_log_bucket_that_was_down_within_the_time_for_reclaiming`.
 
 **Cost.** One commit and one marker when an owner falls idle, and a few listings every 10 minutes in a cluster with log buckets.
+
+**Attempts to break it.** The three original scripts found no harm, and a review found no other way to hang a purge. No new test was written.

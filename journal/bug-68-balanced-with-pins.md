@@ -12,3 +12,5 @@ With that change alone, both seeds pass on `070fa5e`.
 **The test** is `a_cluster_is_balanced_although_one_writer_has_only_pinned_shards`. Its first version had all nodes in one zone, and passed without the fix.
 
 **The cost.** None. Only the report changes.
+
+**Attempts to break it.** Only a review was made. The range of numbers has one member unless a node's shards are all pinned, so no other cluster is judged differently.

@@ -173,6 +173,11 @@ impl WalBuckets {
         })
     }
 
+    /// Tells each bucket's congestion controller that the WAL lags.
+    pub fn note_lag(&self) {
+        self.buckets.iter().for_each(|bucket| bucket.store.note_log_lag());
+    }
+
     fn slowest_of_best_majority<T, K: Ord>(
         &self,
         measure: impl Fn(&RetryingStore) -> T,

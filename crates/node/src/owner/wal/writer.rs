@@ -164,6 +164,9 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
 
         // A batch that is merely queued must not be hedged: that takes bandwidth the store lacks.
         let has_backpressure = allowed.is_some();
+        if has_backpressure {
+            self.wal.buckets.note_lag();
+        }
         let min_queueing = if has_backpressure { WAL_TARGET_LAG } else { Duration::ZERO };
         let queueing = capacity.queueing_delay.unwrap_or_default().max(min_queueing);
         let hedge_after = scale_to_store(WAL_HEDGE_AFTER, &capacity) + transfer + queueing * 2;

@@ -85,6 +85,11 @@ impl RetryingStore {
         self.controller.log_capacity()
     }
 
+    /// Tells the congestion controller that the log lags, so that carry goes before any append is refused.
+    pub(crate) fn note_log_lag(&self) {
+        self.controller.give_up_carry();
+    }
+
     /// How long the store has left all requests unanswered. Zero if it is answering.
     pub fn stalled(&self) -> Duration {
         self.health.lock().waiting_since.map_or(Duration::ZERO, |since| self.host.now() - since)

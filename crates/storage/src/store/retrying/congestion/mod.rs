@@ -155,11 +155,20 @@ impl CongestionController {
         let log = state.class(StorePriority::Log);
         LogCapacity {
             wait: log.pacer.wait(now, log.waiting()),
-            is_backed_up: log.late(now) >= 2,
+            is_backed_up: state.is_log_backed_up(now),
             carried_batches: state.carry.batches(now) as usize,
             carry_share: state.carry.share(now),
             queueing_delay: state.queueing_delay(now),
             baseline: state.puts.baseline,
+        }
+    }
+
+    /// Halves the carry if it is whole while PUTs are late, for a log that lags. The delay signal can miss
+    /// that congestion: carry stops while PUTs are late, and the small PUTs that follow are prompt.
+    pub fn give_up_carry(&self) {
+        let (mut state, now) = self.current();
+        if state.carry.share(now) >= 1.0 && state.is_log_backed_up(now) {
+            state.carry.halve(now);
         }
     }
 
@@ -189,6 +198,10 @@ impl CongestionController {
 impl CongestionState {
     fn class(&mut self, priority: StorePriority) -> &mut PriorityClass {
         &mut self.classes[priority as usize]
+    }
+
+    fn is_log_backed_up(&self, now: Instant) -> bool {
+        self.classes[StorePriority::Log as usize].late(now) >= 2
     }
 
     fn queueing_delay(&self, now: Instant) -> Option<Duration> {

@@ -1,0 +1,20 @@
+# Bug 72: tests that failed now and then
+
+**How it showed.** The journal knew of four tests that failed rarely, and no failure could be repeated, since the tests on a paused clock drew their
+numbers from the system. **Three of the four did not fail again, and are not explained.**
+
+**Seeds.** Such a test now takes its random numbers and its time of day from a seed, which it prints if it fails. `FRESHET_TEST_SEED` repeats the run.
+Each run still has a new seed, since a fixed one would hide these faults. 437 tests were run 42,267 times, most of them 100 times each, and one run failed.
+
+| Test | Before | Cause | After |
+|---|---|---|---|
+| `carry_shrinks_to_fit…` | 1 in 600 | On a store that had just narrowed, carry stopped while PUTs were late, and the small PUTs that followed were prompt. So the delay signal saw no congestion for seconds, carry stayed unlimited, and the WAL lagged until it refused appends. Now a WAL that has backpressure and late PUTs halves a carry that is still whole. | 0 in 1,200 |
+| `a_storm_of_creates…` | 1 in 100 | Tenants' shares of the resident streams were judged in each of 128 stripes alone. Chance makes a small tenant the largest in some stripe, which then evicted its streams. The shares are now estimated for the whole node. | 0 in 1,000 |
+| `appends_beyond_the_stores_bandwidth_wait…` | 0 in 2,200 | Not found. It had failed once in some 500 runs, at an earlier commit. | |
+| `surge` with three log buckets | 0 in 5 | Not found. With three times as many runnable threads as cores, streams were away for 0.7 to 1.3 s of the 2 s allowed. | |
+
+Both seeds that failed pass with their fix. The first has no test that always fails without it, since any change to the node sends a seed another way,
+and 1,200 runs are too few to prove that so rare a failure is gone. The second has
+`a_small_tenant_keeps_its_streams_in_a_stripe_in_which_it_has_the_most`.
+
+**Cost.** After half a second of lag, carry takes 7 s to grow back even if the store was not short of bandwidth. An eviction pass counts a sixteenth of the resident streams.
