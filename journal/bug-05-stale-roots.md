@@ -32,3 +32,6 @@ runs beside the check of the claim, and adds no round trip. A marker that is los
 
 **Attempts to break it.** The three original scripts find no harm. A bucket and backups that `070fa5e` had written, so without receipts, were backed up,
 rebuilt, pruned and restored with every record.
+
+In a second round, on real processes, a tester began with data of `070fa5e`, and took backups through kills, drains, joins and slow deletions. All 18 with every marker
+were whole, and all 16 with a latest marker removed were refused.

@@ -10,3 +10,5 @@ saying that the database looked like a copy. A pooler would do the same.
 **Test.** `a_lost_database_is_rebuilt_with_every_record`, unchanged, and `nodes_may_reach_a_rebuilt_database_at_another_address_than_the_rebuild_did`.
 
 **Cost.** Until that node starts, a copy of the new database is not told from it by its address.
+
+**Attempts to break it.** A tester rebuilt twice at the database's own address, on real processes. Each time, nodes behind a proxy started and served every record.

@@ -22,3 +22,6 @@ go into `log/` too, and `writers_are_not_sealed_for_a_store_that_is_slow_for_the
 
 A recovery also waited for a *free* slot beyond the fences whose reads kept failing. Now a listing can show such a slot to be free, which costs one listing where such a read has taken
 half a second. The tests are `a_free_slot_whose_reads_fail_does_not_hold_up_a_failover` and `the_only_object_beyond_a_gap_is_waited_for_though_its_reads_fail`.
+
+In a second round, on real processes, a tester slowed `log/` for all nodes for 25 s, and nobody was sealed. Free slots that answered 500 left clients waiting for 1.6 s at most.
+The tester judged the changed `writers_are_not_sealed_for_a_store_that_is_slow_for_the_standbys_too` to be as strict.

@@ -13,3 +13,6 @@ order of the keys, and so copies `progress/` after `log/`. The copy's reports th
 
 **The cost.** A copy's recoveries have only the heartbeats as witnesses, and replay the uncommitted checkpoints' batches from the WAL.
 `rebuild` still believes the reports. So on such a copy it reports a gap, and needs `--accept-loss` or the deletion of `progress/`.
+
+**Attempts to break it.** A tester ran the documented drill on real processes, beside three busy nodes. It passed, and production kept all 114 streams.
+But the tester found that `adopt-copy` deleted the gap reports too, which undid the fix of [bug 93](bug-93-tools-over-a-reported-gap.md). It now spares them.

@@ -18,5 +18,16 @@ A backup waits up to 1 s for the last log bucket.
 **The cost.** A backup makes five more GETs for each writer, and takes a second or two longer while a log bucket is down. After an audit's `resume`, a rebuild
 asks for `--accept-loss` again until a sweep has deleted the report.
 
+**Attempts to break it.** A tester lost the end of a WAL on real processes. Backup and rebuild refused it, also after a database outage, an upgrade or a move, and both
+had all 41 records once the objects were put back. With a log bucket silent, backups were whole and took up to 2.5 s. The tester also found three faults:
+
+| Found by a tester | The fix | The test |
+|---|---|---|
+| `adopt-copy` [deleted](bug-80-copied-progress-reports.md) the gap reports, and nothing wrote an audit's again. A rebuild then exited 0, and 40 streams gave lost numbers out again. | It spares them. | `a_rebuild_of_an_adopted_copy_stops_at_a_loss_that_an_audit_has_reported` |
+| An audit of `070fa5e` had left no report, with the same result. | Every 10 s, the coordinator saves the report of each failed audit that lacks one. | `a_failed_audit_that_has_no_gap_report_is_given_one` |
+| A backup of shards that an audit had stopped exited 0. | It stops at an audit's report too. | `a_backup_stops_at_a_loss_that_an_audit_has_reported_until_it_is_accepted` |
+
+That costs a backup one more listing. No backup can be taken from a failed audit until the sweep that begins 10 s after its `resume`.
+
 **What is left.** If no recovery has run and the writer saved no report, nothing in the bucket tells of a lost end: that is [bug 25](bug-25-lost-end-of-a-wal.md).
-The same holds while the store refuses the gap report. A backup of shards that an audit has stopped holds what they hold.
+The same holds while the store refuses the gap report.

@@ -35,6 +35,7 @@ mod stripes;
 mod supervisor;
 mod sweep_schedule;
 mod table_hash;
+mod third_bucket;
 mod timing;
 mod verify;
 mod wait;

@@ -226,8 +226,7 @@ async fn ranges_with_audited_gaps(
     bucket: &RetryingStore,
     consent: RebuildConsent,
 ) -> Result<Vec<HashRange>, RebuildError> {
-    let mut reports = GapReport::read_all(bucket).await;
-    reports.retain(|report| !report.gone_on.is_empty());
+    let reports = GapReport::read_audited(bucket).await;
     match reports.first() {
         Some(report) if !consent.accept_loss => {
             Err(RebuildError::AuditedGap(report.reason.clone()))

@@ -9,7 +9,7 @@ use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::{Event, Network, Task, ThreadPool, watch};
 use freshet_meta::Wanted;
-use freshet_storage::wal::{last_epoch_after, note_epoch};
+use freshet_storage::wal::{WalBuckets, last_epoch_after, note_epoch};
 use tokio::sync::Notify;
 
 use crate::context::NodeContext;
@@ -19,8 +19,8 @@ use crate::listener::listen_forever;
 use crate::metadata::ClusterClock;
 use crate::owner::Owner;
 use crate::relay::Relay;
-use crate::same_bucket;
 use crate::timing::control::{LEAVE_TIMEOUT, PROBATION};
+use crate::{same_bucket, third_bucket};
 
 pub(crate) struct Supervisor {
     pub context: Arc<NodeContext>,
@@ -162,7 +162,12 @@ impl Supervisor {
             self.save_first_marker(&owner),
             context.bucket_check.check_conditions(epoch)
         );
-        note_epoch(&context.log_stores.buckets(&log_buckets), epoch).await;
+        let buckets = context.log_stores.buckets(&log_buckets);
+        tokio::select! {
+            biased;
+            () = note_epoch(&buckets, epoch) => {}
+            () = third_bucket::wait_until_needed(context.clone(), buckets.clone()) => return epoch,
+        }
         let _same_bucket = same_bucket::check(owner.clone(), self.network.clone()).await;
         let _local_link = host.spawn(ThreadPool::Requests, {
             let relay = self.relay.clone();
@@ -185,8 +190,7 @@ impl Supervisor {
     async fn join(&self) -> (NodeEpoch, LogBuckets) {
         let context = &self.context;
         let config = &context.config;
-        let log_buckets = context.log_stores.prepare(&config.log_stores, &context.map()).await;
-        self.check_epochs_are_unused(&log_buckets).await;
+        let log_buckets = self.prepare_log_buckets().await;
         let member = Member {
             url: config.url.clone(),
             peer_address: config.peer_address.clone(),
@@ -202,11 +206,25 @@ impl Supervisor {
         (epoch, log_buckets)
     }
 
-    /// Stops the node if the database would give out a node epoch that has a WAL in the log buckets.
-    async fn check_epochs_are_unused(&self, log_buckets: &LogBuckets) {
+    /// Chooses and checks the log buckets of the next epoch.
+    async fn prepare_log_buckets(&self) -> LogBuckets {
         let context = &self.context;
-        let buckets = context.log_stores.buckets(log_buckets);
-        if let Some(used) = last_epoch_after(&buckets, context.map().position).await
+        loop {
+            let chosen =
+                context.log_stores.prepare(&context.config.log_stores, &context.map()).await;
+            let buckets = context.log_stores.buckets(&chosen);
+            tokio::select! {
+                biased;
+                () = self.check_epochs_are_unused(&buckets) => return chosen,
+                () = third_bucket::wait_until_needed(context.clone(), buckets.clone()) => {}
+            }
+        }
+    }
+
+    /// Stops the node if the database would give out a node epoch that has a WAL in the log buckets.
+    async fn check_epochs_are_unused(&self, buckets: &WalBuckets) {
+        let context = &self.context;
+        if let Some(used) = last_epoch_after(buckets, context.map().position).await
             && context.claims.trusted_snapshot(&Wanted::Epochs).await.0.end < LogPosition(used.0)
         {
             let folder = context.log_stores.folder().to_owned();

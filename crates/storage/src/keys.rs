@@ -117,9 +117,13 @@ pub(crate) fn progress_report(node: NodeEpoch, turn: u64) -> String {
     format!("{PROGRESS}{node}-{turn}")
 }
 
-/// It lies among the node's progress reports, and is deleted with them.
+/// It lies among the node's progress reports, and is swept with them.
 pub(crate) fn gap_report(node: NodeEpoch) -> String {
     format!("{PROGRESS}{node}-gap")
+}
+
+pub(crate) fn parse_gap_report(key: &str) -> Option<NodeEpoch> {
+    parse_progress_report(key).filter(|&node| key == gap_report(node))
 }
 
 pub(crate) fn parse_progress_report(key: &str) -> Option<NodeEpoch> {

@@ -12,7 +12,7 @@ use super::purge::{PurgeRequest, Purges};
 use super::quarantine::{Job, JobEvent, JobStatus, JobTable, WalGap};
 use super::shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, Shard};
 use super::shard_table::ShardTable;
-use super::wal_audit::WalAudits;
+use super::wal_audit::{FailedAudit, WalAudits};
 use crate::codec::{self, DecodeError, Versioned};
 use crate::{HashRange, LogPosition, NameHash, NodeEpoch, Timestamp};
 
@@ -175,6 +175,10 @@ impl ClusterMap {
     /// The ranges of the shards that the writer of an unaudited WAL owned.
     pub fn unaudited_ranges(&self, writer: NodeEpoch) -> &[HashRange] {
         self.audits.pending_ranges(writer)
+    }
+
+    pub fn failed_audits(&self) -> impl Iterator<Item = FailedAudit<'_>> {
+        self.audits.failed()
     }
 
     /// The log buckets of every WAL that the map knows of, those of the newest members first. A bucket

@@ -34,3 +34,4 @@ pub use purge::{Purge, PurgeRequest, PurgeStage, Purges};
 pub use quarantine::{Job, JobEvent, JobStatus, RETRIES_BEFORE_QUARANTINE, WalGap};
 pub use report::{FailingRequest, Heartbeat, Heartbeats, NodeReport, ShardLoad};
 pub use shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, PlanChange, Shard};
+pub use wal_audit::FailedAudit;

@@ -27,6 +27,14 @@ struct AuditedLog {
     ranges: Vec<HashRange>,
 }
 
+/// An audit that has found a loss, which no operator has accepted yet.
+pub struct FailedAudit<'a> {
+    pub log: &'a FinishedLog,
+    /// The ranges of the shards that it has stopped.
+    pub ranges: &'a [HashRange],
+    pub reason: &'a str,
+}
+
 impl WalAudits {
     pub fn schedule(&mut self, log: FinishedLog, ranges: Vec<HashRange>) {
         self.pending.insert(log.node, AuditedLog { log, ranges });
@@ -50,6 +58,14 @@ impl WalAudits {
     /// The ranges of the shards that the writer of a pending WAL owned.
     pub fn pending_ranges(&self, writer: NodeEpoch) -> &[HashRange] {
         self.pending.get(&writer).map_or(&[], |audited| &audited.ranges)
+    }
+
+    pub fn failed(&self) -> impl Iterator<Item = FailedAudit<'_>> {
+        self.failed.values().map(|(AuditedLog { log, ranges }, reason)| FailedAudit {
+            log,
+            ranges,
+            reason,
+        })
     }
 
     /// The writers of all these WALs.

@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::failure_detector::heartbeat_interval;
-use freshet_core::cluster::{ClusterMap, Command, FinishedLog};
+use freshet_core::cluster::{ClusterMap, Command, FailedAudit, FinishedLog};
 use freshet_storage::wal::{GapReport, audit};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 
 use crate::context::NodeContext;
+use crate::timing::control::GAP_REPORT_CHECK_INTERVAL;
 
 const PARALLEL_AUDITS: usize = 64;
 
@@ -22,6 +23,35 @@ pub(super) struct WalAuditor {
 
 impl WalAuditor {
     pub async fn run_forever(self) -> ! {
+        join(self.audit_forever(), self.keep_gap_reports_forever()).await.0
+    }
+
+    /// Saves the gap report of each failed audit that lacks one. The store may have refused or lost
+    /// it, and earlier releases saved none.
+    async fn keep_gap_reports_forever(&self) -> ! {
+        let context = &self.context;
+        let is_due = |map: &ClusterMap| {
+            map.coordinator() == Some(self.own) && map.failed_audits().next().is_some()
+        };
+        loop {
+            let map = context.map_watcher.wait_for(is_due).await;
+            for FailedAudit { log, ranges, reason } in map.failed_audits() {
+                let is_missing = GapReport::read(&context.bucket, log.node).await.is_none();
+                // The loss may have been accepted, and its report swept, during a slow read.
+                if is_missing && context.map().kept_logs().contains(&log.node) {
+                    let report = GapReport {
+                        stated_end: log.end,
+                        gone_on: ranges.to_vec(),
+                        reason: reason.to_owned(),
+                    };
+                    report.save(&context.bucket, log.node).await;
+                }
+            }
+            context.host.sleep(GAP_REPORT_CHECK_INTERVAL).await;
+        }
+    }
+
+    async fn audit_forever(&self) -> ! {
         let context = &self.context;
         let is_due = |map: &ClusterMap| {
             map.coordinator() == Some(self.own) && map.unaudited_logs().next().is_some()

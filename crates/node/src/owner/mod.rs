@@ -25,7 +25,6 @@ use std::time::Duration;
 use freshet_admission::MemoryPool;
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::LogBuckets;
-use freshet_core::timing::STORE_STALL_TIMEOUT;
 use freshet_host::ThreadPool::{Background, Compute, Requests};
 use freshet_storage::wal::has_seal_notice;
 use futures::FutureExt;
@@ -39,6 +38,7 @@ use self::serve::{FeedServer, Lister, ReadBarrier, StreamServer};
 use self::shards::{Committer, Markers, OwnedShards};
 use self::wal::WalBuffer;
 use crate::context::NodeContext;
+use crate::third_bucket;
 use crate::timing::control::BUCKET_CHECK_INTERVAL;
 use crate::timing::owner::BEHIND_AFTER_LAG;
 
@@ -144,7 +144,10 @@ impl Owner {
             host.spawn(Background, gc.clone().run_handovers()),
             host.spawn(Background, purger.run()),
             host.spawn(Background, wait_until_replaced(context.clone(), self.wal.clone())),
-            host.spawn(Background, wait_until_third_bucket_is_needed(context.clone(), wal.clone())),
+            host.spawn(
+                Background,
+                third_bucket::wait_until_needed(context.clone(), wal.buckets.clone()),
+            ),
         ];
         tokio::select! {
             biased;
@@ -189,25 +192,6 @@ async fn wait_until_replaced(context: Arc<NodeContext>, wal: Arc<WalBuffer>) {
         }
         if wal.durable() > before && context.claims.is_taken_by_rebuild().await {
             return tracing::warn!("the database is being rebuilt; taking no more appends");
-        }
-    }
-}
-
-/// Returns, and so ends the epoch, if it joined without one of its log buckets, and that one works
-/// while another has stalled. Its WAL cannot go on, but the next epoch's can. No peer may be able to
-/// seal it, since nodes that joined together lack the same bucket.
-async fn wait_until_third_bucket_is_needed(context: Arc<NodeContext>, wal: Arc<WalBuffer>) {
-    let is_left_out = |url: &&String| wal.buckets.recorded().iter().all(|it| it.url != **url);
-    let Some(url) = context.config.log_stores.iter().find(is_left_out) else {
-        return std::future::pending().await;
-    };
-    let has_one_stalled = || wal.buckets.count_working(STORE_STALL_TIMEOUT) == 1;
-    loop {
-        context.host.sleep(BUCKET_CHECK_INTERVAL).await;
-        let can_join = context.database_silence() < BUCKET_CHECK_INTERVAL;
-        if can_join && has_one_stalled() && context.log_stores.probe(url).await && has_one_stalled()
-        {
-            return tracing::warn!(url, "a log bucket has stalled; joining again to use this one");
         }
     }
 }

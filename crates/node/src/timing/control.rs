@@ -195,6 +195,8 @@ pub const HEARTBEATS_UNKNOWN_AFTER: Duration = Duration::from_secs(5);
 /// The wait before each sweep of the bucket, so that its listing does not compete with the failover
 /// that called for it, and so that one sweep serves a series of failures.
 pub const SWEEP_DELAY: Duration = Duration::from_secs(10);
+/// How often the coordinator looks for the gap reports of the audits that have stopped shards.
+pub const GAP_REPORT_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// The longest time between two sweeps of the log buckets, which is about how long a WAL stays in one that
 /// was down when its owner deleted that WAL.
 pub const LONGEST_LOG_BUCKET_SWEEP_INTERVAL: Duration = Duration::from_secs(600);

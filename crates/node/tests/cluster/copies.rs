@@ -55,7 +55,7 @@ impl Production {
 }
 
 impl Rig {
-    async fn copy_elsewhere(&self) -> Self {
+    pub async fn copy_elsewhere(&self) -> Self {
         let mut copy = self.copy().await;
         copy.config.bucket_name = COPY.to_owned();
         copy
@@ -66,7 +66,7 @@ impl Rig {
         soon(self.try_start_with(self.store.clone(), other.database.clone())).await
     }
 
-    async fn adopt_with_database_of(&self, other: &Self) -> Result<(), Fatal> {
+    pub async fn adopt_with_database_of(&self, other: &Self) -> Result<(), Fatal> {
         self.adopt(other, Adoption::Copies).await
     }
 

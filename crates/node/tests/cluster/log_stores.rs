@@ -19,8 +19,8 @@ pub const ZONES: [&str; 3] = ["a", "b", "c"];
 pub struct LogStores {
     /// By the URL of a cluster's folder, which is `{bucket}/{folder}`.
     folders: Mutex<BTreeMap<String, ObjectStoreBackend>>,
-    /// By bucket: how long each request takes. With `None`, each fails.
-    latencies: Mutex<BTreeMap<String, Option<Duration>>>,
+    /// By bucket: how long each request takes. With an error, each fails.
+    latencies: Mutex<BTreeMap<String, Result<Duration, StoreError>>>,
     deleted: Mutex<BTreeSet<String>>,
 }
 
@@ -31,11 +31,18 @@ impl LogStores {
     }
 
     pub fn take_down(&self, bucket: &str) {
-        self.latencies.lock().insert(bucket.to_owned(), None);
+        let error = StoreError::Failed("the zone is down".to_owned());
+        self.latencies.lock().insert(bucket.to_owned(), Err(error));
+    }
+
+    /// Makes the bucket answer each request with 503, which a node cannot tell from throttling.
+    pub fn make_unavailable(&self, bucket: &str) {
+        let error = StoreError::Throttled("503 Service Unavailable".to_owned());
+        self.latencies.lock().insert(bucket.to_owned(), Err(error));
     }
 
     pub fn bring_up(&self, bucket: &str, latency: Duration) {
-        self.latencies.lock().insert(bucket.to_owned(), Some(latency));
+        self.latencies.lock().insert(bucket.to_owned(), Ok(latency));
     }
 
     pub fn empty(&self, bucket: &str) {
@@ -74,12 +81,20 @@ impl LogStores {
 
     /// The WAL objects and fences in the bucket.
     pub async fn slots(&self, bucket: &str) -> Vec<ListedObject> {
+        self.list(bucket, "log/").await
+    }
+
+    pub async fn count_cookies(&self, bucket: &str) -> usize {
+        self.list(bucket, COOKIES).await.len()
+    }
+
+    async fn list(&self, bucket: &str, prefix: &str) -> Vec<ListedObject> {
         let folders = self.folders.lock().clone();
-        let mut slots = Vec::new();
+        let mut listed = Vec::new();
         for (_, folder) in folders.iter().filter(|(url, _)| url.starts_with(bucket)) {
-            slots.extend(folder.list("log/", "log/".."~").await.unwrap());
+            listed.extend(folder.list(prefix, prefix.."~").await.unwrap());
         }
-        slots
+        listed
     }
 }
 
@@ -94,9 +109,8 @@ impl Folder {
         if self.stores.deleted.lock().contains(bucket) {
             return Err(StoreError::NoBucket("404 NoSuchBucket".to_owned()));
         }
-        let latency = self.stores.latencies.lock().get(bucket).copied();
-        let latency = latency.unwrap_or(Some(Duration::from_millis(5)));
-        let latency = latency.ok_or(StoreError::Failed("the zone is down".to_owned()))?;
+        let latency = self.stores.latencies.lock().get(bucket).cloned();
+        let latency = latency.unwrap_or(Ok(Duration::from_millis(5)))?;
         Host::new(RealMachine::on_current_runtime()).sleep(latency).await;
         let mut folders = self.stores.folders.lock();
         Ok(folders.entry(self.url.clone()).or_insert_with(ObjectStoreBackend::in_memory).clone())

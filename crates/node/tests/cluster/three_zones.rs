@@ -7,13 +7,13 @@ use freshet_core::cluster::Command;
 use freshet_core::stream::{Answer, Append, Op, Refusal};
 use freshet_core::{Bodies, StreamName};
 use freshet_node::{Adoption, Node, adopt};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 
 use crate::backups::Vault;
 use crate::faults::Faults;
-use crate::log_stores::ZONES;
+use crate::log_stores::{LogStores, ZONES};
 use crate::rebuild::lose_and_rebuild;
-use crate::rig::{Rig, SKIPPED, append, create, history, name_at, read_all, soon, stamped};
+use crate::rig::{Rig, SKIPPED, append, create, history, name, name_at, read_all, soon, stamped};
 
 const FAST: Duration = Duration::from_millis(5);
 
@@ -205,21 +205,80 @@ async fn a_wal_in_two_buckets_is_recovered_from_either() {
 
 #[tokio::test(start_paused = true)]
 async fn nodes_that_joined_without_a_bucket_use_it_when_another_goes_down() {
+    assert_third_bucket_is_used_after(LogStores::take_down).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_joined_without_a_bucket_use_it_when_another_answers_503() {
+    assert_third_bucket_is_used_after(LogStores::make_unavailable).await;
+}
+
+/// A rig in which "c" is down, and whose map has no cookies.
+async fn rebuilt_without_a_bucket() -> Rig {
+    let rig = rig_with(&ZONES);
+    drop(rig.start(1).await);
+    lose_and_rebuild(&rig).await;
+    rig.log_stores.take_down("c");
+    rig
+}
+
+async fn assert_third_bucket_is_used_after(fail: fn(&LogStores, &str)) {
     for count in [1, 3] {
-        let rig = rig_with(&ZONES);
-        drop(rig.start(1).await);
-        lose_and_rebuild(&rig).await;
-        rig.log_stores.take_down("c");
+        let rig = rebuilt_without_a_bucket().await;
         let nodes = rig.start(count).await;
         rig.log_stores.bring_up("c", FAST);
         let names = join_all(nodes.iter().map(stream_at)).await;
 
-        rig.log_stores.take_down("b");
+        fail(&rig.log_stores, "b");
         join_all(names.iter().map(|name| append(&nodes[0], name, 1, "second"))).await;
         for name in &names {
             assert_eq!(read_all(&nodes[0], name).await.unwrap(), ["first", "second"]);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_answers_503_does_not_count_as_working() {
+    let rig = rig_with(&ZONES);
+    let node = &rig.start(1).await[0];
+    let name = stream_at(node).await;
+    rig.log_stores.make_unavailable("a");
+    append(node, &name, 1, "second").await;
+    rig.host.sleep(Duration::from_secs(2)).await;
+    assert_eq!(node.gauges().working_log_buckets, 2);
+
+    rig.log_stores.bring_up("a", FAST);
+    append(node, &name, 2, "third").await;
+    rig.until("its return", async || node.gauges().working_log_buckets == 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_uses_the_third_bucket_if_one_of_its_two_fails_before_it_joins() {
+    let rig = rebuilt_without_a_bucket().await;
+    let outage = async {
+        let before = rig.log_stores.count_cookies("b").await;
+        rig.until("a cookie", async || rig.log_stores.count_cookies("b").await > before).await;
+        rig.log_stores.take_down("b");
+        rig.host.sleep(Duration::from_secs(5)).await;
+        rig.log_stores.bring_up("c", FAST);
+    };
+    let (nodes, ()) = soon(join(rig.start(1), outage)).await;
+    stream_at(&nodes[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_uses_the_third_bucket_if_one_of_its_two_fails_as_it_joins() {
+    let rig = rebuilt_without_a_bucket().await;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let joining = faults.hold("sql join");
+    let outage = async {
+        joining.caught(1).await;
+        rig.log_stores.take_down("b");
+        rig.log_stores.bring_up("c", FAST);
+        drop(joining);
+    };
+    let (node, ()) = soon(join(rig.try_start_with(faults.clone(), faults), outage)).await;
+    create(&node.unwrap(), &name(0)).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -96,6 +96,19 @@ impl DeadLog {
         new_owner
     }
 
+    /// A log with a loss that only the audit has found, and the node that has stopped its shards.
+    async fn stopped_by_an_audit() -> (Self, Node) {
+        let log = Self::of(130, false).await;
+        log.lose(3..76).await;
+        let faults = log.faults();
+        let listings = faults.hold("list log/1-");
+        let node = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+        assert_eq!(read_all(&node, &name(0)).await.unwrap(), bodies(2));
+        drop(listings);
+        log.rig.until("the stop", async || node.map().has_stopped(log.node)).await;
+        (log, node)
+    }
+
     /// Reads, appends and `verify` all fail, and name this slot.
     async fn assert_reported(&self, new_owner: &Node, slot: usize) {
         let key = &self.objects[slot].0;
@@ -123,6 +136,13 @@ impl DeadLog {
         let refusal = try_rebuild(&self.rig, RebuildConsent::default()).await.unwrap_err();
         try_rebuild(&self.rig, RebuildConsent { accept_loss: true, replace: false }).await.unwrap();
         refusal
+    }
+
+    async fn assert_rebuild_stops_at_audited_gap(&self) {
+        let refusal = self.rebuild_with_loss().await;
+        assert!(matches!(refusal, RebuildError::AuditedGap(_)), "{refusal}");
+        let node = self.rig.try_start().await.unwrap();
+        assert_eq!(history(&node, &name(0)).await, ["0", "1", SKIPPED]);
     }
 
     async fn assert_backup_is_refused(&self) {
@@ -427,19 +447,41 @@ async fn a_backup_stops_at_a_lost_end_that_a_progress_report_tells_of() {
 
 #[tokio::test(start_paused = true)]
 async fn a_rebuild_stops_at_a_loss_that_an_audit_has_reported() {
-    let log = DeadLog::of(130, false).await;
-    log.lose(3..76).await;
-    let faults = log.faults();
-    let listings = faults.hold("list log/1-");
-    let node = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
-    assert_eq!(read_all(&node, &name(0)).await.unwrap(), bodies(2));
-    drop(listings);
-    log.rig.until("the stop", async || node.map().has_stopped(log.node)).await;
+    let (log, node) = DeadLog::stopped_by_an_audit().await;
     drop(node);
+    log.assert_rebuild_stops_at_audited_gap().await;
+}
 
-    let refusal = log.rebuild_with_loss().await;
-    assert!(matches!(refusal, RebuildError::AuditedGap(_)), "{refusal}");
-    assert_eq!(history(&log.rig.try_start().await.unwrap(), &name(0)).await, ["0", "1", SKIPPED]);
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_of_an_adopted_copy_stops_at_a_loss_that_an_audit_has_reported() {
+    let (mut log, node) = DeadLog::stopped_by_an_audit().await;
+    drop(node);
+    log.rig = log.rig.copy_elsewhere().await;
+    log.rig.adopt_with_database_of(&log.rig).await.unwrap();
+    log.assert_rebuild_stops_at_audited_gap().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_audit_that_has_no_gap_report_is_given_one() {
+    let (log, node) = DeadLog::stopped_by_an_audit().await;
+    drop(node);
+    log.rig.store.delete(&log.rig.keys("progress/").await).await.unwrap();
+    let node = log.rig.try_start().await.unwrap();
+    log.rig.host.sleep(Duration::from_secs(10)).await;
+    drop(node);
+    log.assert_rebuild_stops_at_audited_gap().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_stops_at_a_loss_that_an_audit_has_reported_until_it_is_accepted() {
+    let (log, node) = DeadLog::stopped_by_an_audit().await;
+    let backup = async || Vault::of(&log.rig).try_take(EarlierCopies::Trust).await;
+    let refusal = backup().await.unwrap_err().to_string();
+    assert!(refusal.contains("freshet cluster resume"), "{refusal}");
+
+    node.propose(Command::Resume(log.node)).await.unwrap();
+    log.rig.until("a sweep", async || log.rig.keys("progress/").await.is_empty()).await;
+    backup().await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

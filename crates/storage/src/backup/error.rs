@@ -33,6 +33,11 @@ pub enum BackupError {
     #[error("the cluster's bucket is damaged, so see `freshet verify`: {0}")]
     DamagedCluster(String),
     #[error(
+        "{0}. A backup would hide that loss. Accept it with `freshet cluster resume`, and run this \
+         again once the cluster has swept its bucket, which it begins 10 s later"
+    )]
+    AuditedGap(String),
+    #[error(
         "most log buckets lack the cookie of node {0}'s WAL. Give the nodes' --store-name, if they \
          have one; otherwise those buckets have been emptied"
     )]

@@ -23,7 +23,7 @@ use super::prune::PruneNote;
 use super::shard::{EarlierCopies, ShardContents, ShardCopier};
 use super::store::{Backup, BackupStore, SourceIdentity};
 use crate::markers::{MarkedShard, MarkerBody, ProgressMarker};
-use crate::wal::{BatchRange, LogStores, StoreOpener};
+use crate::wal::{BatchRange, GapReport, LogStores, StoreOpener};
 use crate::{Put, ReadError, RetryingStore, claim, keys, timing};
 
 /// The cluster to back up.
@@ -62,6 +62,9 @@ pub async fn take(
     progress: BackupProgress,
 ) -> Result<Backup, BackupError> {
     let MarkerBody { seed, life, .. } = *read_roots(&source).await?.latest_body();
+    if let Some(report) = GapReport::read_audited(&source).await.pop() {
+        return Err(BackupError::AuditedGap(report.reason));
+    }
     let log_stores = LogStores::new(&source, open_log_store);
     log_stores.set_folder(keys::log_bucket_folder(seed, &bucket_name, life));
     let first_claim = claim::read(&source, Generation(1)).await.and_then(|found| found.claim);

@@ -156,9 +156,9 @@ impl WalBuckets {
         })
     }
 
-    /// How many log buckets are neither lost nor have left all requests unanswered for `silence`.
-    pub fn count_working(&self, silence: Duration) -> usize {
-        self.log_buckets().filter(|it| !it.is_lost() && it.store.stalled() < silence).count()
+    /// How many log buckets are neither lost nor have served no request for `patience`.
+    pub fn count_working(&self, patience: Duration) -> usize {
+        self.log_buckets().filter(|it| !it.is_lost() && it.store.unserved() < patience).count()
     }
 
     /// For how long no majority has answered.

@@ -36,19 +36,18 @@ impl GapReport {
         bucket.host().timeout(timing::GAP_REPORT_PATIENCE, put).await;
     }
 
-    async fn read(bucket: &RetryingStore, node: NodeEpoch) -> Option<Self> {
+    /// The report of `node`'s WAL, if it has a sound one.
+    pub async fn read(bucket: &RetryingStore, node: NodeEpoch) -> Option<Self> {
         let found = bucket.try_get(&keys::gap_report(node), 0, None).await.ok()??;
         Self::from_bytes(&frame::read(&found)?).ok()
     }
 
-    /// The sound reports of all WALs.
-    pub async fn read_all(bucket: &RetryingStore) -> Vec<Self> {
+    /// The sound reports of all gaps that audits have found. No WAL that a root needs shows those.
+    pub async fn read_audited(bucket: &RetryingStore) -> Vec<Self> {
         let listed = bucket.list_all(keys::PROGRESS).await;
-        let nodes = listed.iter().filter_map(|object| {
-            keys::parse_progress_report(&object.key)
-                .filter(|&it| object.key == keys::gap_report(it))
-        });
-        join_all(nodes.map(|node| Self::read(bucket, node))).await.into_iter().flatten().collect()
+        let nodes = listed.iter().filter_map(|object| keys::parse_gap_report(&object.key));
+        let reports = join_all(nodes.map(|node| Self::read(bucket, node))).await;
+        reports.into_iter().flatten().filter(|report| !report.gone_on.is_empty()).collect()
     }
 }
 

@@ -70,10 +70,13 @@ impl ProgressReport {
         reports.into_iter().flatten().max_by_key(|report| report.serial).unwrap_or_default()
     }
 
-    /// Deletes the reports of all nodes. Their recoveries then rely on the heartbeats alone.
+    /// Deletes the reports of all nodes. Their recoveries then rely on the heartbeats alone. The
+    /// [gap reports](super::GapReport) beside them stay.
     pub async fn delete_all(bucket: &RetryingStore) {
         let listed = bucket.list_all(keys::PROGRESS).await;
-        bucket.delete(&Vec::from_iter(listed.into_iter().map(|object| object.key))).await;
+        let mut reports = Vec::from_iter(listed.into_iter().map(|object| object.key));
+        reports.retain(|key| keys::parse_gap_report(key).is_none());
+        bucket.delete(&reports).await;
     }
 
     /// Joins the checkpoints that a recovery can commit as they are: those that follow on from the

@@ -43,6 +43,8 @@ pub struct RetryingStore {
 struct StoreHealth {
     /// When the first request was sent since the store last answered any.
     waiting_since: Option<Instant>,
+    /// The same, but a 503 is no answer.
+    unserved_since: Option<Instant>,
     /// How long a small GET is given before it is hedged.
     hedge_after: Duration,
 }
@@ -50,7 +52,11 @@ struct StoreHealth {
 impl RetryingStore {
     /// Wraps `store`. Requests have the class [`StorePriority::Load`], and the default tenant.
     pub fn new(store: Arc<dyn Store>, host: Host) -> Self {
-        let health = StoreHealth { waiting_since: None, hedge_after: timing::INITIAL_HEDGE_DELAY };
+        let health = StoreHealth {
+            waiting_since: None,
+            unserved_since: None,
+            hedge_after: timing::INITIAL_HEDGE_DELAY,
+        };
         let controller = CongestionController::new(host.clone());
         let health = Arc::new(health.into());
         let failing = Arc::default();
@@ -95,6 +101,12 @@ impl RetryingStore {
         self.health.lock().waiting_since.map_or(Duration::ZERO, |since| self.host.now() - since)
     }
 
+    /// How long the store has left all requests unanswered, or throttled them. A store that is down
+    /// can answer 503 too.
+    pub(crate) fn unserved(&self) -> Duration {
+        self.health.lock().unserved_since.map_or(Duration::ZERO, |since| self.host.now() - since)
+    }
+
     /// The few objects whose requests have been failing for longest, for the node's heartbeat.
     pub fn failing_requests(&self) -> Vec<FailingRequest> {
         self.failing.lock().report(self.host.now())
@@ -122,24 +134,27 @@ impl RetryingStore {
         }
     }
 
-    /// Runs `call`, and keeps [`Self::stalled`] up to date. If `prompt`, a healthy store answers
-    /// the call quickly, so the wait counts as silence from the start. Otherwise only a failure
-    /// does.
+    /// Runs `call`, and keeps [`Self::stalled`] and [`Self::unserved`] up to date. If `prompt`, a
+    /// healthy store answers the call quickly, so the wait counts as silence from the start.
+    /// Otherwise only a failure does.
     async fn watch_for_silence<T>(
         &self,
         prompt: bool,
         call: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, StoreError> {
         if prompt {
-            self.health.lock().waiting_since.get_or_insert(self.host.now());
+            let mut health = self.health.lock();
+            health.waiting_since.get_or_insert(self.host.now());
+            health.unserved_since.get_or_insert(self.host.now());
         }
         let result = call.await;
+        let has_failed = result.as_ref().is_err_and(StoreError::is_failure);
         // A store that throttles can be reached, and would throttle a new owner just the same.
-        let is_silence =
-            |error: &StoreError| !matches!(error, StoreError::Throttled(_)) && error.is_failure();
-        let has_failed = result.as_ref().is_err_and(is_silence);
-        let since = &mut self.health.lock().waiting_since;
-        *since = has_failed.then(|| since.unwrap_or(self.host.now()));
+        let is_silence = has_failed && !matches!(result, Err(StoreError::Throttled(_)));
+        let now = self.host.now();
+        let mut health = self.health.lock();
+        health.waiting_since = is_silence.then(|| health.waiting_since.unwrap_or(now));
+        health.unserved_since = has_failed.then(|| health.unserved_since.unwrap_or(now));
         result
     }
 }
