@@ -11,4 +11,4 @@
 **Cost.** Splitting such a body takes 16 MiB for a moment, on each thread that does so, instead of 2 MiB. A feed gives it as one change of about 17 MB of JSON.
 
 **Attempts to break it.** On two real nodes of 512 MiB, four bodies of 1,048,576 records each came back whole from reads, a batch tail and a feed, before and after a failover.
-The surviving node took 118 MiB at most. One record more got 413.
+The surviving node took 118 MiB at most. One record more got 413. The unit test fails with the old limit.

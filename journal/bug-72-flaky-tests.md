@@ -5,6 +5,7 @@ numbers from the system. **Three of the four did not fail again, and are not exp
 
 **Seeds.** Such a test now takes its random numbers and its time of day from a seed, which it prints if it fails. `FRESHET_TEST_SEED` repeats the run.
 Each run still has a new seed, since a fixed one would hide these faults. 437 tests were run 42,267 times, most of them 100 times each, and one run failed.
+With the fixes below, none of 25,000 more runs did.
 
 | Test | Before | Cause | After |
 |---|---|---|---|
@@ -12,6 +13,7 @@ Each run still has a new seed, since a fixed one would hide these faults. 437 te
 | `a_storm_of_creates…` | 1 in 100 | Tenants' shares of the resident streams were judged in each of 128 stripes alone. Chance makes a small tenant the largest in some stripe, which then evicted its streams. The shares are now estimated for the whole node. | 0 in 1,000 |
 | `appends_beyond_the_stores_bandwidth_wait…` | 0 in 2,200 | Not found. It had failed once in some 500 runs, at an earlier commit. | |
 | `surge` with three log buckets | 0 in 5 | Not found. With three times as many runnable threads as cores, streams were away for 0.7 to 1.3 s of the 2 s allowed. | |
+| `overload` | 0 in 3 | Not found, with about twice as many runnable threads as cores. | |
 
 Both seeds that failed pass with their fix. The first has no test that always fails without it, since any change to the node sends a seed another way,
 and 1,200 runs are too few to prove that so rare a failure is gone. The second has
