@@ -168,7 +168,7 @@ fn no_request_is_slow_ten_seconds_after_a_large_cluster_has_lost_a_zone() {
 #[test]
 #[should_panic(expected = "bug 70")]
 fn one_small_node_that_replaces_thirty_serves_a_read_of_every_stream_within_ten_seconds() {
-    let failure = first_failure(4, &["could not be read back"], async |_| {
+    let failure = first_failure(24, &["could not be read back"], async |_| {
         let workload = start(mass_plan(MassFailure::RestartOfAll));
         mass::suffer(MassFailure::RestartOfAll, &workload).await?;
         let cluster = &workload.cluster;
