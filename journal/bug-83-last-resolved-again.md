@@ -7,13 +7,17 @@ lacked two records that had been acknowledged meanwhile, with no error, in the T
 without a line for a stream could only ask for `last` again.
 
 **Fix.** Each stream with `last` gets an empty first line with its start, and the response has no record before all of those lines. So a client that has
-given its caller a record knows every position. The TypeScript and Python clients need no change. The Rust client makes a request for each owner, and
-delivers nothing until all of them have their starts.
+given its caller a record knows every position, but for the case below. The TypeScript and Python clients need no change. The Rust client makes a request for each owner, and
+waits for all of them to have their starts.
 
-**Tests.** `a_batch_tail_tells_where_each_last_begins_before_it_gives_any_record` and `a_tail_of_several_requests_delivers_nothing_while_a_start_from_the_end_is_open`.
+**Tests.** `a_batch_tail_tells_where_each_last_begins_before_it_gives_any_record` and `a_tail_of_several_requests_waits_a_moment_for_a_start_from_the_end`.
 
 **Cost.** One more line for such a stream. A client that reconnects before a stream's first records now names a number, and gets `trimmed` if that has gone.
 
-**Left.** While the owner of one stream with `last` is away, a new tail gives no records of the others either. A tail that resumes names numbers, and does not wait.
-`a_new_batch_tail_with_last_does_not_make_healthy_owners_streams_wait_for_a_dead_ones` is expected to fail. A time limit on that wait would bring the
-skipped records back. Having both needs a start that counts from the end as of an earlier time, which the protocol lacks.
+**What failed.** At first the wait had no limit. A tester found that one absent owner then silenced a new tail until its client gave up. Now the node stops waiting
+when no start has come for 1 s, and the Rust client's requests wait for each other for 1 s.
+`a_new_batch_tail_with_last_does_not_make_healthy_owners_streams_wait_for_a_dead_ones` failed without that.
+
+**Left.** A stream whose owner is away or that slow gets its first line among the others' records. If the reader has to reconnect before it has read that line,
+`last` is counted again. `a_reader_that_has_had_a_record_can_resume_a_stream_whose_owner_was_away_at_first` is expected to fail. A fix needs a start that counts
+from the end as of an earlier time, which the protocol lacks.

@@ -2,13 +2,15 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_core::batch::{Delivery, Follow, MAX_ITEMS};
 use freshet_core::stream::{Chunk, Refusal, Start};
 use freshet_core::{StreamId, StreamName};
 use futures::StreamExt;
-use futures::future::join_all;
 use futures::stream::{self, BoxStream};
+use tokio::sync::Barrier;
+use tokio::time::timeout;
 
 use crate::Error;
 use crate::cluster::ClusterHandle;
@@ -16,9 +18,12 @@ use crate::frames::FrameReader;
 use crate::node_client::NodeClient;
 use crate::retry::CallBackoff;
 
+/// How long one request's deliveries are held back for the starts of the others, whose owners may be away.
+const START_PATIENCE: Duration = Duration::from_secs(1);
+
 type TailEvent = (StreamName, Result<Chunk, Error>);
 
-/// Starts one request for each owner's streams, and interleaves what they deliver. Nothing is delivered
+/// Starts one request for each owner's streams, and interleaves what they deliver. Deliveries wait
 /// until each start that counts from the end is known as a number, since a new request would count again.
 pub fn start(
     cluster: &ClusterHandle,
@@ -33,13 +38,16 @@ pub fn start(
     let mut tails = Vec::new();
     for group in cluster.router.view().group(streams.into_iter().map(cursor), |p| &p.follow.name) {
         for cursors in group.chunks(MAX_ITEMS) {
-            tails.push(TailRequest::new(cluster.clone(), cursors.to_vec()).fix_starts());
+            tails.push(TailRequest::new(cluster.clone(), cursors.to_vec()));
         }
     }
     let next = |mut tail: TailRequest| async { Some((tail.next().await?, tail)) };
-    let events = move |tail| stream::unfold(tail, next).boxed();
-    let interleave = move |tails: Vec<_>| stream::select_all(tails.into_iter().map(events));
-    stream::once(join_all(tails)).flat_map(interleave).boxed()
+    let all_started = Arc::new(Barrier::new(tails.len()));
+    let events = |tail: TailRequest| {
+        let started = stream::once(tail.fix_starts(all_started.clone()));
+        started.flat_map(move |tail| stream::unfold(tail, next)).boxed()
+    };
+    stream::select_all(tails.into_iter().map(events)).boxed()
 }
 
 /// How far one stream has been read.
@@ -111,11 +119,18 @@ impl TailRequest {
         }
     }
 
-    /// Reads until no start is open. A node sends no records before that.
-    async fn fix_starts(mut self) -> Self {
-        while self.unended > 0 && self.open_starts > 0 {
+    /// Reads until no start is open, or records show that the node has stopped waiting for one. Then
+    /// waits for the other requests to get as far.
+    async fn fix_starts(mut self, all_started: Arc<Barrier>) -> Self {
+        let has_records =
+            |(_, chunk): &TailEvent| chunk.as_ref().is_ok_and(|it| !it.spans.is_empty());
+        while self.unended > 0
+            && self.open_starts > 0
+            && !self.undelivered.back().is_some_and(has_records)
+        {
             self.receive().await;
         }
+        let _ = timeout(START_PATIENCE, all_started.wait()).await;
         self
     }
 

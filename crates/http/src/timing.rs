@@ -140,6 +140,8 @@ pub const SSE_LIFETIME_JITTER_MS: u64 = 20_000;
 /// How long a batch tail may be silent before it sends a keep-alive, by which its client tells
 /// quiet streams from a dead node.
 pub const TAIL_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a batch tail holds its records back for the next start that counts from the end.
+pub const TAIL_START_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How often a change feed sends its position, which is also its keep-alive.
 pub const FEED_POSITION_INTERVAL: Duration = Duration::from_millis(500);

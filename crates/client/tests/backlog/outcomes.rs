@@ -146,7 +146,7 @@ async fn a_tail_that_only_repeats_itself_ends_within_its_patience() {
 }
 
 #[tokio::test]
-async fn a_tail_of_several_requests_delivers_nothing_while_a_start_from_the_end_is_open() {
+async fn a_tail_of_several_requests_waits_a_moment_for_a_start_from_the_end() {
     let node = Node::start().await;
     // The second request has only one stream, so this answer never fixes that one's start.
     let nothing_new = Chunk { info: empty_stream(), start: Seq(0), spans: Vec::new() };
@@ -154,10 +154,10 @@ async fn a_tail_of_several_requests_delivers_nothing_while_a_start_from_the_end_
     batch::frame(&Delivery { index: 1, chunk: Ok(nothing_new) }, &mut frames);
     node.tail_frames.send_replace(Some(frames));
 
-    let client =
-        node.client(Config { patience: Duration::from_secs(2), ..Config::default() }).await;
+    let client = node.client(Config::default()).await;
     let name = |number: usize| StreamName::new(&number.to_string()).unwrap();
     let first_request = (0..batch::MAX_ITEMS).map(|number| (name(number), Start::Oldest));
     let mut tail = client.tail(first_request.chain([(name(batch::MAX_ITEMS), Start::Last(1))]));
-    assert_eq!(tail.next().await.unwrap().0, name(batch::MAX_ITEMS));
+    assert!(timeout(Duration::from_millis(500), tail.next()).await.is_err());
+    assert_eq!(tail.next().await.unwrap().0, name(1));
 }

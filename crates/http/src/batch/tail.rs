@@ -3,6 +3,7 @@
 //!
 //! A client that reconnects can resume a stream only at a position that it has been told. So each stream
 //! that begins with its last records is given an empty line with its start, before any record is sent.
+//! Only a start whose owner is away is not waited for.
 
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ use tokio::time::sleep;
 
 use super::encoding::BatchEncoding;
 use super::tailer::{StreamTailer, TailGroup, TailerResult};
-use crate::timing::TAIL_KEEP_ALIVE_INTERVAL;
+use crate::timing::{TAIL_KEEP_ALIVE_INTERVAL, TAIL_START_PATIENCE};
 use crate::transport::RequestContext;
 
 /// Deliveries that are ready together are sent in one frame, until it reaches this size.
@@ -53,13 +54,17 @@ impl TailResponse {
     /// reconnects with its positions.
     async fn next_frame(mut self) -> Option<(Bytes, Self)> {
         let context = self.group.context.clone();
+        let awaits_starts = !self.starts.is_empty();
+        let patience = if awaits_starts { TAIL_START_PATIENCE } else { TAIL_KEEP_ALIVE_INTERVAL };
         let first = tokio::select! {
             biased;
             () = context.closing() => return None,
             result = self.due().next() => Some(result?),
-            () = sleep(TAIL_KEEP_ALIVE_INTERVAL) => None,
+            () = sleep(patience) => None,
         };
         let Some(first) = first else {
+            // Healthy owners' records are due within 2 s, so the starts that are left wait for their turn.
+            self.tailers.extend(std::mem::take(&mut self.starts));
             let keep_alive = Bytes::from_static(self.encoding.keep_alive());
             return self.group.node.is_ready().then_some((keep_alive, self));
         };

@@ -12,7 +12,7 @@ use futures::join;
 use serde_json::{Value, json};
 
 use crate::http::{Lines, batch, get, json_of, post};
-use crate::rig::{Rig, name, owns, soon};
+use crate::rig::{Rig, name, name_at, owns, soon};
 
 /// More streams than one batch tail reads at a time.
 const MANY: usize = 300;
@@ -208,10 +208,10 @@ async fn a_batchs_read_does_not_overtake_a_change_that_waits_for_the_wal() {
 #[tokio::test(start_paused = true)]
 async fn a_batch_tail_tells_where_each_last_begins_before_it_gives_any_record() {
     let rig = Rig::new();
-    let (dying, node) = (rig.start(1).await.remove(0), rig.start(1).await.remove(0));
+    let nodes = rig.start(2).await;
+    let node = nodes[0].clone();
     let names = Vec::from_iter((0..MANY).map(name));
     for_each(&node, &names, "create", json!({ "records": [0, 1] })).await;
-    drop(dying);
 
     let mut lines = tail(&node, &names, json!({ "last": 1 })).await;
     for _ in &names {
@@ -222,7 +222,6 @@ async fn a_batch_tail_tells_where_each_last_begins_before_it_gives_any_record() 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 83")]
 async fn a_new_batch_tail_with_last_does_not_make_healthy_owners_streams_wait_for_a_dead_ones() {
     let rig = Rig::new();
     let (dying, (node, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
@@ -234,7 +233,27 @@ async fn a_new_batch_tail_with_last_does_not_make_healthy_owners_streams_wait_fo
 
     let mut lines = tail(&node, &names, json!({ "last": 1 })).await;
     let delivered = rig.host.timeout(TAIL_DELAY, until_each(&mut lines, &healthy, has_records));
-    assert!(delivered.await.is_some(), "bug 83");
+    assert!(delivered.await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 83")]
+async fn a_reader_that_has_had_a_record_can_resume_a_stream_whose_owner_was_away_at_first() {
+    let rig = Rig::new();
+    let (dying, (node, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let away = name_at(&dying);
+    let names = [name_at(&node), away.clone()];
+    for_each(&node, &names, "create", json!({ "records": [0] })).await;
+    let recovery = faults.hold("sql finish");
+    drop(dying);
+    let mut lines = tail(&node, &names, json!({ "last": 1 })).await;
+    soon(until_each(&mut lines, &names[..1], has_records)).await;
+
+    // The reader is busy with that record until its connection breaks.
+    drop(recovery);
+    for_each(&node, &names, "append", json!({ "records": [1, 2] })).await;
+    let mut lines = tail(&node, &[away], json!({ "last": 1 })).await;
+    assert!(lines.next().await["read"]["first"].as_u64().unwrap() <= 1, "bug 83");
 }
 
 /// Trims a stream of three records while a live read of it waits for memory, after `appended` more.
