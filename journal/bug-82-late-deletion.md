@@ -12,3 +12,7 @@ stream's state, and not that the request has been used up. The erasure of a name
 
 **Cost.** A close, trim or deletion that is in flight when its node dies now fails, though it may have been done. A caller that repeats it, and then
 uses the name again, can still meet the first request.
+
+**Attempts to break it.** Through kills, stops and pauses of three real nodes, 12 of 7,879 deletions ended as `unknown`, and none of 7,591 streams that were
+created after a successful one was lost. The tester judged the new tests stricter than the old, but for a retry after a clean refusal that Rust's no longer
+demanded. It does again.

@@ -11,3 +11,6 @@ takes a function that says how much has been taken.
 **Test.** `a_worker_keeps_its_streams_until_their_lines_have_left_the_pipe`.
 
 **Cost.** A new worker waits for the others' readers, and up to a second more.
+
+**Attempts to break it.** Through kills, stops and pauses of three real nodes, four workers with slow readers joined and one was killed. None of 16,860 records
+was missed, and no two readers overlapped on a stream. Several workers on one shared pipe were tried without a clear result.

@@ -11,3 +11,5 @@ message. And a resume found nothing if an earlier answer had ended after the las
 **Tests.** "A reload does not resume an answer that has been replaced" and "the last answer is resumed though an earlier one has ended since".
 
 **Cost.** A resume reads the chat's last 256 records in place of one, and more if the last answer is longer.
+
+**Attempts to break it.** 24 resumes of plain, regenerated and overlapping turns, of 10 to 5,000 chunks, all ended as a fresh load does.

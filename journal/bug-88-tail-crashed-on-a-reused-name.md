@@ -10,3 +10,6 @@ in Python and a `TypeError` in TypeScript, despite `onEnd`. Rust took the node f
 **Tests.** "A later stream of one name does not end a tail of others", in all three clients.
 
 **Cost.** None.
+
+**Attempts to break it.** Through kills, stops and pauses of three real nodes, twenty names were used again under 16 tails. Those streams ended with
+`not_found`, and the rest went on.

@@ -12,3 +12,6 @@ can be repeated through a failover, and a late copy finds nothing to do. A node 
 
 **Its cost.** A second request for each page, and the page's names cross the network twice. The client needs a node that has `GET /v1/erase`.
 `POST /v1/erase?prefix=` stays for older clients and scripts, and is as it was.
+
+**A tester's attempt.** Through kills, stops and pauses of three real nodes, 1,361 erasures of prefixes with forks all succeeded, and erased no later stream.
+Nor did late copies of the first page of 5,500 names.

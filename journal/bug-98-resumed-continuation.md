@@ -10,4 +10,7 @@ the tool again. Leaving out the `start` chunk would do for a reloaded page, but 
 
 **Test.** "An answer that continues after a tool's result is resumed whole".
 
-**Cost.** The SDK has no chunk for the user's answer to a request for approval, so a resumed message has the request and the tool's result without it.
+**Cost.** The SDK has no chunk for the user's answer to a request for approval. So a resumed message shows no answered request, and a denial as an error, until the next reload.
+
+**Attempts to break it.** Tools, data and reasoning resume whole. But the first fix replayed a request for approval without its answer, so the page asked again
+and the SDK rejected the message. "An answer that continues after an approval is resumed as a valid one" shows that.

@@ -10,3 +10,6 @@ five minutes, and 3,000 others never.
 **Test.** `a_worker_renews_its_lease_while_its_pipe_is_full`.
 
 **Cost.** A change of threads for each event. A reader that hangs keeps its share until it is stopped, as in TypeScript and Python.
+
+**Attempts to break it.** Two slow readers got through all 18,000 records. But the first fix let the command end in the middle of a line if the cluster was
+away: `a_worker_that_loses_the_cluster_finishes_its_line`.

@@ -16,7 +16,7 @@ import {
 
 import type { Freshet } from "./client.js";
 import { hasCode } from "./error.js";
-import { messageChunks } from "./message-chunks.js";
+import { messageChunks, withoutApproval } from "./message-chunks.js";
 import type { Producer } from "./producer.js";
 import type { StreamRecord } from "./records.js";
 
@@ -196,7 +196,7 @@ export class FreshetChatTransport<
           }
           if ("message" in value || value.turn !== turn) continue;
           if ("done" in value) break;
-          output.enqueue(value.chunk);
+          output.enqueue(isReplay ? withoutApproval(value.chunk) : value.chunk);
           clearTimeout(stall);
           stall = setTimeout(giveUp, this.#stallMs);
         }

@@ -28,6 +28,15 @@ export function* messageChunks(message: UIMessage): Generator<UIMessageChunk> {
   }
 }
 
+/**
+ * No chunk carries the user's answer to a request for approval, so a rebuilt message has neither. A
+ * denial is not valid without them, and becomes the error that the model is told of in any case.
+ */
+export function withoutApproval(chunk: UIMessageChunk): UIMessageChunk {
+  if (chunk.type !== "tool-output-denied") return chunk;
+  return { ...chunk, type: "tool-output-error", errorText: "The user denied this call." };
+}
+
 function* toolChunks(part: ToolUIPart | DynamicToolUIPart): Generator<UIMessageChunk> {
   const { toolCallId, providerExecuted, title } = part;
   const call = { toolCallId, providerExecuted, dynamic: part.type === "dynamic-tool" };
@@ -40,13 +49,13 @@ function* toolChunks(part: ToolUIPart | DynamicToolUIPart): Generator<UIMessageC
   // The input goes as text, since `tool-input-available` would have the page run the tool again.
   yield { type: "tool-input-start", ...tool };
   yield { type: "tool-input-delta", toolCallId, inputTextDelta: JSON.stringify(part.input) ?? "" };
-  if (part.approval)
+  if (part.state === "approval-requested") {
     yield { type: "tool-approval-request", toolCallId, approvalId: part.approval.id };
-  if (part.state === "output-available") {
+  } else if (part.state === "output-available") {
     yield { type: "tool-output-available", ...call, output: part.output };
   } else if (part.state === "output-error") {
     yield { type: "tool-output-error", ...call, errorText: part.errorText };
   } else if (part.state === "output-denied") {
-    yield { type: "tool-output-denied", toolCallId };
+    yield withoutApproval({ type: "tool-output-denied", toolCallId });
   }
 }

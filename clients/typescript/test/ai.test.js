@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { AbstractChat } from "ai";
+import { AbstractChat, validateUIMessages } from "ai";
 import { Freshet } from "freshet-client";
 import { FreshetChatTransport, storeAnswer } from "freshet-client/ai";
 
@@ -172,6 +172,42 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     await Promise.all([sent, reloaded.resumeStream()]);
     const json = ({ messages }) => JSON.parse(JSON.stringify(messages));
     assert.deepEqual([json(reloaded), reloaded.error], [json(chat), undefined]);
+  });
+
+  await t.test("an answer that continues after an approval is resumed as a valid one", async () => {
+    const toolCallId = "t";
+    async function* ask() {
+      yield { type: "tool-input-available", toolCallId, toolName: "pay", input: {} };
+      yield { type: "tool-approval-request", toolCallId, approvalId: "a" };
+    }
+    for (const [approved, outcome] of [
+      [true, { type: "tool-output-available", toolCallId, output: "paid" }],
+      [false, { type: "tool-output-denied", toolCallId }],
+    ]) {
+      let hasBegun = false;
+      let mayFinish = false;
+      async function* goOn() {
+        yield { type: "start" };
+        hasBegun = true;
+        await until(() => mayFinish);
+        yield outcome;
+      }
+      answers.push(ask(), goOn());
+      const chat = await open(`approved-${approved}`);
+      await chat.sendMessage({ text: "Q" });
+      await chat.addToolApprovalResponse({ id: "a", approved });
+      const sent = chat.sendMessage();
+      await until(() => hasBegun);
+
+      const reloaded = await open(`approved-${approved}`);
+      mayFinish = true;
+      await Promise.all([sent, reloaded.resumeStream()]);
+      await validateUIMessages({ messages: reloaded.messages });
+      assert.equal(
+        reloaded.messages[1].parts[0].state,
+        `output-${approved ? "available" : "error"}`,
+      );
+    }
   });
 
   await t.test("answers without a start chunk are all there after a reload", async () => {

@@ -86,16 +86,19 @@ async fn a_change_in_doubt_stays_unknown_and_is_never_sent_again() {
         stream.trim(Seq(0)).map_ok(drop).boxed(),
     ];
     for change in changes {
+        let mut is_in_doubt = false;
         let next_call = async {
             node.next_call().await.refuse();
             node.next_call().await.answer_as_proxy(StatusCode::BAD_GATEWAY);
+            is_in_doubt = true;
             node.next_call().await
         };
         // The request may still arrive, so nothing that a further call shows can end the doubt.
-        tokio::select! {
-            result = change => assert_eq!(result, Err(Error::UNKNOWN)),
+        let result = tokio::select! {
+            result = change => result,
             call = next_call => panic!("a further call went to {}", call.path),
-        }
+        };
+        assert_eq!((result, is_in_doubt), (Err(Error::UNKNOWN), true));
     }
 }
 

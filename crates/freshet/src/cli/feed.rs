@@ -65,10 +65,16 @@ impl EventSource {
         let write = move || stdout().write_all(&lines).and_then(|()| stdout().flush());
         match self {
             Self::Whole(_) => Ok(write()?),
-            Self::Share(worker) => tokio::select! {
-                written = spawn_blocking(write) => Ok(written??),
-                error = worker.keep_lease() => Err(CommandFailure::from(error).into()),
-            },
+            Self::Share(worker) => {
+                let mut writing = spawn_blocking(write);
+                let error = tokio::select! {
+                    written = &mut writing => return Ok(written??),
+                    error = worker.keep_lease() => error,
+                };
+                // The command must not end in the middle of a line.
+                writing.await??;
+                Err(CommandFailure::from(error).into())
+            }
         }
     }
 }

@@ -3,13 +3,14 @@
 use std::fs::{self, File};
 use std::os::fd::OwnedFd;
 use std::path::Path;
+use std::time::Duration;
 
 use futures::future::join_all;
 use parquet::file::reader::SerializedFileReader;
 use parquet::record::RowAccessor;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::shell::{PATIENCE, Shell, finish, start, succeeded};
 
@@ -156,6 +157,20 @@ async fn a_worker_renews_its_lease_while_its_pipe_is_full() {
     let _worker = shell.spawn_into("feed orders/ --records --group billing --worker a", writer);
     wait_for_commits(&shell, 5).await;
     cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_worker_that_loses_the_cluster_finishes_its_line() {
+    let (cluster, shell) = start(1).await;
+    let large = json!("x".repeat(1 << 20)).to_string();
+    succeeded(shell.feed("append orders/1 --create --type json", &large).await);
+    let worker = shell.spawn("feed orders/ --records --group billing --worker a --patience 1s");
+    wait_for_commits(&shell, 4).await;
+    cluster.stop().await.unwrap();
+    // Its commits fail while nothing reads its output.
+    sleep(Duration::from_secs(4)).await;
+    let output = finish(worker).await;
+    assert!(!output.status.success() && output.stdout.ends_with(b"}\n"));
 }
 
 async fn a_group_gets_again_what_was_unread(reader: OwnedFd, writer: OwnedFd) {
