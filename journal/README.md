@@ -154,7 +154,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ### Backups, restores and rebuilds
 
-- [Bug 5](bug-05-stale-roots.md): markers are read until no shard has been handed over meanwhile, and a receipt shows that one is lost.
+- [Bug 5](bug-05-stale-roots.md): markers are read until no shard has been handed over meanwhile, and a receipt shows that one is lost. The loss of both goes unnoticed by a backup (open).
 - [Bug 6](bug-06-shared-log-folder.md): each life of a cluster has its own folder in the log buckets.
 - [Bug 16](bug-16-slow-prune.md): a prune deletes only what the cluster has dropped, so its DELETEs may land at any time.
 - [Bug 17](bug-17-reused-object-keys.md): two histories of one cluster share no object keys.
@@ -165,8 +165,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 102](bug-102-rebuild-recorded-its-address.md): a rebuild records no address of the database, so nodes may reach it another way.
 - [Bug 65](bug-65-commands-never-gave-up.md): one-off commands exit after a minute of nothing but failures.
 - [Bug 74](bug-74-restore-gaps-and-reruns.md): a restore skips lost numbers, and leaves a note until it has ended.
-- [Bug 92](bug-92-second-overwrite.md): each `--overwrite` has an ID, so that its second run keeps what the first has restored.
-- [Bug 94](bug-94-backup-clocks.md): a fast clock expires nothing in a restore, and backups are listed in their true order or not at all.
+- [Bug 92](bug-92-second-overwrite.md): each `--overwrite` has an ID, so that its second run keeps what the first has restored. A stream that was created again meanwhile is replaced (open).
+- [Bug 94](bug-94-backup-clocks.md): a fast clock expires nothing in a restore, and backups are listed in their true order or not at all. In a directory, the machine's clock still counts (open).
 - [Bug 95](bug-95-short-backup-entry.md): a backup's entry that ends early is damaged, and not absent.
 - [Bug 104](bug-104-overwrite-left-lost-records.md): a new `--overwrite` also replaces a stream that only looks as it was restored.
 

@@ -28,7 +28,10 @@ doubles every manifest, and every reader of markers would have had to list both.
 **The tests** are the last four in `crates/node/tests/cluster/roots.rs`. Three fail if the receipts are not read, and the fourth is for false alarms.
 
 **The cost.** A small PUT for each marker, and one more listing for each sweep, and for each reading of the roots by a backup or rebuild. In an adoption the PUT
-runs beside the check of the claim, and adds no round trip. A marker that is lost together with its receipt is still noticed only by `verify`.
+runs beside the check of the claim, and adds no round trip.
+
+**What is open.** A marker that is lost together with its receipt, while an older one still names the shard, is noticed only by `verify`. A third object would only move the limit.
+`a_backup_notices_the_loss_of_a_marker_together_with_its_receipt` shows it, and is expected to fail.
 
 **Attempts to break it.** The three original scripts find no harm. A bucket and backups that `070fa5e` had written, so without receipts, were backed up,
 rebuilt, pruned and restored with every record.

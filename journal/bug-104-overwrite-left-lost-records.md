@@ -8,4 +8,4 @@
 **The fix** is that of [bug 92](bug-92-second-overwrite.md): a new `--overwrite` compares nothing, and replaces every stream.
 
 **The test** is the end of `a_live_stream_is_replaced_only_on_request_even_if_it_is_empty`, where a stream that looks unchanged is replaced too.
-The tester's script finds no harm.
+It was seen to fail, with "restored before", when the restore's ID was left out of the producer's. The tester's script finds no harm.

@@ -14,5 +14,9 @@ again, so nothing is unwound. The note is no lock any more: see [bug 16](bug-16-
 
 **Attempts to break it.** The original scripts find no harm. But `verify`, `rebuild` and `adopt-copy` were still waiting after 100 s for a database that
 accepts connections and never answers. They, `restore` and `adopt-database` now probe it, and exit after a minute without an answer. The test is
-`a_command_gives_up_on_a_database_that_never_answers`. A database that answers the probes and refuses the command's own statements is still waited for.
+`a_command_gives_up_on_a_database_that_never_answers`. They also exit once the database has refused one kind of statement for a minute, though it answers the probes:
+`a_command_gives_up_on_a_database_that_answers_probes_and_refuses_a_statement`. On a read-only Postgres, `rebuild` exited with 1 after 61 s.
+Each of the four tests was seen to fail: the prune's with a lock put back, and the others with the giving up taken out, where that of the silent database never ends.
+Those three test the watchers, and not that each command has one.
+A statement that waits for a lock is waited for, since it cannot be told from a slow one.
 By reading, a store that is silent ends a command only after requests have timed out, which takes ten minutes each.

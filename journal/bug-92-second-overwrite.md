@@ -13,5 +13,15 @@ what earlier runs have completed. Once the note is gone, the next `--overwrite` 
 `a_live_stream_is_replaced_only_on_request_even_if_it_is_empty`.
 
 **The cost.** A new `--overwrite` also replaces a stream that is still as it was restored, and a later run without the flag reports such a stream as skipped.
-A stream that a client deletes and creates again between two runs is replaced by the second. A token that may leave no note begins a new restore each time,
-and is told so.
+A token that may leave no note begins a new restore each time, and is told so.
+
+**Attempts to break it.** A tester ran a restore without `--overwrite`, which skipped one stream and advised the flag. The run with it replaced the 19 others too, and what had been
+appended to them. Now a run goes on under the note's ID even if that is none, and a run that has skipped streams keeps its note, marked so that it stands in the way of no other
+backup. The test is `an_overwrite_after_a_run_without_it_replaces_only_what_that_had_skipped`, which fails without the fix. The tester's script finds no harm.
+The cost is that such an `--overwrite`, however much later, leaves what the first run had restored. It says so, and the next one replaces that too.
+
+The tester also appended to, closed, trimmed or forked 40 streams of eight shapes between runs. Two more runs changed none of them, and a new restore replaced all.
+
+**What is open.** A stream that a client deletes and creates again between two runs is replaced by the second. Only the stream's own memory of the producer says that it was restored,
+and the deletion takes that away. A fix would have the note record each stream that is done, which was not built.
+`a_second_run_of_an_overwrite_keeps_a_stream_that_was_created_again_since_the_first` shows it, and is expected to fail.

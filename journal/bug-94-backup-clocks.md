@@ -14,8 +14,22 @@ The cluster's own timestamps would not do: an idle cluster leaves none, and stre
 claim changes that it does not have.
 
 **The tests** are `nothing_expires_because_the_machine_that_took_the_backup_had_a_fast_clock` and
-`no_backup_succeeds_that_a_prune_would_take_for_older_than_the_one_before`. Each fails without its fix. The tester's script still finds the stale backup to be the latest, but only
-because the next one now fails.
+`no_backup_succeeds_that_a_prune_would_take_for_older_than_the_one_before`. Each fails without its fix.
 
-**The cost.** One more request for a restore, and a listing for a backup. After a backup from the future, none succeeds until an operator has deleted its
-entry. A directory has no clock of its own, so a backup into one still relies on its machine's for what counts as expired.
+**The cost.** One more request for a restore, and a listing for a backup.
+
+## The store's clock
+
+That left two days without a backup after one from the future. And a tester found that `prune --keep-within 30d`, with a clock 40 days ahead, deleted backups that were seconds old.
+
+So a backup whose machine is over a minute ahead of its store is dated by the time at which the store says that its last cut note was written. Its window is widened to cover
+what that leaves unknown. A prune counts ages by its machine's clock or by the time of its own note, whichever is earlier.
+
+**The tests** are `a_backup_with_a_fast_clock_stops_no_later_one_if_its_store_has_a_clock` and `a_prune_with_a_fast_clock_keeps_young_backups`. Each fails without its fix.
+Both of the tester's scripts find no harm.
+
+**The cost.** One more request for a backup, and one for a prune. A store whose own clock is slow dates backups too early, and keeps them for longer.
+
+**What is open.** A directory has no clock of its own, and a backup only reads the cluster's bucket, whose objects show how late it is at least, but not at most. So with backups in a
+directory, a fast clock still expires records in a restore, stops later backups until its entry is deleted, and makes a prune delete too much.
+`a_fast_clock_expires_nothing_in_a_backup_whose_store_has_no_clock` shows the first, and is expected to fail.

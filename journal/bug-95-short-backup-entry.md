@@ -10,3 +10,8 @@ checksum holds, and `restore` used the backup before.
 **The test** is `a_backup_whose_entry_seems_to_end_early_is_not_passed_over_for_the_one_before`, which fails without the fix.
 
 **The cost.** If a store tears that upload and the backup is killed just then, an operator has to delete the entry. Backups go on meanwhile.
+
+**Attempts to break it.** A tester found that sound backups of `070fa5e` were now reported as damaged: that release left a torn upload where it was, and wrote the whole entry a
+millisecond earlier. So a short entry with a whole one just before it counts as a torn upload, and a prune deletes it. The test is
+`torn_uploads_that_an_earlier_release_left_beside_an_entry_are_not_damage`, which fails without the fix. The tester's script finds no harm.
+The tester also saw a flipped length and a cut byte reported, and 16 backups with a quarter of their PUTs torn leave no bad entry.

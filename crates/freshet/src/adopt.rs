@@ -41,7 +41,7 @@ pub fn database(flags: LocationFlags) -> anyhow::Result<()> {
 #[tokio::main]
 async fn run(locations: Locations, adoption: Adoption) -> anyhow::Result<()> {
     let database = freshet_meta::open_existing(&locations.sql).await.context("cannot use --sql")?;
-    stall::watch_database(&database);
+    let database = stall::watch_database(database);
     let (store, name) = store::open(&locations, StoreUser::Command).await?;
     let host = Host::new(RealMachine::on_current_runtime());
     let config = NodeConfig {

@@ -129,10 +129,9 @@ pub async fn run(flags: BackupFlags) -> anyhow::Result<()> {
             output.print(json!({"clean": true}), "Every checksum holds.")
         }
         Some(BackupCommand::Prune(PruneFlags { keep, keep_within })) => {
-            let now = host.wall();
-            let is_kept = |backup: &Backup, later| {
+            let is_kept = |age, later| {
                 keep.is_some_and(|keep| later < keep)
-                    || keep_within.is_some_and(|age| now < backup.time + age)
+                    || keep_within.is_some_and(|limit| age < limit)
             };
             let Pruned { backups, bytes } = backup::prune(&backups, is_kept).await?;
             let text = format!("Deleted {backups} backups, and {} of objects.", ByteSize(bytes));

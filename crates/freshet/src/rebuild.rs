@@ -32,7 +32,7 @@ pub async fn run(flags: RebuildFlags) -> anyhow::Result<()> {
     let RebuildFlags { locations, replace, accept_loss } = flags;
     let locations = locations.resolve()?;
     let database = freshet_meta::open(&locations.sql).await.context("cannot use --sql")?;
-    stall::watch_database(&database);
+    let database = stall::watch_database(database);
     let (store, bucket_name) = store::open(&locations, StoreUser::Command).await?;
     let host = Host::new(RealMachine::on_current_runtime());
     // Of this, the recoveries get the same small share as in a node.

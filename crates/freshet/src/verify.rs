@@ -28,7 +28,7 @@ pub async fn run(flags: VerifyFlags) -> anyhow::Result<()> {
     let locations = flags.locations.resolve()?;
     let (store, name) = store::open(&locations, StoreUser::Command).await?;
     let database = freshet_meta::open_existing(&locations.sql).await.context("cannot use --sql")?;
-    stall::watch_database(&database);
+    let database = stall::watch_database(database);
     let host =
         Host::new(RealMachine::with_thread_pools(std::thread::available_parallelism()?.get())?);
 

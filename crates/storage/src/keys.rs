@@ -165,6 +165,12 @@ pub(crate) fn backup(time: Timestamp) -> String {
     format!("{BACKUPS}{:015}", time.0)
 }
 
+/// The key of a backup whose time is a millisecond before that of the backup at `key`.
+pub(crate) fn backup_before(key: &str) -> Option<String> {
+    let millis: u64 = key.strip_prefix(BACKUPS)?.parse().ok()?;
+    Some(backup(Timestamp(millis.checked_sub(1)?)))
+}
+
 pub fn run_object(object: ObjectId) -> String {
     format!("{RUNS}{object}")
 }

@@ -84,7 +84,13 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     with_progress(restoring, || tally.lock().describe()).await?;
     let tally = tally.into_inner();
     if !tally.has_failures() {
-        note.finish(&client).await;
+        note.finish(&client, tally.has_skipped()).await;
+    }
+    if overwrite && tally.0.contains_key("restored_before") {
+        eprintln!(
+            "This went on with an earlier run, and left what that had restored as it is now. Once \
+             the restore is finished, another --overwrite replaces those streams too."
+        );
     }
     tally.conclude(flags.output)
 }
@@ -97,7 +103,7 @@ async fn restore_cluster(
 ) -> anyhow::Result<()> {
     let locations = locations.resolve()?;
     let database = freshet_meta::open(&locations.sql).await.context("cannot use --sql")?;
-    stall::watch_database(&database);
+    let database = stall::watch_database(database);
     let (store, bucket_name) = store::open(&locations, StoreUser::Command).await?;
     let config = NodeConfig { bucket_name, ..NodeConfig::default() };
     let progress = BackupProgress::default();
@@ -138,6 +144,10 @@ impl OutcomeTally {
         self.0.contains_key("failed")
     }
 
+    fn has_skipped(&self) -> bool {
+        self.0.contains_key("skipped")
+    }
+
     fn describe(&self) -> String {
         let counts =
             self.0.iter().map(|(kind, count)| format!("{count} {}", kind.replace('_', " ")));
@@ -150,9 +160,10 @@ impl OutcomeTally {
         if self.0.contains_key("restored") {
             eprintln!("{NOT_KEPT}");
         }
-        if self.0.contains_key("skipped") {
+        if self.has_skipped() {
             eprintln!(
-                "Use --as to restore the skipped streams beside the live ones, or --overwrite."
+                "Use --as to restore the skipped streams beside the live ones, or run this again with \
+                 --overwrite."
             );
         }
         ensure!(!self.has_failures(), "some streams failed; a second run tries only those");

@@ -3,7 +3,7 @@
 //! A run that is killed leaves some streams half restored, and others missing. A backup that is taken
 //! afterwards has them just so. Without the note, a second run would restore that one, and succeed.
 //! Nor could a second `--overwrite` tell what the first has restored, and clients have appended to since,
-//! from what it is to replace.
+//! from what it is to replace. For that, the note also outlasts a run that has skipped streams.
 
 use anyhow::ensure;
 use freshet_client::{
@@ -19,10 +19,14 @@ use crate::cli::CommandFailure;
 const ADMIN_NOTES: &str = "_freshet/restores/";
 /// The record with which a token that may not delete a note voids it.
 const FINISHED: &str = "finished";
+/// What a note begins with once only skipped streams remain. It then matters only to an `--overwrite` of them.
+const SKIPPED: &str = "skipped ";
 
 pub struct UnfinishedRestore {
-    /// The notes of its prefix and of narrower ones. There are none if the token may leave none.
+    /// The notes of narrower prefixes, and last its own. There are none if the token may leave none.
     notes: Vec<RestoreNote>,
+    /// What its own note says.
+    text: String,
     /// As in [`StreamSelection`].
     pub restore_id: Option<u64>,
     /// When the cluster stored the note.
@@ -38,7 +42,8 @@ struct RestoreNote {
 
 impl UnfinishedRestore {
     /// Notes that streams under `prefix` are being restored from the backup of this `time`. Fails if a
-    /// restore of some of them from another is unfinished. The restore gets `new_id`, unless an earlier run gave it one.
+    /// restore of some of them from another is unfinished. An `--overwrite` has a `new_id`, which
+    /// the restore gets only if this is its first run.
     pub async fn begin(
         client: &Client,
         prefix: &str,
@@ -52,24 +57,27 @@ impl UnfinishedRestore {
             let Some((text, _)) = note.read(client).await.map_err(CommandFailure::from)? else {
                 continue;
             };
-            let (noted, id) = text.split_once(' ').unwrap_or((&text, ""));
+            let skipped = text.strip_prefix(SKIPPED);
+            let text = skipped.unwrap_or(&text);
+            let (noted, id) = text.split_once(' ').unwrap_or((text, ""));
+            let id = id.parse().ok();
+            let is_covered = note.prefix.starts_with(prefix);
+            let is_over = skipped.is_some() && !(new_id.is_some() && is_covered && noted == time);
             ensure!(
-                noted == time,
+                is_over || noted == time,
                 "a restore of '{}' from the backup of {noted} is unfinished, so later backups may have only a \
                  part of these streams. Finish it with --at {noted}, or give it up with `freshet rm {}`",
                 note.prefix,
                 note.name
             );
-            if let Ok(id) = id.parse() {
-                ensure!(
-                    *earlier_id.get_or_insert(id) == id,
-                    "several restores of these streams are unfinished. Finish that of '{}' first",
-                    note.prefix
-                );
-            }
-            notes.extend(Some(note).filter(|note| note.prefix.starts_with(prefix)));
+            ensure!(
+                is_over || *earlier_id.get_or_insert(id) == id,
+                "several restores of these streams are unfinished. Finish that of '{}' first",
+                note.prefix
+            );
+            notes.extend(is_covered.then_some(note));
         }
-        let restore_id = earlier_id.or(new_id);
+        let restore_id = earlier_id.unwrap_or(new_id);
         let text = restore_id.map_or(time.clone(), |id| format!("{time} {id}"));
         for note in RestoreNote::of(prefix) {
             match note.write(client, &text).await {
@@ -79,17 +87,23 @@ impl UnfinishedRestore {
             let cluster_time = note.read(client).await.ok().flatten().map(|(_, stored)| stored);
             notes.retain(|it| it.name != note.name);
             notes.push(note);
-            return Ok(Self { notes, restore_id, cluster_time });
+            return Ok(Self { notes, text, restore_id, cluster_time });
         }
         eprintln!(
             "This token may leave no note. If this is interrupted, run it again with --at {time}. \
              With --overwrite, that replaces every stream again."
         );
-        Ok(Self { notes, restore_id, cluster_time: None })
+        Ok(Self { notes, text, restore_id, cluster_time: None })
     }
 
-    /// Removes the notes. The streams are complete even if that fails.
-    pub async fn finish(self, client: &Client) {
+    /// Removes the notes, but marks its own as [`SKIPPED`] if streams were. The streams are complete
+    /// even if that fails.
+    pub async fn finish(mut self, client: &Client, has_skipped: bool) {
+        if let Some(own) = self.notes.pop_if(|_| has_skipped)
+            && let Err(error) = own.write(client, &format!("{SKIPPED}{}", self.text)).await
+        {
+            eprintln!("{} still says that this restore is unfinished: {error}", own.name);
+        }
         for note in self.notes {
             if let Err(error) = note.remove(client).await {
                 eprintln!("Remove {} with `freshet rm`: {error}", note.name);

@@ -267,6 +267,43 @@ async fn nothing_expires_because_the_machine_that_took_the_backup_had_a_fast_clo
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 94")]
+async fn a_fast_clock_expires_nothing_in_a_backup_whose_store_has_no_clock() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let day = 86_400;
+    let settings = Settings { retention: Retention::from_secs(day).ok(), ..Settings::default() };
+    let create = Create { settings, bodies: Bodies::one(b"young").unwrap(), closed: false };
+    node.call(name(0), Op::Create(create)).await.unwrap();
+    // Like a directory, a vault's store does not say when an object was written.
+    let mut vault = Vault::of(&rig);
+    vault.rig.host = Host::new(RealMachine::on_current_runtime());
+    vault.rig.host.set_wall_origin(rig.host.wall() + Duration::from_secs(2 * day));
+    let backup = vault.take().await;
+
+    restore(node, (&vault, &backup), select("again/", false)).await;
+    assert_eq!(read_all(node, &renamed(0)).await.unwrap(), ["young"], "bug 94");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 92")]
+async fn a_second_run_of_an_overwrite_keeps_a_stream_that_was_created_again_since_the_first() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    let overwrite = || StreamSelection { restore_id: Some(1), ..select("streams/", true) };
+    restore(node, (&vault, &backup), overwrite()).await;
+    node.call(name(0), Op::Delete).await.unwrap();
+    create(node, &name(0)).await;
+    append(node, &name(0), 0, "new").await;
+
+    restore(node, (&vault, &backup), overwrite()).await;
+    assert_eq!(read_all(node, &name(0)).await.unwrap(), ["new"], "bug 92");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_live_stream_whose_name_a_fork_would_keep_is_not_deleted() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];

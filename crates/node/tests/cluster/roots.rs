@@ -142,3 +142,23 @@ async fn a_receipt_that_lands_after_its_marker_was_swept_stops_no_backup() {
     rig.store.put(&receipt, vec![body], Put::Overwrite).await.unwrap();
     Vault::of(&rig).take().await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 5")]
+async fn a_backup_notices_the_loss_of_a_marker_together_with_its_receipt() {
+    let rig = Rig::new();
+    drop(rig.start(1).await);
+    let earlier_receipts = rig.keys("receipts/").await;
+    let new_owner = rig.start(1).await.remove(0);
+    create(&new_owner, &name(0)).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let mut lost = rig.keys("receipts/").await;
+    lost.retain(|key| !earlier_receipts.contains(key));
+    lost.push(marker_of(&rig, &new_owner).await);
+    drop(new_owner);
+    rig.store.delete(&lost).await.unwrap();
+
+    assert!(!rig.verify().await.clean);
+    let backup = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
+    assert!(backup.ok().is_none_or(|backup| backup.streams == 1), "bug 5");
+}

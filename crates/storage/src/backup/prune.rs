@@ -15,6 +15,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_core::HashRange;
 use freshet_core::codec::{self, DecodeError, Versioned};
@@ -60,27 +61,37 @@ pub struct Pruned {
 }
 
 /// Deletes the backups that `is_kept` rejects, but never the latest, nor one that overlaps it in time.
-/// `is_kept` is given each backup with the number of later ones.
+/// `is_kept` is given each backup's age and the number of later ones. The age is by this machine's
+/// clock or the store's, whichever says less.
 pub async fn prune(
     store: &BackupStore,
-    is_kept: impl Fn(&Backup, usize) -> bool,
+    is_kept: impl Fn(Duration, usize) -> bool,
 ) -> Result<Pruned, BackupError> {
     // Without these, this may be the bucket of a cluster, or the first backup may be under way.
     store.read::<SourceIdentity>(keys::BACKUP_SOURCE).await?.ok_or(BackupError::NoBackup)?;
     let listed = BTreeSet::from_iter(store.keys_in(keys::BACKUPS).await);
     let mut earlier = store.list().await?;
+    let whole = BTreeSet::from_iter(earlier.iter().map(|backup| keys::backup(backup.time)));
     let latest = earlier.pop().ok_or(BackupError::NoBackup)?;
-    let is_expired =
-        |(backup, later): &(Backup, usize)| backup.until <= latest.time && !is_kept(backup, *later);
-    let expired = earlier.into_iter().rev().zip(1..).filter(is_expired);
-    let expired = Vec::from_iter(expired.map(|(backup, _)| backup));
 
     let bucket = &store.bucket;
     let note = PruneNote { nonce: bucket.host().random() };
     store.write(keys::BACKUP_PRUNING, &note, Put::Overwrite).await;
+    let now = bucket.host().wall();
+    let now = bucket.written_at(keys::BACKUP_PRUNING).await.map_or(now, |noted| noted.min(now));
+    let is_expired = |(backup, later): &(Backup, usize)| {
+        backup.until <= latest.time && !is_kept(now.since(backup.time), *later)
+    };
+    let expired = earlier.into_iter().rev().zip(1..).filter(is_expired);
+    let expired = Vec::from_iter(expired.map(|(backup, _)| backup));
+
     let pending = store.read::<Backup>(keys::BACKUP_PENDING).await?;
     let mut kept = store.list().await?;
     kept.retain(|backup| !expired.contains(backup));
+    // Torn uploads go first and from the last, since only the entries before them tell them from damage.
+    for torn in listed.iter().rev().filter(|key| !whole.contains(*key)) {
+        bucket.delete(std::slice::from_ref(torn)).await;
+    }
     bucket.delete(&Vec::from_iter(expired.iter().map(|it| keys::backup(it.time)))).await;
 
     let runs = by_key(bucket.list_all(keys::RUNS).await);

@@ -82,14 +82,29 @@ impl BackupStore {
         Err(BackupError::NoBackup)
     }
 
-    /// Reads an entry of the list, unless it has been pruned. One that ends too early is damaged, since
-    /// a backup deletes its own torn uploads. To pass over it would make an older backup the latest.
+    /// Reads an entry of the list, unless it has been pruned or is a torn upload. Any other that ends too
+    /// early is damaged, and to pass over it would make an older backup the latest.
     async fn read_listed(&self, key: &str) -> Result<Option<Backup>, BackupError> {
         match self.read_framed(key).await? {
             Framed::Absent => Ok(None),
             Framed::Whole(backup) => Ok(Some(backup)),
+            Framed::Short if self.was_published_again(key).await? => Ok(None),
             Framed::Short => Err(BackupError::DamagedMetadata(key.to_owned())),
         }
+    }
+
+    /// Whether the short entry at `key` is a torn upload, as a whole one just before it shows. See
+    /// [`Self::publish`], which in earlier releases did not delete them.
+    async fn was_published_again(&self, key: &str) -> Result<bool, BackupError> {
+        let mut next = keys::backup_before(key);
+        while let Some(key) = next {
+            match self.read_framed::<Backup>(&key).await? {
+                Framed::Whole(_) => return Ok(true),
+                Framed::Absent => break,
+                Framed::Short => next = keys::backup_before(&key),
+            }
+        }
+        Ok(false)
     }
 
     /// Checks that the store is for the backups of `source`, or makes it so if it is empty.

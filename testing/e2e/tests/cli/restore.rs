@@ -28,6 +28,10 @@ async fn a_restore_from_a_later_backup_does_not_pass_over_an_unfinished_one() {
     {
         assert!(shell.feed(&line, "").await.status.success(), "{line}");
     }
+    // The note stays until the skipped streams are restored too.
+    let note = "_freshet/restores/orders/.unfinished-restore";
+    assert_eq!(shell.text("ls").await, format!("{note}\norders/1\norders/2\n"));
+    assert!(shell.feed("restore --prefix orders/ --overwrite", "").await.status.success());
     assert_eq!(shell.text("ls").await, "orders/1\norders/2\n");
     cluster.stop().await.unwrap();
 }
@@ -61,5 +65,36 @@ async fn a_second_run_of_an_overwrite_keeps_what_was_appended_to_the_streams_of_
     // That restore is over, so this is another.
     assert!(shell.feed(overwrite, "").await.status.success());
     assert_eq!(shell.text("read orders/2").await, "1\n");
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn an_overwrite_after_a_run_without_it_replaces_only_what_that_had_skipped() {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    for stream in ["orders/1", "orders/2"] {
+        succeeded(shell.feed(&format!("append {stream} --create"), "1\n").await);
+    }
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    shell.text("rm orders/2").await;
+    assert!(shell.feed("restore --prefix orders/", "").await.status.success());
+    for stream in ["orders/1", "orders/2"] {
+        succeeded(shell.feed(&format!("append {stream}"), "2\n").await);
+    }
+
+    // The second of these is a new restore.
+    for expected in ["1\n2\n", "1\n"] {
+        assert!(shell.feed("restore --prefix orders/ --overwrite", "").await.status.success());
+        assert_eq!(shell.text("read orders/1").await, "1\n");
+        assert_eq!(shell.text("read orders/2").await, expected);
+    }
+
+    // Skipped streams stand in the way of no restore from another backup.
+    for _ in 0..2 {
+        assert!(cluster.back_up(backups).await.unwrap().status.success());
+        assert!(shell.feed("restore --prefix orders/", "").await.status.success());
+    }
     cluster.stop().await.unwrap();
 }

@@ -232,3 +232,62 @@ async fn a_backup_whose_entry_seems_to_end_early_is_not_passed_over_for_the_one_
         assert!(backup::prune(&vault.backups, |_, _| false).await.is_err());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn torn_uploads_that_an_earlier_release_left_beside_an_entry_are_not_damage() {
+    let rig = Rig::new();
+    let _node = rig.start(1).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    let key = vault.rig.keys("backups/").await.pop().unwrap();
+    let torn = vault.rig.store.get(&key, None).await.unwrap().slice(..20);
+    for later in [1, 2] {
+        let key = format!("backups/{:015}", backup.time.0 + later);
+        vault.rig.store.put(&key, vec![torn.clone()], Put::IfAbsent).await.unwrap();
+    }
+    assert_eq!(vault.backups.find(None).await.unwrap(), backup);
+
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let later = vault.take().await;
+    backup::prune(&vault.backups, |_, _| false).await.unwrap();
+    assert_eq!(vault.backups.list().await.unwrap(), [later]);
+}
+
+/// A machine whose clock is a day ahead.
+fn with_fast_clock(rig: &Rig) -> Host {
+    let host = Host::new(RealMachine::on_current_runtime());
+    host.set_wall_origin(rig.host.wall() + Duration::from_secs(86_400));
+    host
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prune_with_a_fast_clock_keeps_young_backups() {
+    let rig = Rig::new();
+    let _node = rig.start(1).await;
+    let vault = Vault::of(&rig);
+    for _ in 0..2 {
+        vault.take().await;
+        rig.host.sleep(Duration::from_secs(1)).await;
+    }
+    let fast = BackupStore::new(vault.rig.store.clone(), with_fast_clock(&rig));
+    let pruned = backup::prune(&fast, |age, _| age < Duration::from_secs(3600)).await;
+    assert_eq!(pruned.unwrap().backups, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_with_a_fast_clock_stops_no_later_one_if_its_store_has_a_clock() {
+    let rig = Rig::new();
+    let _node = rig.start(1).await;
+    let mut vault = Vault::of(&rig);
+    vault.backups = BackupStore::new(vault.rig.store.clone(), rig.host.clone());
+    vault.rig.host = with_fast_clock(&rig);
+    vault.take().await;
+
+    // The store's clock is the real one, which the paused one must not be behind.
+    rig.host.sleep(Duration::from_secs(600)).await;
+    let mut later_vault = Vault::of(&rig);
+    let without_clock = Faults::new(vault.rig.store.clone(), vault.rig.database.clone());
+    later_vault.backups = BackupStore::new(without_clock, rig.host.clone());
+    let later = later_vault.take().await;
+    assert_eq!(vault.backups.find(None).await.unwrap(), later);
+}

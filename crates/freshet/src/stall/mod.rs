@@ -3,6 +3,8 @@
 //! Requests are retried for ever, as a node needs. A command in cron must fail instead, or nobody is
 //! told. Each of these commands can be killed at any moment, so it simply exits.
 
+mod database;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -14,6 +16,7 @@ use freshet_storage::{ListedObject, Put, Space, Store, StoreError};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::database::WatchedDatabase;
 use crate::timing::{COMMAND_STORE_PATIENCE, PROBE_DATABASE_EVERY};
 
 /// Shared by all of the command's stores, so that a log bucket may be down while the others answer.
@@ -24,11 +27,12 @@ pub fn watch(store: Arc<dyn Store>) -> Arc<dyn Store> {
     Arc::new(WatchedStore { store, watch: &COMMAND })
 }
 
-/// Makes the command exit if its database stalls. That is judged by probes, since the command's own
-/// statements may rightly take long.
-pub fn watch_database(database: &Arc<dyn Database>) {
-    let database = database.clone();
-    tokio::spawn(async move { exit("database", &until_stalled(&*database).await) });
+/// The database for a one-off command, which exits if that keeps refusing a statement, or is silent.
+/// Silence is judged by probes, since the command's own statements may rightly take long.
+pub fn watch_database(database: Arc<dyn Database>) -> Arc<dyn Database> {
+    let probed = database.clone();
+    tokio::spawn(async move { exit("database", &until_stalled(&*probed).await) });
+    Arc::new(WatchedDatabase::new(database, |error| exit("database", error)))
 }
 
 /// Returns the last error, once no probe has been answered for a long time.
@@ -56,7 +60,7 @@ fn exit_on_stall(error: &StoreError) {
 fn exit(stalled: &str, error: &str) -> ! {
     let waited = humantime::format_duration(COMMAND_STORE_PATIENCE);
     eprintln!(
-        "freshet: every request to the {stalled} has failed for {waited}; mend that, and run this again: {error}"
+        "freshet: requests to the {stalled} have failed for {waited}; mend that, and run this again: {error}"
     );
     std::process::exit(1)
 }
