@@ -177,6 +177,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 34: a compaction could hold gigabytes of one stream](bug-34-compaction-memory.md)
 - [Bug 60: a vanished relay kept a small owner from serving reads](bug-60-vanished-relay.md)
 - [Bug 63: a link that died silently delayed its tails](bug-63-silent-link.md)
+- [Bug 111](bug-111-one-way-link.md): an owner tells a relay that it hears nothing, so a link that works only one way is given up.
 - [Bug 67: a cut-off node blamed overload, and `--peer-ca` was read only once](bug-67-cut-off-refusals-and-peer-ca.md)
 - [Bug 75: the heads of much-forked streams were charged to no pool](bug-75-much-forked-heads.md)
 - [Bug 79: a message that a link was still receiving was charged to no pool](bug-79-messages-being-received.md)

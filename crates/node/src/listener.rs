@@ -16,6 +16,7 @@ use crate::owner::Owner;
 use crate::peer::handshake::{self, Purpose};
 use crate::peer::receiver::{LinkEnd, LinkReceiver};
 use crate::peer::send_buffer::SendBuffer;
+use crate::peer::silence::SilenceTimer;
 use crate::peer::wire::{PeerRequest, PeerResponse};
 use crate::peer::{Caller, probe, witness};
 use crate::timing::control::WITNESS_TIMEOUT;
@@ -150,12 +151,20 @@ async fn serve_until_closed(
     };
     // A durable batch has many answers and updates for each link, and they go in one packet.
     let gather = |_| owner.wal.until_acknowledged();
+    let silence = Mutex::new(SilenceTimer::start(host.now()));
     let trailer = |packet: &mut Vec<u8>| {
+        // A full link is silent only because it is not being read.
+        if silence.lock().note_packet(host.now()) && !link.send_buffer.is_full() {
+            codec::encode(&PeerResponse::Unheard, packet);
+        }
         let cuts = owner.wal.steady_schedule().map(|schedule| schedule.to_forecast(host.now()));
         codec::encode(&PeerResponse::Wal { durable: owner.wal.durable(), cuts }, packet);
     };
     let reads = AtomicU64::new(0);
-    let on_bytes = || _ = reads.fetch_add(1, Relaxed);
+    let on_bytes = || {
+        reads.fetch_add(1, Relaxed);
+        *silence.lock() = SilenceTimer::start(host.now());
+    };
     let until_silent_for = async |interval| loop {
         let before = reads.load(Relaxed);
         host.sleep(interval).await;

@@ -14,6 +14,7 @@ mod packets;
 pub(crate) mod probe;
 pub(crate) mod receiver;
 pub(crate) mod send_buffer;
+pub(crate) mod silence;
 pub mod wire;
 pub(crate) mod witness;
 

@@ -98,6 +98,7 @@ impl<'a> LinkReceiver<'a> {
                     FlowSignal::AskForRoom(bytes) => making_room.set(self.make_room(bytes).fuse()),
                     FlowSignal::RoomGranted => self.send_buffer.note_room_granted(),
                     FlowSignal::RoomDenied => self.send_buffer.withdraw_large_calls(),
+                    FlowSignal::KeepAlive => {}
                 }
             }
             let window_bytes = window.bytes();

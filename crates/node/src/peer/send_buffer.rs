@@ -301,7 +301,7 @@ impl SendBuffer {
     }
 
     /// Sends a signal in the next packet, ahead of all messages.
-    pub(super) fn signal(&self, signal: FlowSignal) {
+    pub fn signal(&self, signal: FlowSignal) {
         self.fill(|state| state.signals.push(signal));
     }
 
@@ -345,9 +345,13 @@ impl SendBuffer {
         state.ordered_bytes() + state.bulk.bytes() > CONGESTED_BYTES.min(share)
     }
 
-    /// Waits until there is room for the small answers to more requests.
+    /// Whether there is no room for the small answers to more requests.
+    pub fn is_full(&self) -> bool {
+        !self.state.lock().fits(0, FULL_BYTES, FULL_PRIORITY)
+    }
+
     pub async fn until_not_full(&self) {
-        while !self.state.lock().fits(0, FULL_BYTES, FULL_PRIORITY) {
+        while self.is_full() {
             self.written.notified().await;
         }
     }

@@ -41,6 +41,8 @@ pub enum FlowSignal {
     RoomGranted,
     /// Only an owner says this.
     RoomDenied,
+    /// Shows the owner that the link carries the relay's bytes, while the relay waits for a pong.
+    KeepAlive,
 }
 
 /// Asks an owner for its part of a page of a listing.
@@ -189,6 +191,9 @@ pub enum PeerResponse {
     List(u64, Result<ListResponse, Refusal>),
     /// The answer to the feed's poll with this serial.
     Feed(u64, Result<FeedResponse, Refusal>),
+    /// The owner is reading the link, but nothing arrives. It is in every packet for as
+    /// long as that lasts.
+    Unheard,
 }
 
 /// Something durable has happened to a stream that the relay subscribes to.

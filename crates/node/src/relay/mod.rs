@@ -131,7 +131,10 @@ impl LinkObserver for Relay {
             PeerResponse::List(serial, response) => self.lists.receive(serial, response),
             PeerResponse::Feed(serial, response) => self.feeds.receive(serial, response),
             // The link's own task deals with these.
-            PeerResponse::Wal { .. } | PeerResponse::Map(_) | PeerResponse::Pong => {}
+            PeerResponse::Wal { .. }
+            | PeerResponse::Map(_)
+            | PeerResponse::Pong
+            | PeerResponse::Unheard => {}
         }
     }
 

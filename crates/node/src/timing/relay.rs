@@ -118,6 +118,9 @@ pub(crate) const ISOLATED_AFTER: Duration = Duration::from_millis(1500);
 pub(crate) const PEER_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often an owner checks that a link has brought any bytes, and closes it if not.
 pub(crate) const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long an owner's packets may go without a reaction before it tells the relay that it hears nothing. A
+/// relay reacts within a tick.
+pub(crate) const REPORT_SILENCE_AFTER: Duration = PEER_TICK.saturating_mul(2);
 /// How long an owner keeps a link whose relay neither takes the bytes that wait for it nor sends any. It
 /// is as long as a relay keeps a silent link.
 pub(crate) const LINK_STALL_TIMEOUT: Duration = PEER_TICK.saturating_mul(LINK_BROKEN_AFTER_TICKS);

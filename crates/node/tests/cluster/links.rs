@@ -46,6 +46,8 @@ struct Wire {
     links: AtomicUsize,
     /// The links up to this number carry nothing any more, and neither end is told.
     silent_links: AtomicUsize,
+    /// The links up to this number carry nothing to the owner any more, but still carry its bytes.
+    one_way_links: AtomicUsize,
     /// The links up to this number carry only about 2 MB/s.
     slow_links: AtomicUsize,
     /// Whether the links hold their bytes back for now.
@@ -54,6 +56,12 @@ struct Wire {
     is_cut: AtomicBool,
     /// The bytes that have been carried, both ways.
     bytes: AtomicUsize,
+}
+
+#[derive(PartialEq)]
+enum Direction {
+    ToOwner,
+    ToRelay,
 }
 
 impl Pair {
@@ -116,8 +124,8 @@ impl Wire {
         let (from_owner, to_owner) = split(far);
         tokio::select! {
             biased;
-            () = self.forward(&host, number, from_relay, to_owner) => {}
-            () = self.forward(&host, number, from_owner, to_relay) => {}
+            () = self.forward(&host, number, Direction::ToOwner, from_relay, to_owner) => {}
+            () = self.forward(&host, number, Direction::ToRelay, from_owner, to_relay) => {}
         }
     }
 
@@ -125,13 +133,16 @@ impl Wire {
         &self,
         host: &Host,
         number: usize,
+        direction: Direction,
         mut from: impl AsyncRead + Unpin,
         mut to: impl AsyncWrite + Unpin,
     ) {
         let mut bytes = vec![0; 64 << 10];
         loop {
             let count = from.read(&mut bytes).await.unwrap_or(0);
-            if number <= self.silent_links.load(Relaxed) || self.is_cut.load(Relaxed) {
+            let is_silent = number <= self.silent_links.load(Relaxed)
+                || (direction == Direction::ToOwner && number <= self.one_way_links.load(Relaxed));
+            if is_silent || self.is_cut.load(Relaxed) {
                 return std::future::pending().await;
             }
             while number != usize::MAX && self.is_stalled.load(Relaxed) {
@@ -307,6 +318,91 @@ async fn tails_get_their_records_in_time_although_their_link_has_died_silently()
         rig.host.sleep(Duration::from_millis(100)).await;
     }
     assert_eq!(pair.wire.links.load(Relaxed), 2);
+}
+
+/// Runs `work` while a stream that the relay tails gets a record after each `pause`.
+async fn amid_pushes(rig: &Rig, pair: &Pair, pause: Duration, work: impl Future<Output = ()>) {
+    let pushed = create_many(&pair.owner, 1).await.remove(0);
+    let mut tail = pair.relay.tail(pushed.clone(), Start::Oldest);
+    tail.next().await.unwrap();
+    let pushes = async {
+        for counter in 0.. {
+            append(&pair.owner, &pushed, counter, "x").await;
+            rig.host.sleep(pause).await;
+        }
+    };
+    let reader = async {
+        loop {
+            tail.next().await.unwrap();
+        }
+    };
+    tokio::select! {
+        biased;
+        () = work => {}
+        () = pushes => {}
+        () = reader => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_link_that_carries_only_the_owners_pushes_is_given_up_like_a_silent_one() {
+    for pause_ms in [10, 100, 400, 1000] {
+        let mut rig = Rig::new();
+        let pair = Pair::start(&mut rig, 2048).await;
+        append(&pair.owner, &name(0), 0, "before").await;
+        let new_tail = async {
+            let mut tail = pair.relay.tail(name(0), Start::Oldest);
+            let chunk = rig.host.timeout(Duration::from_secs(2), tail.next()).await;
+            assert_eq!(chunk.expect("the record is late").unwrap().end(), Seq(1));
+        };
+        let relayed_append = async {
+            // One push starts the owner's timer, and a later one carries its report.
+            let limit = Duration::from_millis(4200 + 2 * pause_ms);
+            let appended = rig.host.timeout(limit, append(&pair.relay, &name(0), 1, "after")).await;
+            assert!(appended.is_some(), "the append is late, with pushes every {pause_ms} ms");
+        };
+        let work = async {
+            rig.host.sleep(Duration::from_secs(1)).await;
+            pair.wire.one_way_links.store(1, Relaxed);
+            tokio::join!(new_tail, relayed_append);
+        };
+        amid_pushes(&rig, &pair, Duration::from_millis(pause_ms), work).await;
+        assert_eq!(read_all(&pair.relay, &name(0)).await.unwrap(), ["before", "after"]);
+        assert_eq!(pair.wire.links.load(Relaxed), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_link_whose_pings_wait_behind_a_large_append_lasts_amid_pushes() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 2048).await;
+    // The append then takes 4 s, which is longer than a silent link is kept.
+    pair.wire.slow_links.store(1, Relaxed);
+    let names = [name(0)];
+    amid_pushes(&rig, &pair, Duration::from_millis(100), append_largest(&pair.relay, &names)).await;
+    pair.assert_link_has_lasted();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_link_whose_pongs_wait_behind_pushes_lasts() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 8192).await;
+    let mut tail = pair.relay.tail(name(0), Start::Oldest);
+    tail.next().await.unwrap();
+    // The records then take 12 s.
+    pair.wire.slow_links.store(1, Relaxed);
+    let bodies = Bodies::one(&vec![b'x'; 100_000]).unwrap();
+    let op = Op::Append(Append { bodies, ..Append::default() });
+    let writer = async {
+        let appends = (0..240).map(|_| pair.owner.call(name(0), op.clone()));
+        assert!(join_all(appends).await.iter().all(Result::is_ok));
+    };
+    let reader = async { while tail.next().await.unwrap().end() < Seq(240) {} };
+    let began = rig.host.now();
+    tokio::join!(writer, reader);
+    // A tail link would not be slow.
+    assert!(rig.host.now() - began > Duration::from_secs(10), "the tail has left its link");
+    pair.assert_link_has_lasted();
 }
 
 #[tokio::test(start_paused = true)]

@@ -24,7 +24,7 @@ use super::table::PeerTable;
 use crate::context::NodeContext;
 use crate::peer::handshake::Purpose;
 use crate::peer::receiver::{LinkEnd, LinkReceiver};
-use crate::peer::wire::PeerResponse;
+use crate::peer::wire::{FlowSignal, PeerResponse};
 use crate::timing::relay::{
     FAST_REDIAL_INTERVAL, LINK_BROKEN_AFTER_TICKS, LINK_UNUSED_AFTER_TICKS,
     MAX_PING_INTERVAL_TICKS, MAX_TAILED_PING_INTERVAL_TICKS, MOVE_TAILS_AFTER_TICKS, PEER_TICK,
@@ -160,6 +160,9 @@ impl PeerConnection {
         let reader = InspectReader::new(reader, count_bytes);
         let writer = InspectWriter::new(writer, count_bytes);
         let on_bytes = || {
+            if remote.is_unheard.load(Relaxed) {
+                return;
+            }
             remote.ticks_since_bytes.store(0, Relaxed);
             if remote.ticks_since_pong.load(Relaxed) <= PONG_OVERDUE_TICKS {
                 remote.unanswered_ticks.store(0, Relaxed);
@@ -169,6 +172,7 @@ impl PeerConnection {
         let mut is_in_table = false;
         let on_packet = |responses: &mut dyn Iterator<Item = PeerResponse>| {
             let mut is_used = false;
+            remote.is_unheard.store(false, Relaxed);
             for response in responses {
                 match response {
                     PeerResponse::Wal { durable, cuts } => {
@@ -182,6 +186,7 @@ impl PeerConnection {
                         remote.ticks_since_pong.store(0, Relaxed);
                         on_bytes();
                     }
+                    PeerResponse::Unheard => remote.is_unheard.store(true, Relaxed),
                     PeerResponse::Map(map) => {
                         if self.context.map_watcher.accept_if_newer(*map) {
                             self.context.host.note(Event::MapFromPeer);
@@ -244,11 +249,14 @@ impl PeerConnection {
                 if is_peer_well && quiet_ticks >= MOVE_TAILS_AFTER_TICKS {
                     remote.seems_dead.notify_one();
                 }
+                let is_owner_sending = quiet_ticks == 0 || remote.is_unheard.load(Relaxed);
                 match remote.unanswered_ticks.fetch_add(1, Relaxed) {
                     0 => remote.gathering.lock().note_ping(remote.ping(), host.now()),
                     LINK_BROKEN_AFTER_TICKS.. if !is_only_slow => {
                         return Err(io::ErrorKind::TimedOut.into());
                     }
+                    // Another ping would change how the backlog is measured, and could not overtake calls.
+                    _ if is_owner_sending => remote.send_buffer.signal(FlowSignal::KeepAlive),
                     _ => {}
                 }
             } else {

@@ -55,6 +55,9 @@ pub(super) struct RemoteLink {
     pub unanswered_ticks: AtomicU32,
     pub ticks_since_pong: AtomicU32,
     pub ticks_since_bytes: AtomicU32,
+    /// Whether the owner's last packet [said](PeerResponse::Unheard) that it hears nothing. Its bytes are
+    /// then no sign that the link works, and count as silence.
+    pub is_unheard: AtomicBool,
     /// The counts of pings sent and of pongs received. Both queue among the calls and the answers,
     /// so their difference measures the link's backlog.
     pings: AtomicU64,
