@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use freshet_core::batch::{Delivery, Follow, MAX_ITEMS};
 use freshet_core::stream::{Chunk, Refusal, Start};
@@ -17,9 +16,7 @@ use crate::cluster::ClusterHandle;
 use crate::frames::FrameReader;
 use crate::node_client::NodeClient;
 use crate::retry::CallBackoff;
-
-/// How long one request's deliveries are held back for the starts of the others, whose owners may be away.
-const START_PATIENCE: Duration = Duration::from_secs(1);
+use crate::timing::TAIL_START_PATIENCE;
 
 type TailEvent = (StreamName, Result<Chunk, Error>);
 
@@ -130,7 +127,7 @@ impl TailRequest {
         {
             self.receive().await;
         }
-        let _ = timeout(START_PATIENCE, all_started.wait()).await;
+        let _ = timeout(TAIL_START_PATIENCE, all_started.wait()).await;
         self
     }
 

@@ -50,3 +50,7 @@ pub const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How often one retry may go although the retry budget is empty, so that the client finds out when
 /// the cluster has recovered.
 pub const FREE_RETRY_EVERY: Duration = Duration::from_millis(100);
+
+/// How long one request of a tail holds its deliveries back for the starts of the others. Their owners
+/// may be away, and a healthy owner's records are due within 2 s.
+pub const TAIL_START_PATIENCE: Duration = Duration::from_secs(1);
