@@ -111,7 +111,7 @@ impl StoreMeter {
     /// Measures for as long as `period` takes.
     pub async fn during(&self, period: impl Future<Output = ()>) -> anyhow::Result<StoreUse> {
         let (before, began) = (self.control.stats().await?, Instant::now());
-        let bare_put = sample_during(period, || self.probe()).await;
+        let [bare_put] = sample_during(period, || async { Ok([self.probe().await?]) }).await;
         let (after, seconds) = (self.control.stats().await?, began.elapsed().as_secs_f64());
         let rate = |count: fn(&Stats) -> u64| (count(&after) - count(&before)) as f64 / seconds;
         let per_s = Requests {
@@ -143,13 +143,13 @@ impl StoreMeter {
     }
 
     /// Times what an append needs at the least, for as long as `period` takes: a PUT, and then a GET
-    /// of next to nothing.
-    pub async fn time_puts_with_gets(&self, period: impl Future<Output = ()>) -> Latencies {
+    /// of next to nothing. Returns the latencies of the PUTs alone, and those of both together.
+    pub async fn time_puts_with_gets(&self, period: impl Future<Output = ()>) -> [Latencies; 2] {
         let put_and_get = || async {
             let began = Instant::now();
-            self.probe().await?;
+            let put = self.probe().await?;
             self.client.get_range(&probe_key(), 0..1).await?;
-            Ok(began.elapsed())
+            Ok([put, began.elapsed()])
         };
         sample_during(period, put_and_get).await
     }
@@ -174,19 +174,21 @@ impl StoreMeter {
 }
 
 /// Starts a probe at each tick until `period` is over, and returns the latencies of those that succeed.
-async fn sample_during<F: Future<Output = object_store::Result<Duration>>>(
+/// Each probe times `N` things.
+async fn sample_during<const N: usize, F: Future<Output = object_store::Result<[Duration; N]>>>(
     period: impl Future<Output = ()>,
     probe: impl Fn() -> F,
-) -> Latencies {
+) -> [Latencies; N] {
     let mut period = std::pin::pin!(period);
     let mut ticks = tokio::time::interval(PROBE_EVERY);
-    let (mut in_flight, mut latencies) = (FuturesUnordered::new(), Latencies::default());
+    let mut in_flight = FuturesUnordered::new();
+    let mut latencies: [Latencies; N] = std::array::from_fn(|_| Latencies::default());
     loop {
         tokio::select! {
             () = &mut period => return latencies,
             _ = ticks.tick() => in_flight.push(probe()),
-            Some(outcome) = in_flight.next() => if let Ok(latency) = outcome {
-                latencies.record(latency);
+            Some(outcome) = in_flight.next() => if let Ok(times) = outcome {
+                latencies.iter_mut().zip(times).for_each(|(all, time)| all.record(time));
             },
         }
     }

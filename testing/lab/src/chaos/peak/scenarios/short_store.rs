@@ -24,7 +24,6 @@ const TOO_NARROW: f64 = 1.0;
 /// Under a third of what a writer's log sends by default.
 const LOG_PUTS_PER_WRITER: u32 = 15;
 
-const P99_OVER_BARE_WRITE_LIMIT: f64 = 2.0;
 const ATTEMPTS_OVER_ALLOWED_LIMIT: f64 = 1.2;
 /// About half can get through, since the log and the checkpoints share the bandwidth.
 const LEAST_ACCEPTED_SHARE: f64 = 0.3;
@@ -102,12 +101,8 @@ impl ShortStoreVariant {
         let targets: Vec<(&str, Option<f64>, Limit)> = match self {
             Self::Narrow => {
                 let delivery_ms = short.and_then(|phase| phase.delivery_p99_ms);
-                let ratio = delivery_ms.zip(measured).map(|(delivery, bare)| delivery / bare);
-                vec![(
-                    "delivery p99 over a bare PUT and GET's",
-                    ratio,
-                    AtMost(P99_OVER_BARE_WRITE_LIMIT),
-                )]
+                let ratio = delivery_ms.zip(measured).map(|(delivery, limit)| delivery / limit);
+                vec![("delivery p99 over that of two PUTs and a GET", ratio, AtMost(1.0))]
             }
             Self::TooNarrow => {
                 let during = during.unwrap_or_default();
@@ -162,7 +157,8 @@ async fn end_trouble(trial: &mut Trial) -> Result<()> {
     trial.mend().await
 }
 
-/// Returns the p99 of a bare PUT and GET in that time, in ms.
+/// Returns the limit for the p99 of deliveries in that time, in ms: the p99 of a bare PUT and GET, which
+/// an append needs at the least, plus that of a bare PUT.
 async fn narrow(trial: &mut Trial, times_the_records: f64, time: Duration) -> Result<Option<f64>> {
     let records_mb_s = trial.load.rate() * COMPRESSED_RECORD_BYTES / 1e6;
     trial.note("compressed_records_mb_s", records_mb_s);
@@ -170,10 +166,11 @@ async fn narrow(trial: &mut Trial, times_the_records: f64, time: Duration) -> Re
     let total_bandwidth_mb_s = Some(times_the_records * records_mb_s + StoreMeter::MB_PER_S);
     run_short_of(trial, Limits { total_bandwidth_mb_s, ..Limits::default() }).await?;
     let mut outcome = Ok(());
-    let bare = meter.time_puts_with_gets(async { outcome = trial.run_phase_for(time).await }).await;
+    let [put, put_and_get] =
+        meter.time_puts_with_gets(async { outcome = trial.run_phase_for(time).await }).await;
     outcome?;
     trial.recover(end_trouble).await?;
-    Ok(bare.percentile_ms(99.0))
+    Ok(put.percentile_ms(99.0).zip(put_and_get.percentile_ms(99.0)).map(|(put, both)| put + both))
 }
 
 /// Returns the log's attempts, as a multiple of those allowed.
