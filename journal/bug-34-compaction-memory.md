@@ -38,4 +38,8 @@ have no `--memory`, still list them all.
 `a_stream_whose_extents_fill_many_tables_is_read_forked_trimmed_and_deleted` reads such a stream from every record and every time.
 
 **Its author's checks.** With portions of one extent, 400 seeds of the simulation kept every promise. On real processes at 256 MiB, a stream of 2,000 objects that the previous release had written
-was extended, trimmed twice and read back, and just the trimmed objects were deleted. The original scenario did no harm. Nobody else has attacked this part yet.
+was extended, trimmed twice and read back, and just the trimmed objects were deleted. The original scenario did no harm.
+
+**Attempts to break it.** A tester took streams of 400 to 2,000 large records from the previous release, at 16 to 256 MiB, through forks, trims, kills, purges, `verify`, backups, prunes,
+restores, rebuilds and a salvage. Three fuzz runs added 82,000 appends with kills, moves, splits and damage. Nothing was wrong. The default portion of 8,192 extents was not reached.
+The changed tests were judged to be as strict as before.

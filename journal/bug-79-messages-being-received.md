@@ -12,7 +12,7 @@ each if that is more. For a larger message the sender asks for room, of which th
 | Message | While it waits for room | If none comes |
 |---|---|---|
 | A call | The link's later calls wait behind it, so their order holds | After 200 ms it is refused, with the other large calls on its link. The relay defers them, as for any shortage of memory. |
-| An answer or an update | Smaller ones overtake it, and the link is pinged in every tick | It waits |
+| An answer or an update | Smaller ones overtake it, except the updates of the same stream, and the link is pinged in every tick | It waits |
 
 An owner closes a link whose relay has sent no byte for 3 s, if that relay holds room which another link has had to wait for, or owes the answer to a request for room.
 
@@ -23,7 +23,7 @@ An owner closes a link whose relay has sent no byte for 3 s, if that relay holds
 - While room is short, a small call can wait 200 ms behind a large one. A large append without a producer gets 429 if it is refused and a later append to its
   stream has been stored, as it does when the WAL is full.
 - If three peers of a small node vanish in the middle of the largest messages, its other large messages wait for 3 s or a little more. That includes large records for tails.
-- A tail reads again when a small record has overtaken a large one.
+- A stream's small updates wait behind its large ones, also while those wait for room.
 
 **What failed.** At first a page that waited for room had no time limit, since no write was blocked. That brought [bug 60](bug-60-vanished-relay.md) back, and its test failed.
 And a silent relay kept its room if the links that missed it had all begun to wait before its last byte (`room_is_missed_only_if_a_link_waits…`).
@@ -32,7 +32,28 @@ And a silent relay kept its room if the links that missed it had all begun to wa
 first holds 77 MB and the relay in the second 52 MB. The others have slow peers, peers that vanish, and twelve relays that compete.
 On real processes, 16 relays sent 64 appends of 8 MiB to an owner with 256 MiB. All were stored, and its peak fell from 156 to 120 MiB, in one run each on a busy machine.
 
-**Its author's checks.** 300 seeds of the simulation kept every promise with a quarter of all appends sent as large calls, and a sixteenth of those denied their room. Nobody else has attacked this fix yet.
+**Its author's checks.** 300 seeds of the simulation kept every promise with a quarter of all appends sent as large calls, and a sixteenth of those denied their room.
 
 At one commit, seed 2 of `--suite peak` failed: after its recovery, calls were refused for 0.4 s at 82% of the CPU, and two requests used up their three attempts. Over 28 seeds the CPU and the store were
 as busy as without this fix, to within half a percent, and no other seed failed. So it looks like [bug 71](bug-71-loosened-tests.md). The seed passed again after unrelated changes, which is no fix.
+
+**Attempts to break it.** A tester sent 1,500 appends of up to 8 MiB through five relays with 256 MiB while relays and owners were paused, and others over throttled, reset and silenced links.
+Nothing was lost, doubled or reordered, and nothing deadlocked. While room is short, a denied large append makes its producer's pipelined successors get 409, 10 to 34 times in a run.
+The tester also found [bug 112](bug-112-long-call-closed-its-link.md), which is older, and the two regressions below.
+
+## A tail missed a large record: fixed
+
+Small updates overtook a large one. A tail that had caught up saw a gap and read again, and if a deletion or a trim had followed closely, the record was gone: 24 of 24 times, and never before
+flow control. A large update could also overtake small ones that were queued.
+
+Now one stream's updates keep their order on a link. A large one begins only after the messages before it, and carries the stream's later small ones, which are charged with it. Other streams still overtake it.
+The relay also yields after a large message, as it did after a large packet, so that the tail takes it before the next update finds its buffer full. A reader that is over 1 MiB behind still reads again.
+`a_tail_gets_large_records_although_a_deletion_follows_at_once` and `a_large_record_overtakes_no_small_ones_on_its_way_to_a_tail` both failed before. On real processes, the tester's scenario now misses none of 24.
+
+## Slow links hold all of the room: open
+
+Room for a whole message is held for its whole transfer, and three of the largest fill 25 MiB, which is all that a node with 2 GiB has. With five relays that sent 8 MiB appends at 4 MB/s, a sixth on a fast link got 12 appends
+of 3 MiB through in 20 s, against 289 before flow control. With twelve slow relays, 59 large appends were stored, 24 got 429 and 3 `unknown`, against 208 and no failure. Two slow relays did no harm.
+
+No fix was tried, for lack of time. Room that is granted in parts can deadlock among half-received messages, and more room would have to come out of another share of the memory. Room that only
+links with a measured high speed may use could do. `slow_links_delay_no_large_append_of_a_healthy_relay` is expected to fail.

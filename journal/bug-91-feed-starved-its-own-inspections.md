@@ -11,3 +11,6 @@ asked the same pool, where the page had taken all of its tenant's share. It was 
 **Test.** `a_feed_on_a_small_node_gets_past_a_cold_expired_stream_with_a_large_record`, which never ends its feed without the fix.
 
 **Cost.** A page that is catching up holds up to 256 KiB more.
+
+**Attempts to break it.** A tester ran one feed on one node, and six at once through a relay, at 256 MiB, over cold expired streams of 7.9 MiB and 600 small ones.
+Each gave exactly the live records within 2.1 s.

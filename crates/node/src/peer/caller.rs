@@ -24,7 +24,10 @@ impl Caller {
     pub fn send(&self, response: PeerResponse) {
         match self {
             Self::Local(responses) => drop(responses.send(response)),
-            Self::Remote(buffer) => buffer.send_gathered(&response),
+            Self::Remote(buffer) => match response.updated_stream() {
+                Some(stream) => buffer.send_update(&response, stream),
+                None => buffer.send_gathered(&response),
+            },
             Self::Nobody => {}
         }
     }
@@ -32,8 +35,9 @@ impl Caller {
     /// Sends a response of about `bytes` ahead of the bulk ones, unless that would congest the link.
     /// Returns the response if it was not sent.
     pub fn try_send(&self, response: PeerResponse, bytes: usize) -> Option<PeerResponse> {
+        let stream = response.updated_stream();
         match self {
-            Self::Remote(buffer) if buffer.try_send_gathered(&response, bytes) => {}
+            Self::Remote(buffer) if buffer.try_send_gathered(&response, bytes, stream) => {}
             Self::Remote(_) => return Some(response),
             Self::Local(_) | Self::Nobody => self.send(response),
         }

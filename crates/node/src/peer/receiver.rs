@@ -20,7 +20,7 @@ use super::send_buffer::SendBuffer;
 use super::wire::{FlowSignal, PacketHeader};
 use crate::context::NodeContext;
 use crate::receive_memory::MIN_WINDOW_BYTES;
-use crate::timing::relay::CALL_ROOM_TIMEOUT;
+use crate::timing::relay::{CALL_ROOM_TIMEOUT, PEER_TICK};
 
 /// The most that a packet and an unfinished bulk message may take together.
 const MAX_PACKET_BYTES: usize = 192 << 20;
@@ -66,6 +66,8 @@ impl<'a> LinkReceiver<'a> {
         let mut room = None;
         let mut making_room = pin!(Fuse::terminated());
         let mut unyielded_bytes = 0;
+        // When the message that is arriving began, or its progress was last reported.
+        let mut unreported_since = None;
         loop {
             let size = frame::size(&buffer).unwrap_or(frame::HEADER_BYTES);
             if size + bulk.len() > MAX_PACKET_BYTES {
@@ -84,6 +86,14 @@ impl<'a> LinkReceiver<'a> {
                     // A relay that has vanished in the middle of a call holds room that others need.
                     () = receive_memory.until_room_is_missed(host), if may_stall => {
                         return Err(io::ErrorKind::TimedOut.into());
+                    }
+                }
+                // The relay's pings wait behind a long call, so it needs another sign that the link works.
+                if is_owner && !buffer.is_empty() {
+                    let now = host.now();
+                    if now - *unreported_since.get_or_insert(now) >= PEER_TICK {
+                        self.send_buffer.signal(FlowSignal::Window(announced_bytes));
+                        unreported_since = Some(now);
                     }
                 }
                 continue;
@@ -110,6 +120,7 @@ impl<'a> LinkReceiver<'a> {
                 bulk.extend_from_slice(slice);
             }
             let is_last = matches!(slice, Some((_, 0)));
+            let whole_bytes = if is_last { bulk.len() } else { 0 };
             let whole = is_last.then(|| codec::decode(&std::mem::take(&mut bulk)));
             let whole = whole.transpose().map_err(|_| malformed())?;
             on_packet(&mut std::iter::from_fn(|| codec::take(&mut rest).ok()).chain(whole));
@@ -120,10 +131,14 @@ impl<'a> LinkReceiver<'a> {
                 room = None;
                 self.note_large_message(false);
             }
+            if bulk.is_empty() {
+                unreported_since = None;
+            }
             if size > MAX_KEPT_BUFFER_BYTES {
                 buffer = BytesMut::from(&buffer[..]);
             }
-            unyielded_bytes += size;
+            // A tail must get to take a large update before the next one finds its buffer full.
+            unyielded_bytes += size.max(whole_bytes);
             if unyielded_bytes > YIELD_AFTER_BYTES {
                 unyielded_bytes = 0;
                 yield_now().await;

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_admission::{MemoryPermit, MemoryPool, Priority, Tenant};
-use freshet_core::codec;
+use freshet_core::{StreamName, codec};
 use freshet_host::{Host, Instant};
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
@@ -82,6 +82,8 @@ struct SendBufferState {
     unsent: Vec<u8>,
     /// The size of the messages in the packet that is being written.
     writing_bytes: usize,
+    /// The size of all the ordered messages that have been taken for writing.
+    taken_bytes: u64,
     /// An owner's large answers and updates, or a relay's large calls.
     bulk: BulkQueue,
     /// The signals for the next packet.
@@ -122,6 +124,11 @@ impl SendBufferState {
         self.writing_bytes + self.full_bytes + self.unsent.len()
     }
 
+    /// What `taken_bytes` will be once the ordered messages so far have been taken.
+    fn ordered_end(&self) -> u64 {
+        self.taken_bytes + (self.full_bytes + self.unsent.len()) as u64
+    }
+
     fn urgency(&self) -> Urgency {
         if self.closed || !self.signals.is_empty() || self.bulk.can_send() {
             Urgency::Backlogged
@@ -143,6 +150,26 @@ impl SendBufferState {
     fn push_full(&mut self, messages: Vec<u8>, is_substitute: bool) {
         self.full_bytes += messages.len();
         self.full.push_back(FullPacket { messages, is_substitute });
+    }
+
+    /// Begins another packet if the one that is being filled is full.
+    fn cut_packet(&mut self) {
+        if self.unsent.len() >= PACKET_BYTES {
+            let next = Vec::with_capacity(PACKET_BYTES * 9 / 8);
+            let full = std::mem::replace(&mut self.unsent, next);
+            self.push_full(full, false);
+        }
+    }
+
+    /// Adds a message within the peer's window. An update of `stream` goes behind that stream's large ones.
+    fn push_small(&mut self, message: &impl Serialize, stream: Option<&StreamName>) {
+        if let Some(stream) = stream.filter(|it| self.bulk.has_update(it)) {
+            let mut update = Vec::new();
+            codec::encode(message, &mut update);
+            self.bulk.push_follower(stream, update);
+        } else {
+            codec::encode(message, &mut self.unsent);
+        }
     }
 
     fn pop_full(&mut self) -> Option<Vec<u8>> {
@@ -167,6 +194,7 @@ impl SendBufferState {
             self.has_urgent_message = false;
         }
         self.writing_bytes = messages.len();
+        self.taken_bytes += messages.len() as u64;
     }
 
     /// Whether the ordered messages, with `more_bytes` of them, stay within `max_bytes` and within this
@@ -197,10 +225,16 @@ impl SendBufferState {
     fn take_header(&mut self, max_slice_bytes: usize) -> PacketHeader<Bytes> {
         let is_at_large_call = self.is_at_large_call();
         if is_at_large_call || self.large_calls == 0 {
-            let wanted_bytes = self.bulk.begin_next(self.peer_window_bytes());
+            let wanted_bytes = self.bulk.begin_next(self.peer_window_bytes(), self.taken_bytes);
             self.signals.extend(wanted_bytes.map(FlowSignal::AskForRoom));
         }
         let slice = self.bulk.take_slice(max_slice_bytes);
+        for follower in self.bulk.finish() {
+            self.cut_packet();
+            self.unsent.extend_from_slice(&follower);
+            self.has_urgent_message = true;
+            self.bulk.delay_updates_until(self.ordered_end());
+        }
         if is_at_large_call && matches!(slice, Some((_, 0))) {
             self.pop_full();
             self.large_calls -= 1;
@@ -232,22 +266,35 @@ impl SendBuffer {
         self.fill(|state| codec::encode(message, &mut state.unsent));
     }
 
+    /// Like [`Self::send_gathered`], for a small update, which keeps its place among those of `stream`.
+    pub fn send_update(&self, update: &impl Serialize, stream: &StreamName) {
+        self.fill(|state| state.push_small(update, Some(stream)));
+    }
+
     /// Like [`Self::send_gathered`], but only if the message's `bytes` would not congest the link.
     /// Returns whether it was sent. One that exceeds the peer's window goes ahead of the other bulk
-    /// messages instead, and smaller ones may overtake it.
-    pub fn try_send_gathered(&self, message: &impl Serialize, bytes: usize) -> bool {
+    /// messages instead, and smaller ones may overtake it, unless both are updates of the same `stream`.
+    pub fn try_send_gathered(
+        &self,
+        message: &impl Serialize,
+        bytes: usize,
+        stream: Option<&StreamName>,
+    ) -> bool {
         let mut fits = false;
         self.fill(|state| {
             let max_bytes = CONGESTED_BYTES.saturating_sub(state.bulk.urgent_bytes());
-            fits = state.fits(bytes, max_bytes, CONGESTED_PRIORITY);
+            fits = state.fits(state.bulk.follower_bytes() + bytes, max_bytes, CONGESTED_PRIORITY);
             if fits && bytes <= state.peer_window_bytes() {
-                codec::encode(message, &mut state.unsent);
+                state.push_small(message, stream);
             } else if fits {
                 state.update_memory();
-                let _memory = state.memory.as_ref().map(|it| it.pool().charge(it.tenant(), bytes));
-                state
-                    .bulk
-                    .push_urgent(BulkMessage { bytes: encode_large(message, bytes), _memory });
+                state.bulk.push_urgent(BulkMessage {
+                    bytes: encode_large(message, bytes),
+                    memory: state.memory.as_ref().map(|it| it.pool().charge(it.tenant(), bytes)),
+                    stream: stream.cloned(),
+                    after_ordered_bytes: stream.map_or(0, |_| state.ordered_end()),
+                    followers: Vec::new(),
+                });
             }
         });
         fits
@@ -266,7 +313,7 @@ impl SendBuffer {
         bytes: usize,
         substitute: &impl Serialize,
     ) {
-        let call = BulkMessage { bytes: encode_large(call, bytes), _memory: None };
+        let call = BulkMessage { bytes: encode_large(call, bytes), ..BulkMessage::default() };
         let mut in_its_place = Vec::new();
         codec::encode(substitute, &mut in_its_place);
         self.fill(|state| {
@@ -315,7 +362,11 @@ impl SendBuffer {
                 state.unsent.extend_from_slice(&bytes);
                 state.has_urgent_message = true;
             } else {
-                state.bulk.push(BulkMessage { bytes, _memory: Some(memory) });
+                state.bulk.push(BulkMessage {
+                    bytes,
+                    memory: Some(memory),
+                    ..BulkMessage::default()
+                });
             }
         });
     }
@@ -326,11 +377,7 @@ impl SendBuffer {
             return;
         }
         let urgency_before = state.urgency();
-        if state.unsent.len() >= PACKET_BYTES {
-            let full =
-                std::mem::replace(&mut state.unsent, Vec::with_capacity(PACKET_BYTES * 9 / 8));
-            state.push_full(full, false);
-        }
+        state.cut_packet();
         add(&mut state);
         if state.urgency() > urgency_before {
             drop(state);

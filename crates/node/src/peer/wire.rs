@@ -196,6 +196,13 @@ pub enum PeerResponse {
     Unheard,
 }
 
+impl PeerResponse {
+    /// The stream, if this is an update.
+    pub(crate) fn updated_stream(&self) -> Option<&StreamName> {
+        if let Self::Update(name, _) = self { Some(name) } else { None }
+    }
+}
+
 /// Something durable has happened to a stream that the relay subscribes to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Update {

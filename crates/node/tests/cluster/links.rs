@@ -610,6 +610,72 @@ async fn large_and_small_appends_keep_their_order_while_relays_compete_for_room(
     join_all(relays.iter().zip(&names).map(write_and_read_back)).await;
 }
 
+/// Appends records of these sizes and deletes their stream, all at once, under a tail that has caught up.
+async fn assert_tail_gets_records_before_deletion(sizes: &[usize]) {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 2048).await;
+    let mut tail = pair.relay.tail(name(0), Start::Oldest);
+    tail.next().await.unwrap();
+
+    let appends = sizes.iter().map(|&size| {
+        let bodies = Bodies::one(&vec![b'x'; size]).unwrap();
+        Op::Append(Append { bodies, ..Append::default() })
+    });
+    let calls = appends.chain([Op::Delete]).map(|op| pair.owner.call(name(0), op));
+    let reader = async {
+        let mut seen = Vec::new();
+        while let Ok(chunk) = tail.next().await {
+            seen.extend(chunk.bodies().map(<[u8]>::len));
+        }
+        seen
+    };
+    let (outcomes, seen) = tokio::join!(join_all(calls), reader);
+    assert!(outcomes.iter().all(Result::is_ok));
+    assert_eq!(seen, sizes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_gets_large_records_although_a_deletion_follows_at_once() {
+    assert_tail_gets_records_before_deletion(&[5 << 20, 1, 5 << 20, 2]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_record_overtakes_no_small_ones_on_its_way_to_a_tail() {
+    let small = [40 << 10; 100];
+    let sizes = [&small[..], &[5 << 20], &small, &[5 << 20]].concat();
+    assert_tail_gets_records_before_deletion(&sizes).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_that_takes_seconds_to_cross_its_link_does_not_close_it() {
+    // The append exceeds the first owner's window, and is a single packet for the second.
+    for memory_mib in [256, 16 << 10] {
+        let mut rig = Rig::new();
+        let pair = Pair::start(&mut rig, memory_mib).await;
+        pair.wire.slow_links.store(1, Relaxed);
+        append_largest(&pair.relay, &[name(0)]).await;
+        pair.assert_link_has_lasted();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 79")]
+async fn slow_links_delay_no_large_append_of_a_healthy_relay() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 256).await;
+    let slow = rig.start(3).await;
+    join_all(slow.iter().map(|relay| relay.call(name(0), Op::Inspect))).await;
+    pair.wire.slow_links.store(pair.wire.links.load(Relaxed), Relaxed);
+    let healthy = rig.start(1).await.remove(0);
+    healthy.call(name(0), Op::Inspect).await.unwrap();
+
+    let op = Op::Append(Append { bodies: largest_record(), ..Append::default() });
+    let _crossing = Vec::from_iter(slow.iter().map(|relay| relay.call(name(0), op.clone())));
+    rig.host.sleep(Duration::from_millis(100)).await;
+    let outcome = rig.host.timeout(Duration::from_secs(2), healthy.call(name(0), op)).await;
+    outcome.expect("bug 79: the slow links hold all of the room").unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn much_forked_streams_are_loaded_only_as_far_as_they_fit_in_memory() {
     let mut rig = Rig::new();

@@ -1,0 +1,15 @@
+# Bug 112: an append that took over 3 s to cross its link closed that link
+
+**How it showed.** Over a link of 2 MB/s, every append of 8 MiB ended `unknown` after 3.3 s, with the small appends behind it. Found by a tester of the fix of
+[bug 79](bug-79-messages-being-received.md), but it is older than that.
+
+**Cause.** The relay's ping waited behind the call, and the owner had nothing to send meanwhile. So the relay closed the link as silent.
+
+**Fix.** While one message takes longer than a tick to arrive, the owner announces its window again in each tick in which bytes come. The relay already keeps a link
+on which bytes flow, if the peer answers its probe. The protocol is unchanged.
+
+**Test.** `an_append_that_takes_seconds_to_cross_its_link_does_not_close_it`, which got `unknown` before.
+
+**Cost.** Five small packets a second during such a transfer. A call still has its deadline of 9.5 s, so the largest append needs a link of about 1 MB/s.
+
+On real processes, the tester's scenario stored 10 of 10 such appends, in 4.3 s each. Before, 12 of 12 ended `unknown`.
