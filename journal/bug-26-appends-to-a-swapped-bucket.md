@@ -42,7 +42,7 @@ so over a hundred busy writers need a lower `--log-puts-per-s`. While the claim 
 - Five tests in `congestion.rs` held appends to a multiple of a bare PUT's p99. With the same factors over that of a PUT and a GET, 283 ms, the test of a healthy store passed even without carry.
   So each now runs twice: against that floor, and against the old one with the claim's GETs made instant.
 - The lab's `short-store-narrow` held deliveries to twice a bare PUT's p99. It was first given the same factor over a PUT and a GET, which two testers judged to be looser: the limit
-  gained two GETs where deliveries gained one. Its limit is now the p99 of a PUT and a GET, plus that of a bare PUT.
+  gained two GETs where deliveries gained one. Its limit is now the p99 of a PUT and a GET, plus that of a bare PUT. One run with `--size small` on a busy machine took 0.89 of that.
 - `with_production_silent_a_current_copy_of_its_database_takes_over_every_record` appended while the claim could not be read. Its silence now begins after the append.
 - A test of `cluster resume` appended to an emptied log bucket. It now reaches the same state by deleting the cookie afterwards, and is
   `a_resume_keeps_all_that_is_left_in_a_bucket_without_its_cookie`.
