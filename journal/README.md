@@ -136,6 +136,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 89](bug-89-fork-renewed-inherited-records.md): a fork's first append renewed the retention of what it had inherited.
 - [Bug 100](bug-100-mixed-releases.md): a node of this release crippled a running cluster of the last.
 - [Bug 103](bug-103-clock-jump-seals-nodes.md): a jump of the database's clock had healthy nodes sealed.
+- [Bug 113](bug-113-false-report-of-a-lost-wal.md): a recovery that was overtaken logged the deleted WAL as lost.
 
 ### The WAL and its recovery
 

@@ -15,3 +15,6 @@ and exits if such a heartbeat has been renewed. [The upgrade](../docs/operating.
 **Cost.** This release cannot be rolled in. Each start makes one more query, and the first after old nodes were killed takes about 2 s longer.
 
 **What is left.** An old node that is paused, or cut from the database, for those 2 s is taken for dead. It is sealed, and cannot join again.
+
+**Attempts to break it.** A tester started new nodes beside a cluster of 070fa5e, under load and after outages of the database. They exited, and the old cluster still recovered a killed node.
+Two upgrades by killing all nodes were ready in 2.5 s, and lost none of 20,800 appends.

@@ -11,3 +11,5 @@ Found in a review of the fix of [bug 1](bug-01-wrong-clocks.md).
 **Test.** `no_jump_of_the_databases_clock_has_a_node_sealed`. The database in memory gave a heartbeat from the future no age, and now does as PostgreSQL and SQLite do.
 
 **Cost.** A node that fails just before such a jump is sealed up to 2 s later.
+
+**Attempts to break it.** A tester made the database's clock jump 24 times, by 1.8 s to a day and both ways. None of three nodes was sealed.

@@ -19,6 +19,11 @@ PUT may arrive before the swap, and the PUT after it. `If-Match` on a placeholde
 **What is left.** An address that leads elsewhere for the PUT and is right again for the GET, or that leads to two buckets at once, as a changed DNS record can while
 old connections last. The first GET that goes astray stops the node. `no_append_is_acknowledged_from_a_bucket_that_was_swapped_for_its_put_alone` is expected to fail.
 
+**Attempts to break it.** A tester swapped the store's address under load 24 times, for the main store and for one and three log buckets, and no acknowledged append was lost.
+Nor was any of 16,800 under throttling, bit flips, torn or hung PUTs and an outage. A node that could not read its claim was sealed, with a wait of 6.4 s.
+With one log bucket and silent connections, appends waited 14 to 19 s, against 11 to 12 s at 070fa5e (one run each, on a busy machine).
+The tester judged the five changed tests in `congestion.rs` to be as strict as before: without carry all five fail on `Floor::Put`, which must stay.
+
 ## What it costs
 
 | | Before | After |

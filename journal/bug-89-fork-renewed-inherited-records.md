@@ -14,3 +14,5 @@ The opposite fault was beside it: a fork whose creation was slow to become durab
 **Tests.** `a_forks_first_append_does_not_renew_the_retention_of_what_it_inherited` and `inherited_records_age_from_when_their_fork_has_become_durable`.
 
 **Cost.** None.
+
+**Attempts to break it.** A tester read 256 forks and forks of forks 9,900 times, under kills and handoffs. No record went over 0.3 s early or over 1 s late.

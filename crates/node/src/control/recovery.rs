@@ -25,6 +25,11 @@ use crate::wal_replay::{ReplayScope, WalReplay};
 pub(crate) async fn recover(context: Arc<NodeContext>, node: NodeEpoch) {
     while let Some(attempt) = context.quarantine.declare_recovery(node).await {
         let Err(gap) = try_to_recover(&context, node).await else { return attempt.forget() };
+        // If another node has committed the recovery meanwhile, the WAL was deleted and not lost.
+        let (_, map) = context.claims.trusted_snapshot(&Wanted::Epochs).await;
+        if !map.members.contains_key(&node) {
+            return attempt.forget();
+        }
         tracing::error!(%node, damage = gap.reason, "stopped a sealed node's shards");
         context.quarantine.report_gap(attempt, Job::Recovery(node), gap).await;
     }

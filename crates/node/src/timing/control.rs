@@ -50,6 +50,8 @@ pub const CLOCK_READ_INTERVAL: Duration = Duration::from_secs(1);
 /// Clocks that differ by no more than this agree. A node that is frozen for longer, clocks and all,
 /// is sealed, and sets its time afresh when it joins again.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
+/// A store gives the time of an object's write in whole seconds.
+pub const STORE_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 /// A jump of the database's clock by this much makes no healthy node look silent.
 pub const HARMLESS_AGE_JUMP: Duration = Duration::from_millis(500);
 /// The most that a time loses by being rounded down to a timestamp.

@@ -1,15 +1,20 @@
-//! Clocks that are wrong, jump or stand still, on a node or on the database's server.
+//! Clocks that are wrong, jump or stand still, on a node, the database's server or the store's.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use freshet_core::stream::{Create, Expiry, Op, Retention, Settings};
 use freshet_core::{StreamName, Timestamp};
 use freshet_host::{Host, Instant, Machine, ThreadPool};
 use freshet_meta::MemoryDatabase;
 use freshet_node::Node;
+use freshet_storage::{ListedObject, Put, Store, StoreError};
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 
 use crate::faults::Faults;
 use crate::rig::{Rig, append, name, owns, read_all};
@@ -85,6 +90,60 @@ impl Machine for Skewed {
 
     fn random(&self) -> u64 {
         self.sound.random()
+    }
+}
+
+/// A store with a clock that a test can set.
+struct ClockedStore {
+    inner: Arc<dyn Store>,
+    host: Host,
+    skew: Skew,
+    /// When a node last wrote a probe, which is the only object whose time it asks for.
+    probed_at: Mutex<Timestamp>,
+    /// No HEAD is answered before this.
+    heads_resume_at: Mutex<Instant>,
+}
+
+impl ClockedStore {
+    fn install(rig: &mut Rig) -> Arc<Self> {
+        let store = Arc::new(Self {
+            inner: rig.store.clone(),
+            host: rig.host.clone(),
+            skew: Skew::default(),
+            probed_at: Mutex::default(),
+            heads_resume_at: Mutex::new(rig.host.now()),
+        });
+        rig.store = store.clone();
+        store
+    }
+}
+
+#[async_trait]
+impl Store for ClockedStore {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+        if key.starts_with("probes/") {
+            let millis = self.skew.apply(self.host.machine_wall().0);
+            *self.probed_at.lock() = Timestamp(millis - millis % 1000);
+        }
+        self.inner.put(key, body, mode).await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        self.inner.get(key, range).await
+    }
+
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
+        self.inner.list(folder, keys).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.inner.delete(keys).await
+    }
+
+    async fn written_at(&self, _key: &str) -> Result<Option<Timestamp>, StoreError> {
+        let resume_at = *self.heads_resume_at.lock();
+        self.host.sleep(resume_at - self.host.now()).await;
+        Ok(Some(*self.probed_at.lock()))
     }
 }
 
@@ -169,13 +228,15 @@ async fn a_jump_of_the_databases_clock_expires_nothing_even_on_a_node_that_start
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_jump_that_the_node_and_the_database_both_make_is_followed() {
+async fn a_jump_that_the_node_the_database_and_the_store_all_make_is_followed() {
     let (mut rig, database_clock) = rig_with_database_clock();
+    let store = ClockedStore::install(&mut rig);
     let machine = Skewed::by(0, &rig);
     let node = machine.start(&mut rig).await;
     database_clock.set(DAY_MS);
     rig.host.sleep(Duration::from_secs(10)).await;
     machine.wall.set(DAY_MS);
+    store.skew.set(DAY_MS);
     rig.until("the new time", async || is_ahead_by(&rig, &node, DAY_MS)).await;
 }
 
@@ -267,4 +328,118 @@ async fn no_jump_of_the_databases_clock_has_a_node_sealed() {
         rig.host.sleep(Duration::from_millis(5030)).await;
         assert_eq!(epochs(), before, "after a jump to {skew} ms");
     }
+}
+
+/// Moves the database's clock by `step` milliseconds in each of 30 seconds, so that it never jumps.
+async fn drift(rig: &Rig, database_clock: &Skew, step: i64) {
+    for second in 1..=30 {
+        database_clock.set(second * step);
+        rig.host.sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// How many milliseconds the node's time of day is ahead of the truth.
+fn lead(rig: &Rig, node: &Node) -> i64 {
+    node.host().wall().0 as i64 - rig.host.machine_wall().0 as i64
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drift_of_the_databases_clock_takes_no_node_beyond_the_tolerance() {
+    for step in [-800, 800] {
+        let (mut rig, database_clock) = rig_with_database_clock();
+        ClockedStore::install(&mut rig);
+        let first = Skewed::by(0, &rig).start(&mut rig).await;
+        drift(&rig, &database_clock, step).await;
+        let second = Skewed::by(0, &rig).start(&mut rig).await;
+        for node in [&first, &second] {
+            assert!(lead(&rig, node).abs() <= 5100, "{} ms", lead(&rig, node));
+        }
+        database_clock.set(0);
+        rig.until("the right time", async || is_ahead_by(&rig, &first, 0)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_corrected_drift_steps_no_time_forward_on_a_store_without_a_clock() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    rig.store = Faults::new(rig.store.clone(), rig.database.clone());
+    let node = Skewed::by(0, &rig).start(&mut rig).await;
+    drift(&rig, &database_clock, -800).await;
+    let before = lead(&rig, &node);
+    database_clock.set(0);
+    rig.host.sleep(Duration::from_secs(10)).await;
+    assert!(lead(&rig, &node) < before + 1000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_answer_of_the_store_confirms_no_wrong_clock() {
+    let (mut rig, _) = rig_with_database_clock();
+    let store = ClockedStore::install(&mut rig);
+    *store.heads_resume_at.lock() = rig.host.now() + Duration::from_secs(15);
+    let node = Skewed::by(-20_000, &rig).start(&mut rig).await;
+    assert!(is_ahead_by(&rig, &node, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_and_a_store_that_are_ahead_together_do_not_outvote_the_database() {
+    // Only a node that was killed leaves a heartbeat.
+    for is_killed in [true, false] {
+        let (mut rig, _) = rig_with_database_clock();
+        let store = ClockedStore::install(&mut rig);
+        let node = Skewed::by(0, &rig).start(&mut rig).await;
+        let names = write_streams(&node).await;
+        if !is_killed {
+            node.leave().await;
+        }
+        drop(node);
+        store.skew.set(DAY_MS);
+        assert_are_kept(&Skewed::by(DAY_MS, &rig).start(&mut rig).await, &names).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_cluster_does_not_take_the_time_of_a_database_that_is_behind() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    database_clock.set(-DAY_MS);
+    let node = Skewed::by(0, &rig).start(&mut rig).await;
+    assert!(is_ahead_by(&rig, &node, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_jump_of_a_machine_with_both_a_node_and_the_database_expires_nothing() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    ClockedStore::install(&mut rig);
+    let machine = Skewed::by(0, &rig);
+    let node = machine.start(&mut rig).await;
+    let names = write_streams(&node).await;
+    machine.wall.set(DAY_MS);
+    database_clock.set(DAY_MS);
+    rig.host.sleep(Duration::from_secs(10)).await;
+    assert_are_kept(&node, &names).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 1:")]
+async fn a_node_that_starts_with_the_same_wrong_time_as_the_database_expires_nothing() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    ClockedStore::install(&mut rig);
+    let names = write_streams(&Skewed::by(0, &rig).start(&mut rig).await).await;
+    database_clock.set(DAY_MS);
+    let node = Skewed::by(DAY_MS, &rig).start(&mut rig).await;
+    let read = read_all(&node, &names[0]).await;
+    assert!(read.is_ok(), "bug 1: {read:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 1:")]
+async fn the_correction_of_a_time_that_was_behind_expires_nothing() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    Skewed::by(0, &rig).start(&mut rig).await.leave().await;
+    database_clock.set(-DAY_MS);
+    let node = Skewed::by(0, &rig).start(&mut rig).await;
+    let names = write_streams(&node).await;
+    database_clock.set(0);
+    rig.host.sleep(Duration::from_secs(10)).await;
+    let read = read_all(&node, &names[0]).await;
+    assert!(read.is_ok(), "bug 1: {read:?}");
 }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,8 +13,9 @@ use freshet_core::{NodeEpoch, Seq};
 use freshet_meta::MemoryBackup;
 use freshet_node::{Node, RebuildConsent, RebuildError};
 use freshet_storage::backup::{BackupError, EarlierCopies};
-use freshet_storage::{Put, StoreError};
+use freshet_storage::{Put, StoreError, keys};
 use futures::future::join_all;
+use tracing_subscriber::layer::{self, Layer, SubscriberExt};
 
 use crate::backups::Vault;
 use crate::faults::Faults;
@@ -551,4 +553,40 @@ async fn any_number_of_stopped_logs_leave_room_for_another_recovery() {
 
     drop(sound);
     append(&survivor, &sound_name, 0, "a").await;
+}
+
+/// Counts the errors that the nodes log.
+struct ErrorCount(Arc<AtomicUsize>);
+
+impl<S: tracing::Subscriber> Layer<S> for ErrorCount {
+    fn on_event(&self, event: &tracing::Event<'_>, _: layer::Context<'_, S>) {
+        self.0.fetch_add(usize::from(*event.metadata().level() == tracing::Level::ERROR), Relaxed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_that_was_overtaken_does_not_report_the_deleted_wal_as_lost() {
+    let errors = Arc::new(AtomicUsize::new(0));
+    let subscriber = tracing_subscriber::registry().with(ErrorCount(errors.clone()));
+    let _logging = tracing::subscriber::set_default(subscriber);
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    append(&node, &name(0), 0, "kept").await;
+    rig.host.sleep(Duration::from_secs(5)).await;
+
+    let epoch = node.epoch().unwrap();
+    let own_recovery = (faults.hold("list log/"), faults.hold("get log/"));
+    rig.seal(epoch).await;
+    own_recovery.0.caught(1).await;
+    let peer = rig.try_start().await.unwrap();
+    assert_eq!(read_all(&peer, &name(0)).await.unwrap(), ["kept"]);
+    // The sweep would do this, but its listings are held up too.
+    let mut wal = rig.keys("log/").await;
+    wal.retain(|key| key.starts_with(&keys::log_prefix(epoch)));
+    rig.store.delete(&wal).await.unwrap();
+    drop(own_recovery);
+    rig.host.sleep(Duration::from_secs(30)).await;
+    assert_eq!(errors.load(Relaxed), 0);
 }
