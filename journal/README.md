@@ -95,6 +95,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Metrics](metrics.md): each thread counts its own requests, and a scrape adds them up.
 - [Idle memory](idle-memory.md): jemalloc replaces mimalloc, which brings an idle stream to 8 bytes.
 - [Memory under load](memory-under-load.md): caches drop a table's blocks with the table, and nodes use no huge pages.
+- [What the fixes of the bugs cost](cost-of-the-fixes.md): an append takes twice as long, for about the same CPU.
 - [The baseline](baseline.md): versions are measured against `4cf0f4d`, the first that worked end to end.
 - [The history of runs](benchmark-runs.md): the benchmarks keep one table of current figures, and their runs are here. One node's highest throughput has fallen.
 - [The target load](the-target-load.md): eight machines carry 250,000 appends/s, and the runs that first failed say why.

@@ -1,5 +1,7 @@
 # Bug 1: a node with a wrong clock deleted streams
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A node whose clock was a day ahead joined for a few seconds, and expired or emptied its streams that had a TTL or a
 retention of 12 hours. One that was a day behind set deadlines that made the next owner do so. After a fast clock, a group's leases stood still.
 

@@ -1,5 +1,7 @@
 # Bug 2: a former primary, or a restored database, confirmed a replaced owner
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A node was cut off together with the PostgreSQL primary, the standby was promoted, and the stream's new owner acknowledged
 a record. The old owner answered 200 without it for as long as the cut lasted. So did a replaced owner that met a database from before its seal.
 

@@ -1,5 +1,7 @@
 # Bug 3: a batch tail opened its streams late
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** In a `/v1/tail` of hundreds of streams, those late in the list expired under a slow client, and `last: 0` began
 late. After a brief shortage of memory the response fell silent for good. Streams of healthy owners waited behind a dead owner's.
 
@@ -19,3 +21,5 @@ once, within their owners' memory for waiting calls.
 `a_batch_tail_does_not_make_healthy_owners_streams_wait_for_a_slow_ones` failed for that. The permits are now divided among the owners. So a response
 can hold one chunk for each owner, all charged to the pool for responses, and streams that happen to share an owner catch up fewer at a time.
 Testers found two more faults: bugs [83](bug-83-last-resolved-again.md) and [90](bug-90-last-and-a-trim.md).
+
+**A tester's attempt.** With the GETs of one of three real owners hung, the others' 400 streams arrived within 0.3 s, and the rest whole afterwards.

@@ -1,5 +1,7 @@
 # Bug 4: a long-poll skipped a record
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A long-poll from `offset=now` got a record while the memory for responses was short. It answered with the next one.
 
 **Cause.** After its wait for memory the request began again, and so resolved `now`, or `last`, a second time.

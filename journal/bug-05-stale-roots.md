@@ -1,5 +1,7 @@
 # Bug 5: a backup or a rebuild took a shard from an earlier owner's marker
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** Both commands exited with 0, and a shard lacked all that its last owner had acknowledged. There were four ways.
 
 | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # Bug 6: two lives of a cluster shared a folder in the log buckets
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A second restore into one place recovered the first one's WAL and lost its own records. A drill under production's name swept
 production's live WAL. A rebuild under another name called a sound WAL lost, and advised `--accept-loss`.
 

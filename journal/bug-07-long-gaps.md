@@ -1,5 +1,7 @@
 # Bug 7: a long gap in a WAL passed for its end
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** The database was away, 40 WAL objects in a row were lost, and a listing took 4 s. The recovery committed, reads lacked
 95 acknowledged records, and their numbers were given out again. Putting the objects back no longer helped.
 

@@ -1,5 +1,7 @@
 # Bug 8: `cluster resume` gave lost records' numbers to others
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A reader had records 0 to 20, the WAL with 1 to 20 was lost, and an operator accepted that. The next appends got 1 to 30, and the reader
 went on at 21 without a sign. A fork on a healthy node showed the source's new records as its own history. `rebuild --accept-loss` did the same.
 

@@ -1,5 +1,7 @@
 # Bug 9: a salvage made retention trim sound records
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** After `accept-loss`, a stream that had lost its creation acknowledged appends and had trimmed each by the next read.
 Another lost sound records long before their time. A closed stream with a TTL expired early.
 

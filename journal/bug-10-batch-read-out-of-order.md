@@ -1,5 +1,7 @@
 # Bug 10: a batch's read overtook its changes
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** `[append, read]` gave the read without the append, as `up_to_date`. While the WAL pushed back, `[delete, read]` gave the
 deleted records.
 

@@ -1,5 +1,7 @@
 # Bug 11: a purge confirmed records that were still there
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A purge said that all deleted records had left, while those of deleted sources whose forks were deleted too were still in
 runs, a WAL was still in log buckets that had been turned off, or a directory's deletions had not been synced.
 

@@ -1,5 +1,7 @@
 # Bug 12: copies that passed for the original
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A drill's node had a copy of the database and, by mistake, production's bucket. Production was cut from the store for a few seconds,
 so the drill took the bucket, and its deletions were real. And a node joined production with a stale copy of the bucket under the same name: half of
 all streams then answered 500.

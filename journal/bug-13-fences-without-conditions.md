@@ -1,5 +1,7 @@
 # Bug 13: a failover trusted fences in a store that had begun to overwrite
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** The store began to ignore `If-None-Match`, and the owner was cut from the database and its peer within the next 10 s.
 The peer fenced its WAL and took its stream. The old owner overwrote the fences, and both gave out the same numbers.
 

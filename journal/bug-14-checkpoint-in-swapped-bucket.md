@@ -1,5 +1,7 @@
 # Bug 14: a checkpoint in a swapped bucket was committed
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** The store's address came to lead to another bucket between a checkpoint's look at the claim and its upload. The commit named a run
 that the right bucket lacked, and every older stream of its shards answered 500.
 

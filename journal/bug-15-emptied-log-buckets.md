@@ -1,5 +1,7 @@
 # Bug 15: a standby acknowledged into log buckets that had been emptied
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** Long after its log bucket was emptied, a standby took shards, acknowledged for a second, and had them stopped. The
 `resume` then dropped those appends, although their objects were there.
 

@@ -1,5 +1,7 @@
 # Bug 16: a slow prune deleted the objects of a later backup
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** One prune hung in a listing. A second ran to its end and marked the place as free, a backup succeeded, and the first prune then deleted
 its objects. Every command exited with 0.
 

@@ -1,5 +1,7 @@
 # Bug 17: a cluster that was put back from a copy destroyed its earlier backups
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A node's folder was copied, the cluster went on and was backed up, and the copy was put back. The next backup found other bytes under
 its objects' keys, and "repaired" the earlier backups' objects.
 

@@ -1,5 +1,7 @@
 # Bug 18: a corrupt second copy of a shared object replaced the checked one
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** Several shards copied one checkpoint at once. A slow GET had a flipped bit, its conditional PUT was refused, and it overwrote the copy
 whose part another shard had checked. The backup or restore exited with 0.
 

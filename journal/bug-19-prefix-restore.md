@@ -1,5 +1,7 @@
 # Bug 19: `restore --prefix` revived, skipped and destroyed streams
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | Streams and records that had expired before the backup came back, and replaced newer streams. | An expiry is logged only once somebody looks. | TTLs and retention are applied as of the backup's time. | `what_had_expired_before_the_backup_stays_away` |

@@ -1,5 +1,7 @@
 # Bug 20: backups left out the forks whose references a salvage had lost
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** After `cluster accept-loss` of a source's shard, every backup lacked its forks, with their own sound records.
 
 **The cause.** A missing reference was taken for proof that the fork was newer than the cut of its source.

@@ -1,5 +1,7 @@
 # Bug 21: a restored cluster accepted a later position of the original
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A follower resumed on a restored cluster, and was told that it was up to date. It kept records that were gone, and never
 learnt of a stream that was back.
 

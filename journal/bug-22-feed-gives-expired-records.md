@@ -1,5 +1,7 @@
 # Bug 22: a feed gave expired records
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A feed with records, and so an export, gave records 10 s after their retention had ended, and those of an expired stream.
 
 **Cause.** A feed reads the runs and the WAL, and an expiry or a retention takes effect only when a call or a compaction meets the stream.

@@ -1,5 +1,7 @@
 # Bug 23: a retention trimmed a record before it was acknowledged
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A stream had a retention of 5 s, and the store was away for 6 s while an append waited. The append was acknowledged, and the next
 read lacked it. A TTL of 5 s likewise expired its stream under the waiting append.
 

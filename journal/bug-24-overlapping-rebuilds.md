@@ -1,5 +1,7 @@
 # Bug 24: of two overlapping rebuilds, one succeeded with a database that nodes refused
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** The second took the bucket while the first replayed the WALs. The first wrote the database and exited with 0, and the second's write
 did nothing.
 

@@ -1,5 +1,7 @@
 # Bug 25: the loss of a WAL's end went unnoticed for a whole outage
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** The database was away for 15 s, the owner died, and its WAL objects of that time were lost. The stream came back with
 status 200 and none of the records, and `verify` passed.
 

@@ -1,5 +1,7 @@
 # Bug 26: appends were acknowledged from a swapped bucket
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** The store's address came to lead to another bucket, as after a wrong DNS record or an unmounted volume. The node acknowledged appends
 from there for up to a second before it stopped. With the right bucket back, those records were not in it. Log buckets had the same fault: a single one
 was never checked, nor were three that all took an object.
@@ -36,7 +38,7 @@ The tester judged the five changed tests in `congestion.rs` to be as strict as b
 | Seeds that fail, of the first 42 of `--suite peak` | 0 | 2 |
 | Of the first 10 of `--suite mass` | 1 | 3 |
 
-Each benchmark is one run on a busy machine, and only "before" had the `release` profile. The two columns also differ by the other fixes since `9df53373`.
+[Alternating runs on an idle machine](cost-of-the-fixes.md) agree. Here each benchmark is one run on a busy machine, and only "before" had the `release` profile. The two columns also differ by the other fixes since `9df53373`.
 The failing seeds are about time, with the symptoms of [bug 70](bug-70-mass-suite.md) and [bug 71](bug-71-loosened-tests.md). None of 500 seeds of `--suite faults` failed.
 
 A busy writer sends up to 50 more GETs a second, which is $52 a month beside its PUTs' $650. They are all for one key, and S3 promises 5,500 a second for a prefix,

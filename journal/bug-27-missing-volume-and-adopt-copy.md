@@ -1,5 +1,7 @@
 # Bug 27: an empty cluster on a missing volume, and `adopt-copy` on a restarted original
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **A missing volume.** With its SQLite file and its directory both on a volume that is not mounted, a node created a new cluster, and served it empty.
 A node keeps no other state, so by its own files this is exactly a first start. Only something outside can tell them apart. So a node now refuses
 to create a SQLite file below a mount point that `/etc/fstab` lists and that is not mounted. Where there is no such table, as in a container, `--must-exist`

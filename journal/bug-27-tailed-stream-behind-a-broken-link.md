@@ -1,5 +1,7 @@
 # Bug 27: a tailed stream expired behind a broken link
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** One of four nodes could not reach one owner for 40 s, and nobody was sealed for it. Its reader stayed connected and waited. A
 request through another node found the stream, whose TTL was 4 s, expired. The same happened if the shard moved to that owner meanwhile.
 

@@ -1,5 +1,7 @@
 # Bug 28: a link closed when it was full
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** With no fault, large records closed a healthy link between two nodes: through tails, feeds, one stream's held appends,
 listings of forks, and a fork whose first span has 16 MiB. The work was then repeated, often for ever. Other tenants' appends on that link got `unknown`.
 

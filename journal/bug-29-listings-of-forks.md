@@ -1,5 +1,7 @@
 # Bug 29: listings of forks were charged to no pool
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** Thousands of `GET /v1/forks` at once, for a stream with 1,000 forks of long names, aborted its owner, and then the next one.
 
 **The cause.** The owner built a page of 550 kB for each request, and kept it at the read barrier. Only reads reserved memory for their answers.

@@ -1,5 +1,7 @@
 # Bug 30: a batch that waited outlived its token, and kept others out
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A subject with a limit sent the heads of several batch calls, and then their bodies. Each waited for the debt of the one
 before. One read, appended and deleted long after `tenant revoke`. Six large ones made other tenants' appends get 429.
 

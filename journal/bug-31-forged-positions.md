@@ -1,5 +1,7 @@
 # Bug 31: a forged feed position aborted a node
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** Two hundred feeds, each with a position whose scan had a key of 700 kB, took a node past three times its `--memory`.
 
 **The cause.** The signature's only key was the hash seed, which `/v1/map` gives out. Nothing bounded a position, and each poll copies its parts.

@@ -1,5 +1,7 @@
 # Bug 32: each repeated PUT started another dispatcher
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** While a webhook was being answered, three repeated PUTs gave four workers the same wake, and none was fenced. Thousands of
 PUTs, with a receiver that never answered, took the node past `--memory`.
 

@@ -1,5 +1,7 @@
 # Bug 33: subscriptions were outside admission
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** Ten subscriptions whose workers were away made all other reads get 429. Two hundred with a costly pattern made other
 tenants' appends time out. And one tenant could race to more than all 256 places.
 

@@ -1,5 +1,7 @@
 # Bug 34: a compaction could hold gigabytes of one stream
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A stream with a retention got a large append, a fork, a trim and a small append, once for each checkpoint. Every compaction of its shard then
 held all of those records, far beyond `--memory`, at each owner in turn.
 

@@ -1,5 +1,7 @@
 # Bug 35: silent connections failed the probes, and kept new nodes out
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** With 2,000 silent connections on the admin port, `/ready` and `/health` missed their timeouts. With 3,000 on each peer port, a
 new node could open no link.
 

@@ -1,5 +1,7 @@
 # Bug 36: three ways past a revocation or a refusal
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 | How it showed | The cause | The fix |
 |---|---|---|
 | A revoked admin ran commands on a node that was starting. | The admin port did not wait for the settings, so that their shard could be repaired. | It answers 503, unless the map shows that shard as damaged or stopped, and the route is one that repairs it. |

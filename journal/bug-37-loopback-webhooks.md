@@ -1,5 +1,7 @@
 # Bug 37: a webhook could run an admin command
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** On a node that listened only on loopback, a client named the admin port as its webhook, and so changed the node's weight.
 
 **The cause.** The node took listening on loopback for a sign of development. A production node behind a proxy on its own machine does the same.

@@ -1,5 +1,7 @@
 # Bug 38: Python after `fork()`
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** Four workers that were forked from a process with a producer acknowledged 100 records, and 25 were stored. The plain
 client hung in a child. With the stock client's transport, children read each other's answers.
 

@@ -1,5 +1,7 @@
 # Bug 39: `flush()` succeeded for a record that had failed
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** Sixteen Python threads each appended and flushed while the node was down. One flush raised, and 15 returned.
 Rust's did the same, and TypeScript's never rejected.
 

@@ -1,5 +1,7 @@
 # Bug 40: Commands went to another cluster
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A node advertised `127.0.0.1:4437`, where the client's machine had another cluster. `freshet rm` deleted that one's stream, and exited 0.
 
 **Cause.** The Rust client followed every URL in the map, and nothing in a request said which cluster was meant. The other clients do not use the map.

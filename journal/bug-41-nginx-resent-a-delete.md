@@ -1,5 +1,7 @@
 # Bug 41: nginx sent a DELETE again
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A node passed a deletion on and was killed. nginx sent it to another node, which deleted the stream that had the name by then.
 
 **Cause.** nginx takes every method but POST, LOCK and PATCH for safe to repeat. A repeated PUT would likewise bring back an erased stream with its first records.

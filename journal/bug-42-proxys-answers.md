@@ -1,5 +1,7 @@
 # Bug 42: A proxy's answer passed for a node's
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** Behind a proxy that answered 404, `delete()` succeeded in TypeScript and Python, and the stream stayed. Behind a 301,
 the npm recipe reported success for the GET that `fetch` had made of its POST.
 

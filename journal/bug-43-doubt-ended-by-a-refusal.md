@@ -1,5 +1,7 @@
 # Bug 43: A stored record was reported as not stored
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A node stored an append and died before answering. The retry met `damaged`, which all three clients passed on as "not stored".
 
 **Cause.** Each had a list of the codes that do not end a doubt, and the lists were short. The doubt was also forgotten when an append that had

@@ -1,5 +1,7 @@
 # Bug 44: Python dropped queued records at exit
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A program that ended without `close()` stored nothing if its URL had a host name, or its token came from a function.
 
 **Cause.** Both need asyncio's executor, which Python shuts down before it runs `atexit`.

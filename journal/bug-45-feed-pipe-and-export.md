@@ -1,5 +1,7 @@
 # Bug 45: `freshet feed` committed unread lines, and `export` replaced a file
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A group's reader died without reading, and its successor got none of 300 records. An export that was killed just after naming a
 file was followed by one that wrote other records under that name.
 

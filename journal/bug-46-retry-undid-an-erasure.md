@@ -1,5 +1,7 @@
 # Bug 46: A producer's retry brought back an erased stream
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** An append with `create` was stored, its answer was lost, and the stream was erased. The retry made the stream again, with the record.
 
 **Cause.** All three producers sent `create` with every append.

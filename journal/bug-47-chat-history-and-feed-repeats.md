@@ -1,5 +1,7 @@
 # Bug 47: A chat lost turns, and a feed repeated a reused name
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** Of three turns whose answers had no `start` chunk, a reload showed the first question with the last answer. After a broken
 connection, a feed gave the records of a name's old and new stream twice.
 

@@ -1,5 +1,7 @@
 # Bug 48: a burst of small values got 413
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** npm's `IdempotentProducer`, with its defaults, joined 150,000 one-digit values into one body. It got 413, and `flush()` resolved.
 
 **Cause.** A body could hold 100,000 records. The producer sends a batch when its values have 1 MiB, not counting commas.

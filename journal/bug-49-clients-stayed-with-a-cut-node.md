@@ -1,5 +1,7 @@
 # Bug 49: Clients stayed with a node that was cut off
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** TypeScript and Python clients with three URLs made no progress for as long as their node was cut from its peers.
 
 **Cause.** They moved on only if an HTTP exchange failed. Such a node answers 200, with `unavailable` inside. Rust already moved on.

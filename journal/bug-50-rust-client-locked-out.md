@@ -1,5 +1,7 @@
 # Bug 50: The Rust client locked itself out of a node
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A tail or a worker's feed that was dialling when its caller stopped polling it made every other call to that node time out, for good.
 
 **Cause.** The dial held the lock on the node's connections inside the caller's future. The retry budget's timer was behind a lock of the same kind.

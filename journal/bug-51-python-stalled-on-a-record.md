@@ -1,5 +1,7 @@
 # Bug 51: One valid record stalled Python's readers
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** After a number of 5,000 digits was appended, Python's feeds and workers gave nothing more, and no error.
 
 **Cause.** `json.loads` refuses it, which the client took for a response that was cut short. The first line of each new response reset the patience, so it asked for ever.

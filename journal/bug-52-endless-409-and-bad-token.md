@@ -1,5 +1,7 @@
 # Bug 52: The npm recipe resent for ever, and one bad token ended a client
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** npm's producer never ended once its stream was closed or replaced. One error page from the token function made every later
 call of a TypeScript or Python client fail.
 

@@ -1,5 +1,7 @@
 # Bug 53: with real names, a handoff took 20 s
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** One writer had its share of the target load: 4.4 million streams with UUIDs for names, a twentieth of them active, and
 28,000 appends a second. When it was paused, or got SIGTERM, its streams were away for 15 to 21 s. The new owner's own idle streams waited too.
 

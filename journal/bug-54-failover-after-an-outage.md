@@ -1,5 +1,7 @@
 # Bug 54: a failover after an outage of the database took over 10 s
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A writer died as the database came back, and its shards were away for 15 to 24 s.
 
 **The cause.** The recovery replayed the whole WAL since the last commit, although the writer had checkpointed nearly all of it.

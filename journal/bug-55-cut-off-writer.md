@@ -1,5 +1,7 @@
 # Bug 55: a writer that reached only the store never heard of its seal
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A writer was cut from the database and its peers, and went on taking large records. Its recovery chased it for 10 to 50 s.
 An idle one stayed ready, and its tails stayed open and silent.
 

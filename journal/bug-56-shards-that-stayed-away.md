@@ -1,5 +1,7 @@
 # Bug 56: shards stayed away for ever
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 Four faults each kept shards away for as long as they lasted.
 
 | How it showed | The cause | The fix | The test |

@@ -1,5 +1,7 @@
 # Bug 57: no node started while one of three log buckets was down
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** After a clean stop or a rebuild, with one log bucket down, every node waited in its join for ever.
 
 **The cause.** A node could leave a bucket out only with another node's cookie from the map, and the map had none.

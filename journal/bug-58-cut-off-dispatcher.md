@@ -1,5 +1,7 @@
 # Bug 58: a subscription on a standby that was cut off sent no wakes
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A subscription was created through a standby, which was then cut from its peers. No wake came, and its status stayed `active`.
 
 **The cause.** A dispatcher was replaced only once its node had left the map, and a standby is not sealed for being cut off.

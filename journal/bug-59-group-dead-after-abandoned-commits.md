@@ -1,5 +1,7 @@
 # Bug 59: abandoned commits ended a group
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** For a while, workers hung up before their commits were answered. From then on every commit got 409 "name another group".
 
 **Cause.** Only every 64th commit wrote a snapshot, at the end of its own request. Abandoned commits were appended and never trimmed, and a stream of over

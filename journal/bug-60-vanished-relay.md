@@ -1,5 +1,7 @@
 # Bug 60: a vanished relay kept a small owner from serving reads
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A relay was frozen with a feed's page of 8 MiB on its way. Its owner, at `--memory 256MiB`, refused that tenant's reads for 20 to 40 s.
 
 **The cause.** The page kept its memory until it was written, and that was nearly all that the owner had for waiting calls. Only the idle timeout ended the link.

@@ -1,5 +1,7 @@
 # Bug 61: a failover's backlog delays healthy streams and their tails (open)
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it shows.** Three nodes of one thread lose one. At 60% of their CPU, long-polls got acknowledged records of healthy owners up to 4.9 s
 late, and at 85% up to 9.7 s. Appends to streams that never moved waited up to 6 s. [P3](../docs/promises.md) allows a tail 2 s.
 

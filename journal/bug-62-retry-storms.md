@@ -1,5 +1,7 @@
 # Bug 62: retries keep an overload alive after its cause has gone (open)
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it shows.** In `freshet-lab chaos failure-at-peak --variant nearly-full` a stream was away for 19.6 s. With `--clients impatient`
 it was 60 s, and the overload lasted for 118 s.
 

@@ -1,5 +1,7 @@
 # Bug 63: a link that died silently delayed its tails
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** The open connections between two healthy nodes fell silent, as when a firewall forgets them. Tails through that link got
 acknowledged records after 3 s. In a large cluster, where an idle link is pinged every 5 s, it could take 8 s.
 
@@ -17,3 +19,6 @@ at least every 800 ms. Closing the link sooner would have been simpler, but woul
 route. And a tail whose read the owner had refused for lack of memory waited for a pong on the silent link. Both now move. Their tests,
 `a_batch_tail_catches_up_in_time…` and `a_tail_that_waited_for_the_owners_memory…`, fail without that. A link that stalls five times for 0.7 to 1.8 s, under four
 tails and records that are too large to be pushed, made none of them miss or repeat a record (`tails_miss_and_repeat_nothing…`).
+
+**A tester's attempt.** Silence from owner to relay, or both ways, delayed tails on real nodes by at most 0.75 s. Silence from relay to owner was [bug
+111](bug-111-one-way-link.md).

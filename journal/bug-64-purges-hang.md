@@ -1,5 +1,7 @@
 # Bug 64: purges hung, and a WAL stayed in a log bucket
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** No purge completed after a late PUT in the last checkpoint of a drained node, or once retired log buckets had been deleted.
 A WAL that was deleted while one log bucket was down stayed there until the daily sweep.
 

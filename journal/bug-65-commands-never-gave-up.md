@@ -1,5 +1,7 @@
 # Bug 65: commands never gave up on a store, and one damaged backup stopped all later ones
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** With a revoked key or a bucket name that is answered with 400, `backup` and `verify` ran for ever, so cron raised no alarm. And a
 prune that met a damaged old backup left its note unfinished, which failed every later backup.
 

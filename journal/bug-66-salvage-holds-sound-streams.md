@@ -1,5 +1,7 @@
 # Bug 66: a salvage held up sound streams, and kept a deleted name
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** With one run object that always answered 500, `accept-loss` on its 16 shards refused appends to sound streams for minutes.
 And a deleted source whose fork reference was in a lost row answered 410, and 409 to a PUT, for ever.
 

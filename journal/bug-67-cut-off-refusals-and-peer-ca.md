@@ -1,5 +1,7 @@
 # Bug 67: a cut-off node blamed overload, and `--peer-ca` was read only once
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 ## A cut-off node answered 429
 
 **How it showed.** Calls that a relay had deferred for an overloaded owner got 429 when the relay was cut off. That tells a client to wait and come back.

@@ -1,5 +1,7 @@
 # Bug 67: slow takeovers in a quarantine, and false reports of damage
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **A hung recovery kept shards away for 17 s.** Once nodes have died during a recovery, it is left to one node until that is overdue, which took 15 s.
 For such a recovery it now takes 5 s. The test is `a_suspect_recovery_that_hangs_is_taken_over_within_ten_seconds`. The cost: a WAL that takes
 long to crash a node draws in another every 5 s.

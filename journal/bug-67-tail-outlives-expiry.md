@@ -1,5 +1,7 @@
 # Bug 67: a tail outlived `expires_at`
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A stream's `expires_at` passed while it was tailed. `/v1/tail` went on sending keep-alives, and never the stream's last line.
 
 **Cause.** An owner applies an expiry only when a call arrives, and has timers only for a TTL.

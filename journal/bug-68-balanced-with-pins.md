@@ -1,5 +1,7 @@
 # Bug 68: a cluster with a fully pinned writer never called itself balanced
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** At `070fa5e`, `freshet-sim --seed 7011231`, and `--seed 21001102 --log-stores 1`, waited for balance for ever. An operator would have seen
 `"balanced": false` with no shard moving.
 

@@ -1,5 +1,7 @@
 # Bug 69: five seeds whose traces blamed the test
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 These seeds fail at `070fa5e`. Any change to the node sends a seed another way, so each was traced, and each fix tried, on that commit. **One cause is open.**
 
 | Seed | What the trace shows | Now |

@@ -1,5 +1,7 @@
 # Bug 70: two suites of the simulation fail (open)
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 `--suite mass` fails seeds 0, 4, 8, 9, 10 and 14 of its first 16, and `--suite peak --log-stores 3` fails every seed. The fix of
 [bug 53](bug-53-scattered-names.md) changed none of that. The suites are as they were, and each of the three causes now has
 [a test that is expected to fail](../testing/sim/src/peak/known_issues.rs).

@@ -1,5 +1,7 @@
 # Bug 71: tests were loosened after they failed (partly open)
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 The stale reads that the simulation excused are part of [bug 2](bug-02-stale-reads.md). These are the others.
 
 | Loosened | Put back, it gave | Now |

@@ -1,5 +1,7 @@
 # Bug 72: tests that failed now and then
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** The journal knew of four tests that failed rarely, and no failure could be repeated, since the tests on a paused clock drew their
 numbers from the system. **Three of the four did not fail again, and are not explained.**
 

@@ -1,5 +1,7 @@
 # Bug 73: a recovery believed the first two log buckets
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** Two buckets acknowledged some appends, the owner died, and one of the two lost those objects. The other answered 50 ms
 later than the rest. The records vanished, and their numbers were used again.
 

@@ -1,5 +1,7 @@
 # Bug 74: `restore --prefix` stopped at lost numbers, and passed over its own unfinished work
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** A stream that had been through a salvage could not be restored past its lost numbers, and `--overwrite` had deleted the live one by
 then. And a restore that was killed, and run again after a newer backup, exited with 0 and half of a stream.
 

@@ -1,5 +1,7 @@
 # Bug 75: the heads of much-forked streams were charged to no pool
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** One batch that inspected 100 cold streams, each with 10,000 forks of long names, aborted each owner in turn.
 
 **The cause.** A head is loaded with all of its fork references, which can take 6.7 MB. Nothing was reserved for that, and eviction came only

@@ -1,5 +1,7 @@
 # Bug 76: a token that could only append had others' records destroyed
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** One of several devices with `--append logs/` created tomorrow's stream with a retention or a TTL of 1 s. The others' records
 were acknowledged, and then trimmed or deleted.
 

@@ -1,5 +1,7 @@
 # Bug 77: a late `tenant resume` undid a suspension
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** The first node in `--admin` was frozen, so `tenant resume` went on to the second. The operator then suspended the subject.
 The first node woke, found the old request in its socket, and resumed the subject again.
 

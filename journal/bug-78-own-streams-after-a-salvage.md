@@ -1,5 +1,7 @@
 # Bug 78: a salvage stopped the readers of the cluster's own streams
 
+Found in the review of `070fa5e` that listed bugs 1 to 78.
+
 **How it showed.** After `accept-loss` on the shard of `_freshet/tenants`, no node with `--tenants` that started ever became ready. Feed groups,
 subscriptions and `freshet usage` failed for good in the same way, although none of their records was lost.
 

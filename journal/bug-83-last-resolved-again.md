@@ -21,3 +21,6 @@ when no start has come for 1 s, and the Rust client's requests wait for each oth
 **Left.** A stream whose owner is away or that slow gets its first line among the others' records. If the reader has to reconnect before it has read that line,
 `last` is counted again. `a_reader_that_has_had_a_record_can_resume_a_stream_whose_owner_was_away_at_first` is expected to fail. A fix needs a start that counts
 from the end as of an earlier time, which the protocol lacks.
+
+**A tester's attempt.** Through kills, stops and pauses, 16 slow tails of 1,500 streams with `last: 2` missed nothing. That was before the wait for the starts
+had a limit, which nobody has attacked since.

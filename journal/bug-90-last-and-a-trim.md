@@ -11,3 +11,5 @@ record is still reported, since the reader has missed that one.
 **Tests.** `a_batch_tail_with_last_is_told_of_a_trim_only_if_it_has_missed_a_later_record` and `a_long_poll_that_names_no_record_is_not_refused_for_a_trim_while_it_waits_for_memory`.
 
 **Cost.** 16 bytes for each reader. A stream's first records may begin after the start that its [empty line](bug-83-last-resolved-again.md) gave.
+
+**A tester's attempt.** The first case gave no `trimmed` in 2,000 tails. Beyond that the tester only read the change.

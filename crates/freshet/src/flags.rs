@@ -68,9 +68,9 @@ pub struct ServeFlags {
     #[arg(long, env = "FRESHET_MUST_EXIST")]
     must_exist: bool,
 
-    // Three buckets took delivery's p99 from 150 ms to between 21 and 25. Off because they must be
-    // set up, and a busy writer then costs $1,810 a month, not $650. Turn it on where 150 ms is too
-    // slow. See `journal/three-zones.md`.
+    // Three buckets take delivery's p99 from 262 ms to 26. Off because they must be set up, and a busy
+    // writer then costs $1,810 a month, not $650. Turn it on where 262 ms is too slow. See
+    // `journal/three-zones.md` and `journal/cost-of-the-fixes.md`.
     /// A fast bucket for the write-ahead log alone, as for --store. Give three in different zones, of
     /// which one may fail, or else one [default: the log is in --store]
     #[arg(long, env = "FRESHET_LOG_STORE", value_name = "URL", value_delimiter = ',')]
