@@ -22,6 +22,16 @@ records would read as lost. The backup takes such a fork as deleted, as it does 
 **Its cost.** A new kind of WAL entry, and new messages between nodes. A purge makes a call more for each reference that it settles, and settles
 more of them. `freshet forks` shows the narrowed end for a deleted fork.
 
+**Attempts to break it.** A tester grew random trees of about 1,200 forks, with 840 trims and 1,060 deletions, 460 of them racing a new fork, through
+23 kills, stops and pauses, purges and 10 restored backups, and a chain of 60 forks made by the previous release. No living fork lost a record there.
+But the tester found a regression, described next, and a cost. After all but 20 of a deleted fork's 3,000 or 9,000 forks were deleted and all nodes
+were killed, the next purge took 42 and 59 s, against 11 s at 070fa5e (one run each, on a busy machine).
+
+**A regression, found by a tester and fixed.** B's deletion narrowed its reference, and was then lost with a WAL. After `cluster resume`, B was live again.
+Every later backup took the narrowed reference for proof of a deletion, and silently left out B and its new forks. Such forks now cause
+one more round, as in [bug 20](bug-20-orphaned-forks.md), and those that are still visible in it are kept. So each backup makes that round while a
+cluster has one. `a_fork_whose_deletion_was_lost_is_backed_up_though_its_reference_stays_narrowed` failed without this, with two streams of four in the backup.
+
 **What is open.** A reference is one range. If B was trimmed between two forks, so that C inherits 0 and 1, and D 5 and 6, the records 2 to 4 stay until
 C or D is deleted. `a_purge_removes_what_lies_between_the_records_that_forks_of_a_deleted_fork_inherit` shows it. A reference with several ranges would fix it,
 and has not been tried: it changes the rows of every table, whose blocks have no version of their own.

@@ -13,4 +13,8 @@ until its map has the command, and answers 409 if the weight is still there. A n
 **Its cost.** A new command in the log. `POST /weigh` waits for one query of the database.
 
 **What has not changed.** The tester's script now has one drain refused, and then kills the only node that has a weight. Its shards still wait until a node joins or is
-weighed, as they would after two drains in a row: [a drained node is never given shards](../docs/cli.md).
+weighed, as they would after two drains in a row: [a drained node is never given shards](../docs/cli.md). That is meant, and
+[the guide to operating](../docs/operating.md#writers-and-standbys) now says what follows from it.
+
+**Attempts to break it.** In a tester's 40 rounds of simultaneous drains of all three nodes, exactly one kept its weight each time. Drains while the
+database was frozen failed, and changed nothing.

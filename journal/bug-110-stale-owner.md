@@ -10,3 +10,6 @@ still works in an outage. `POST /pin` and `POST /unpin` answer once the node's m
 **The test** is `once_a_move_has_returned_every_node_names_the_new_owner`, which failed without the fix.
 
 **Its cost.** These routes wait for one query of the database. `GET /cluster` still shows the node's own map, with its `position`.
+
+**Attempts to break it.** After each of a tester's 44 moves under load, all three nodes named the new owner. With the database frozen, `/owner` answered
+in about a second.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::Plan;
+use freshet_core::cluster::{Command, Plan};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Append, Op, Refusal};
 use freshet_core::{Seq, StreamName};
@@ -22,7 +22,7 @@ use futures::future::join_all;
 
 use crate::faults::Faults;
 use crate::log_stores::ZONES;
-use crate::rig::{Rig, append, create, name, name_at, plan_shard, read_all, soon};
+use crate::rig::{Rig, append, create, history, name, name_at, plan_shard, read_all, soon};
 
 /// A place for the backups of one cluster, with fault injection towards it and towards the cluster.
 pub struct Vault {
@@ -283,6 +283,50 @@ async fn forks_whose_records_a_later_cut_of_their_source_has_given_up_are_restor
     assert_eq!(read_all(&restored, &middle).await, Err(Refusal::Gone));
     assert_eq!(read_all(&restored, &long).await, Err(Refusal::NotFound));
     assert_eq!(read_all(&restored, &short).await.unwrap(), ["kept"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_whose_deletion_was_lost_is_backed_up_though_its_reference_stays_narrowed() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let mut nodes = rig.start(2).await;
+    let (doomed, node) = (nodes.remove(1), &nodes[0]);
+    let (source, middle) = (name_at(node), name_at(&doomed));
+    let mut names = (1000..2000).map(name).filter(|it| crate::rig::owns(node, it));
+    let [short, late] = [(); 2].map(|()| names.next().unwrap());
+    create(node, &source).await;
+    append(node, &source, 0, "kept").await;
+    append(node, &source, 1, "given up").await;
+    for (fork, of, point) in [(&middle, &source, 2), (&short, &middle, 1)] {
+        let request = Fork { offset: Some(Seq(point)), ..Fork::of(of.clone()) };
+        node.fork(fork.clone(), request).await.unwrap();
+    }
+    let dead = doomed.epoch().unwrap();
+    let folder = format!("log/{dead}-32/");
+    let before_deletion = rig.keys(&folder).await;
+    node.call(middle.clone(), Op::Delete).await.unwrap();
+    let streams = node.streams(freshet_admission::Tenant::DEFAULT);
+    let kept = async || streams.relatives(&source, None).await.unwrap().fork_refs.remove(0).1;
+    rig.until("a narrower reference", async || kept().await.records.end == Seq(1)).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    drop(doomed);
+    let mut lost = rig.keys(&folder).await;
+    lost.retain(|key| !before_deletion.contains(key));
+    rig.store.delete(&lost).await.unwrap();
+    rig.until("the stop", async || node.map().has_stopped(dead)).await;
+    node.propose(Command::Resume(dead)).await.unwrap();
+    rig.until("the recovery", async || !node.map().has_stopped(dead)).await;
+
+    append(node, &middle, 0, "after the loss").await;
+    node.fork(late.clone(), Fork::of(middle.clone())).await.unwrap();
+    append(node, &late, 0, "own").await;
+    let forks = [middle, short, late];
+    let expected = join_all(forks.iter().map(|it| history(node, it))).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    assert_eq!(backup.streams, 4);
+    let (_rig, restored) = vault.restore(&backup).await;
+    assert_eq!(join_all(forks.iter().map(|it| history(&restored, it))).await, expected);
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,7 +9,8 @@
 //! or was deleted during the round. The next round still has it only in the first case.
 //!
 //! In the same way, a reference is narrowed only to what forks still inherit. So if an ancestor's cut has
-//! given up records that a fork can read, the fork had been deleted by the moment of that cut.
+//! given up records that a fork can read, the fork had been deleted by the moment of that cut. If the
+//! next round still has it as visible, that deletion has been lost, and the fork counts as orphaned.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -40,6 +41,18 @@ pub(super) struct ScannedFork {
     inherited: Range<Seq>,
 }
 
+/// The forks of one round that may be orphaned.
+pub(super) struct Suspects {
+    unreferenced: Vec<StreamId>,
+    narrowed_away: Vec<StreamId>,
+}
+
+impl Suspects {
+    pub fn is_empty(&self) -> bool {
+        self.unreferenced.is_empty() && self.narrowed_away.is_empty()
+    }
+}
+
 impl ForkGraph {
     pub fn add_stream(&mut self, name: &StreamName, head: &StreamHead) {
         if let Some(lineage) = head.lineage() {
@@ -63,16 +76,26 @@ impl ForkGraph {
         self.forks.values_mut().for_each(|fork| fork.is_old = fork.since <= end);
     }
 
-    /// The forks that may be orphaned. Ask once all shards are added.
-    pub fn old_and_unreferenced(&self) -> Vec<StreamId> {
-        let old = self.forks.values().filter(|fork| fork.is_old).map(|fork| fork.id);
-        old.filter(|fork| !self.referenced.contains_key(fork)).collect()
+    /// Ask once all shards are added.
+    pub fn suspects(&self) -> Suspects {
+        let forks = || self.forks.values();
+        let unreferenced = forks().filter(|it| it.is_old && !self.referenced.contains_key(&it.id));
+        let narrowed_away = forks().filter(|it| it.is_visible && self.is_narrowed_away(it));
+        Suspects {
+            unreferenced: unreferenced.map(|fork| fork.id).collect(),
+            narrowed_away: narrowed_away.map(|fork| fork.id).collect(),
+        }
     }
 
-    /// Keeps these forks from counting as dangling.
-    pub fn keep(&mut self, forks: Vec<StreamId>) {
-        for fork in forks {
+    /// Keeps those of the last round's suspects that have turned out to be orphaned.
+    pub fn keep(&mut self, suspects: Suspects) {
+        for fork in suspects.unreferenced {
             self.referenced.entry(fork).or_default();
+        }
+        for fork in suspects.narrowed_away {
+            if self.forks.get(&fork).is_some_and(|it| it.is_visible) {
+                self.referenced.insert(fork, None);
+            }
         }
     }
 

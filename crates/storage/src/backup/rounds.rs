@@ -136,7 +136,7 @@ impl BackupJob {
 
     /// Makes one more round if `round` may have [orphaned forks](super::forks), and keeps those.
     async fn keep_orphaned_forks(&self, round: CopyRound) -> Result<CopyRound, BackupError> {
-        let suspects = round.contents.forks.old_and_unreferenced();
+        let suspects = round.contents.forks.suspects();
         if suspects.is_empty() {
             return Ok(round);
         }
