@@ -192,7 +192,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 76: a token that could only append had others' records destroyed](bug-76-expiry-needs-a-right.md)
 - [Bug 96](bug-96-late-erasure.md): a prefix is erased by its streams' IDs, so a late copy of the request erases no newer stream.
 - [Bug 97](bug-97-late-creations.md): a creation names its name's last deletion, so a late copy brings no deleted stream back.
-- [Bug 108](bug-108-late-leave.md): a worker's `leave` is fenced by its generation.
+- [Bug 108](bug-108-late-leave.md): a `leave` is fenced by the generation at which its worker joined.
+- [Bug 114](bug-114-late-commits.md), open: a late join or commit takes streams from a busy worker.
 - [Bug 109](bug-109-rm-hid-a-doubt.md): `freshet rm` reports a deletion that is done or in doubt, whatever else has failed.
 - [Bug 77: a late `tenant resume` undid a suspension](bug-77-late-settings.md)
 - [Bug 32: each repeated PUT started another dispatcher](bug-32-many-dispatchers.md)

@@ -12,3 +12,6 @@ position. Looking for the gap while loading would not do: a request may save on 
 **The test** is `a_record_is_in_a_wake_though_the_saves_that_told_of_it_are_lost`, which puts an earlier state back. Without the fix no wake came.
 
 **Its cost.** One more number in the state, which is 0 where it is missing. The feed is also opened again after a save whose answer was lost.
+
+**Attempts to break it.** A tester's six subscriptions with a failing receiver missed none of 3,490 streams through two kills, a stop and a pause.
+The tester judged the tests that the fix changed as strict as before.

@@ -8,3 +8,6 @@ deleted, or might yet be.
 **The test** is `no_failure_hides_a_deletion_that_is_done_or_in_doubt`.
 
 **Its cost.** None.
+
+**Attempts to break it.** With one owner frozen, a tester's `rm` said "3 of 6 streams are gone" and exited with 7. With that owner dead and the database down, it gave the same count and exited with 6.
+The tester judged the tests that the fix changed as strict as before.

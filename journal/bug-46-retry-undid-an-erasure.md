@@ -37,3 +37,6 @@ The bare create also came through refused, lost and cut calls, in TypeScript and
 
 **The changed tests** were checked by a reviewer, by reading. "Thousands of streams" still counts its calls exactly, now six. "Through every fault" and "a failure says whether…" create their
 streams beforehand, so that their faults hit the appends as they did, and "a producer creates its stream through every fault" covers the creation. They are as strict as before.
+
+**More attempts to break it.** A tester had the requests and answers of 1,042 producers with `create` lost, and their copies replayed. None put a record in a later stream.
+62,600 appends to live streams got no false `not_found`. The tester too judged the changed tests as strict as before.

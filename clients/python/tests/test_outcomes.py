@@ -205,6 +205,31 @@ class Plain(TestCase):
             with fails_with("not_found"):
                 self.client.info("late/doomed")
 
+    def test_a_creation_ends_within_its_patience_though_its_name_is_deleted_again_and_again(self):
+        other = self.client
+        other.create("churned/source")
+        churns = []
+
+        class Churning(httpx.AsyncHTTPTransport):
+            async def handle_async_request(self, request):
+                if churns:
+                    churns.pop()
+                    await asyncio.to_thread(other.create, "churned/name")
+                    await asyncio.to_thread(other.delete, "churned/name")
+                return await super().handle_async_request(request)
+
+        impatient = self.connect(transport=Churning(), patience=0)
+        for creation in (
+            lambda: impatient.create("churned/name"),
+            lambda: impatient.fork("churned/name", source="churned/source"),
+        ):
+            churns.extend(range(2))
+            with fails_with("unavailable"):
+                creation()
+            # To learn of one deletion takes no patience.
+            creation()
+            other.delete("churned/name")
+
     def test_a_producer_that_creates_puts_no_deleted_record_in_a_later_stream(self):
         # The producer creates the first stream, and finds the second.
         for _ in range(2):

@@ -59,7 +59,7 @@ export async function sendBatch<Reply>(
       const later = typeof item === "string" ? undefined : laterDeletion(last, lastDeletion);
       if (later) {
         entry.lastDeletion = later;
-        // This is the result if the other items use up the call's patience.
+        // This is the result if the call's patience runs out.
         results[index].last = new FreshetError({ code: "unavailable", message: `${last}` });
         return true;
       }
@@ -67,7 +67,10 @@ export async function sendBatch<Reply>(
       needsPause ||= isRetried;
       return isRetried;
     });
-  } while (open.length > 0 && (!needsPause || (await backoff.pause(signal))));
+  } while (
+    open.length > 0 &&
+    (needsPause ? await backoff.pause(signal) : backoff.allowsCorrection())
+  );
   if (!results.some(({ last }) => isTransient(last))) backoff.succeed();
   return results;
 }

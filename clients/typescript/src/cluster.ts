@@ -110,7 +110,9 @@ export class Cluster {
         if (lastDeletion) {
           const headers = { ...request.headers, [LAST_DELETION_HEADER]: lastDeletion };
           request = { ...request, headers };
-          continue;
+          if (backoff.allowsCorrection()) continue;
+          const refusal = new FreshetError({ code: "unavailable", message: `${error}` });
+          throw inDoubt ? afterDoubt(refusal) : refusal;
         }
         inDoubt ||= request.method === "PUT" && hasCode(error, "unknown");
         if (isTransient(error) && (await backoff.pause(request.signal))) continue;

@@ -42,6 +42,7 @@ export class Backoff {
   readonly #deadline: number;
   #pauseMs = FIRST_RETRY_PAUSE_MS;
   #hasRetried = false;
+  #corrections = 0;
 
   constructor(budget: RetryBudget, patienceMs: number) {
     this.#budget = budget;
@@ -60,6 +61,14 @@ export class Backoff {
     } while (!this.#budget.tryWithdraw() && performance.now() < this.#deadline);
     this.#hasRetried = true;
     return true;
+  }
+
+  /**
+   * Whether an attempt that has only learnt of a deletion may be sent again, at once. The first always
+   * may, and later ones until the call's patience has run out.
+   */
+  allowsCorrection(): boolean {
+    return this.#corrections++ === 0 || performance.now() < this.#deadline;
   }
 
   /** Credits the budget. A retry that succeeds is refunded, so only those that fail are rationed. */

@@ -371,6 +371,30 @@ const cases = {
     }
   },
 
+  async "a creation ends within its patience though its name is deleted again and again"({
+    client,
+    connect,
+    plan,
+  }) {
+    await client.create("churned/source");
+    const other = connect({ fetch });
+    const churn = async (forward) => {
+      await other.create("churned/name");
+      await other.delete("churned/name");
+      return forward();
+    };
+    const impatient = connect({ patienceMs: 0 });
+    const create = () => impatient.create("churned/name");
+    const fork = () => impatient.fork("churned/name", { source: "churned/source" });
+    for (const creation of [create, fork]) {
+      plan.push(churn, churn);
+      await assert.rejects(creation(), { code: "unavailable" });
+      // To learn of one deletion takes no patience.
+      await creation();
+      await other.delete("churned/name");
+    }
+  },
+
   async "a producer that creates puts no deleted record in a later stream"({ client, plan }) {
     const produce = () => client.producer({ create: true }).append("late/reused", "secret");
     // The producer creates the first stream, and finds the second.

@@ -87,6 +87,7 @@ async fn send_with_retries(
         let open = Vec::from_iter(entries.iter().filter(|it| it.open).map(BatchEntry::attempt));
         let node = cluster.router.view().pick(&open[0].item.name, failed.as_ref());
         let answers = exchange(&node, &open).await;
+        let attempted = open.len();
         let sent = entries.iter_mut().filter(|entry| entry.open);
         match answers {
             Ok(outcomes) => sent.zip(outcomes).for_each(|(entry, outcome)| entry.answer(outcome)),
@@ -97,8 +98,10 @@ async fn send_with_retries(
         let Some(error) =
             open.clone().filter(|it| !it.is_corrected).find_map(|it| it.result.as_ref().err())
         else {
-            // Those that have only learnt of a deletion are sent again at once.
-            if open.count() > 0 {
+            // Those that have only learnt of a deletion are sent again at once. A batch may delete a
+            // name many times itself, so an attempt that has settled some item takes no patience.
+            let left = open.count();
+            if left > 0 && (left < attempted || backoff.allows_correction()) {
                 continue;
             }
             if !entries.iter().any(|entry| entry.result.as_ref().is_err_and(Error::is_transient)) {
@@ -182,7 +185,7 @@ impl<'a> BatchEntry<'a> {
                 self.note(Err(Refusal::NotFound.into()), false);
             }
             Err(Refusal::DeletedSince { last_deletion }) => {
-                // This is the result if a later item keeps this one from being sent again.
+                // This is the result if the item is not sent again.
                 self.note(Err(Refusal::Unavailable.into()), false);
                 self.is_corrected = self.last_deletion < Some(last_deletion);
                 self.last_deletion = Some(last_deletion);

@@ -45,6 +45,9 @@ pub async fn create(
         if let Error::Refused(Refusal::DeletedSince { last_deletion }) = failure.error
             && known_deletion < last_deletion
         {
+            if !backoff.allows_correction() {
+                return Err(if in_doubt { Error::UNKNOWN } else { Refusal::Unavailable.into() });
+            }
             known_deletion = last_deletion;
             continue;
         }

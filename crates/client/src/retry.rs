@@ -67,12 +67,19 @@ pub struct CallBackoff {
     pause: Duration,
     deadline: Instant,
     has_withdrawn: bool,
+    has_corrected: bool,
 }
 
 impl CallBackoff {
     pub fn new(budget: Arc<RetryBudget>, patience: Duration) -> Self {
         let deadline = Instant::now() + patience;
-        Self { budget, pause: timing::FIRST_RETRY_PAUSE, deadline, has_withdrawn: false }
+        Self {
+            budget,
+            pause: timing::FIRST_RETRY_PAUSE,
+            deadline,
+            has_withdrawn: false,
+            has_corrected: false,
+        }
     }
 
     /// Waits until the next attempt may go, after one that ended in `error`. Returns `false` if the
@@ -91,6 +98,12 @@ impl CallBackoff {
             self.has_withdrawn = true;
         }
         true
+    }
+
+    /// Whether an attempt that has only learnt of a deletion may be sent again. The first always may,
+    /// and later ones until the patience has run out. A pause would only give time for another deletion.
+    pub fn allows_correction(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_corrected, true) || Instant::now() < self.deadline
     }
 
     /// Credits the budget for a call that got through.

@@ -56,7 +56,7 @@ async def send_batch(cluster: Cluster, items: list[Item], effect: Effect) -> lis
                 and outcome.last_deletion != deletions[index]
             ):
                 deletions[index] = outcome.last_deletion
-                # This is the result if the other items use up the call's patience.
+                # This is the result if the call's patience runs out.
                 results[index] = FreshetError("unavailable", outcome.message)
                 to_send.append(index)
                 continue
@@ -66,7 +66,9 @@ async def send_batch(cluster: Cluster, items: list[Item], effect: Effect) -> lis
             if outcome.is_transient and not (index in in_doubt and effect == "destructive"):
                 to_send.append(index)
                 needs_pause = True
-        if not to_send or (needs_pause and not await backoff.pause()):
+        if not to_send or not (
+            await backoff.pause() if needs_pause else backoff.allows_correction()
+        ):
             break
     if not any(isinstance(it, FreshetError) and it.is_transient for it in results.values()):
         backoff.succeed()

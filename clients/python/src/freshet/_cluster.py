@@ -116,7 +116,10 @@ class Cluster:
                 named = request.headers.get(LAST_DELETION_HEADER)
                 if isinstance(error, DeletedSince) and error.last_deletion != named:
                     request.headers[LAST_DELETION_HEADER] = error.last_deletion
-                    continue
+                    if backoff.allows_correction():
+                        continue
+                    refusal = FreshetError("unavailable", error.message)
+                    raise after_doubt(refusal) if in_doubt else refusal
                 in_doubt |= request.method == "PUT" and error.code == "unknown"
                 if not error.is_transient or not await backoff.pause():
                     raise after_doubt(error) if in_doubt else error

@@ -45,6 +45,7 @@ class Backoff:
         self._deadline = monotonic() + patience
         self._pause = _timing.FIRST_RETRY_PAUSE
         self._has_retried = False
+        self._has_corrected = False
 
     async def pause(self) -> bool:
         """Waits until the next attempt may go, or returns False if the patience has run out.
@@ -59,6 +60,15 @@ class Backoff:
             self._pause = min(self._pause * 2, _timing.LONGEST_RETRY_PAUSE)
             if self._budget.try_withdraw() or monotonic() >= self._deadline:
                 return True
+
+    def allows_correction(self) -> bool:
+        """Whether an attempt that has only learnt of a deletion may be sent again, at once.
+
+        The first always may, and later ones until the patience has run out.
+        """
+        is_first = not self._has_corrected
+        self._has_corrected = True
+        return is_first or monotonic() < self._deadline
 
     def succeed(self) -> None:
         """Credits the budget. A retry that succeeds is refunded, so only failures are rationed."""

@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::FeedPosition;
-use crate::codec::Versioned;
+use crate::codec::{self, DecodeError, Versioned};
 use crate::{HashRange, Seq, Timestamp};
 
 /// A record in a group's stream.
@@ -40,7 +40,33 @@ impl GroupRecord {
 
 impl Versioned for GroupRecord {
     /// The versions of a position count from 1, so that neither is taken for the other.
-    const VERSION: u8 = 129;
+    const VERSION: u8 = 130;
+
+    fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
+        let 129 = version else { return Err(DecodeError::Version(version)) };
+        Ok(match codec::decode(bytes)? {
+            GroupRecordV129::Commit(commit) => Self::Commit(commit),
+            GroupRecordV129::Snapshot { end, position, workers, last_generation } => {
+                let workers = workers.into_iter().map(|(name, (generation, share, lease_ends))| {
+                    (name, GroupMember { joined_generation: 0, generation, share, lease_ends })
+                });
+                let group = Group { position, workers: workers.collect(), last_generation };
+                Self::Snapshot { end, group }
+            }
+        })
+    }
+}
+
+/// A [`GroupRecord`] of version 129, whose members lack the generation at which they joined.
+#[derive(Deserialize)]
+enum GroupRecordV129 {
+    Commit(WorkerCommit),
+    Snapshot {
+        end: Seq,
+        position: FeedPosition,
+        workers: BTreeMap<String, (u64, Option<HashRange>, Timestamp)>,
+        last_generation: u64,
+    },
 }
 
 /// A [`CommitRequest`](super::CommitRequest) that has been checked.
@@ -63,6 +89,8 @@ pub struct Group {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct GroupMember {
+    /// The first generation that the worker was given. Earlier ones were another's of the same name.
+    joined_generation: u64,
     generation: u64,
     /// No two workers' shares overlap.
     share: Option<HashRange>,
@@ -109,24 +137,32 @@ impl Group {
         {
             self.position.update(position);
         }
-        if commit.is_leaving && commit.generation.is_some() && !is_current {
-            // It may be a late copy, and the member a worker that has taken the name since.
-            return self.workers.extend(old.map(|old| (commit.worker.clone(), old)));
+        if commit.is_leaving
+            && let Some((member, generation)) = old.as_ref().zip(commit.generation)
+            && !(member.joined_generation..=member.generation).contains(&generation)
+        {
+            // The commit is a late copy, and the member is a worker that has taken the name since.
+            self.workers.insert(commit.worker.clone(), member.clone());
+            return;
         }
         if commit.is_leaving || self.workers.len() >= Self::MAX_WORKERS {
             return;
         }
         let share =
             if commit.is_busy { old_share } else { self.next_share(&commit.worker, old_share) };
-        let generation = match old {
-            Some(old) if share == old_share && commit.generation.is_some() => old.generation,
+        // A commit without a generation begins a new membership.
+        let continued = old.filter(|_| commit.generation.is_some());
+        let generation = match &continued {
+            Some(old) if share == old_share => old.generation,
             _ => {
                 self.last_generation += 1;
                 self.last_generation
             }
         };
         let lease_ends = now + Duration::from_secs(commit.lease_s.into());
-        self.workers.insert(commit.worker.clone(), GroupMember { generation, share, lease_ends });
+        let joined_generation = continued.map_or(generation, |old| old.joined_generation);
+        let member = GroupMember { joined_generation, generation, share, lease_ends };
+        self.workers.insert(commit.worker.clone(), member);
     }
 
     /// The equal part of all hashes that is due to `worker`, once no other holds any of it. Until then,
@@ -152,11 +188,7 @@ mod tests {
     use super::*;
 
     fn commit(group: &mut Group, worker: u8, is_leaving: bool, now: Timestamp) {
-        let worker = worker.to_string();
-        let (generation, position) = group.assignment(&worker).unzip();
-        let position = position.flatten();
-        let commit =
-            WorkerCommit { worker, generation, position, lease_s: 10, is_busy: false, is_leaving };
+        let commit = WorkerCommit { is_leaving, ..next_commit(group, &worker.to_string()) };
         group.apply(&commit, now);
     }
 
@@ -185,6 +217,91 @@ mod tests {
         let joined = group.clone();
         group.apply(&leave, Timestamp(0));
         assert_eq!(group, joined);
+    }
+
+    /// The commit that `worker` would send now, between two changes.
+    fn next_commit(group: &Group, worker: &str) -> WorkerCommit {
+        let (generation, position) = group.assignment(worker).unzip();
+        let position = position.flatten();
+        let worker = worker.to_owned();
+        WorkerCommit {
+            worker,
+            generation,
+            position,
+            lease_s: 10,
+            is_busy: false,
+            is_leaving: false,
+        }
+    }
+
+    #[test]
+    fn a_worker_leaves_though_it_has_not_heard_of_its_latest_generation() {
+        let mut group = Group::new(FeedPosition::start(), 0);
+        commit(&mut group, 1, false, Timestamp(0));
+        commit(&mut group, 2, false, Timestamp(0));
+        let unanswered = next_commit(&group, "1");
+        group.apply(&unanswered, Timestamp(0));
+        assert_ne!(next_commit(&group, "1").generation, unanswered.generation);
+        group.apply(&WorkerCommit { is_leaving: true, ..unanswered }, Timestamp(0));
+        assert_eq!(group.assignment("1"), None);
+    }
+
+    #[test]
+    fn a_late_leave_evicts_no_worker_that_has_restarted_within_its_lease() {
+        let mut group = Group::new(FeedPosition::start(), 0);
+        let join = next_commit(&group, "1");
+        group.apply(&join, Timestamp(0));
+        let leave = WorkerCommit { is_leaving: true, ..next_commit(&group, "1") };
+        group.apply(&join, Timestamp(0));
+        group.apply(&leave, Timestamp(0));
+        assert_eq!(group.workers(), 1);
+    }
+
+    #[test]
+    fn records_of_version_129_are_read() {
+        let mut group = Group::new(FeedPosition::start(), 6);
+        commit(&mut group, 1, false, Timestamp(0));
+        let mut bytes = vec![129, 1];
+        let workers = [("1", 7u64, Some(HashRange::ALL), Timestamp(10_000))];
+        codec::encode(&(Seq(3), FeedPosition::start(), &workers[..], 7u64), &mut bytes);
+        group.workers.get_mut("1").unwrap().joined_generation = 0;
+        let commit = next_commit(&group, "1");
+        assert_eq!(
+            GroupRecord::from_bytes(&bytes),
+            Ok(GroupRecord::Snapshot { end: Seq(3), group })
+        );
+
+        let mut bytes = vec![129, 0];
+        codec::encode(&commit, &mut bytes);
+        assert_eq!(GroupRecord::from_bytes(&bytes), Ok(GroupRecord::Commit(commit)));
+    }
+
+    #[test]
+    fn a_leave_from_a_deleted_group_evicts_nobody() {
+        for first_generation in [0, 200] {
+            let mut deleted = Group::new(FeedPosition::start(), first_generation);
+            commit(&mut deleted, 1, false, Timestamp(0));
+            let mut group = Group::new(FeedPosition::start(), 100);
+            commit(&mut group, 1, false, Timestamp(0));
+            let leave = WorkerCommit { is_leaving: true, ..next_commit(&deleted, "1") };
+            group.apply(&leave, Timestamp(0));
+            assert_eq!(group.workers(), 1);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 114")]
+    fn a_late_commit_takes_no_stream_from_a_busy_worker() {
+        let mut group = Group::new(FeedPosition::start(), 0);
+        commit(&mut group, 1, false, Timestamp(0));
+        let late = next_commit(&group, "1");
+        group.apply(&late, Timestamp(0));
+        commit(&mut group, 2, false, Timestamp(0));
+        group.apply(&WorkerCommit { is_busy: true, ..late.clone() }, Timestamp(0));
+        assert_eq!(shares(&group), [HashRange::ALL]);
+        group.apply(&late, Timestamp(0));
+        commit(&mut group, 2, false, Timestamp(0));
+        assert_eq!(shares(&group), [HashRange::ALL], "bug 114");
     }
 
     proptest! {

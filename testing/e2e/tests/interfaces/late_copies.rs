@@ -1,12 +1,13 @@
 //! A copy of a request that arrives after its call has succeeded undoes nothing that was done since.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
 use freshet_client::{
     Append, Bodies, Client, Config, ContentType, Create, Expiry, Item, Op, ProducerConfig, Refusal,
-    Seq, Start,
+    Seq, Start, Stream,
 };
 use freshet_harness::Cluster;
 use h2::RecvStream;
@@ -23,21 +24,28 @@ struct CopyingProxy {
     node_url: String,
     http: reqwest::Client,
     copies: Arc<Mutex<Vec<reqwest::Request>>>,
+    /// Streams of which one is created and deleted before each call is forwarded.
+    churn: Arc<Mutex<Vec<Stream>>>,
 }
 
 impl CopyingProxy {
     /// Starts a node, and a client that reaches it only through the proxy.
     async fn start() -> Result<(Cluster, Self, Client)> {
+        Self::start_with(Config::default()).await
+    }
+
+    async fn start_with(config: Config) -> Result<(Cluster, Self, Client)> {
         let cluster = balanced_cluster(1).await?;
         let proxy = Self {
             node_url: cluster.state().urls().remove(0),
             http: reqwest::Client::builder().no_proxy().build()?,
             copies: Arc::default(),
+            churn: Arc::default(),
         };
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let url = format!("http://{}", listener.local_addr()?);
         tokio::spawn(proxy.clone().serve(listener));
-        let client = Client::connect_with([url], Config { direct: false, ..Config::default() });
+        let client = Client::connect_with([url], Config { direct: false, ..config });
         Ok((cluster, proxy, client.await?))
     }
 
@@ -63,6 +71,11 @@ impl CopyingProxy {
         while let Some(frame) = frames.data().await.transpose()? {
             frames.flow_control().release_capacity(frame.len())?;
             body.extend(frame);
+        }
+        let churned = self.churn.lock().unwrap().pop_if(|_| !head.method.is_safe());
+        if let Some(stream) = churned {
+            stream.create(ContentType::JSON).await?;
+            stream.delete().await?;
         }
         head.headers.remove(CONTENT_LENGTH);
         let url = format!("{}{}", self.node_url, head.uri.path_and_query().unwrap());
@@ -133,6 +146,30 @@ async fn no_creation_brings_a_deleted_stream_back() -> Result<()> {
         stream.erase().await?;
         proxy.deliver(copies).await?;
         assert_eq!(stream.info().await, Err(Refusal::NotFound.into()), "{way}");
+    }
+    cluster.stop().await
+}
+
+#[tokio::test]
+async fn a_creation_ends_within_its_patience_though_its_name_is_deleted_again_and_again()
+-> Result<()> {
+    let impatient = Config { patience: Duration::ZERO, ..Config::default() };
+    let (cluster, proxy, client) = CopyingProxy::start_with(impatient).await?;
+    let other = Client::connect([proxy.node_url.clone()]).await?;
+    let source = other.stream("source")?;
+    source.create(ContentType::JSON).await?;
+    let churned = other.stream("churned")?;
+    let stream = client.stream("churned")?;
+    for way in ["create", "fork"] {
+        let creation = async || match way {
+            "create" => stream.create(ContentType::JSON).await.map(drop),
+            _ => stream.fork_from(source.name(), None).await,
+        };
+        *proxy.churn.lock().unwrap() = vec![churned.clone(); 2];
+        assert_eq!(creation().await, Err(Refusal::Unavailable.into()), "{way}");
+        // To learn of one deletion takes no patience.
+        creation().await?;
+        churned.delete().await?;
     }
     cluster.stop().await
 }
