@@ -52,4 +52,15 @@ But the tester found five other ways to expire streams early, of which the revie
 - A machine with PostgreSQL and one of three nodes jumped, and that node followed. The veto stops that too: `a_jump_of_a_machine_with_both_a_node_and_the_database_expires_nothing`.
   An earlier test demanded that such a jump be followed against the store's clock. In its replacement, `a_jump_that_the_node_the_database_and_the_store_all_make_is_followed`, that clock jumps too.
 
+A tester reran those five scenarios, and none of 260 streams expired. That tester accepted the replaced test. Three more ways were found by a tester, the first two brought by the last fixes:
+
+- A node that had taken a time that was behind, and then joined again, refused the correction. Streams made after it expired at the next handoff: 18 and 22 of 40, and none in a run with the fix.
+  A join now compares its time with the machine's clock, and not with the time that it had: `a_node_that_took_a_wrong_time_follows_its_correction_even_after_joining_again`.
+- **Open.** A store that is an hour behind vetoes a correction of 40 s for good, while a node that starts later has the right time. 9 and 11 of 40 streams expired at a handoff.
+  `a_store_that_is_far_behind_vetoes_no_correction_of_the_other_clocks` is expected to fail. A store that is far from both times could be given no vote. That was not built,
+  since the node sees the same when its machine jumps ahead with the database on it, and would follow that too.
+- **Open.** A joining node that has the database's time within 5 s, or whose peers have, does not ask the store, and measures the drift afresh. With a rolling restart after every 4 s of drift,
+  the cluster fell 36 s behind, and the correction expired 40 of 40 streams. `a_drift_of_the_databases_clock_between_rolling_restarts_expires_nothing` is expected to fail.
+  No fix was tried. The checked time would have to pass from node to node, since a joining node that kept its own would differ from its peers.
+
 The tests that the first fix changed are as strict or stricter. The simulation's allowance for a clock is the smaller of the old one and 8 s, and the rig's database only gained a true time of day.

@@ -11,3 +11,5 @@ Found by a tester, who cut one of three nodes from the store for 25 s.
 **Test.** `a_recovery_that_was_overtaken_does_not_report_the_deleted_wal_as_lost`.
 
 **Cost.** One query for each attempt that finds a gap.
+
+**Attempts to break it.** After a tester's cut of 25 s from the store, no false report was logged. A WAL that was really lost still stopped its shards, and was logged.

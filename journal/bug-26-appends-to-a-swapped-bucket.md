@@ -25,6 +25,7 @@ old connections last. The first GET that goes astray stops the node. `no_append_
 Nor was any of 16,800 under throttling, bit flips, torn or hung PUTs and an outage. A node that could not read its claim was sealed, with a wait of 6.4 s.
 With one log bucket and silent connections, appends waited 14 to 19 s, against 11 to 12 s at 070fa5e (one run each, on a busy machine).
 The tester judged the five changed tests in `congestion.rs` to be as strict as before: without carry all five fail on `Floor::Put`, which must stay.
+A tester judged the new limit of `short-store-narrow` to be as strict as the old.
 
 ## What it costs
 

@@ -19,3 +19,5 @@ Loading them all at once would need the whole ancestry in every fork's head, whi
 
 **The review of the changed tests.** The matching of deliveries is as strict as before: it drops only a pair whose numbers differ, and other rules
 judge the numbers. The first change to the feed's reader was not. It stopped the dawdling, so that no slow reader had to catch up any more. That was put back.
+
+**Attempts to break it.** A tester accepted the change to the simulation's `feeds.rs` and `demands.rs`. The workload is the same, and the cluster still has 600 s: only the reader's own sleeps are added.

@@ -13,3 +13,5 @@ Found in the review of `070fa5e` that listed bugs 1 to 78.
 | With three log buckets, the load is too much before any trouble | It takes 81 to 91% of the cores, where the suite allows 80. [Three copies cost more CPU](three-zones.md#open-the-simulation-at-peak-fails-with-three-buckets). | `a_cluster_with_three_log_buckets_carries_the_peak_load` |
 
 No fix was tried for any of them. The second once passed in 6 s, and the change that undid that has not been looked for.
+
+**Attempts to break it.** A tester judged the expected failure's 24 seeds, in place of 4, to be no looser.

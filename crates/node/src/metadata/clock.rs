@@ -39,7 +39,7 @@ pub(crate) struct ClusterClock {
     origin: Timestamp,
     /// What `origin` was at the join, or after the last move that the store was asked about.
     checked_origin: Timestamp,
-    /// Whether the node gave up its own time for the database's when it joined.
+    /// Whether the node joined with another time than its machine's, given up then or at an earlier join.
     was_overruled: bool,
     /// The origin of the machine's own clock when `origin` was last set.
     own_origin: Timestamp,
@@ -88,10 +88,11 @@ impl ClusterClock {
             clock.host.set_wall_origin(origin);
         } else {
             tracing::warn!(?off_by, "this node's clock differs from the database's, which counts");
-            clock.was_overruled = true;
             clock.follow(reading);
         }
         clock.checked_origin = clock.origin;
+        let off_own = Duration::from_millis(clock.origin.0.abs_diff(clock.own_origin.0));
+        clock.was_overruled = off_own > CLOCK_TOLERANCE;
         clock
     }
 

@@ -158,10 +158,14 @@ fn rig_with_database_clock() -> (Rig, Skew) {
 
 /// Writes a record to streams of which half have a TTL of half a day, and half such a retention.
 async fn write_streams(node: &Node) -> Vec<StreamName> {
+    write_streams_lasting(node, HALF_A_DAY_S).await
+}
+
+async fn write_streams_lasting(node: &Node, seconds: u64) -> Vec<StreamName> {
     let names: Vec<_> = (0..40).map(name).collect();
     let kinds = [
-        Settings { expiry: Expiry::Idle { seconds: HALF_A_DAY_S }, ..Settings::default() },
-        Settings { retention: Retention::from_secs(HALF_A_DAY_S).ok(), ..Settings::default() },
+        Settings { expiry: Expiry::Idle { seconds }, ..Settings::default() },
+        Settings { retention: Retention::from_secs(seconds).ok(), ..Settings::default() },
     ];
     for (name, settings) in names.iter().zip(kinds.iter().cycle().cloned()) {
         node.call(name.clone(), Op::Create(Create { settings, ..Create::default() }))
@@ -440,6 +444,63 @@ async fn the_correction_of_a_time_that_was_behind_expires_nothing() {
     let names = write_streams(&node).await;
     database_clock.set(0);
     rig.host.sleep(Duration::from_secs(10)).await;
+    let read = read_all(&node, &names[0]).await;
+    assert!(read.is_ok(), "bug 1: {read:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_took_a_wrong_time_follows_its_correction_even_after_joining_again() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    ClockedStore::install(&mut rig);
+    Skewed::by(0, &rig).start(&mut rig).await.leave().await;
+    database_clock.set(-DAY_MS);
+    let node = Skewed::by(0, &rig).start(&mut rig).await;
+    let sealed = node.epoch();
+    rig.seal(sealed.unwrap()).await;
+    rig.until("a new epoch", async || node.epoch() > sealed).await;
+    assert!(is_ahead_by(&rig, &node, -DAY_MS));
+
+    database_clock.set(0);
+    rig.host.sleep(Duration::from_secs(10)).await;
+    let names = write_streams(&node).await;
+    node.leave().await;
+    assert_are_kept(&Skewed::by(0, &rig).start(&mut rig).await, &names).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 1:")]
+async fn a_store_that_is_far_behind_vetoes_no_correction_of_the_other_clocks() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    ClockedStore::install(&mut rig).skew.set(-DAY_MS);
+    database_clock.set(-40_000);
+    let machine = Skewed::by(-40_000, &rig);
+    let first = machine.start(&mut rig).await;
+    database_clock.set(0);
+    machine.wall.set(0);
+    rig.host.sleep(Duration::from_secs(10)).await;
+
+    let names = write_streams_lasting(&first, 30).await;
+    let second = Skewed::by(0, &rig).start(&mut rig).await;
+    first.leave().await;
+    let read = read_all(&second, &names[0]).await;
+    assert!(read.is_ok(), "bug 1: {read:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 1:")]
+async fn a_drift_of_the_databases_clock_between_rolling_restarts_expires_nothing() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    ClockedStore::install(&mut rig);
+    let mut node = Skewed::by(0, &rig).start(&mut rig).await;
+    for restart in 1..=9 {
+        database_clock.set(restart * -4000);
+        rig.host.sleep(Duration::from_secs(2)).await;
+        let successor = Skewed::by(0, &rig).start(&mut rig).await;
+        std::mem::replace(&mut node, successor).leave().await;
+    }
+    let names = write_streams_lasting(&node, 30).await;
+    database_clock.set(0);
+    rig.host.sleep(Duration::from_secs(3)).await;
     let read = read_all(&node, &names[0]).await;
     assert!(read.is_ok(), "bug 1: {read:?}");
 }
