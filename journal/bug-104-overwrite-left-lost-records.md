@@ -9,3 +9,6 @@
 
 **The test** is the end of `a_live_stream_is_replaced_only_on_request_even_if_it_is_empty`, where a stream that looks unchanged is replaced too.
 It was seen to fail, with "restored before", when the restore's ID was left out of the producer's. The tester's script finds no harm.
+
+**A later attempt by a tester.** After a plain run that skipped streams, the first `--overwrite` leaves a restored stream that has been spoiled since, and says
+so. The second restores it. That is the cost of the fix of bug 92.

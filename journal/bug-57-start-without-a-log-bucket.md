@@ -32,3 +32,7 @@ on the same condition. The tests are `a_node_uses_the_third_bucket_if_one_of_its
 
 **The changed tests** were checked by a reviewer. The check of fences is the same for one bucket and for three. For two it asks for one fence, which leaves the writer no majority.
 The mutation "A recovery hears from a majority of the log buckets" names the quorum's new formula, and still sets that to 1 for the same test. Both are as strict.
+
+**A later attempt by a tester.** Three nodes that had joined on two buckets met seven faults of buckets and four kills. All 48,306 acknowledgements held, and
+the longest wait was 3.1 s. While one of the two throttled 70 to 95% of requests, throughput fell to a few percent for 10 to 35 s before the nodes joined again,
+and the longest wait was 9.6 s.

@@ -22,3 +22,6 @@ Each of the four tests was seen to fail: the prune's with a lock put back, and t
 Those three test the watchers, and not that each command has one.
 A statement that waits for a lock is waited for, since it cannot be told from a slow one.
 By reading, a store that is silent ends a command only after requests have timed out, which takes ten minutes each.
+
+**A later attempt by a tester.** On a read-only PostgreSQL, `verify`, `restore`, `adopt-copy` and `rebuild` exited with 1 after about a minute, and `rebuild`
+came through a refusal of 45 s.

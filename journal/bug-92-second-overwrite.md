@@ -25,3 +25,8 @@ The tester also appended to, closed, trimmed or forked 40 streams of eight shape
 **What is open.** A stream that a client deletes and creates again between two runs is replaced by the second. Only the stream's own memory of the producer says that it was restored,
 and the deletion takes that away. A fix would have the note record each stream that is done, which was not built.
 `a_second_run_of_an_overwrite_keeps_a_stream_that_was_created_again_since_the_first` shows it, and is expected to fail.
+
+**A later attempt by a tester.** Eight random sequences of plain and `--overwrite` runs, with 16 kills and 244 appends between them, lost and doubled nothing.
+But if a backup was taken before the `--overwrite` that a plain run advises, that was a new restore, and deleted 19 of 19 later appends. The advice now has
+`--at`: `the_overwrite_that_a_restore_advises_keeps_later_appends_despite_a_new_backup`. The changed test of an unfinished restore was judged as strict as
+before.

@@ -31,3 +31,6 @@ That costs a backup one more listing. No backup can be taken from a failed audit
 
 **What is left.** If no recovery has run and the writer saved no report, nothing in the bucket tells of a lost end: that is [bug 25](bug-25-lost-end-of-a-wal.md).
 The same holds while the store refuses the gap report.
+
+**A later attempt by a tester.** Backups and rebuilds refused an audited gap, also after a move with `adopt-copy`. After `resume`, and after `rebuild
+--accept-loss`, backups worked again, and no number was used twice in about 150,000 acknowledgements each.

@@ -22,14 +22,13 @@ claim changes that it does not have.
 
 That left two days without a backup after one from the future. And a tester found that `prune --keep-within 30d`, with a clock 40 days ahead, deleted backups that were seconds old.
 
-So a backup whose machine is over a minute ahead of its store is dated by the time at which the store says that its last cut note was written. Its window is widened to cover
-what that leaves unknown. A prune counts ages by its machine's clock or by the time of its own note, whichever is earlier.
+So a prune counts ages by its machine's clock or by the time of its own note, whichever is earlier, for one more request. `a_prune_with_a_fast_clock_keeps_young_backups` fails without that.
 
-**The tests** are `a_backup_with_a_fast_clock_stops_no_later_one_if_its_store_has_a_clock` and `a_prune_with_a_fast_clock_keeps_young_backups`. Each fails without its fix.
-Both of the tester's scripts find no harm.
+**What failed.** A backup whose machine was over a minute ahead of its store was dated by the store's clock. A tester then set only the store's clock back by five minutes.
+`restore --at` took a backup from after the time that was asked for, and exited with 0. Two clocks cannot say which is wrong, and that fault is silent where the old one is loud,
+so the change was undone: `a_store_whose_clock_is_slow_backdates_no_backup`.
 
-**The cost.** One more request for a backup, and one for a prune. A store whose own clock is slow dates backups too early, and keeps them for longer.
-
-**What is open.** A directory has no clock of its own, and a backup only reads the cluster's bucket, whose objects show how late it is at least, but not at most. So with backups in a
-directory, a fast clock still expires records in a restore, stops later backups until its entry is deleted, and makes a prune delete too much.
+**What is open.** A backup from the future stops later ones until its entry is deleted: `a_backup_with_a_fast_clock_stops_no_later_one_if_its_store_has_a_clock` is expected to fail.
+A directory has no clock of its own, and a backup only reads the cluster's bucket, whose objects show how late it is at least, but not at most. So with backups in a
+directory, a fast clock still expires records in a restore, and makes a prune delete too much.
 `a_fast_clock_expires_nothing_in_a_backup_whose_store_has_no_clock` shows the first, and is expected to fail.

@@ -15,3 +15,5 @@ checksum holds, and `restore` used the backup before.
 millisecond earlier. So a short entry with a whole one just before it counts as a torn upload, and a prune deletes it. The test is
 `torn_uploads_that_an_earlier_release_left_beside_an_entry_are_not_damage`, which fails without the fix. The tester's script finds no harm.
 The tester also saw a flipped length and a cut byte reported, and 16 backups with a quarter of their PUTs torn leave no bad entry.
+
+**A later attempt by a tester.** `070fa5e` took 40 backups with 40% of their PUTs torn. The new `list`, `verify` and `restore` were right in 10 of 10 checks.

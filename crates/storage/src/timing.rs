@@ -120,10 +120,6 @@ pub const SLOWEST_USABLE_STORE: Duration =
 /// A backup whose shards were cut within this time of each other needs no further round. It allows
 /// for a few shards to be begun again.
 pub const NARROW_BACKUP_WINDOW: Duration = Duration::from_secs(10);
-/// How far the clock of the machine that takes a backup may be ahead of its store's, and still date it.
-pub const BACKUP_CLOCK_TOLERANCE: Duration = Duration::from_secs(60);
-/// The unit in which a store says when an object was written, which is that of an HTTP date.
-pub const STORE_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 /// A run that is younger than this is copied as soon as its shard is cut, without waiting for the
 /// shard's turn. It covers the lowest two tiers of a busy shard, which are compacted within minutes.
 pub const YOUNG_RUN: Duration = Duration::from_secs(180);

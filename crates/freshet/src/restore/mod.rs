@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use serde_json::json;
 
 use self::unfinished::UnfinishedRestore;
-use crate::backup::{BackupChoiceFlags, BackupPlaceFlags, describe_copy, host_on_all_cores};
+use crate::backup::{
+    BackupChoiceFlags, BackupPlaceFlags, describe_copy, host_on_all_cores, show_time,
+};
 use crate::cli::{CommandFailure, ConnectionFlags, OutputFormat, with_progress};
 use crate::flags::LocationFlags;
 use crate::stall;
@@ -92,7 +94,7 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
              the restore is finished, another --overwrite replaces those streams too."
         );
     }
-    tally.conclude(flags.output)
+    tally.conclude(flags.output, &show_time(backup.time))
 }
 
 async fn restore_cluster(
@@ -154,7 +156,8 @@ impl OutcomeTally {
         format!("Streams: {}", Vec::from_iter(counts).join(", "))
     }
 
-    fn conclude(self, output: OutputFormat) -> anyhow::Result<()> {
+    /// `time` is the backup's. From a later one, an `--overwrite` would replace what this run has restored.
+    fn conclude(self, output: OutputFormat, time: &str) -> anyhow::Result<()> {
         ensure!(!self.0.is_empty(), "the backup has no stream with that prefix");
         output.print(json!(self.0), self.describe())?;
         if self.0.contains_key("restored") {
@@ -163,7 +166,7 @@ impl OutcomeTally {
         if self.has_skipped() {
             eprintln!(
                 "Use --as to restore the skipped streams beside the live ones, or run this again with \
-                 --overwrite."
+                 --overwrite --at {time}"
             );
         }
         ensure!(!self.has_failures(), "some streams failed; a second run tries only those");

@@ -84,7 +84,6 @@ pub async fn take(
 
     let narrowest = job.narrowest_round().await?;
     let mut round = job.keep_orphaned_forks(narrowest).await?;
-    job.correct_fast_clock(&mut round).await;
     let cut_notes = std::mem::take(&mut round.cut_notes);
     let mut backup = job.finish(round).await?;
     // A prune and a restore go by the times of the backups, so those must be in the true order.
@@ -187,20 +186,6 @@ impl BackupJob {
         }
         round.shards.sort_by_key(|shard| shard.range.start);
         Ok(round)
-    }
-
-    /// Dates the round by the store's clock, if this machine's is far ahead of that. Otherwise no backup
-    /// could follow this one until its time had come.
-    async fn correct_fast_clock(&self, round: &mut CopyRound) {
-        let Some(own_note) = round.cut_notes.last() else { return };
-        let Some(noted) = self.store.bucket.written_at(own_note).await else { return };
-        let ahead = round.time.since(noted);
-        if ahead > timing::BACKUP_CLOCK_TOLERANCE {
-            tracing::warn!(?ahead, "this machine's clock is fast, so the store's dates the backup");
-            // The note was written at some moment of the window, and its time is rounded down.
-            round.time = Timestamp(noted.0.saturating_sub(round.window.as_millis() as u64 + 1));
-            round.window = 2 * round.window + timing::STORE_CLOCK_RESOLUTION;
-        }
     }
 
     /// Deletes the forks that are [dangling or narrowed away](super::forks), in one more run of their shards.

@@ -69,6 +69,27 @@ async fn a_second_run_of_an_overwrite_keeps_what_was_appended_to_the_streams_of_
 }
 
 #[tokio::test]
+async fn the_overwrite_that_a_restore_advises_keeps_later_appends_despite_a_new_backup() {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    for stream in ["orders/1", "orders/2"] {
+        succeeded(shell.feed(&format!("append {stream} --create"), "1\n").await);
+    }
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    shell.text("rm orders/2").await;
+    let said = String::from_utf8(shell.feed("restore --prefix orders/", "").await.stderr).unwrap();
+    let advice = said.split_once("run this again with ").unwrap().1.trim_end_matches(['.', '\n']);
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    succeeded(shell.feed("append orders/2", "2\n").await);
+
+    assert!(shell.feed(&format!("restore --prefix orders/ {advice}"), "").await.status.success());
+    assert_eq!(shell.text("read orders/2").await, "1\n2\n");
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
 async fn an_overwrite_after_a_run_without_it_replaces_only_what_that_had_skipped() {
     let (cluster, mut shell) = start(1).await;
     let folder = TempDir::new().unwrap();
