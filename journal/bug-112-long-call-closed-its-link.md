@@ -13,3 +13,9 @@ on which bytes flow, if the peer answers its probe. The protocol is unchanged.
 **Cost.** Five small packets a second during such a transfer. A call still has its deadline of 9.5 s, so the largest append needs a link of about 1 MB/s.
 
 On real processes, the tester's scenario stored 10 of 10 such appends, in 4.3 s each. Before, 12 of 12 ended `unknown`.
+
+**Attempts to break it.** In a tester's run at 2 MB/s, 5 of 5 appends of 8 MiB were stored, in 4.3 s each. At 200 kB/s the link was now kept for the whole 40 s of one such append,
+and a deletion behind it ran long after its answer. That is [bug 115](bug-115-change-ran-after-its-answer.md), which is older, but to which this fix had added a trigger.
+
+**Still open.** A new tail waits behind the long call, since its link no longer looks dead. In that scenario it was on time before this fix, 39.6 s late with it, and 8.4 s late
+since bug 115's. Tails could move to a tail link whenever a pong is overdue, which was not tried. `a_new_tail_is_in_time_although_a_long_call_fills_its_link` is expected to fail.

@@ -50,6 +50,9 @@ Now one stream's updates keep their order on a link. A large one begins only aft
 The relay also yields after a large message, as it did after a large packet, so that the tail takes it before the next update finds its buffer full. A reader that is over 1 MiB behind still reads again.
 `a_tail_gets_large_records_although_a_deletion_follows_at_once` and `a_large_record_overtakes_no_small_ones_on_its_way_to_a_tail` both failed before. On real processes, the tester's scenario now misses none of 24.
 
+**Attempts to break it.** A tester's 5,022 appends of 10 bytes to 3 MB reached tails on two relays once and in order. A large record that was deleted or trimmed at once
+was missed 2 times in 448, against 1 in 300 at 070fa5e, before flow control.
+
 ## Slow links hold all of the room: open
 
 Room for a whole message is held for its whole transfer, and three of the largest fill 25 MiB, which is all that a node with 2 GiB has. With five relays that sent 8 MiB appends at 4 MB/s, a sixth on a fast link got 12 appends

@@ -50,6 +50,10 @@ struct Wire {
     one_way_links: AtomicUsize,
     /// The links up to this number carry only about 2 MB/s.
     slow_links: AtomicUsize,
+    /// Unless it is zero, the first link carries only this many bytes in a second.
+    first_link_rate: AtomicUsize,
+    /// Whether the links hold back their bytes to the owner for now.
+    is_stalled_to_owner: AtomicBool,
     /// Whether the links hold their bytes back for now.
     is_stalled: AtomicBool,
     /// Whether no connection carries anything, old or new.
@@ -139,13 +143,19 @@ impl Wire {
     ) {
         let mut bytes = vec![0; 64 << 10];
         loop {
-            let count = from.read(&mut bytes).await.unwrap_or(0);
+            let rate = Some(self.first_link_rate.load(Relaxed)).filter(|&it| it > 0 && number == 1);
+            let max_count = rate.map_or(bytes.len(), |rate| rate / 20);
+            let count = from.read(&mut bytes[..max_count]).await.unwrap_or(0);
             let is_silent = number <= self.silent_links.load(Relaxed)
                 || (direction == Direction::ToOwner && number <= self.one_way_links.load(Relaxed));
             if is_silent || self.is_cut.load(Relaxed) {
                 return std::future::pending().await;
             }
-            while number != usize::MAX && self.is_stalled.load(Relaxed) {
+            let is_stalled = || {
+                self.is_stalled.load(Relaxed)
+                    || (direction == Direction::ToOwner && self.is_stalled_to_owner.load(Relaxed))
+            };
+            while number != usize::MAX && is_stalled() {
                 host.sleep(Duration::from_millis(1)).await;
             }
             if count == 0 || to.write_all(&bytes[..count]).await.is_err() {
@@ -154,6 +164,7 @@ impl Wire {
             self.bytes.fetch_add(count, Relaxed);
             let is_slow = number <= self.slow_links.load(Relaxed);
             let micros = if is_slow { count as u64 / 2 } else { 1000 };
+            let micros = rate.map_or(micros, |rate| (count * 1_000_000 / rate) as u64);
             host.sleep(Duration::from_micros(micros)).await;
         }
     }
@@ -403,6 +414,82 @@ async fn a_link_whose_pongs_wait_behind_pushes_lasts() {
     // A tail link would not be slow.
     assert!(rig.host.now() - began > Duration::from_secs(10), "the tail has left its link");
     pair.assert_link_has_lasted();
+}
+
+/// Deletes a stream through the relay, and at its owner if that ends in doubt. Then creates it again, lets
+/// any stalled links go on, and returns whether the new stream lasts.
+async fn outlasts_an_earlier_deletion(rig: &Rig, pair: &Pair) -> bool {
+    if let Err(refusal) = pair.relay.call(name(0), Op::Delete).await {
+        assert_eq!(refusal, Refusal::Unknown);
+        pair.owner.call(name(0), Op::Delete).await.unwrap();
+    }
+    create(&pair.owner, &name(0)).await;
+    append(&pair.owner, &name(0), 0, "new").await;
+    pair.wire.is_stalled.store(false, Relaxed);
+    rig.host.sleep(Duration::from_secs(60)).await;
+    read_all(&pair.owner, &name(0)).await.is_ok_and(|records| records == ["new"])
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_that_waits_on_a_slow_link_does_not_run_after_its_answer() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 8192).await;
+    let names = create_many(&pair.owner, 1).await;
+    // The append then takes 40 s.
+    pair.wire.first_link_rate.store(200_000, Relaxed);
+    let op = Op::Append(Append { bodies: largest_record(), ..Append::default() });
+    let _large = pair.relay.call(names[0].clone(), op);
+    assert!(outlasts_an_earlier_deletion(&rig, &pair).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 115")]
+async fn a_deletion_does_not_run_after_its_answer_though_no_new_link_can_be_made() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 2048).await;
+    pair.wire.is_stalled.store(true, Relaxed);
+    assert!(outlasts_an_earlier_deletion(&rig, &pair).await, "bug 115: the deletion ran late");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 112")]
+async fn a_new_tail_is_in_time_although_a_long_call_fills_its_link() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 8192).await;
+    append(&pair.owner, &name(0), 0, "x").await;
+    let names = create_many(&pair.owner, 1).await;
+    pair.wire.first_link_rate.store(200_000, Relaxed);
+    let op = Op::Append(Append { bodies: largest_record(), ..Append::default() });
+    let _large = pair.relay.call(names[0].clone(), op);
+    let mut tail = pair.relay.tail(name(0), Start::Oldest);
+    let chunk = rig.host.timeout(Duration::from_secs(2), tail.next()).await;
+    chunk.expect("bug 112: the record is late").unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 111")]
+async fn a_slow_link_lasts_although_the_owner_briefly_heard_nothing() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 8192).await;
+    let mut tail = pair.relay.tail(name(0), Start::Oldest);
+    tail.next().await.unwrap();
+    let other = create_many(&pair.relay, 1).await.remove(0);
+    pair.wire.first_link_rate.store(10_000, Relaxed);
+    // To the owner, this is a pause of the relay.
+    pair.wire.is_stalled_to_owner.store(true, Relaxed);
+    let writer = async {
+        for counter in 0..12 {
+            append(&pair.owner, &name(0), counter, "x").await;
+            rig.host.sleep(Duration::from_millis(100)).await;
+        }
+        // The record then takes 5 s.
+        append(&pair.owner, &name(0), 12, &"x".repeat(50_000)).await;
+        pair.wire.is_stalled_to_owner.store(false, Relaxed);
+    };
+    let reader = async { while tail.next().await.unwrap().end() < Seq(13) {} };
+    let op = Op::Append(Append { bodies: Bodies::one(b"x").unwrap(), ..Append::default() });
+    let (outcome, ..) = tokio::join!(pair.relay.call(other, op), writer, reader);
+    outcome.expect("bug 111: the link was replaced");
 }
 
 #[tokio::test(start_paused = true)]

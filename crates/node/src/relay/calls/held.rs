@@ -42,7 +42,10 @@ impl HeldCalls {
         let mut reason = HoldReason::None;
         let has_tail_links = calls.pool.table.has_tail_links();
         let is_due = |call: &RelayedCall| {
-            call.is_held() || has_tail_links && call.is_tail() || self.is_overdue(call, now)
+            call.is_held()
+                || has_tail_links && call.is_tail()
+                || self.is_overdue(call, now)
+                || call.link_of_expiring_change(now).is_some()
         };
         for hash in calls.find_queues(is_due) {
             calls.with_queue(hash, |queue| reason = reason.max(self.scan_queue(queue, now)));
@@ -65,6 +68,11 @@ impl HeldCalls {
         let mut is_behind_waiting_call = false;
         for _ in 0..queue.calls.len() {
             let mut pending = queue.calls.pop_front().expect("each is put back at most once");
+            // Left on its link, a change could run long after its client has been answered and has gone
+            // on. The owner takes nothing more from that link once it has the next.
+            if let Some(link) = pending.link_of_expiring_change(now) {
+                link.give_up_if_stuck_at(pending.mark);
+            }
             let is_ordered = pending.is_ordered();
             let overdue = self.is_overdue(&pending, now).then(|| match &pending.deferral {
                 // An overload tells the client to wait here, and an isolated node's should go elsewhere.

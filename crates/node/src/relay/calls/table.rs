@@ -20,7 +20,7 @@ use super::route::CallRoute;
 use crate::admission::{Requester, TrafficClass};
 use crate::context::NodeContext;
 use crate::peer::wire::{Call, CallKey, CallKind};
-use crate::relay::peers::{PeerLink, PeerPool};
+use crate::relay::peers::{LinkMark, PeerLink, PeerPool};
 use crate::stripes::Stripes;
 
 /// Resolves to a call's outcome. Dropping it cancels the call, unless that has been sent.
@@ -112,6 +112,7 @@ impl CallTable {
             successors: Successors::None,
             patience,
             deferral: None,
+            mark: LinkMark::default(),
             deadline: requester.deadline(self.context.host.now()),
             outcome,
         };

@@ -233,6 +233,10 @@ impl PeerConnection {
         let host = &self.context.host;
         let mut unused_ticks = 0;
         loop {
+            if remote.is_given_up.load(Relaxed) {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+            remote.ticks.fetch_add(1, Relaxed);
             let mut pause = PEER_TICK;
             let is_ping_due = unused_ticks % self.idle_ping_interval_ticks(remote) == 0
                 || remote.expects_large_answer.load(Relaxed);

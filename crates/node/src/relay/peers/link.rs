@@ -14,7 +14,7 @@ use crate::owner::Owner;
 use crate::peer::Caller;
 use crate::peer::send_buffer::SendBuffer;
 use crate::peer::wire::{Call, CallKind, FeedPoll, ListRequest, PeerRequest, PeerResponse};
-use crate::timing::relay::HOLD_CALLS_AFTER_TICKS;
+use crate::timing::relay::{HOLD_CALLS_AFTER_TICKS, LINK_BROKEN_AFTER_TICKS};
 
 /// The number of unanswered pings at which a link is backlogged. A busy link gets a ping in each
 /// tick for as long as anything comes back, so four mean a queueing delay of 600 ms. A peer that is
@@ -39,6 +39,13 @@ pub(crate) struct PeerLink {
     is_closed: AtomicBool,
 }
 
+/// A link's counts of pings and of ticks at the sending of a call.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LinkMark {
+    pings: u64,
+    ticks: u32,
+}
+
 enum LinkTransport {
     Local(Arc<Owner>, Caller),
     Remote(Arc<RemoteLink>),
@@ -53,6 +60,9 @@ pub(super) struct RemoteLink {
     pub durable_prefix: AtomicU64,
     /// Ticks since the first ping that no sign of life has followed.
     pub unanswered_ticks: AtomicU32,
+    pub ticks: AtomicU32,
+    /// Whether the link is to be closed in its next tick, because a change is stuck on it.
+    pub is_given_up: AtomicBool,
     pub ticks_since_pong: AtomicU32,
     pub ticks_since_bytes: AtomicU32,
     /// Whether the owner's last packet [said](PeerResponse::Unheard) that it hears nothing. Its bytes are
@@ -174,6 +184,23 @@ impl PeerLink {
 
     pub fn has_answered(&self, ping: u64) -> bool {
         self.as_remote().is_none_or(|remote| remote.pongs.load(Relaxed) >= ping)
+    }
+
+    pub fn mark(&self) -> LinkMark {
+        self.as_remote().map_or_else(LinkMark::default, |remote| LinkMark {
+            pings: remote.pings.load(Relaxed),
+            ticks: remote.ticks.load(Relaxed),
+        })
+    }
+
+    /// Has the link closed if for seconds no pong has shown that the owner read what was sent at `mark`.
+    pub fn give_up_if_stuck_at(&self, mark: LinkMark) {
+        let Some(remote) = self.as_remote() else { return };
+        let next_ping = remote.pings.load(Relaxed).min(mark.pings + 1);
+        let ticks = remote.ticks.load(Relaxed).wrapping_sub(mark.ticks);
+        if ticks >= LINK_BROKEN_AFTER_TICKS && !self.has_answered(next_ping) {
+            remote.is_given_up.store(true, Relaxed);
+        }
     }
 
     pub fn is_closed(&self) -> bool {
