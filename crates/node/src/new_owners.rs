@@ -38,6 +38,11 @@ pub(crate) fn choose(
 /// caches while the handoff or the recovery is under way.
 pub(crate) async fn announce(context: &NodeContext, node: NodeEpoch, heartbeats: &Heartbeats) {
     let map = context.map();
+    // In a restart of all nodes more are about to join, and an announced choice would leave them out.
+    let fit = failure_detector::fit_nodes(&map, heartbeats);
+    if !map.is_live(node) && map.to_recover().count() > fit.len() {
+        return;
+    }
     let change = |new_owner: NewOwner| {
         let shard = map.shard_of(new_owner.shard);
         let plan = Some(Plan::Move(new_owner.node));

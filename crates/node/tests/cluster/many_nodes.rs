@@ -87,6 +87,23 @@ async fn the_first_node_of_a_restart_leaves_the_shards_and_the_clients_to_those_
     assert!(rig.host.now() - started < Duration::from_secs(1));
 }
 
+#[tokio::test(start_paused = true)]
+async fn nodes_that_join_during_the_recoveries_of_a_restart_get_their_share() {
+    let rig = Rig::new();
+    drop(rig.start(3).await);
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let fences = faults.hold("put log/");
+    let first = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    fences.caught(1).await;
+    rig.host.sleep(Duration::from_millis(200)).await;
+    let _others = [rig.try_start().await.unwrap(), rig.try_start().await.unwrap()];
+    rig.host.sleep(Duration::from_millis(500)).await;
+
+    drop(fences);
+    rig.until("the recoveries", async || first.map().to_recover().next().is_none()).await;
+    assert!(share_of(&first) < 0.5, "it has {} of the hashes", share_of(&first));
+}
+
 /// How long the only node that comes back, of a cluster of this `size`, takes to serve everything.
 async fn restart_alone(size: usize) -> Duration {
     let rig = Rig::new();
