@@ -258,6 +258,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 53](bug-53-scattered-names.md): with real names, a handoff needed a GET for each active stream.
 - [Bug 106](bug-106-drains-of-all-nodes.md): the command log decides whether a drain leaves a node with a weight.
 - [Bug 110](bug-110-stale-owner.md): `/owner` reads the command log before it answers.
+- [Bug 116](bug-116-first-node-of-a-restart.md): no new owners are announced while more nodes await recovery than are fit.
 - [Bug 61](bug-61-busy-failover.md), open: a failover's backlog delays healthy streams and their tails.
 - [Bug 62](bug-62-retry-storms.md), open: retries keep an overload alive.
 - [Bug 70](bug-70-mass-suite.md), open: the simulation fails with 30 nodes, and at peak with three log buckets.
