@@ -86,7 +86,7 @@ impl Stream {
         let retention = chunk.info.settings.retention.filter(|_| self.source.is_none());
         let (Some(retention), Some(oldest)) = (retention, chunk.spans.first()) else { return };
         let longest = Duration::from_secs(retention.as_secs()) * 17 / 16;
-        let first_heard = || transcript.first_heard_of(oldest.bodies.records().next()?);
+        let first_heard = || transcript.first_heard_of(oldest);
         let is_young = asked < oldest.timestamp + longest
             || first_heard().is_none_or(|durable| asked < durable + longest);
         assert!(is_young, "record {} of {} outlasted its retention", oldest.first, self.name);

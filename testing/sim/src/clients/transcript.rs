@@ -8,7 +8,7 @@ use freshet_checker::{
 use freshet_core::feed::StreamChange;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Chunk, Expiry, Info, Op, Outcome, Refusal, Retention, Start};
-use freshet_core::{Record, Seq, StreamId, StreamName, Timestamp};
+use freshet_core::{Seq, Span, StreamId, StreamName, Timestamp};
 
 use super::records::{mark_of, marks_of};
 use super::timestamps::Timestamps;
@@ -106,19 +106,26 @@ impl Transcript {
         assert!(is_asked, "record {young} of {name} was trimmed too soon after its timestamp");
     }
 
-    /// When the record was first acknowledged or read, by the fastest clock.
-    pub fn first_heard_of(&self, record: Record) -> Option<Timestamp> {
-        let mark = mark_of(record);
-        let tells_of_it = |op: &&Operation| match (&op.request, &op.reply) {
-            (_, Reply::Records { marks, .. })
-            | (Request::Create { marks, .. }, Reply::Created(_))
-            | (Request::Append(checker::Append { marks, .. }), Reply::Appended { .. }) => {
-                marks.contains(&mark)
-            }
-            _ => false,
+    /// When the span's first record was first acknowledged or read, by the fastest clock. A producer's
+    /// retry may have stored it in an earlier stream of the name too, under another number or before
+    /// this timestamp.
+    pub fn first_heard_of(&self, span: &Span) -> Option<Timestamp> {
+        let mark = mark_of(span.bodies.records().next()?);
+        let tells_of_it = |op: &&Operation| {
+            let (marks, start) = match (&op.request, &op.reply) {
+                (_, Reply::Records { marks, start, .. }) => (marks, Some(*start)),
+                (Request::Create { marks, .. }, Reply::Created(_)) => (marks, Some(0)),
+                (Request::Append(append), Reply::Appended { records, .. }) => {
+                    (&append.marks, records.as_ref().map(|records| records.start))
+                }
+                _ => return false,
+            };
+            let place = marks.iter().position(|&it| it == mark);
+            place.is_some_and(|place| start.is_none_or(|it| it + place as u64 == span.first.0))
         };
-        let first = self.operations.iter().filter(tells_of_it).map(|op| op.end).min()?;
-        Some(Machine::ORIGIN + self.skew + Duration::from_micros(first))
+        let ends = self.operations.iter().filter(tells_of_it).map(|op| op.end);
+        let times = ends.map(|end| Machine::ORIGIN + self.skew + Duration::from_micros(end));
+        times.filter(|&time| time >= span.timestamp).min()
     }
 
     fn fastest_clock(&self) -> Timestamp {
@@ -257,4 +264,27 @@ fn view(info: &Info) -> View {
 
 fn number_of(id: StreamId) -> u64 {
     id.node.0 << 32 | id.serial
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clients::records::pack;
+
+    #[test]
+    fn a_record_does_not_age_from_its_acknowledgement_in_an_earlier_stream_of_the_name() {
+        let at = |seconds| Duration::from_secs(seconds);
+        let heard = |seconds, start| Operation {
+            stream: "s".into(),
+            start: 0,
+            end: micros(at(seconds)),
+            request: Request::Read { from: None },
+            reply: Reply::Records { start, marks: vec![6, 7], view: View::default() },
+        };
+        let mut transcript = Transcript::new(Duration::ZERO);
+        transcript.operations = vec![heard(1, 4), heard(3, 0), heard(5, 4), heard(9, 4)];
+        let bodies = pack([(7, 1)].into_iter());
+        let span = Span { first: Seq(5), timestamp: Machine::ORIGIN + at(2), bodies };
+        assert_eq!(transcript.first_heard_of(&span), Some(Machine::ORIGIN + at(5)));
+    }
 }
