@@ -167,7 +167,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 102](bug-102-rebuild-recorded-its-address.md): a rebuild records no address of the database, so nodes may reach it another way.
 - [Bug 65](bug-65-commands-never-gave-up.md): one-off commands exit after a minute of nothing but failures.
 - [Bug 74](bug-74-restore-gaps-and-reruns.md): a restore skips lost numbers, and leaves a note until it has ended.
-- [Bug 92](bug-92-second-overwrite.md): each `--overwrite` has an ID, so that its second run keeps what the first has restored. A stream that was created again meanwhile is replaced (open).
+- [Bug 92](bug-92-second-overwrite.md): each `--overwrite` has an ID, so that its second run keeps what the first has restored. It also keeps a stream that was created again meanwhile.
 - [Bug 94](bug-94-backup-clocks.md): a fast clock expires nothing in a restore, and backups are listed in their true order or not at all. In a directory, the machine's clock still counts (open).
 - [Bug 95](bug-95-short-backup-entry.md): a backup's entry that ends early is damaged, and not absent.
 - [Bug 104](bug-104-overwrite-left-lost-records.md): a new `--overwrite` also replaces a stream that only looks as it was restored.
@@ -268,4 +268,5 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 - [Bug 68](bug-68-balanced-with-pins.md): a writer whose shards are all pinned does not keep a cluster from reporting balance.
 - [Bug 69](bug-69-seeds-that-blamed-the-test.md), partly open: two of five failing seeds were the test's fault, and two showed a group that missed a deletion.
+- [Bug 117](bug-117-age-from-an-earlier-stream.md): the simulation counted a record's age from its copy in an earlier stream.
 - [Bug 72](bug-72-flaky-tests.md): tests on a paused clock print a seed, and two rare failures were faults of the node.

@@ -22,11 +22,20 @@ The cost is that such an `--overwrite`, however much later, leaves what the firs
 
 The tester also appended to, closed, trimmed or forked 40 streams of eight shapes between runs. Two more runs changed none of them, and a new restore replaced all.
 
-**What is open.** A stream that a client deletes and creates again between two runs is replaced by the second. Only the stream's own memory of the producer says that it was restored,
-and the deletion takes that away. A fix would have the note record each stream that is done, which was not built.
-`a_second_run_of_an_overwrite_keeps_a_stream_that_was_created_again_since_the_first` shows it, and is expected to fail.
-
 **A later attempt by a tester.** Eight random sequences of plain and `--overwrite` runs, with 16 kills and 244 appends between them, lost and doubled nothing.
 But if a backup was taken before the `--overwrite` that a plain run advises, that was a new restore, and deleted 19 of 19 later appends. The advice now has
 `--at`: `the_overwrite_that_a_restore_advises_keeps_later_appends_despite_a_new_backup`. The changed test of an unfinished restore was judged as strict as
 before.
+
+## A stream that was created again between two runs
+
+Found by a tester. The second run replaced such a stream. Only a stream's own memory of the producer said that it was restored, and its deletion took that away.
+
+**The fix.** Before its first write, a restore looks up the live streams that have the names in the backup, and adds [a version vector](../crates/node/src/restore_streams/survey.rs)
+of their IDs to its note. A later run deletes only streams that every such survey includes, and reports the others as skipped. That also spares a stream which was created
+since under a name that no run had reached. A list of the finished streams would have grown with the restore.
+
+**The test** is `a_second_run_of_an_overwrite_keeps_a_stream_that_was_created_again_since_the_first`, which fails without the fix. It replaces an expected failure of that name,
+which ran without the command's note, and adds a narrower prefix, a wider one and a first run without the flag.
+
+**The cost.** A first run reads the backup's heads twice, and inspects each name once. A later run inspects a stream before it deletes it.

@@ -26,6 +26,9 @@ const NOT_KEPT: &str = "Records keep their numbers and offsets, and streams thei
     new timestamps, so TTLs and retention count from now. Streams have new IDs and remember no producers, \
     and forks have become streams of their own.";
 
+const CREATED_SINCE: &str = "a stream with the name has been created since this restore began, so \
+    --overwrite leaves it. To replace it, delete it first";
+
 #[derive(Args)]
 pub struct RestoreFlags {
     #[command(flatten)]
@@ -73,14 +76,25 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     let client = flags.connection.open().await?;
     let new_prefix = new_prefix.unwrap_or_else(|| prefix.clone());
     let new_id = overwrite.then(|| host.random());
-    let note = UnfinishedRestore::begin(&client, &new_prefix, backup.time, new_id).await?;
+    let mut note = UnfinishedRestore::begin(&client, &new_prefix, backup.time, new_id).await?;
     let restore = StreamRestore {
         now: note.cluster_time.unwrap_or(host.wall()),
         backup: &backup,
         reader: BackupReader::new(&backups, &backup),
-        selection: StreamSelection { prefix, new_prefix, overwrite, restore_id: note.restore_id },
+        selection: StreamSelection {
+            prefix,
+            new_prefix,
+            overwrite,
+            restore_id: note.restore_id,
+            earlier_surveys: note.surveys.clone(),
+        },
         send: |items| send(&client, items),
     };
+    if note.is_noted()
+        && let Some(survey) = restore.survey().await?
+    {
+        note.add(&client, survey).await?;
+    }
     let tally = Mutex::new(OutcomeTally::default());
     let restoring = restore.run(|name, outcome| tally.lock().add(name, outcome));
     with_progress(restoring, || tally.lock().describe()).await?;
@@ -135,6 +149,7 @@ impl OutcomeTally {
             StreamOutcome::Restored => ("restored", None),
             StreamOutcome::RestoredBefore => ("restored_before", None),
             StreamOutcome::NameTaken => ("skipped", Some("a live stream has the name")),
+            StreamOutcome::CreatedSince => ("skipped", Some(CREATED_SINCE)),
             StreamOutcome::Expired => ("expired", Some("it had expired")),
             StreamOutcome::Failed(why) => ("failed", Some(why.as_str())),
         };

@@ -5,12 +5,13 @@
 //! Nor could a second `--overwrite` tell what the first has restored, and clients have appended to since,
 //! from what it is to replace. For that, the note also outlasts a run that has skipped streams.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use freshet_client::{
     Answer, Append, Bodies, Client, Create, Error, Item, Op, Refusal, Start, StreamName, Timestamp,
 };
-use freshet_node::StreamSelection;
+use freshet_node::{StreamSelection, StreamSurvey};
 use futures::TryStreamExt;
+use serde_json::json;
 
 use crate::backup::show_time;
 use crate::cli::CommandFailure;
@@ -25,15 +26,18 @@ const SKIPPED: &str = "skipped ";
 pub struct UnfinishedRestore {
     /// The notes of narrower prefixes, and last its own. There are none if the token may leave none.
     notes: Vec<RestoreNote>,
-    /// What its own note says.
-    text: String,
+    /// The first line of its own note.
+    heading: String,
+    /// What the runs of this restore have found, before each wrote anything.
+    pub surveys: Vec<StreamSurvey>,
     /// As in [`StreamSelection`].
     pub restore_id: Option<u64>,
     /// When the cluster stored the note.
     pub cluster_time: Option<Timestamp>,
 }
 
-/// A stream whose last record is the time of the backup with any ID of the restore, or [`FINISHED`].
+/// A stream whose last record is the time of the backup with any ID of the restore, and then a line
+/// for each [`StreamSurvey`]. Or it is [`FINISHED`].
 struct RestoreNote {
     name: StreamName,
     /// What the names of the streams that are being restored begin with.
@@ -53,13 +57,15 @@ impl UnfinishedRestore {
         let time = show_time(time);
         let mut notes = Vec::new();
         let mut earlier_id = None;
+        let mut surveys = Vec::new();
         for note in RestoreNote::overlapping(client, prefix).await.map_err(CommandFailure::from)? {
             let Some((text, _)) = note.read(client).await.map_err(CommandFailure::from)? else {
                 continue;
             };
             let skipped = text.strip_prefix(SKIPPED);
-            let text = skipped.unwrap_or(&text);
-            let (noted, id) = text.split_once(' ').unwrap_or((text, ""));
+            let mut lines = skipped.unwrap_or(&text).lines();
+            let heading = lines.next().unwrap_or_default();
+            let (noted, id) = heading.split_once(' ').unwrap_or((heading, ""));
             let id = id.parse().ok();
             let is_covered = note.prefix.starts_with(prefix);
             let is_over = skipped.is_some() && !(new_id.is_some() && is_covered && noted == time);
@@ -75,32 +81,58 @@ impl UnfinishedRestore {
                 "several restores of these streams are unfinished. Finish that of '{}' first",
                 note.prefix
             );
+            for line in lines.filter(|_| !is_over) {
+                let survey = serde_json::from_str(line)
+                    .with_context(|| format!("{} is not a note of a restore", note.name))?;
+                if !surveys.contains(&survey) {
+                    surveys.push(survey);
+                }
+            }
             notes.extend(is_covered.then_some(note));
         }
         let restore_id = earlier_id.unwrap_or(new_id);
-        let text = restore_id.map_or(time.clone(), |id| format!("{time} {id}"));
+        let heading = restore_id.map_or(time.clone(), |id| format!("{time} {id}"));
+        let mut restore = Self { notes, heading, surveys, restore_id, cluster_time: None };
         for note in RestoreNote::of(prefix) {
-            match note.write(client, &text).await {
+            match note.write(client, &restore.text()).await {
                 Err(Error::Rejected { status: 403, .. }) => continue,
                 written => written.map_err(CommandFailure::from)?,
             }
-            let cluster_time = note.read(client).await.ok().flatten().map(|(_, stored)| stored);
-            notes.retain(|it| it.name != note.name);
-            notes.push(note);
-            return Ok(Self { notes, text, restore_id, cluster_time });
+            let stored = note.read(client).await.map_err(CommandFailure::from)?;
+            restore.cluster_time = stored.map(|(_, time)| time);
+            restore.notes.retain(|it| it.name != note.name);
+            restore.notes.push(note);
+            return Ok(restore);
         }
         eprintln!(
             "This token may leave no note. If this is interrupted, run it again with --at {time}. \
              With --overwrite, that replaces every stream again."
         );
-        Ok(Self { notes, text, restore_id, cluster_time: None })
+        Ok(restore)
+    }
+
+    /// Whether a later run will find its note.
+    pub fn is_noted(&self) -> bool {
+        self.cluster_time.is_some()
+    }
+
+    /// Adds a survey to its own note. No stream may be restored before.
+    pub async fn add(&mut self, client: &Client, survey: StreamSurvey) -> anyhow::Result<()> {
+        self.surveys.push(survey);
+        let own = self.notes.last().context("the restore has no note")?;
+        Ok(own.write(client, &self.text()).await.map_err(CommandFailure::from)?)
+    }
+
+    fn text(&self) -> String {
+        let lines = self.surveys.iter().map(|survey| format!("\n{}", json!(survey)));
+        self.heading.clone() + &String::from_iter(lines)
     }
 
     /// Removes the notes, but marks its own as [`SKIPPED`] if streams were. The streams are complete
     /// even if that fails.
     pub async fn finish(mut self, client: &Client, has_skipped: bool) {
         if let Some(own) = self.notes.pop_if(|_| has_skipped)
-            && let Err(error) = own.write(client, &format!("{SKIPPED}{}", self.text)).await
+            && let Err(error) = own.write(client, &format!("{SKIPPED}{}", self.text())).await
         {
             eprintln!("{} still says that this restore is unfinished: {error}", own.name);
         }

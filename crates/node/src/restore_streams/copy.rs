@@ -9,6 +9,8 @@ use freshet_core::{Bodies, Seq, StreamName};
 use freshet_storage::ReadError;
 use freshet_storage::backup::{BackupReader, SavedStream};
 
+use super::StreamSurvey;
+
 /// An append is ended before it passes this size, unless it has no record yet.
 const APPEND_BYTES: usize = 1 << 20;
 
@@ -20,6 +22,8 @@ pub enum StreamOutcome {
     RestoredBefore,
     /// Another stream has the name, and is left as it is.
     NameTaken,
+    /// A stream with the name has been created since an earlier run began, and is left as it is.
+    CreatedSince,
     /// Its fixed time of expiry has passed, or its TTL had run out before the backup.
     Expired,
     Failed(String),
@@ -42,6 +46,8 @@ pub(super) struct StreamCopy {
 enum CopyStep {
     /// Appending the records, and skipping the numbers that are lost.
     Write,
+    /// Asking whether the live stream is older than the restore.
+    Inspect,
     /// Deleting the live stream, after which the writing begins again.
     Delete,
 }
@@ -84,6 +90,7 @@ impl StreamCopy {
     pub async fn next_item(&mut self, reader: &BackupReader) -> Result<Item, ReadError> {
         let op = match self.step {
             CopyStep::Write => self.next_write(reader).await?,
+            CopyStep::Inspect => Op::Inspect,
             CopyStep::Delete => {
                 self.check_is_readable(reader).await?;
                 Op::DeleteUnlessForked
@@ -93,8 +100,13 @@ impl StreamCopy {
     }
 
     /// Takes in the answer to the last item. Returns the stream's outcome, unless items remain.
-    pub fn note_answer(&mut self, answer: Outcome) -> Option<StreamOutcome> {
-        use CopyStep::{Delete, Write};
+    pub fn note_answer(
+        &mut self,
+        answer: Outcome,
+        earlier_surveys: &[StreamSurvey],
+    ) -> Option<StreamOutcome> {
+        use CopyStep::{Delete, Inspect, Write};
+        let mut surveys = earlier_surveys.iter().filter(|survey| survey.covers(&self.name));
         let failure = match (self.step, answer) {
             (Write, Ok(Answer::Appended(ack))) => {
                 self.written.stored = ack.highest_counter;
@@ -102,9 +114,19 @@ impl StreamCopy {
                 return self.after_write();
             }
             (Write, Ok(Answer::Found(_))) => return self.after_write(),
-            (Write, Err(Refusal::Exists)) if self.may_delete => return self.go_to(Delete),
+            (Write, Err(Refusal::Exists)) if self.may_delete => {
+                let step = if surveys.next().is_some() { Inspect } else { Delete };
+                return self.go_to(step);
+            }
+            (Inspect, Ok(Answer::Found(live))) => {
+                if surveys.any(|survey| survey.precedes(live.id)) {
+                    return Some(StreamOutcome::CreatedSince);
+                }
+                return self.go_to(Delete);
+            }
             // A deletion whose outcome is unknown shows in the next write.
-            (Delete, Ok(Answer::Deleted) | Err(Refusal::NotFound | Refusal::Unknown)) => {
+            (Delete, Ok(Answer::Deleted) | Err(Refusal::NotFound | Refusal::Unknown))
+            | (Inspect, Err(Refusal::NotFound)) => {
                 self.may_delete = false;
                 self.has_deleted = true;
                 self.written = CopyPosition { next: self.first, ..CopyPosition::default() };

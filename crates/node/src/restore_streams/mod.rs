@@ -5,18 +5,21 @@
 //! stored, and can tell a stream that it has begun from one that belongs to somebody else.
 
 mod copy;
+mod survey;
 
 use std::collections::VecDeque;
 
-use freshet_core::batch::Item;
+use freshet_core::batch::{Item, MAX_ITEMS};
 use freshet_core::listing::NameRange;
-use freshet_core::stream::{Change, Expiry, Outcome, ProducerId, due_retention_trim};
-use freshet_core::{HashRange, StreamName, Timestamp};
+use freshet_core::stream::{Answer, Change, Expiry, Op, Outcome, ProducerId, due_retention_trim};
+use freshet_core::{StreamName, Timestamp};
 use freshet_storage::backup::{Backup, BackupError, BackupReader, SavedStream};
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 
 use self::copy::StreamCopy;
 pub use self::copy::StreamOutcome;
+pub use self::survey::StreamSurvey;
 
 /// The most shards whose streams are restored at once.
 const PARALLEL_SHARDS: usize = 16;
@@ -36,6 +39,8 @@ pub struct StreamSelection {
     /// Tells this restore from earlier ones of the same backup, whose streams then count as live ones.
     /// Every run of one restore has the same, and leaves alone what the others have restored.
     pub restore_id: Option<u64>,
+    /// What earlier runs of this restore found. A stream that has been created since is not deleted.
+    pub earlier_surveys: Vec<StreamSurvey>,
 }
 
 impl StreamSelection {
@@ -48,6 +53,12 @@ impl StreamSelection {
         let is_system = |text: &str| text.starts_with(StreamName::SYSTEM_PREFIX);
         let is_note = name.as_str().ends_with(Self::NOTE_SUFFIX);
         !is_note && (!is_system(name.as_str()) || is_system(&self.prefix))
+    }
+
+    fn new_name(&self, saved: &StreamName) -> Result<StreamName, StreamOutcome> {
+        let name = format!("{}{}", self.new_prefix, &saved.as_str()[self.prefix.len()..]);
+        let invalid = |error| StreamOutcome::Failed(format!("its new name is not valid: {error}"));
+        StreamName::new(&name).map_err(invalid)
     }
 }
 
@@ -67,25 +78,35 @@ where
     Sent: Future<Output = Result<Vec<Outcome>, Error>>,
     Error: From<BackupError>,
 {
+    /// Finds the live streams that have the names of those to be restored, unless an earlier run has.
+    pub async fn survey(&self) -> Result<Option<StreamSurvey>, Error> {
+        let StreamSelection { new_prefix, earlier_surveys, .. } = &self.selection;
+        if earlier_surveys.iter().any(|survey| new_prefix.starts_with(&survey.prefix)) {
+            return Ok(None);
+        }
+        let survey = Mutex::new(StreamSurvey::new(new_prefix.clone()));
+        self.for_each_page(async |streams| {
+            let names = streams.iter().flat_map(|saved| self.selection.new_name(&saved.name));
+            let items = Vec::from_iter(names.map(|name| Item { name, op: Op::Inspect }));
+            for items in items.chunks(MAX_ITEMS) {
+                for outcome in (self.send)(items.to_vec()).await? {
+                    if let Ok(Answer::Found(info)) = outcome {
+                        survey.lock().add(info.id);
+                    }
+                }
+            }
+            Ok(())
+        })
+        .await?;
+        Ok(Some(survey.into_inner()))
+    }
+
     /// Restores the streams, and tells `report` of each by its name in the backup.
     pub async fn run(&self, report: impl Fn(&StreamName, StreamOutcome)) -> Result<(), Error> {
         let taken = self.reader.earliest_time().await;
-        let restore = |shard| self.restore_shard(shard, taken, &report);
-        let shards = stream::iter(self.reader.shards()).map(restore);
-        shards.buffer_unordered(PARALLEL_SHARDS).try_collect().await
-    }
-
-    async fn restore_shard(
-        &self,
-        shard: HashRange,
-        taken: Timestamp,
-        report: &impl Fn(&StreamName, StreamOutcome),
-    ) -> Result<(), Error> {
-        let mut names = NameRange { prefix: self.selection.prefix.clone(), after: None };
-        loop {
-            let (streams, through) = self.reader.page(shard, &names).await?;
+        self.for_each_page(async |streams| {
             let mut waiting = VecDeque::new();
-            for saved in streams.into_iter().filter(|saved| self.selection.wants(&saved.name)) {
+            for saved in streams {
                 let name = saved.name.clone();
                 match self.begin(saved, taken) {
                     Ok(copy) => waiting.push_back(copy),
@@ -93,16 +114,35 @@ where
                 }
             }
             while !waiting.is_empty() {
-                self.step_group(&mut waiting, report).await?;
+                self.step_group(&mut waiting, &report).await?;
             }
-            let Some(last) = through else { return Ok(()) };
-            names.after = Some(last);
-        }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Goes through the selected streams of the backup, in several shards at once.
+    async fn for_each_page(
+        &self,
+        visit: impl AsyncFn(Vec<SavedStream>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let visit_shard = async |shard| {
+            let mut names = NameRange { prefix: self.selection.prefix.clone(), after: None };
+            loop {
+                let (mut streams, through) = self.reader.page(shard, &names).await?;
+                streams.retain(|saved| self.selection.wants(&saved.name));
+                visit(streams).await?;
+                let Some(last) = through else { return Ok(()) };
+                names.after = Some(last);
+            }
+        };
+        let shards = stream::iter(self.reader.shards()).map(visit_shard);
+        shards.buffer_unordered(PARALLEL_SHARDS).try_collect().await
     }
 
     /// Begins the copy of a stream from the backup, which was `taken` at that time.
     fn begin(&self, saved: SavedStream, taken: Timestamp) -> Result<StreamCopy, StreamOutcome> {
-        let StreamSelection { prefix, new_prefix, overwrite, restore_id } = &self.selection;
+        let StreamSelection { overwrite, restore_id, .. } = &self.selection;
         // An expiry or a trim is logged only once somebody looks, so the backup may lack one that was due.
         let head = &saved.head;
         let is_fixed = head.settings().is_some_and(|it| matches!(it.expiry, Expiry::At(_)));
@@ -114,11 +154,7 @@ where
             Some(Change::Trim { before, .. }) => before.max(head.first),
             _ => head.first,
         };
-        let name =
-            StreamName::new(&format!("{new_prefix}{}", &saved.name.as_str()[prefix.len()..]))
-                .map_err(|error| {
-                    StreamOutcome::Failed(format!("its new name is not valid: {error}"))
-                })?;
+        let name = self.selection.new_name(&saved.name)?;
         let Timestamp(time) = self.backup.time;
         let suffix = restore_id.map(|id| format!("-{id}")).unwrap_or_default();
         let producer = format!("restore-{time}-{}{suffix}", head.id);
@@ -152,7 +188,7 @@ where
             }
         }
         for (mut copy, outcome) in group.into_iter().zip((self.send)(items).await?) {
-            match copy.note_answer(outcome) {
+            match copy.note_answer(outcome, &self.selection.earlier_surveys) {
                 Some(outcome) => report(&copy.saved.name, outcome),
                 None => waiting.push_front(copy),
             }

@@ -27,6 +27,7 @@ pub fn select(new_prefix: &str, overwrite: bool) -> StreamSelection {
         new_prefix: new_prefix.to_owned(),
         overwrite,
         restore_id: None,
+        earlier_surveys: Vec::new(),
     }
 }
 
@@ -283,24 +284,6 @@ async fn a_fast_clock_expires_nothing_in_a_backup_whose_store_has_no_clock() {
 
     restore(node, (&vault, &backup), select("again/", false)).await;
     assert_eq!(read_all(node, &renamed(0)).await.unwrap(), ["young"], "bug 94");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 92")]
-async fn a_second_run_of_an_overwrite_keeps_a_stream_that_was_created_again_since_the_first() {
-    let rig = Rig::new();
-    let node = &rig.start(1).await[0];
-    create(node, &name(0)).await;
-    let vault = Vault::of(&rig);
-    let backup = vault.take().await;
-    let overwrite = || StreamSelection { restore_id: Some(1), ..select("streams/", true) };
-    restore(node, (&vault, &backup), overwrite()).await;
-    node.call(name(0), Op::Delete).await.unwrap();
-    create(node, &name(0)).await;
-    append(node, &name(0), 0, "new").await;
-
-    restore(node, (&vault, &backup), overwrite()).await;
-    assert_eq!(read_all(node, &name(0)).await.unwrap(), ["new"], "bug 92");
 }
 
 #[tokio::test(start_paused = true)]

@@ -69,6 +69,39 @@ async fn a_second_run_of_an_overwrite_keeps_what_was_appended_to_the_streams_of_
 }
 
 #[tokio::test]
+async fn a_second_run_of_an_overwrite_keeps_a_stream_that_was_created_again_since_the_first() {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    for stream in ["orders/1", "orders/2", "users/1", "users/2"] {
+        succeeded(shell.feed(&format!("append {stream} --create"), "1\n").await);
+    }
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    shell.text("rm users/2").await;
+    shell.text("create shared/1 --fork-of orders/1").await;
+    shell.refuses("restore --prefix orders/ --overwrite", 1, "some streams failed").await;
+    assert!(shell.feed("restore --prefix users/", "").await.status.success());
+
+    for stream in ["orders/2", "users/2"] {
+        shell.text(&format!("rm {stream}")).await;
+        succeeded(shell.feed(&format!("append {stream} --create"), "2\n").await);
+    }
+    succeeded(shell.feed("append users/1", "2\n").await);
+    // The same prefix, a narrower one and a wider one.
+    for prefix in ["orders/", "orders/2"] {
+        shell.feed(&format!("restore --prefix {prefix} --overwrite"), "").await;
+        assert_eq!(shell.text("read orders/2").await, "2\n", "{prefix}");
+    }
+    for _ in 0..2 {
+        assert!(shell.feed("restore --prefix user --overwrite", "").await.status.success());
+        assert_eq!(shell.text("read users/1").await, "1\n");
+        assert_eq!(shell.text("read users/2").await, "2\n");
+    }
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
 async fn the_overwrite_that_a_restore_advises_keeps_later_appends_despite_a_new_backup() {
     let (cluster, mut shell) = start(1).await;
     let folder = TempDir::new().unwrap();
