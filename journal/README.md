@@ -168,6 +168,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 65](bug-65-commands-never-gave-up.md): one-off commands exit after a minute of nothing but failures.
 - [Bug 74](bug-74-restore-gaps-and-reruns.md): a restore skips lost numbers, and leaves a note until it has ended.
 - [Bug 92](bug-92-second-overwrite.md): each `--overwrite` has an ID, so that its second run keeps what the first has restored. It also keeps a stream that was created again meanwhile.
+- [Bug 124](bug-124-overwrite-with-another-token.md): that also holds if the runs' tokens have different rights.
 - [Bug 94](bug-94-backup-clocks.md): a fast clock expires nothing in a restore, and backups are listed in their true order or not at all. In a directory, the machine's clock still counts (open).
 - [Bug 95](bug-95-short-backup-entry.md): a backup's entry that ends early is damaged, and not absent.
 - [Bug 104](bug-104-overwrite-left-lost-records.md): a new `--overwrite` also replaces a stream that only looks as it was restored.
@@ -197,6 +198,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 114](bug-114-late-commits.md), open: a late join or commit takes streams from a busy worker.
 - [Bug 109](bug-109-rm-hid-a-doubt.md): `freshet rm` reports a deletion that is done or in doubt, whatever else has failed.
 - [Bug 77: a late `tenant resume` undid a suspension](bug-77-late-settings.md)
+- [Bug 123](bug-123-order-in-doubt.md): an order that the database did not answer is in doubt.
 - [Bug 32: each repeated PUT started another dispatcher](bug-32-many-dispatchers.md)
 - [Bug 33: subscriptions were outside admission](bug-33-subscriptions-outside-admission.md)
 - [Bug 35: silent connections failed the probes, and kept new nodes out](bug-35-silent-connections.md)

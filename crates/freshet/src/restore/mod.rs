@@ -99,6 +99,11 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     let restoring = restore.run(|name, outcome| tally.lock().add(name, outcome));
     with_progress(restoring, || tally.lock().describe()).await?;
     let tally = tally.into_inner();
+    if tally.has_skipped() && note.is_for_admins() {
+        eprintln!(
+            "Go on only with an admin's token. With another, --overwrite replaces every stream."
+        );
+    }
     if !tally.has_failures() {
         note.finish(&client, tally.has_skipped()).await;
     }

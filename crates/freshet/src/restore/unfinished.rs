@@ -5,9 +5,10 @@
 //! Nor could a second `--overwrite` tell what the first has restored, and clients have appended to since,
 //! from what it is to replace. For that, the note also outlasts a run that has skipped streams.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use freshet_client::{
-    Answer, Append, Bodies, Client, Create, Error, Item, Op, Refusal, Start, StreamName, Timestamp,
+    Answer, Append, Bodies, Client, Create, Error, Item, Op, Refusal, Seq, Start, StreamName,
+    Timestamp,
 };
 use freshet_node::{StreamSelection, StreamSurvey};
 use futures::TryStreamExt;
@@ -42,6 +43,12 @@ struct RestoreNote {
     name: StreamName,
     /// What the names of the streams that are being restored begin with.
     prefix: String,
+}
+
+enum NoteWrite {
+    Stored,
+    /// The note exists, and is left as it is, since the token may not read it.
+    Unreadable,
 }
 
 impl UnfinishedRestore {
@@ -94,9 +101,16 @@ impl UnfinishedRestore {
         let heading = restore_id.map_or(time.clone(), |id| format!("{time} {id}"));
         let mut restore = Self { notes, heading, surveys, restore_id, cluster_time: None };
         for note in RestoreNote::of(prefix) {
-            match note.write(client, &restore.text()).await {
-                Err(Error::Rejected { status: 403, .. }) => continue,
-                written => written.map_err(CommandFailure::from)?,
+            match note.write_first(client, &restore.text()).await {
+                Ok(NoteWrite::Stored) => {}
+                Ok(NoteWrite::Unreadable) if new_id.is_some() => bail!(
+                    "an earlier run has left the note {0}, which this token may not read, so --overwrite \
+                     would also replace what that run has restored. Use a token that may read it, or give \
+                     that restore up with `freshet rm {0}`",
+                    note.name
+                ),
+                Ok(NoteWrite::Unreadable) | Err(Error::Rejected { status: 403, .. }) => continue,
+                Err(error) => return Err(CommandFailure::from(error).into()),
             }
             let stored = note.read(client).await.map_err(CommandFailure::from)?;
             restore.cluster_time = stored.map(|(_, time)| time);
@@ -111,16 +125,22 @@ impl UnfinishedRestore {
         Ok(restore)
     }
 
-    /// Whether a later run will find its note.
+    /// Whether it has a note that its token may read.
     pub fn is_noted(&self) -> bool {
         self.cluster_time.is_some()
+    }
+
+    /// Whether only an admin's run will find it.
+    pub fn is_for_admins(&self) -> bool {
+        self.notes.last().is_some_and(|own| own.name.as_str().starts_with(ADMIN_NOTES))
     }
 
     /// Adds a survey to its own note. No stream may be restored before.
     pub async fn add(&mut self, client: &Client, survey: StreamSurvey) -> anyhow::Result<()> {
         self.surveys.push(survey);
         let own = self.notes.last().context("the restore has no note")?;
-        Ok(own.write(client, &self.text()).await.map_err(CommandFailure::from)?)
+        own.write(client, &self.text()).await.map_err(CommandFailure::from)?;
+        Ok(())
     }
 
     fn text(&self) -> String {
@@ -193,14 +213,33 @@ impl RestoreNote {
         }
     }
 
-    async fn write(&self, client: &Client, text: &str) -> Result<(), Error> {
-        let bodies = Bodies::one(text.as_bytes())?;
-        let create = Create { bodies: bodies.clone(), ..Create::default() };
-        if let Answer::Found(info) = self.call(client, Op::Create(create)).await? {
-            let append = Append { bodies, if_next: Some(info.next), ..Append::default() };
-            self.call(client, Op::Append(append)).await?;
+    /// Like [`Self::write`], but does not cover what an earlier run has noted unless it can be read.
+    async fn write_first(&self, client: &Client, text: &str) -> Result<NoteWrite, Error> {
+        let Some(next) = self.create(client, text).await? else { return Ok(NoteWrite::Stored) };
+        match self.call(client, Op::Inspect).await {
+            Err(Error::Rejected { status: 403, .. }) => Ok(NoteWrite::Unreadable),
+            _ => self.append(client, text, next).await.map(|()| NoteWrite::Stored),
         }
-        Ok(())
+    }
+
+    async fn write(&self, client: &Client, text: &str) -> Result<(), Error> {
+        let Some(next) = self.create(client, text).await? else { return Ok(()) };
+        self.append(client, text, next).await
+    }
+
+    /// Creates the note with this text. If it exists, this returns the number of its next record.
+    async fn create(&self, client: &Client, text: &str) -> Result<Option<Seq>, Error> {
+        let create = Create { bodies: Bodies::one(text.as_bytes())?, ..Create::default() };
+        match self.call(client, Op::Create(create)).await? {
+            Answer::Found(info) => Ok(Some(info.next)),
+            _ => Ok(None),
+        }
+    }
+
+    async fn append(&self, client: &Client, text: &str, next: Seq) -> Result<(), Error> {
+        let bodies = Bodies::one(text.as_bytes())?;
+        let append = Append { bodies, if_next: Some(next), ..Append::default() };
+        self.call(client, Op::Append(append)).await.map(drop)
     }
 
     async fn remove(&self, client: &Client) -> Result<(), Error> {

@@ -1,6 +1,8 @@
 //! The admin port's routes that change the cluster. Each checks its request against the cluster
 //! map, and proposes a [`Command`] to the metadata log.
 
+use std::fmt::Display;
+
 use axum::extract::{Path, State};
 use freshet_core::cluster::{Command, JobEvent};
 use freshet_core::{NameHash, NodeEpoch};
@@ -20,7 +22,7 @@ pub async fn resume(
         let advice = format!("node epoch {epoch} has no stopped shards; /cluster lists those");
         return Err(ApiError::not_found(advice));
     }
-    node.propose(Command::Resume(epoch)).await.map_err(ApiError::unavailable)?;
+    node.propose(Command::Resume(epoch)).await.map_err(in_doubt)?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -33,7 +35,7 @@ pub async fn retry(State(admin): State<AdminState>) -> Result<StatusCode, ApiErr
             "nothing is quarantined, or stopped in a way that a retry could end",
         ));
     }
-    node.propose(Command::Jobs(JobEvent::Retried, jobs)).await.map_err(ApiError::unavailable)?;
+    node.propose(Command::Jobs(JobEvent::Retried, jobs)).await.map_err(in_doubt)?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -44,7 +46,7 @@ pub async fn accept_loss(
     Path(shard): Path<String>,
 ) -> Result<StatusCode, ApiError> {
     let command = Command::AcceptLoss(shard_at(&shard)?);
-    admin.node()?.propose(command).await.map_err(ApiError::unavailable)?;
+    admin.node()?.propose(command).await.map_err(in_doubt)?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -62,7 +64,7 @@ pub async fn weigh(
         0 => Command::Drain(epoch),
         _ => Command::SetWeight { node: epoch, weight },
     };
-    let map = node.apply(command).await.map_err(ApiError::unavailable)?;
+    let map = node.apply(command).await.map_err(in_doubt)?;
     if weight == 0 && map.takes_shards(epoch) {
         let advice = "no other node could take its shards; start one, or give one a weight";
         return Err(ApiError::conflict(advice));
@@ -81,7 +83,7 @@ pub async fn pin(
         let advice = format!("node {epoch} takes no shards; choose a live node that has a weight");
         return Err(ApiError::conflict(advice));
     }
-    node.apply(Command::Pin { shard, node: Some(epoch) }).await.map_err(ApiError::unavailable)?;
+    node.apply(Command::Pin { shard, node: Some(epoch) }).await.map_err(in_doubt)?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -90,8 +92,17 @@ pub async fn unpin(
     Path(shard): Path<String>,
 ) -> Result<StatusCode, ApiError> {
     let command = Command::Pin { shard: shard_at(&shard)?, node: None };
-    admin.node()?.apply(command).await.map_err(ApiError::unavailable)?;
+    admin.node()?.apply(command).await.map_err(in_doubt)?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// The error for a command whose proposal got no answer. It is no 503, after which a caller would take
+/// the command for undone, or give it to another node while this copy can still be appended.
+fn in_doubt(error: impl Display) -> ApiError {
+    ApiError::new(
+        StatusCode::GATEWAY_TIMEOUT,
+        format_args!("{error}; the order may yet be carried out"),
+    )
 }
 
 /// Parses the hash by which a path names a shard.

@@ -4,6 +4,7 @@ use axum::Router;
 use axum::http::{StatusCode, Uri};
 use axum::response::Redirect;
 use axum::routing::get;
+use freshet_harness::{Cluster, ClusterOptions, Direction, Link};
 use serde_json::Value;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -167,5 +168,22 @@ async fn an_order_that_succeeds_leaves_no_copy_with_a_frozen_node() {
             }
         }
     }
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn an_order_that_the_database_did_not_answer_is_in_doubt() {
+    let options = ClusterOptions { nodes: 1, cuttable: true, ..ClusterOptions::default() };
+    let mut cluster = Cluster::start(options).await.unwrap();
+    cluster.wait_balanced().await.unwrap();
+    let shell = Shell::at(&cluster.state().nodes);
+    let epoch = cluster.view(0).await.unwrap().node_epoch.unwrap();
+    cluster.cut(0, Link::Sql, Direction::Inbound).unwrap();
+    for order in
+        [&format!("weigh {epoch} 2"), &format!("move s --to {epoch}"), "unpin s", "accept-loss s"]
+    {
+        shell.refuses(&format!("cluster {order}"), 7, "may have been made").await;
+    }
+    cluster.heal(0);
     cluster.stop().await.unwrap();
 }

@@ -90,3 +90,25 @@ async fn a_wider_or_narrower_restore_does_not_pass_over_an_unfinished_one() {
         restore("shared/").unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_overwrite_that_a_restore_advises_keeps_later_appends_whatever_the_tokens_rights() {
+    let writer = "--read orders/ --write orders/";
+    let blind = "--write orders/";
+    for (first, second) in
+        [("--read orders/ --append orders/", writer), (blind, blind), (writer, blind)]
+    {
+        let scene = Scene::start().await;
+        scene.ask("PUT /v1/stream/orders/2 [1]", 201).await;
+        scene.back_up();
+        scene.ask("DELETE /v1/stream/orders/2", 204).await;
+        scene.restore(&scene.node.vault.token(first)).unwrap();
+        scene.ask("POST /v1/stream/orders/2 [2]", 204).await;
+        let before = scene.run("read orders/2", &scene.operator);
+
+        let line = "restore --backups backups --prefix orders/ --overwrite";
+        let refusal = scene.run(line, &scene.node.vault.token(second)).err();
+        assert_eq!(scene.run("read orders/2", &scene.operator), before, "{first}, then {second}");
+        assert_eq!(refusal.is_some_and(|why| why.contains("may not read")), second == blind);
+    }
+}
