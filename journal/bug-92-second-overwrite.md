@@ -39,3 +39,10 @@ since under a name that no run had reached. A list of the finished streams would
 which ran without the command's note, and adds a narrower prefix, a wider one and a first run without the flag.
 
 **The cost.** A first run reads the backup's heads twice, and inspects each name once. A later run inspects a stream before it deletes it.
+
+## A run without `--overwrite` in between
+
+Found by a tester. Such a run took a note of skipped streams for over, and wrote its own on top. The advised `--overwrite` was then a new restore, and deleted 19 of 19 later appends.
+
+Now every run from the same backup goes on with that restore, and a run finds its own backup's entry below those of other backups.
+The test is `no_run_without_overwrite_makes_a_restore_forget_what_it_has_restored`, which fails without the fix. The cost is that a run reads the whole note.

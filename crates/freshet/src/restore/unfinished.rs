@@ -21,7 +21,7 @@ use crate::cli::CommandFailure;
 const ADMIN_NOTES: &str = "_freshet/restores/";
 /// The record with which a token that may not delete a note voids it.
 const FINISHED: &str = "finished";
-/// What a note begins with once only skipped streams remain. It then matters only to an `--overwrite` of them.
+/// What a note begins with once only skipped streams remain. It then matters only to runs from the same backup.
 const SKIPPED: &str = "skipped ";
 
 pub struct UnfinishedRestore {
@@ -66,7 +66,8 @@ impl UnfinishedRestore {
         let mut earlier_id = None;
         let mut surveys = Vec::new();
         for note in RestoreNote::overlapping(client, prefix).await.map_err(CommandFailure::from)? {
-            let Some((text, _)) = note.read(client).await.map_err(CommandFailure::from)? else {
+            let Some((text, _)) = note.read(client, &time).await.map_err(CommandFailure::from)?
+            else {
                 continue;
             };
             let skipped = text.strip_prefix(SKIPPED);
@@ -75,7 +76,7 @@ impl UnfinishedRestore {
             let (noted, id) = heading.split_once(' ').unwrap_or((heading, ""));
             let id = id.parse().ok();
             let is_covered = note.prefix.starts_with(prefix);
-            let is_over = skipped.is_some() && !(new_id.is_some() && is_covered && noted == time);
+            let is_over = skipped.is_some() && !(is_covered && noted == time);
             ensure!(
                 is_over || noted == time,
                 "a restore of '{}' from the backup of {noted} is unfinished, so later backups may have only a \
@@ -112,7 +113,7 @@ impl UnfinishedRestore {
                 Ok(NoteWrite::Unreadable) | Err(Error::Rejected { status: 403, .. }) => continue,
                 Err(error) => return Err(CommandFailure::from(error).into()),
             }
-            let stored = note.read(client).await.map_err(CommandFailure::from)?;
+            let stored = note.read(client, &time).await.map_err(CommandFailure::from)?;
             restore.cluster_time = stored.map(|(_, time)| time);
             restore.notes.retain(|it| it.name != note.name);
             restore.notes.push(note);
@@ -197,19 +198,49 @@ impl RestoreNote {
         Ok(notes)
     }
 
-    /// The note's text and timestamp, unless it is absent or void, or the token may not read it.
-    async fn read(&self, client: &Client) -> Result<Option<(String, Timestamp)>, Error> {
-        match self.call(client, Op::read(Start::Last(1))).await {
-            Ok(Answer::Read(chunk)) => {
-                let last = String::from_utf8_lossy(chunk.bodies().last().unwrap_or_default());
-                let span = chunk.spans.last().filter(|_| last != FINISHED);
-                Ok(span.map(|span| (last.into_owned(), span.timestamp)))
+    /// What the note says to a run from the backup of this `time`, and when it was last written. That is
+    /// nothing if it is absent or void, or the token may not read it.
+    ///
+    /// Its last record counts, unless that is about the skipped streams of another backup. Then an
+    /// earlier one about this backup still does.
+    async fn read(
+        &self,
+        client: &Client,
+        time: &str,
+    ) -> Result<Option<(String, Timestamp)>, Error> {
+        let mut found = None;
+        let mut about_this_backup = None;
+        let mut from = Start::Oldest;
+        loop {
+            let chunk = match self.call(client, Op::read(from)).await {
+                Ok(Answer::Read(chunk)) => chunk,
+                Ok(_) => return Err(Refusal::Unavailable.into()),
+                Err(Error::Refused(Refusal::NotFound) | Error::Rejected { status: 403, .. }) => {
+                    return Ok(None);
+                }
+                Err(error) => return Err(error),
+            };
+            for span in &chunk.spans {
+                for record in span.bodies.records() {
+                    let text = String::from_utf8_lossy(record.body).into_owned();
+                    let counts = match text.strip_prefix(SKIPPED) {
+                        Some(skipped) if skipped.starts_with(time) => {
+                            Some(about_this_backup.insert(text).clone())
+                        }
+                        Some(_) => about_this_backup.clone().or(Some(text)),
+                        None if text == FINISHED => {
+                            about_this_backup = None;
+                            None
+                        }
+                        None => Some(text),
+                    };
+                    found = counts.map(|text| (text, span.timestamp));
+                }
             }
-            Ok(_) => Err(Refusal::Unavailable.into()),
-            Err(Error::Refused(Refusal::NotFound) | Error::Rejected { status: 403, .. }) => {
-                Ok(None)
+            if chunk.is_up_to_date() {
+                return Ok(found);
             }
-            Err(error) => Err(error),
+            from = Start::At(chunk.end());
         }
     }
 

@@ -123,6 +123,33 @@ async fn the_overwrite_that_a_restore_advises_keeps_later_appends_despite_a_new_
 }
 
 #[tokio::test]
+async fn no_run_without_overwrite_makes_a_restore_forget_what_it_has_restored() {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    for stream in ["orders/1", "orders/2"] {
+        succeeded(shell.feed(&format!("append {stream} --create"), "1\n").await);
+    }
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    let first = shell.json("backup list").await["time"].as_str().unwrap().to_owned();
+    shell.text("create shared/1 --fork-of orders/1").await;
+    shell.refuses("restore --prefix orders/ --overwrite", 1, "some streams failed").await;
+    succeeded(shell.feed("append orders/2", "2\n").await);
+
+    // Two from the same backup, and then one from another.
+    for run in 0..3 {
+        if run == 2 {
+            assert!(cluster.back_up(backups).await.unwrap().status.success());
+        }
+        assert!(shell.feed("restore --prefix orders/", "").await.status.success());
+    }
+    shell.feed(&format!("restore --prefix orders/ --overwrite --at {first}"), "").await;
+    assert_eq!(shell.text("read orders/2").await, "1\n2\n");
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
 async fn an_overwrite_after_a_run_without_it_replaces_only_what_that_had_skipped() {
     let (cluster, mut shell) = start(1).await;
     let folder = TempDir::new().unwrap();
