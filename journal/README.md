@@ -185,7 +185,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 75: the heads of much-forked streams were charged to no pool](bug-75-much-forked-heads.md)
 - [Bug 79: a message that a link was still receiving was charged to no pool](bug-79-messages-being-received.md). Partly open: slow links can hold all of the room for large messages.
 - [Bug 112](bug-112-long-call-closed-its-link.md): an owner reports the progress of a long call, so that the relay keeps the link.
-- [Bug 115](bug-115-change-ran-after-its-answer.md): a link on which a change is stuck is replaced before the change's deadline. Open where new links are as slow.
+- [Bug 115](bug-115-change-ran-after-its-answer.md): a change has a deadline in its owner's own time, so it cannot run after its answer.
 
 ### Tokens and subscriptions
 

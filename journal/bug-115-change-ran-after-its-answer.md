@@ -4,23 +4,31 @@
 of 8 MB crossed it. A deletion behind it got 503 `unknown`. The client deleted the stream at its owner, created it again and appended. 30 s later the first deletion arrived,
 and removed the acknowledged record. With 80 appends of 100 kB in place of the large one, 070fa5e lost the record too.
 
-**Cause.** A call's deadline holds only at its relay. The call stays on its link, which is kept for as long as it makes progress.
+**Cause.** A call's deadline held only at its relay. The call stayed on its link, or in one of its owner's queues, for any time.
 
-**Fix, in part.** 0.8 s before a change's deadline, the relay gives up its link if the change was sent at least 3 s ago and no ping behind it has been answered.
-The rest is as for any lost link: the owner fences the old link before it serves the next, and the change is sent again or ends `unknown`. The protocol is unchanged.
+**What failed.** At first the relay gave up its link 0.8 s before a stuck change's deadline, so that the next link would fence it. That did nothing if no new link could be
+made, if the change was young, or if it already waited at the owner. It has been removed.
 
-**Test.** `a_deletion_that_waits_on_a_slow_link_does_not_run_after_its_answer` in `crates/node/tests/cluster/links.rs`, which fails without the fix.
-On real processes, one run of each of the tester's two scenarios lost nothing, and the deletion got 204 after 8.5 and 8.1 s.
+**Fix.** The owner decides no change whose [deadline](../crates/node/src/peer/deadline.rs) has come, or whose link has closed. It checks that once, under the stream's lock and after every wait:
+for room, the shard, a cold load or a predecessor. A change that passes is in the WAL's queue, ahead of every later change of its stream.
 
-**Cost.** A change has 8.7 s to cross its link, in place of 9.5 s. The other appends on a link that is given up end `unknown`, unless they have a producer.
+The deadline is in the owner's own uptime. Each of its packets has a stamp, and the relay adds the time that is left to the last stamp, less a tenth for drift. That errs early,
+and needs no common time. A change that is refused with time to spare, as after a pause of its relay, is sent again with a fresh stamp.
 
-## Still open
+The relay, for its part, no longer answers `unknown` while an owner could still decide the change:
 
-The change can still run late in two cases:
+| It answered early | Now |
+|---|---|
+| When it had a new link to the same owner, although the old link's calls could still wait there | The owner drops those |
+| When it was isolated or stopped, or the shard was stopped | A change that has been sent waits for its deadline |
+| At the deadline of a fork or an erasure, whose steps had later ones | The steps have their request's deadline |
+| At an erasure's first failure | It waits for the other deletions |
 
-- No new link can be made, so the old one is not fenced, and the network delivers its bytes later.
-  `a_deletion_does_not_run_after_its_answer_though_no_new_link_can_be_made` shows that, and is expected to fail.
-- The change is sent, or sent again, in its last 3 s, behind other calls on a slow link. Closing a link for so young a call would close healthy ones after a failover.
+**Tests.** The six with `run_after_its` in their names, in `crates/node/tests/cluster/links.rs`. An older test in `repeats.rs` expected an append to be stored after its `unknown`, by a
+first sending that waited in the reorder buffer. Its successor expects a refusal for the gap, and that nothing is stored.
 
-A deadline in cluster time on each call, which the owner checks, would mend both. It changes the protocol, and makes calls depend on the nodes' clocks. It was not tried, for lack of time.
-Nobody else has attacked this fix yet.
+**Cost.** The peer protocol has a new version, with a stamp in each packet and a deadline on each change. A change has about 8.5 s to be decided, in place of 9.5 s, and then gets 429 or `unknown`.
+On an isolated node, the changes that were sent before it noticed get their 503 after 9.5 s, in place of about 3 s.
+
+**Limits.** As with any lease, the owner's uptime must run, at nine tenths of the relay's rate or more. A paused process and a suspended machine are covered. A virtual machine that is frozen
+together with its clock, and not sealed for it, extends the deadlines by as long. P1 to P5 do not depend on this. A client that gets no answer at all knows nothing: its request may still be on its way.

@@ -29,12 +29,20 @@ pub struct Requester {
     pub patience: Patience,
     /// When the client's request arrived, if it has queued since.
     pub arrived: Option<Instant>,
+    /// The deadline of a request that has several steps. None of them may outlast it.
+    pub deadline: Option<Instant>,
 }
 
 impl Requester {
     /// When to give up on work that begins `now`. Time for which the request has queued counts.
     pub(crate) fn deadline(self, now: Instant) -> Instant {
-        (self.arrived.unwrap_or(now) + CALL_DEADLINE).max(now + MIN_CALL_TIME)
+        let own = (self.arrived.unwrap_or(now) + CALL_DEADLINE).max(now + MIN_CALL_TIME);
+        self.deadline.unwrap_or(own)
+    }
+
+    /// The requester for the steps of work that begins `now`, which all have that work's deadline.
+    pub(crate) fn for_steps(self, now: Instant) -> Self {
+        Self { deadline: Some(self.deadline(now)), ..self }
     }
 }
 

@@ -17,7 +17,7 @@ use crate::peer::handshake::{self, Purpose};
 use crate::peer::receiver::{LinkEnd, LinkReceiver};
 use crate::peer::send_buffer::SendBuffer;
 use crate::peer::silence::SilenceTimer;
-use crate::peer::wire::{PeerRequest, PeerResponse};
+use crate::peer::wire::{OwnerTime, PeerRequest, PeerResponse};
 use crate::peer::{Caller, probe, witness};
 use crate::timing::control::WITNESS_TIMEOUT;
 use crate::timing::relay::{LINK_IDLE_TIMEOUT, LINK_STALL_TIMEOUT, PEER_HANDSHAKE_TIMEOUT};
@@ -134,7 +134,10 @@ async fn serve_until_closed(
         }
         for request in requests {
             match request {
-                PeerRequest::Call(call) => owner.server.submit(call, &caller),
+                PeerRequest::Call(call) => owner.server.submit(call, None, &caller),
+                PeerRequest::Change(call, deadline) => {
+                    owner.server.submit(call, Some(deadline), &caller)
+                }
                 PeerRequest::Withdrawn(name, serial) => {
                     owner.server.refuse_withdrawn(&name, serial, &caller)
                 }
@@ -158,7 +161,8 @@ async fn serve_until_closed(
             codec::encode(&PeerResponse::Unheard, packet);
         }
         let cuts = owner.wal.steady_schedule().map(|schedule| schedule.to_forecast(host.now()));
-        codec::encode(&PeerResponse::Wal { durable: owner.wal.durable(), cuts }, packet);
+        let stamp = OwnerTime::now(host);
+        codec::encode(&PeerResponse::Wal { durable: owner.wal.durable(), cuts, stamp }, packet);
     };
     let reads = AtomicU64::new(0);
     let on_bytes = || {

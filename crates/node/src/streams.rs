@@ -18,7 +18,7 @@ pub struct Streams<'a> {
     pub(crate) requester: Requester,
 }
 
-impl Streams<'_> {
+impl<'a> Streams<'a> {
     /// Takes the op to the stream's owner, and holds it for up to 10 s through a handoff or an overload.
     ///
     /// The call starts at once, without the future being polled. Dropping the future cancels it, unless
@@ -86,9 +86,9 @@ impl Streams<'_> {
         name: StreamName,
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, Refusal> {
-        let erasure = Erasure { calls: &self.relay.calls, requester: self.requester, may_delete };
+        let erasure = self.erasure(may_delete);
         let erase = async { erasure.erase(erasure.find_roots(vec![name]).await?).await };
-        self.within_deadline(erase).await
+        erasure.within_deadline(erase).await
     }
 
     /// [Erases](Self::erase) these very streams, and so no later ones, however late it is called.
@@ -97,8 +97,8 @@ impl Streams<'_> {
         roots: Vec<ErasureRoot>,
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, Refusal> {
-        let erasure = Erasure { calls: &self.relay.calls, requester: self.requester, may_delete };
-        self.within_deadline(erasure.erase(roots)).await
+        let erasure = self.erasure(may_delete);
+        erasure.within_deadline(erasure.erase(roots)).await
     }
 
     /// A page of the streams whose names begin with `prefix` and sort after `after`, those that are
@@ -109,7 +109,7 @@ impl Streams<'_> {
         after: Option<StreamName>,
     ) -> Result<ErasurePlan, Refusal> {
         let may_delete = &|_: &StreamName| false;
-        let erasure = Erasure { calls: &self.relay.calls, requester: self.requester, may_delete };
+        let erasure = self.erasure(may_delete);
         let names = NameRange { prefix: prefix.to_owned(), after };
         let ListPage { streams, next_after } =
             self.relay.lists.list_stored(self.requester, names).await?;
@@ -124,24 +124,16 @@ impl Streams<'_> {
         after: Option<StreamName>,
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, Refusal> {
-        let erasure = Erasure { calls: &self.relay.calls, requester: self.requester, may_delete };
+        let erasure = self.erasure(may_delete);
         let erase = async {
             let ErasurePlan { streams, next_after } = self.plan_erasure(prefix, after).await?;
             Ok(ErasedPage { next_after, ..erasure.erase(streams).await? })
         };
-        self.within_deadline(erase).await
+        erasure.within_deadline(erase).await
     }
 
-    /// Runs an erasure. One that fails may have deleted some streams, so its outcome is unknown.
-    async fn within_deadline(
-        self,
-        erase: impl Future<Output = Result<ErasedPage, Refusal>>,
-    ) -> Result<ErasedPage, Refusal> {
-        let host = &self.relay.context.host;
-        let now = host.now();
-        match host.timeout(self.requester.deadline(now) - now, erase).await {
-            Some(erased @ (Ok(_) | Err(Refusal::Damaged(_)))) => erased,
-            _ => Err(Refusal::Unknown),
-        }
+    fn erasure(self, may_delete: &'a (dyn Fn(&StreamName) -> bool + Sync)) -> Erasure<'a> {
+        let requester = self.requester.for_steps(self.relay.context.host.now());
+        Erasure { calls: &self.relay.calls, requester, may_delete }
     }
 }

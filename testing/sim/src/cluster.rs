@@ -52,7 +52,7 @@ impl Server {
     pub async fn call(self, name: StreamName, op: Op) -> Outcome {
         let (host, scheduler) = (self.node.host(), &self.node.admission().scheduler);
         let Self { patience, .. } = self;
-        let requester = Requester { tenant: Tenant::DEFAULT, patience, arrived: Some(host.now()) };
+        let requester = Requester { patience, arrived: Some(host.now()), ..Tenant::DEFAULT.into() };
         if patience.refusal_for_cpu(scheduler.delay(requester.tenant, patience)).is_some() {
             host.detach(async { cpu::charge(cpu::cost::REFUSAL) });
             return Err(Refusal::Overloaded(Shortage::Cpu));

@@ -90,7 +90,8 @@ impl RequestContext {
                 return Err((open, retry_after_s));
             }
         }
-        let requester = Requester { tenant, patience, arrived: Some(open.connection.now()) };
+        let requester =
+            Requester { patience, arrived: Some(open.connection.now()), ..tenant.into() };
         let context = Self {
             open,
             requester,
@@ -197,7 +198,7 @@ impl RequestContext {
         let cost = cost + debt.swap(0, Relaxed);
         let scheduler = &self.admission().scheduler;
         if !scheduler.try_acquire_cpu(cost) {
-            let Requester { tenant, patience, arrived } = self.requester;
+            let Requester { tenant, patience, arrived, .. } = self.requester;
             let parsed = arrived.unwrap_or_else(|| self.connection().now());
             let since = freshet_host::Instant(parsed.0.saturating_sub(self.open.unread_for));
             let backlog = Backlog::single(since);

@@ -8,6 +8,7 @@
 mod bulk;
 mod caller;
 pub(crate) mod cut_schedule;
+pub(crate) mod deadline;
 pub(crate) mod feed_cursor;
 pub(crate) mod handshake;
 mod packets;

@@ -11,6 +11,7 @@ use freshet_core::{
 use serde::{Deserialize, Serialize};
 
 pub use super::cut_schedule::CutForecast;
+pub use super::deadline::OwnerTime;
 pub use super::feed_cursor::{FeedPoll, FeedResponse};
 use crate::admission::TrafficClass;
 
@@ -25,6 +26,8 @@ pub enum PeerRequest<C = Call> {
     Feed(FeedPoll),
     /// Stands for the call with this name and serial, for which the owner had no room. The owner refuses it.
     Withdrawn(StreamName, u64),
+    /// A call that changes its stream, and the deadline from which it must not be decided.
+    Change(C, OwnerTime),
 }
 
 /// What comes before a packet's whole messages: its signals, and its slice with the number of bytes that follow
@@ -183,6 +186,8 @@ pub enum PeerResponse {
         durable: BatchNo,
         /// When the next batches will be cut, if the owner is busy enough to cut each on time.
         cuts: Option<CutForecast>,
+        /// When the packet was written.
+        stamp: OwnerTime,
     },
     Map(Box<ClusterMap>),
     /// The answer to a ping. Unlike an update, it shows that the owner can still hear the relay.

@@ -11,9 +11,6 @@ pub(crate) const CALL_DEADLINE: Duration = Duration::from_millis(9500);
 /// refused. A new call always gets this long, even if its answer then comes after the 10 s: its
 /// request was slow to upload or has queued for CPU, and a refusal would only make it start again.
 pub(crate) const MIN_CALL_TIME: Duration = Duration::from_millis(1500);
-/// How long before a change's deadline its link is given up, if the change is stuck on it. It leaves time
-/// for a scan, a tick and a new connection, so that the owner has fenced the link when the client is answered.
-pub(crate) const STUCK_CHANGE_MARGIN: Duration = Duration::from_millis(800);
 
 // The maintenance loop, which sends held calls and enforces deadlines.
 

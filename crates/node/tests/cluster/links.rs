@@ -10,13 +10,14 @@ use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Append, Op, Refusal, Shortage, Start};
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_host::{Connection, Event, Host, Network, Task, ThreadPool};
-use freshet_node::{Feed, Node, Tail};
+use freshet_node::{Feed, Node, Requester, Tail};
 use futures::future::join_all;
 use serde_json::json;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
 
-use crate::faults::Faults;
+use crate::faults::{Faults, Hold};
 use crate::http::{Lines, post};
+use crate::producers::{by, create_with_producers};
 use crate::rig::{Rig, append, create, impatient, name, name_at, read_all, soon};
 
 const LARGEST: usize = Bodies::MAX_RECORD_BYTES;
@@ -58,6 +59,8 @@ struct Wire {
     is_stalled: AtomicBool,
     /// Whether no connection carries anything, old or new.
     is_cut: AtomicBool,
+    /// Whether the connections other than links carry nothing.
+    are_probes_lost: AtomicBool,
     /// The bytes that have been carried, both ways.
     bytes: AtomicUsize,
 }
@@ -148,7 +151,8 @@ impl Wire {
             let count = from.read(&mut bytes[..max_count]).await.unwrap_or(0);
             let is_silent = number <= self.silent_links.load(Relaxed)
                 || (direction == Direction::ToOwner && number <= self.one_way_links.load(Relaxed));
-            if is_silent || self.is_cut.load(Relaxed) {
+            let is_lost_probe = number == usize::MAX && self.are_probes_lost.load(Relaxed);
+            if is_silent || is_lost_probe || self.is_cut.load(Relaxed) {
                 return std::future::pending().await;
             }
             let is_stalled = || {
@@ -443,12 +447,89 @@ async fn a_deletion_that_waits_on_a_slow_link_does_not_run_after_its_answer() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 115")]
 async fn a_deletion_does_not_run_after_its_answer_though_no_new_link_can_be_made() {
     let mut rig = Rig::new();
     let pair = Pair::start(&mut rig, 2048).await;
     pair.wire.is_stalled.store(true, Relaxed);
     assert!(outlasts_an_earlier_deletion(&rig, &pair).await, "bug 115: the deletion ran late");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_does_not_run_after_its_answer_though_its_relay_is_cut_off_or_stops() {
+    for is_stopped in [false, true] {
+        let mut rig = Rig::new();
+        let pair = Pair::start(&mut rig, 2048).await;
+        pair.wire.is_stalled.store(true, Relaxed);
+        pair.wire.are_probes_lost.store(!is_stopped, Relaxed);
+        let deletion = pair.relay.call(name(0), Op::Delete);
+        let _database = pair.relay_faults.hold("sql");
+        let _relay = (!is_stopped).then_some(pair.relay);
+        assert_eq!(deletion.await, Err(Refusal::Unknown));
+
+        append(&pair.owner, &name(0), 0, "later").await;
+        pair.wire.is_stalled.store(false, Relaxed);
+        rig.host.sleep(Duration::from_secs(20)).await;
+        assert_eq!(read_all(&pair.owner, &name(0)).await.unwrap(), ["later"]);
+    }
+}
+
+/// Starts a pair whose owner makes all calls for `name(1)` wait behind a GET, until the hold is dropped.
+async fn start_with_waiting_stream(rig: &mut Rig) -> (Pair, Hold) {
+    let first = rig.start(1).await.remove(0);
+    create_with_producers(rig, &first, &name(1), 5000).await;
+    first.leave().await;
+    let pair = Pair::start(rig, 2048).await;
+    pair.owner.call(name(1), Op::Inspect).await.unwrap();
+    let fetch = pair.owner_faults.hold("get runs/");
+    drop(pair.owner.call(name(1), by(1000, 0)));
+    fetch.caught(1).await;
+    (pair, fetch)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_that_waits_at_its_owner_does_not_run_after_its_link_is_replaced() {
+    let mut rig = Rig::new();
+    let (pair, fetch) = start_with_waiting_stream(&mut rig).await;
+    let op = Op::Append(Append { bodies: Bodies::one(b"late").unwrap(), ..Append::default() });
+    let outcome = pair.relay.call(name(1), op);
+    rig.host.sleep(Duration::from_millis(100)).await;
+    pair.wire.silence_open_links();
+    assert_eq!(outcome.await, Err(Refusal::Unknown));
+    drop(fetch);
+    assert_ne!(read_all(&pair.owner, &name(1)).await.unwrap().last().unwrap(), "late");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_that_waits_at_its_own_node_does_not_run_after_its_answer() {
+    let mut rig = Rig::new();
+    // The request has queued, so its deadline comes before the owner is sealed for its stalled GET.
+    let requester = Requester { arrived: Some(rig.host.now()), ..Requester::default() };
+    rig.host.sleep(Duration::from_secs(8)).await;
+    let (pair, fetch) = start_with_waiting_stream(&mut rig).await;
+    let outcome = pair.owner.streams(requester).call(name(1), Op::Delete).await;
+    assert_eq!(outcome, Err(Refusal::Unknown));
+    drop(fetch);
+    pair.owner.call(name(1), Op::Inspect).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_step_of_a_fork_does_not_run_after_its_answer() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 2048).await;
+    let requester = Requester { arrived: Some(rig.host.now()), ..Requester::default() };
+    rig.host.sleep(Duration::from_secs(8)).await;
+
+    let reference = pair.owner_faults.hold("put log/");
+    let stall = async {
+        reference.caught(1).await;
+        pair.wire.is_stalled_to_owner.store(true, Relaxed);
+        drop(reference);
+    };
+    let fork = pair.relay.streams(requester).fork(name(1), Fork::of(name(0)));
+    assert_eq!(tokio::join!(fork, stall).0, Err(Refusal::Unknown));
+    pair.wire.is_stalled_to_owner.store(false, Relaxed);
+    rig.host.sleep(Duration::from_secs(1)).await;
+    assert_eq!(pair.owner.call(name(1), Op::Inspect).await, Err(Refusal::NotFound));
 }
 
 #[tokio::test(start_paused = true)]

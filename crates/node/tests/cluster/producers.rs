@@ -13,7 +13,7 @@ use futures::future::join_all;
 use crate::rig::{Rig, create, name, plan_shard, read_all, soon};
 
 /// An append whose producer has an ID of 64 bytes that do not compress much.
-fn by(producer: u64, counter: u64) -> Op {
+pub fn by(producer: u64, counter: u64) -> Op {
     let word = |n: u64| format!("{:016x}", (producer * 4 + n).wrapping_mul(0x9e37_79b9_7f4a_7c15));
     let id = ProducerId::new(&[0, 1, 2, 3].map(word).concat()).unwrap();
     let bodies = Bodies::one(format!("{producer}.{counter}").as_bytes()).unwrap();

@@ -73,7 +73,7 @@ async fn a_first_sending_cannot_arrive_after_the_second() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_out_of_order_append_is_not_told_of_a_gap_while_its_first_sending_still_waits() {
+async fn an_out_of_order_append_that_is_told_of_a_gap_is_not_stored_by_its_first_sending() {
     let mut rig = Rig::new();
     // The owner has room for one such append to wait.
     rig.config.memory_bytes = 256 << 10;
@@ -81,9 +81,9 @@ async fn an_out_of_order_append_is_not_told_of_a_gap_while_its_first_sending_sti
     let mut stray = tap.catch(stamped(1, &large)).await;
     stray.to_owner.write_all(&stray.bytes).await.unwrap();
     tap.reconnect(async {
-        assert_eq!(stray.outcome.await, Err(Refusal::Unknown));
+        assert_eq!(stray.outcome.await, Err(Refusal::ProducerGap { expected: 0, received: 1 }));
         tap.relay.call(name(0), stamped(0, "first")).await.unwrap();
-        assert_eq!(read_all(&tap.relay, &name(0)).await.unwrap(), ["first", &large]);
+        assert_eq!(read_all(&tap.relay, &name(0)).await.unwrap(), ["first"]);
     })
     .await;
 }

@@ -52,9 +52,15 @@ impl Sequencer {
         stream: &mut ResidentStream,
         pending: PendingCall,
     ) -> Option<RunRead> {
-        let PendingCall { call, mut responder, may_wait_for_predecessor, has_prefetched } = pending;
-        let Call { id, name, epoch, first_sent, last_deletion, class, kind } = call;
         let host = &self.context.host;
+        // Every wait is over here, and whatever is decided later comes after this call in the WAL.
+        if pending.is_abandoned(host) {
+            pending.responder.send_overloaded(Shortage::Link, host);
+            return None;
+        }
+        let PendingCall { call, deadline, mut responder, may_wait_for_predecessor, has_prefetched } =
+            pending;
+        let Call { id, name, epoch, first_sent, last_deletion, class, kind } = call;
         if matches!(kind, CallKind::Unsubscribe) {
             stream.unsubscribe(&responder.caller, host.wall());
             return None;
@@ -137,17 +143,20 @@ impl Sequencer {
             Decision::OutOfOrder(_, gap)
                 if !self.reserve_reorder_room(stream, &mut responder, call_bytes) =>
             {
-                // An earlier attempt of this call may be in the buffer, and may yet be stored.
-                let refusal = if first_sent.is_some() { Refusal::Unknown } else { gap };
-                self.answer_without_entry(stream, &mut batch, responder, Err(refusal))
+                self.answer_without_entry(stream, &mut batch, responder, Err(gap))
             }
             Decision::OutOfOrder(append, _) => {
                 drop(batch);
                 let stamp = append.stamp.clone().expect("only a stamp puts an append in order");
                 let kind = CallKind::Do(Op::Append(append));
                 let call = Call { id, name, epoch, first_sent, last_deletion, class, kind };
-                let pending =
-                    PendingCall { call, responder, may_wait_for_predecessor, has_prefetched };
+                let pending = PendingCall {
+                    call,
+                    deadline,
+                    responder,
+                    may_wait_for_predecessor,
+                    has_prefetched,
+                };
                 self.wait_for_predecessor(stream, stamp, pending);
             }
         }

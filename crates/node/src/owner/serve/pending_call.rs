@@ -8,10 +8,12 @@ use freshet_core::stream::{ProducerId, Shortage};
 use freshet_host::Host;
 
 use crate::owner::responder::Responder;
-use crate::peer::wire::{Call, CallKind};
+use crate::peer::wire::{Call, CallKind, OwnerTime};
 
 pub(crate) struct PendingCall {
     pub call: Call,
+    /// For a change, the time from which its relay may have given up waiting.
+    pub deadline: Option<OwnerTime>,
     pub responder: Responder,
     /// Whether the call may wait in the reorder buffer. It is false once that wait has timed out.
     pub may_wait_for_predecessor: bool,
@@ -39,6 +41,14 @@ impl PendingCall {
     /// Whether the call ends a subscription. Such a call has no answer, and so cannot be refused.
     pub fn is_unsubscribe(&self) -> bool {
         matches!(self.call.kind, CallKind::Unsubscribe)
+    }
+
+    /// Whether this is a change whose client may have been answered, because its deadline has come or its
+    /// link has closed. It must not be decided: the client may have gone on to change the stream.
+    pub fn is_abandoned(&self, host: &Host) -> bool {
+        self.deadline.is_some_and(|deadline| {
+            OwnerTime::now(host) >= deadline || self.responder.caller.is_gone()
+        })
     }
 
     /// Reserves the memory that the call holds while it waits. If there is none, refuses the call.

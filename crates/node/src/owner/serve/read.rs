@@ -104,8 +104,13 @@ impl StreamReader {
         }
 
         let call = Call::internal(stream.name.clone(), shard.epoch, retry);
-        let pending =
-            PendingCall { call, responder, may_wait_for_predecessor: false, has_prefetched: false };
+        let pending = PendingCall {
+            call,
+            deadline: None,
+            responder,
+            may_wait_for_predecessor: false,
+            has_prefetched: false,
+        };
         Some(RunRead {
             pending: pending.reserve_or_refuse(&self.waiting_memory, &self.context.host)?,
             shard: shard.clone(),

@@ -29,7 +29,7 @@ use crate::owner::responder::Responder;
 use crate::owner::shards::{OwnedShard, OwnedShards, ShardSet};
 use crate::owner::wal::WalBuffer;
 use crate::peer::Caller;
-use crate::peer::wire::{Call, CallKey, CallKind, PeerResponse};
+use crate::peer::wire::{Call, CallKey, CallKind, OwnerTime, PeerResponse};
 
 /// The number of a stream's waiting calls that are decided in one round, with their producers
 /// loaded in parallel. It bounds both the stream's GETs in flight and how long its stripe is
@@ -90,14 +90,15 @@ impl StreamServer {
     }
 
     /// The owner's entry point for every call. The answer is sent to `caller`.
-    pub fn submit(self: &Arc<Self>, call: Call, caller: &Caller) {
-        self.submit_with_memory(call, caller, None);
+    pub fn submit(self: &Arc<Self>, call: Call, deadline: Option<OwnerTime>, caller: &Caller) {
+        self.submit_with_memory(call, deadline, caller, None);
     }
 
     /// Like [`Self::submit`]. A call that is given `memory` waits on that, and is not refused for lack of it.
     pub(super) fn submit_with_memory(
         self: &Arc<Self>,
         call: Call,
+        deadline: Option<OwnerTime>,
         caller: &Caller,
         memory: Option<MemoryPermit>,
     ) {
@@ -109,8 +110,13 @@ impl StreamServer {
             is_tail: matches!(call.kind, CallKind::Subscribe(_)),
             memory,
         };
-        let pending =
-            PendingCall { call, responder, may_wait_for_predecessor: true, has_prefetched: false };
+        let pending = PendingCall {
+            call,
+            deadline,
+            responder,
+            may_wait_for_predecessor: true,
+            has_prefetched: false,
+        };
         self.dispatch(&mut self.streams.lock(hash), pending);
     }
 
@@ -124,7 +130,7 @@ impl StreamServer {
     /// Deletes or trims the stream if its TTL or its retention says so. Any call does that first,
     /// so this submits one that has no other effect.
     pub fn check_expiry(self: &Arc<Self>, name: StreamName, epoch: StreamEpoch) {
-        self.submit(Call::internal(name, epoch, CallKind::Do(Op::Inspect)), &Caller::Nobody);
+        self.submit(Call::internal(name, epoch, CallKind::Do(Op::Inspect)), None, &Caller::Nobody);
     }
 
     /// Changes the set of owned shards, and dispatches the calls that were waiting for a shard.

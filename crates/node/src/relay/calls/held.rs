@@ -42,10 +42,7 @@ impl HeldCalls {
         let mut reason = HoldReason::None;
         let has_tail_links = calls.pool.table.has_tail_links();
         let is_due = |call: &RelayedCall| {
-            call.is_held()
-                || has_tail_links && call.is_tail()
-                || self.is_overdue(call, now)
-                || call.link_of_expiring_change(now).is_some()
+            call.is_held() || has_tail_links && call.is_tail() || self.is_overdue(call, now)
         };
         for hash in calls.find_queues(is_due) {
             calls.with_queue(hash, |queue| reason = reason.max(self.scan_queue(queue, now)));
@@ -56,10 +53,12 @@ impl HeldCalls {
 
     /// Whether to stop waiting for a call. An isolated node does so at once, because another node
     /// can serve the client. But a peer that refuses connections shows that the network works, and
-    /// in that case only tails are ended early.
+    /// in that case only tails are ended early. Nor is a change ever ended early once it has been sent,
+    /// since its owner may decide it until its deadline.
     fn is_overdue(&self, pending: &RelayedCall, now: Instant) -> bool {
         now >= pending.deadline
             || self.isolation.is_isolated()
+                && !pending.may_have_applied()
                 && (pending.is_tail() || self.calls.pool.table.refused().is_empty())
     }
 
@@ -68,11 +67,6 @@ impl HeldCalls {
         let mut is_behind_waiting_call = false;
         for _ in 0..queue.calls.len() {
             let mut pending = queue.calls.pop_front().expect("each is put back at most once");
-            // Left on its link, a change could run long after its client has been answered and has gone
-            // on. The owner takes nothing more from that link once it has the next.
-            if let Some(link) = pending.link_of_expiring_change(now) {
-                link.give_up_if_stuck_at(pending.mark);
-            }
             let is_ordered = pending.is_ordered();
             let overdue = self.is_overdue(&pending, now).then(|| match &pending.deferral {
                 // An overload tells the client to wait here, and an isolated node's should go elsewhere.
@@ -101,6 +95,7 @@ impl HeldCalls {
             match &route {
                 _ if pending.sent.is_some() || pending.deferral.is_some() => {}
                 _ if pending.is_cancelled() => continue,
+                CallRoute::Stopped(_) if pending.may_have_applied() => {}
                 CallRoute::Stopped(reason) => {
                     pending.complete(host, Err(Refusal::Damaged(reason.clone())));
                     continue;
@@ -143,8 +138,8 @@ impl HeldCalls {
             let has_new_link = matches!(route, CallRoute::Open(link, _) if !link.is_closed());
             let own_epoch = self.calls.pool.table.own_epoch();
             let resolution = context.map_watcher.peek(|map| {
-                // An owner that is alive and reachable may yet store the change, and its WAL will
-                // not be finished soon, so waiting would settle nothing.
+                // An owner that is alive and reachable has fenced the lost link. The change may be in
+                // its WAL, which will not be finished soon, so waiting would settle nothing.
                 if map.is_live(owner) && has_new_link {
                     return Some(WriteResolution::Unknown);
                 }

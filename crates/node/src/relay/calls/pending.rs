@@ -9,16 +9,13 @@ use freshet_host::{Event, Host, Instant};
 use tokio::sync::oneshot;
 
 use crate::peer::wire::{Call, CallKind};
-use crate::relay::peers::{LinkMark, PeerLink};
-use crate::timing::relay::STUCK_CHANGE_MARGIN;
+use crate::relay::peers::PeerLink;
 
 pub(crate) struct RelayedCall {
     /// What is sent. Its `epoch` is the earliest that the call may still be sent to.
     pub call: Call,
     /// While the call is in flight: its link, and a logical time no later than its sending.
     pub(super) sent: Option<(Arc<PeerLink>, LogicalTime)>,
-    /// Where on its link it was last sent.
-    pub(super) mark: LinkMark,
     pub(super) group: Option<OrderGroup>,
     pub(super) successors: Successors,
     pub(super) patience: Patience,
@@ -59,15 +56,8 @@ impl RelayedCall {
         if epoch >= self.call.epoch {
             self.call.epoch = epoch;
             self.sent = Some((link.clone(), LogicalTime { epoch, batch: link.durable_prefix() }));
-            link.send_call(&self.call);
-            self.mark = link.mark();
+            link.send_call(&self.call, self.is_change().then_some(self.deadline));
         }
-    }
-
-    /// The link of a change that is in flight and about to pass its deadline.
-    pub(super) fn link_of_expiring_change(&self, now: Instant) -> Option<&PeerLink> {
-        let is_expiring = now + STUCK_CHANGE_MARGIN >= self.deadline && self.is_change();
-        self.sent.as_ref().filter(|_| is_expiring).map(|(link, _)| &**link)
     }
 
     /// Gives the client its outcome.

@@ -20,7 +20,7 @@ use super::route::CallRoute;
 use crate::admission::{Requester, TrafficClass};
 use crate::context::NodeContext;
 use crate::peer::wire::{Call, CallKey, CallKind};
-use crate::relay::peers::{LinkMark, PeerLink, PeerPool};
+use crate::relay::peers::{PeerLink, PeerPool};
 use crate::stripes::Stripes;
 
 /// Resolves to a call's outcome. Dropping it cancels the call, unless that has been sent.
@@ -112,7 +112,6 @@ impl CallTable {
             successors: Successors::None,
             patience,
             deferral: None,
-            mark: LinkMark::default(),
             deadline: requester.deadline(self.context.host.now()),
             outcome,
         };
@@ -210,18 +209,32 @@ impl CallTable {
             (shard.owner(), shard.epoch)
         });
         if let Some(link) = owner.and_then(|owner| self.pool.table.link(owner)) {
-            link.send_call(&Call::internal(name, epoch, CallKind::Unsubscribe));
+            link.send_call(&Call::internal(name, epoch, CallKind::Unsubscribe), None);
         }
     }
 
-    /// Fails every pending call, and all that are submitted later.
+    /// Fails every pending call, and all that are submitted later. A change that has been sent fails only
+    /// at its deadline, since its owner may decide it until then.
     pub fn shut_down(&self) {
+        let mut sent = Vec::new();
         for mut stripe in self.stripes.each() {
             stripe.is_shut_down = true;
             for pending in stripe.queues.drain().flat_map(|queue| queue.calls) {
-                pending.complete(&self.context.host, Err(Refusal::Unavailable));
+                if pending.may_have_applied() {
+                    sent.push(pending);
+                } else {
+                    pending.complete(&self.context.host, Err(Refusal::Unavailable));
+                }
             }
         }
+        sent.sort_by_key(|pending| (pending.deadline, pending.call.id));
+        let host = self.context.host.clone();
+        self.context.host.detach(async move {
+            for pending in sent {
+                host.sleep(pending.deadline - host.now()).await;
+                pending.complete(&host, Err(Refusal::Unavailable));
+            }
+        });
     }
 
     pub fn is_shut_down(&self, hash: NameHash) -> bool {

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use freshet_admission::Patience;
 use freshet_core::stream::fork::{Fork, ForkRefCheck, ForkReply, ForkStep, Lineage};
 use freshet_core::stream::{Answer, Create, Info, Op, Outcome, Read, Refusal, Start};
 use freshet_core::{Bodies, LogicalTime, Record, Seq, StreamName};
@@ -51,6 +52,9 @@ impl ForkCreator {
 
     pub async fn create(&self, requester: Requester, name: &StreamName, fork: &Fork) -> Outcome {
         let _memory = self.calls.memory().charge(requester.tenant, fork.bodies.packed().len());
+        let host = &self.calls.context.host;
+        let now = host.now();
+        let requester = requester.for_steps(now);
         let attempts = async {
             for _ in 0..ATTEMPTS {
                 if let Some(answer) = self.attempt(requester, name, fork).await? {
@@ -59,8 +63,6 @@ impl ForkCreator {
             }
             Err(Refusal::Unavailable)
         };
-        let host = &self.calls.context.host;
-        let now = host.now();
         host.timeout(requester.deadline(now) - now, attempts).await.unwrap_or(Err(Refusal::Unknown))
     }
 
@@ -138,7 +140,8 @@ impl ForkCreator {
         let bodies = fork.bodies_after(partial_record.as_ref());
         let create = Create { settings, bodies, closed: fork.closed };
         let step = ForkStep::Create { id, lineage, create, at };
-        match self.calls.submit(requester.tenant, name.clone(), step.into()).await {
+        let patient = Requester { patience: Patience::Waits, ..requester };
+        match self.calls.submit(patient, name.clone(), step.into()).await {
             Ok(created) => {
                 guard.disarm();
                 Ok(Some(created))

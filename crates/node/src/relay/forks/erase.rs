@@ -11,7 +11,7 @@ use freshet_core::erasure::{ErasedPage, ErasureRoot};
 use freshet_core::stream::Refusal;
 use freshet_core::stream::fork::{ForkRefCheck, ForkStep, Relatives};
 use freshet_core::{StreamId, StreamName};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
 use super::ref_checks::drop_ref_unless_alive;
 use super::requests::relatives;
@@ -38,6 +38,19 @@ struct Descendant {
 }
 
 impl Erasure<'_> {
+    /// Runs an erasure. One that fails may have deleted some streams, so its outcome is unknown.
+    pub async fn within_deadline(
+        &self,
+        erase: impl Future<Output = Result<ErasedPage, Refusal>>,
+    ) -> Result<ErasedPage, Refusal> {
+        let host = &self.calls.context.host;
+        let now = host.now();
+        match host.timeout(self.requester.deadline(now) - now, erase).await {
+            Some(erased @ (Ok(_) | Err(Refusal::Damaged(_)))) => erased,
+            _ => Err(Refusal::Unknown),
+        }
+    }
+
     /// The streams that are stored under these names now.
     pub async fn find_roots(&self, names: Vec<StreamName>) -> Result<Vec<ErasureRoot>, Refusal> {
         let step = ForkStep::ListRelatives { after: None, limit: 0 };
@@ -76,7 +89,8 @@ impl Erasure<'_> {
             let limit = Relatives::MAX_FORK_REFS.div_ceil(generation.len());
             let delete = |it: &Descendant| ForkStep::Erase { id: it.id, limit };
             let deleted = generation.iter().map(|it| self.relatives(&it.name, delete(it)));
-            let deleted = try_join_all(deleted).await?;
+            // One failure does not end the wait, or the other deletions could run after the answer.
+            let deleted: Vec<_> = join_all(deleted).await.into_iter().collect::<Result<_, _>>()?;
             let mut checks = Vec::new();
             for (stream, deleted) in std::mem::take(&mut generation).into_iter().zip(deleted) {
                 let Some(Relatives { id, is_soft_deleted, lineage, fork_refs, .. }) = deleted

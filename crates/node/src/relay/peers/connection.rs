@@ -22,6 +22,7 @@ use super::link::{LinkObserver, PeerLink, RemoteLink};
 use super::prober::ProbeStatus;
 use super::table::PeerTable;
 use crate::context::NodeContext;
+use crate::peer::deadline::OwnerClock;
 use crate::peer::handshake::Purpose;
 use crate::peer::receiver::{LinkEnd, LinkReceiver};
 use crate::peer::wire::{FlowSignal, PeerResponse};
@@ -175,7 +176,8 @@ impl PeerConnection {
             remote.is_unheard.store(false, Relaxed);
             for response in responses {
                 match response {
-                    PeerResponse::Wal { durable, cuts } => {
+                    PeerResponse::Wal { durable, cuts, stamp } => {
+                        *remote.owner_clock.lock() = OwnerClock { stamp, heard: host.now() };
                         remote.durable_prefix.store(durable.0, Relaxed);
                         remote.gathering.lock().schedule =
                             cuts.map(|cuts| cuts.to_schedule(host.now()));
@@ -233,10 +235,6 @@ impl PeerConnection {
         let host = &self.context.host;
         let mut unused_ticks = 0;
         loop {
-            if remote.is_given_up.load(Relaxed) {
-                return Err(io::ErrorKind::TimedOut.into());
-            }
-            remote.ticks.fetch_add(1, Relaxed);
             let mut pause = PEER_TICK;
             let is_ping_due = unused_ticks % self.idle_ping_interval_ticks(remote) == 0
                 || remote.expects_large_answer.load(Relaxed);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use freshet_core::{BatchNo, LogPosition, NodeEpoch};
+use freshet_host::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedSender;
@@ -12,9 +13,10 @@ use tokio::sync::mpsc::UnboundedSender;
 use super::gathering::GatheringTimer;
 use crate::owner::Owner;
 use crate::peer::Caller;
+use crate::peer::deadline::{OwnerClock, OwnerTime};
 use crate::peer::send_buffer::SendBuffer;
 use crate::peer::wire::{Call, CallKind, FeedPoll, ListRequest, PeerRequest, PeerResponse};
-use crate::timing::relay::{HOLD_CALLS_AFTER_TICKS, LINK_BROKEN_AFTER_TICKS};
+use crate::timing::relay::HOLD_CALLS_AFTER_TICKS;
 
 /// The number of unanswered pings at which a link is backlogged. A busy link gets a ping in each
 /// tick for as long as anything comes back, so four mean a queueing delay of 600 ms. A peer that is
@@ -39,13 +41,6 @@ pub(crate) struct PeerLink {
     is_closed: AtomicBool,
 }
 
-/// A link's counts of pings and of ticks at the sending of a call.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct LinkMark {
-    pings: u64,
-    ticks: u32,
-}
-
 enum LinkTransport {
     Local(Arc<Owner>, Caller),
     Remote(Arc<RemoteLink>),
@@ -56,13 +51,11 @@ enum LinkTransport {
 pub(super) struct RemoteLink {
     pub send_buffer: SendBuffer,
     pub gathering: Mutex<GatheringTimer>,
+    pub owner_clock: Mutex<OwnerClock>,
     /// The owner's durable prefix, as of its last packet.
     pub durable_prefix: AtomicU64,
     /// Ticks since the first ping that no sign of life has followed.
     pub unanswered_ticks: AtomicU32,
-    pub ticks: AtomicU32,
-    /// Whether the link is to be closed in its next tick, because a change is stuck on it.
-    pub is_given_up: AtomicBool,
     pub ticks_since_pong: AtomicU32,
     pub ticks_since_bytes: AtomicU32,
     /// Whether the owner's last packet [said](PeerResponse::Unheard) that it hears nothing. Its bytes are
@@ -95,21 +88,26 @@ impl RemoteLink {
         self.unanswered_ticks.load(Relaxed) >= HOLD_CALLS_AFTER_TICKS
     }
 
-    fn send_request(&self, request: &PeerRequest<&Call>) {
+    fn send_call(&self, call: &Call, deadline: Option<Instant>) {
         self.was_used.store(true, Relaxed);
-        if matches!(request, PeerRequest::Call(Call { kind: CallKind::Subscribe(_), .. })) {
+        if matches!(call.kind, CallKind::Subscribe(_)) {
             self.carries_tails.store(true, Relaxed);
         }
-        match request {
-            PeerRequest::Call(call) if self.send_buffer.exceeds_window(call.kind.bytes()) => {
-                let substitute = PeerRequest::<Call>::Withdrawn(call.name.clone(), call.id.serial);
-                self.send_buffer.send_large_call(request, call.kind.bytes(), &substitute)
-            }
-            PeerRequest::Call(call) if call.kind.can_wait_for_cut() => {
-                self.send_buffer.send_gathered(request)
-            }
-            _ => self.send_buffer.send(request),
+        let deadline = deadline.map(|it| self.owner_clock.lock().translate(it));
+        let request = deadline.map_or(PeerRequest::Call(call), |it| PeerRequest::Change(call, it));
+        if self.send_buffer.exceeds_window(call.kind.bytes()) {
+            let substitute = PeerRequest::<Call>::Withdrawn(call.name.clone(), call.id.serial);
+            self.send_buffer.send_large_call(&request, call.kind.bytes(), &substitute)
+        } else if call.kind.can_wait_for_cut() {
+            self.send_buffer.send_gathered(&request)
+        } else {
+            self.send_buffer.send(&request)
         }
+    }
+
+    fn send_request(&self, request: &PeerRequest) {
+        self.was_used.store(true, Relaxed);
+        self.send_buffer.send(request);
     }
 }
 
@@ -126,10 +124,14 @@ impl PeerLink {
         Arc::new(Self { peer, transport, is_closed: AtomicBool::new(false) })
     }
 
-    pub fn send_call(&self, call: &Call) {
+    /// Sends a call. If it has a `deadline`, the owner does not decide it from then on.
+    pub fn send_call(&self, call: &Call, deadline: Option<Instant>) {
         match &self.transport {
-            LinkTransport::Local(owner, caller) => owner.server.submit(call.clone(), caller),
-            LinkTransport::Remote(remote) => remote.send_request(&PeerRequest::Call(call)),
+            LinkTransport::Local(owner, caller) => {
+                let deadline = deadline.map(|it| OwnerTime::at(it, &owner.context.host));
+                owner.server.submit(call.clone(), deadline, caller)
+            }
+            LinkTransport::Remote(remote) => remote.send_call(call, deadline),
         }
     }
 
@@ -184,23 +186,6 @@ impl PeerLink {
 
     pub fn has_answered(&self, ping: u64) -> bool {
         self.as_remote().is_none_or(|remote| remote.pongs.load(Relaxed) >= ping)
-    }
-
-    pub fn mark(&self) -> LinkMark {
-        self.as_remote().map_or_else(LinkMark::default, |remote| LinkMark {
-            pings: remote.pings.load(Relaxed),
-            ticks: remote.ticks.load(Relaxed),
-        })
-    }
-
-    /// Has the link closed if for seconds no pong has shown that the owner read what was sent at `mark`.
-    pub fn give_up_if_stuck_at(&self, mark: LinkMark) {
-        let Some(remote) = self.as_remote() else { return };
-        let next_ping = remote.pings.load(Relaxed).min(mark.pings + 1);
-        let ticks = remote.ticks.load(Relaxed).wrapping_sub(mark.ticks);
-        if ticks >= LINK_BROKEN_AFTER_TICKS && !self.has_answered(next_ping) {
-            remote.is_given_up.store(true, Relaxed);
-        }
     }
 
     pub fn is_closed(&self) -> bool {

@@ -12,6 +12,6 @@ mod prober;
 mod table;
 
 pub(super) use isolation::IsolationDetector;
-pub(super) use link::{LinkMark, LinkObserver, PeerLink};
+pub(super) use link::{LinkObserver, PeerLink};
 pub(super) use pool::PeerPool;
 pub(crate) use table::PeerTable;
