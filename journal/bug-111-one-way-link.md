@@ -24,11 +24,12 @@ as one does after 3.3 s when the link is silent both ways.
 **Attempts to break it.** In a tester's run of the original scenario, a new tail waited at most 1.3 s. Under one-way stalls, a reset and pauses, 2,267 appends
 reached their tails in order within 0.95 s. Then the tester found the regression below.
 
-## A short pause of a relay closes a slow link: open
+## A short pause of a relay closes a slow link: fixed
 
 Found by a tester. A relay was stopped for 0.9 s while the owner pushed 4 MB to its tails, over a link of 1 MB/s. It then replaced the link, and 1 to 3 plain appends
 failed after 3 to 4 s in each of three runs. Nothing was lost, and the tails got every byte. Before this fix none failed, though they waited for up to 10 s.
 
 The packets that were written during the pause report silence, and take over 3 s to arrive. The relay counts them as silence, although it is heard again by then.
-A report could say how much the owner had read, so that the relay can ignore an old one. That was not tried, for lack of time. The fix stays, since the old bug
-stalled tails for over 30 s. `a_slow_link_lasts_although_the_owner_briefly_heard_nothing` is expected to fail.
+
+Now a report says how long the silence has lasted, and the relay counts no more than that while bytes arrive. So a link is closed only once its owner has itself
+waited for 3 s. Calls are still held, and tails moved, until the old reports have passed. `a_slow_link_lasts_although_the_owner_briefly_heard_nothing` failed before.

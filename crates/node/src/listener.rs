@@ -157,8 +157,10 @@ async fn serve_until_closed(
     let silence = Mutex::new(SilenceTimer::start(host.now()));
     let trailer = |packet: &mut Vec<u8>| {
         // A full link is silent only because it is not being read.
-        if silence.lock().note_packet(host.now()) && !link.send_buffer.is_full() {
-            codec::encode(&PeerResponse::Unheard, packet);
+        if let Some(ticks) = silence.lock().note_packet(host.now())
+            && !link.send_buffer.is_full()
+        {
+            codec::encode(&PeerResponse::Unheard(ticks), packet);
         }
         let cuts = owner.wal.steady_schedule().map(|schedule| schedule.to_forecast(host.now()));
         let stamp = OwnerTime::now(host);

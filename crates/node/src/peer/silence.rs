@@ -21,12 +21,14 @@ impl SilenceTimer {
         Self { last_read: now, prompted: None }
     }
 
-    /// Notes that a packet is being written, and returns whether the relay's reaction is overdue.
-    pub fn note_packet(&mut self, now: Instant) -> bool {
+    /// Notes that a packet is being written, and if the relay's reaction is overdue, returns for how
+    /// many ticks it has been awaited.
+    pub fn note_packet(&mut self, now: Instant) -> Option<u32> {
         // A packet this early may be a pong, after which an idle relay is rightly silent.
         if now - self.last_read < PEER_TICK {
-            return false;
+            return None;
         }
-        now - *self.prompted.get_or_insert(now) >= REPORT_SILENCE_AFTER
+        let silence = now - *self.prompted.get_or_insert(now);
+        (silence >= REPORT_SILENCE_AFTER).then(|| silence.div_duration_f64(PEER_TICK) as u32)
     }
 }

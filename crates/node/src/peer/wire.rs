@@ -196,9 +196,9 @@ pub enum PeerResponse {
     List(u64, Result<ListResponse, Refusal>),
     /// The answer to the feed's poll with this serial.
     Feed(u64, Result<FeedResponse, Refusal>),
-    /// The owner is reading the link, but nothing arrives. It is in every packet for as
-    /// long as that lasts.
-    Unheard,
+    /// The owner is reading the link, but has waited in vain for this many ticks. It is in every packet
+    /// for as long as that lasts.
+    Unheard(u32),
 }
 
 impl PeerResponse {

@@ -134,7 +134,7 @@ impl LinkObserver for Relay {
             PeerResponse::Wal { .. }
             | PeerResponse::Map(_)
             | PeerResponse::Pong
-            | PeerResponse::Unheard => {}
+            | PeerResponse::Unheard(_) => {}
         }
     }
 

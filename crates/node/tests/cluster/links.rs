@@ -548,7 +548,6 @@ async fn a_new_tail_is_in_time_although_a_long_call_fills_its_link() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 111")]
 async fn a_slow_link_lasts_although_the_owner_briefly_heard_nothing() {
     let mut rig = Rig::new();
     let pair = Pair::start(&mut rig, 8192).await;

@@ -161,11 +161,9 @@ impl PeerConnection {
         let reader = InspectReader::new(reader, count_bytes);
         let writer = InspectWriter::new(writer, count_bytes);
         let on_bytes = || {
-            if remote.is_unheard.load(Relaxed) {
-                return;
-            }
-            remote.ticks_since_bytes.store(0, Relaxed);
-            if remote.ticks_since_pong.load(Relaxed) <= PONG_OVERDUE_TICKS {
+            let unheard_ticks = remote.unheard_ticks.load(Relaxed);
+            remote.ticks_since_bytes.fetch_min(unheard_ticks, Relaxed);
+            if unheard_ticks == 0 && remote.ticks_since_pong.load(Relaxed) <= PONG_OVERDUE_TICKS {
                 remote.unanswered_ticks.store(0, Relaxed);
                 self.silent_ticks.store(0, Relaxed);
             }
@@ -173,7 +171,7 @@ impl PeerConnection {
         let mut is_in_table = false;
         let on_packet = |responses: &mut dyn Iterator<Item = PeerResponse>| {
             let mut is_used = false;
-            remote.is_unheard.store(false, Relaxed);
+            remote.unheard_ticks.store(0, Relaxed);
             for response in responses {
                 match response {
                     PeerResponse::Wal { durable, cuts, stamp } => {
@@ -188,7 +186,7 @@ impl PeerConnection {
                         remote.ticks_since_pong.store(0, Relaxed);
                         on_bytes();
                     }
-                    PeerResponse::Unheard => remote.is_unheard.store(true, Relaxed),
+                    PeerResponse::Unheard(ticks) => remote.unheard_ticks.store(ticks, Relaxed),
                     PeerResponse::Map(map) => {
                         if self.context.map_watcher.accept_if_newer(*map) {
                             self.context.host.note(Event::MapFromPeer);
@@ -251,7 +249,7 @@ impl PeerConnection {
                 if is_peer_well && quiet_ticks >= MOVE_TAILS_AFTER_TICKS {
                     remote.seems_dead.notify_one();
                 }
-                let is_owner_sending = quiet_ticks == 0 || remote.is_unheard.load(Relaxed);
+                let is_owner_sending = quiet_ticks == 0 || remote.unheard_ticks.load(Relaxed) > 0;
                 match remote.unanswered_ticks.fetch_add(1, Relaxed) {
                     0 => remote.gathering.lock().note_ping(remote.ping(), host.now()),
                     LINK_BROKEN_AFTER_TICKS.. if !is_only_slow => {

@@ -58,9 +58,9 @@ pub(super) struct RemoteLink {
     pub unanswered_ticks: AtomicU32,
     pub ticks_since_pong: AtomicU32,
     pub ticks_since_bytes: AtomicU32,
-    /// Whether the owner's last packet [said](PeerResponse::Unheard) that it hears nothing. Its bytes are
-    /// then no sign that the link works, and count as silence.
-    pub is_unheard: AtomicBool,
+    /// The ticks of silence that the owner's last packet [reported](PeerResponse::Unheard), or zero. Its
+    /// bytes then count as silence, but only for that long: on a slow link the report may be old.
+    pub unheard_ticks: AtomicU32,
     /// The counts of pings sent and of pongs received. Both queue among the calls and the answers,
     /// so their difference measures the link's backlog.
     pings: AtomicU64,
