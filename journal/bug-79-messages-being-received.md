@@ -53,10 +53,13 @@ The relay also yields after a large message, as it did after a large packet, so 
 **Attempts to break it.** A tester's 5,022 appends of 10 bytes to 3 MB reached tails on two relays once and in order. A large record that was deleted or trimmed at once
 was missed 2 times in 448, against 1 in 300 at 070fa5e, before flow control.
 
-## Slow links hold all of the room: open
+## Slow links hold all of the room: fixed
 
 Room for a whole message is held for its whole transfer, and three of the largest fill 25 MiB, which is all that a node with 2 GiB has. With five relays that sent 8 MiB appends at 4 MB/s, a sixth on a fast link got 12 appends
 of 3 MiB through in 20 s, against 289 before flow control. With twelve slow relays, 59 large appends were stored, 24 got 429 and 3 `unknown`, against 208 and no failure. Two slow relays did no harm.
 
-No fix was tried, for lack of time. Room that is granted in parts can deadlock among half-received messages, and more room would have to come out of another share of the memory. Room that only
-links with a measured high speed may use could do. `slow_links_delay_no_large_append_of_a_healthy_relay` is expected to fail.
+Now a node has a reserve of 9 MiB besides. A link gets it only for a message that it would carry within half a second, at the speed of its last large one. Room that is granted in
+parts would not do, since half-received messages can deadlock. `slow_links_delay_no_large_append_of_a_healthy_relay` and the test after it failed before.
+
+**Its cost.** The 9 MiB come from the fixed part of the memory. A link that has not been measured counts as fast, so a slow one can hold the reserve once. Slow links still take turns at the
+rest of the room, and those that wait too long get 429, or `unknown` at their deadline. That is the price of a bound: each needs room for its whole message. More `--memory` gives more room.

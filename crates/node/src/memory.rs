@@ -11,8 +11,10 @@ pub const CLIENT_FLOOR_BYTES: usize = 12 << 20;
 /// can take 6.7 MB, so a tenant can use four such streams at once, and leave room for another tenant's.
 pub const FORK_REF_FLOOR_BYTES: usize = 40 << 20;
 /// The least room for large messages from other nodes, most of which a small node takes from [`FIXED_BYTES`]. It
-/// holds three of the largest appends, so that no one slow peer can keep the others waiting.
+/// holds three of the largest appends.
 pub const LINK_ROOM_FLOOR_BYTES: usize = 25 << 20;
+/// Room for one more of them, which slow links do not get. It comes from [`FIXED_BYTES`] too.
+pub const LINK_RESERVE_BYTES: usize = 9 << 20;
 
 /// Declares the shares, in percent, and checks that they add up.
 macro_rules! shares {

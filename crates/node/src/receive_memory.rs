@@ -5,15 +5,20 @@
 //! shrink as links are added. For a larger message the sender asks for *room*, and links get that in the
 //! order of their asking.
 //!
+//! A message holds its room for as long as it takes to arrive, so a few slow links can hold all of it. A *reserve*
+//! is kept for the links that are not known to be slow.
+//!
 //! A link goes on reading while it waits for room, so it does not seem silent. Nor can links deadlock: one that
 //! has room needs nothing but its peer's bytes to give it back.
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use freshet_host::Host;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::timing::relay::LINK_STALL_TIMEOUT;
+use crate::memory::LINK_RESERVE_BYTES;
+use crate::timing::relay::{LINK_RESERVE_TIME, LINK_STALL_TIMEOUT};
 
 /// The window of a link whose peer has announced none yet, and the least that any gets.
 pub(crate) const MIN_WINDOW_BYTES: usize = 64 << 10;
@@ -25,26 +30,33 @@ pub(crate) struct ReceiveMemory {
     room_bytes: usize,
     /// A permit for each byte of room.
     room: Semaphore,
+    /// The same for the reserve.
+    reserve: Semaphore,
     /// How often a link has had to wait for room.
     waits: AtomicU64,
 }
 
 /// One link's claim on a [`ReceiveMemory`], for as long as the link is read.
-pub(crate) struct LinkWindow<'a>(&'a ReceiveMemory);
+pub(crate) struct LinkWindow<'a> {
+    memory: &'a ReceiveMemory,
+    /// The largest message for which the link is fast enough to get the reserve.
+    max_reserve_bytes: AtomicUsize,
+}
 
 impl ReceiveMemory {
     pub fn new(windows_bytes: usize, room_bytes: usize) -> Self {
         let room = Semaphore::new(room_bytes);
-        Self { windows_bytes, links: 0.into(), room_bytes, room, waits: 0.into() }
+        let reserve = Semaphore::new(LINK_RESERVE_BYTES);
+        Self { windows_bytes, links: 0.into(), room_bytes, room, reserve, waits: 0.into() }
     }
 
     pub fn add_link(&self) -> LinkWindow<'_> {
         self.links.fetch_add(1, Relaxed);
-        LinkWindow(self)
+        LinkWindow { memory: self, max_reserve_bytes: LINK_RESERVE_BYTES.into() }
     }
 
     /// Waits for room for one message. One that is larger than all of the room gets all of it.
-    pub async fn make_room(&self, bytes: usize) -> SemaphorePermit<'_> {
+    async fn make_room(&self, bytes: usize) -> SemaphorePermit<'_> {
         let permits = u32::try_from(bytes.min(self.room_bytes)).unwrap_or(u32::MAX);
         if let Ok(room) = self.room.try_acquire_many(permits) {
             return room;
@@ -66,18 +78,34 @@ impl ReceiveMemory {
     }
 }
 
-impl LinkWindow<'_> {
+impl<'a> LinkWindow<'a> {
     /// The window's size. It is a power of two, so that it seldom changes. A link can hold two windows'
     /// worth: a packet, and a bulk message.
     pub fn bytes(&self) -> usize {
-        let share = self.0.windows_bytes / (2 * self.0.links.load(Relaxed));
+        let share = self.memory.windows_bytes / (2 * self.memory.links.load(Relaxed));
         1 << share.max(MIN_WINDOW_BYTES).ilog2()
+    }
+
+    /// Waits for room for one message, which may be in the reserve if the link is fast.
+    pub async fn make_room(&self, bytes: usize) -> SemaphorePermit<'a> {
+        let is_fast = bytes <= self.max_reserve_bytes.load(Relaxed);
+        tokio::select! {
+            biased;
+            room = self.memory.make_room(bytes) => room,
+            Ok(room) = self.memory.reserve.acquire_many(bytes as u32), if is_fast => room,
+        }
+    }
+
+    /// Notes how long a message of `bytes` has held its room.
+    pub fn note_speed(&self, bytes: usize, took: Duration) {
+        let in_time = (bytes as f64 * LINK_RESERVE_TIME.div_duration_f64(took)) as usize;
+        self.max_reserve_bytes.store(in_time.min(LINK_RESERVE_BYTES), Relaxed);
     }
 }
 
 impl Drop for LinkWindow<'_> {
     fn drop(&mut self) {
-        self.0.links.fetch_sub(1, Relaxed);
+        self.memory.links.fetch_sub(1, Relaxed);
     }
 }
 

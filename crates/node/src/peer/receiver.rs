@@ -19,7 +19,7 @@ use super::packets::MAX_KEPT_BUFFER_BYTES;
 use super::send_buffer::SendBuffer;
 use super::wire::{FlowSignal, PacketHeader};
 use crate::context::NodeContext;
-use crate::receive_memory::MIN_WINDOW_BYTES;
+use crate::receive_memory::{LinkWindow, MIN_WINDOW_BYTES};
 use crate::timing::relay::{CALL_ROOM_TIMEOUT, PEER_TICK};
 
 /// The most that a packet and an unfinished bulk message may take together.
@@ -78,7 +78,7 @@ impl<'a> LinkReceiver<'a> {
                 let may_stall = is_owner && room.is_some();
                 tokio::select! {
                     biased;
-                    made = &mut making_room => room = made,
+                    made = &mut making_room => room = Option::zip(made, Some(host.now())),
                     count = reader.read_buf(&mut buffer) => match count? {
                         0 => return Ok(()),
                         _ => on_bytes(),
@@ -105,7 +105,9 @@ impl<'a> LinkReceiver<'a> {
             for signal in signals {
                 match signal {
                     FlowSignal::Window(bytes) => self.send_buffer.set_peer_window(bytes),
-                    FlowSignal::AskForRoom(bytes) => making_room.set(self.make_room(bytes).fuse()),
+                    FlowSignal::AskForRoom(bytes) => {
+                        making_room.set(self.make_room(&window, bytes).fuse())
+                    }
                     FlowSignal::RoomGranted => self.send_buffer.note_room_granted(),
                     FlowSignal::RoomDenied => self.send_buffer.withdraw_large_calls(),
                     FlowSignal::KeepAlive => {}
@@ -128,7 +130,9 @@ impl<'a> LinkReceiver<'a> {
                 return Err(malformed());
             }
             if is_last {
-                room = None;
+                if let Some((_room, granted)) = room.take() {
+                    window.note_speed(whole_bytes, host.now() - granted);
+                }
                 self.note_large_message(false);
             }
             if bulk.is_empty() {
@@ -150,9 +154,13 @@ impl<'a> LinkReceiver<'a> {
     }
 
     /// Answers the peer's request for room, and returns the room if it was granted.
-    async fn make_room(&self, bytes: usize) -> Option<SemaphorePermit<'a>> {
+    async fn make_room(
+        &self,
+        window: &LinkWindow<'a>,
+        bytes: usize,
+    ) -> Option<SemaphorePermit<'a>> {
         self.note_large_message(true);
-        let room = self.context.receive_memory.make_room(bytes);
+        let room = window.make_room(bytes);
         let room = match self.end {
             LinkEnd::Relay { .. } => Some(room.await),
             LinkEnd::Owner => self.context.host.timeout(CALL_ROOM_TIMEOUT, room).await,

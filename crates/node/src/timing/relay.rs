@@ -127,6 +127,8 @@ pub(crate) const LINK_STALL_TIMEOUT: Duration = PEER_TICK.saturating_mul(LINK_BR
 /// How long a large call may wait for room at its owner before it is refused. The calls and pings behind
 /// it on its link wait too.
 pub(crate) const CALL_ROOM_TIMEOUT: Duration = PEER_TICK;
+/// A link gets reserved room only for a message that it would carry within this time, at its last speed.
+pub(crate) const LINK_RESERVE_TIME: Duration = Duration::from_millis(500);
 /// How long the answering end keeps a probe's connection that has fallen silent.
 pub(crate) const PROBE_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The shortest time between two writes on a busy link. System calls are most of what relaying

@@ -826,7 +826,6 @@ async fn an_append_that_takes_seconds_to_cross_its_link_does_not_close_it() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 79")]
 async fn slow_links_delay_no_large_append_of_a_healthy_relay() {
     let mut rig = Rig::new();
     let pair = Pair::start(&mut rig, 256).await;
@@ -841,6 +840,27 @@ async fn slow_links_delay_no_large_append_of_a_healthy_relay() {
     rig.host.sleep(Duration::from_millis(100)).await;
     let outcome = rig.host.timeout(Duration::from_secs(2), healthy.call(name(0), op)).await;
     outcome.expect("bug 79: the slow links hold all of the room").unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn links_that_have_proved_slow_leave_room_for_a_healthy_relay_however_many_they_are() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 256).await;
+    let slow = rig.start(6).await;
+    join_all(slow.iter().map(|relay| relay.call(name(0), Op::Inspect))).await;
+    pair.wire.slow_links.store(pair.wire.links.load(Relaxed), Relaxed);
+    let op = |bodies| Op::Append(Append { bodies, ..Append::default() });
+    for relay in &slow {
+        relay.call(name(0), op(Bodies::one(&vec![b'x'; 1 << 20]).unwrap())).await.unwrap();
+    }
+    let healthy = rig.start(1).await.remove(0);
+
+    let _crossing = Vec::from_iter(slow.iter().map(|it| it.call(name(0), op(largest_record()))));
+    for _ in 0..3 {
+        rig.host.sleep(Duration::from_millis(100)).await;
+        let append = healthy.call(name(0), op(largest_record()));
+        rig.host.timeout(Duration::from_secs(1), append).await.expect("it has no room").unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]
