@@ -184,7 +184,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 67: a cut-off node blamed overload, and `--peer-ca` was read only once](bug-67-cut-off-refusals-and-peer-ca.md)
 - [Bug 75: the heads of much-forked streams were charged to no pool](bug-75-much-forked-heads.md)
 - [Bug 79: a message that a link was still receiving was charged to no pool](bug-79-messages-being-received.md). Fast links have a reserve, which slow ones cannot hold.
-- [Bug 112](bug-112-long-call-closed-its-link.md): an owner reports the progress of a long call, so that the relay keeps the link.
+- [Bug 112](bug-112-long-call-closed-its-link.md): an owner reports the progress of a long call, so that the relay keeps the link, and new tails take another.
 - [Bug 115](bug-115-change-ran-after-its-answer.md): a change has a deadline in its owner's own time, so it cannot run after its answer.
 
 ### Tokens and subscriptions

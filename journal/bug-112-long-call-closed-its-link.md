@@ -5,8 +5,8 @@
 
 **Cause.** The relay's ping waited behind the call, and the owner had nothing to send meanwhile. So the relay closed the link as silent.
 
-**Fix.** While one message takes longer than a tick to arrive, the owner announces its window again in each tick in which bytes come. The relay already keeps a link
-on which bytes flow, if the peer answers its probe. The protocol is unchanged.
+**Fix.** While one message takes longer than a tick to arrive, the owner says so in each tick in which bytes come. The relay already keeps a link
+on which bytes flow, if the peer answers its probe.
 
 **Test.** `an_append_that_takes_seconds_to_cross_its_link_does_not_close_it`, which got `unknown` before.
 
@@ -17,5 +17,14 @@ On real processes, the tester's scenario stored 10 of 10 such appends, in 4.3 s 
 **Attempts to break it.** In a tester's run at 2 MB/s, 5 of 5 appends of 8 MiB were stored, in 4.3 s each. At 200 kB/s the link was now kept for the whole 40 s of one such append,
 and a deletion behind it ran long after its answer. That is [bug 115](bug-115-change-ran-after-its-answer.md), which is older, but to which this fix had added a trigger.
 
-**Still open.** A new tail waits behind the long call, since its link no longer looks dead. In that scenario it was on time before this fix, 39.6 s late with it, and 8.4 s late
-since bug 115's. Tails could move to a tail link whenever a pong is overdue, which was not tried. `a_new_tail_is_in_time_although_a_long_call_fills_its_link` is expected to fail.
+## A new tail waited behind the long call: fixed
+
+Found by the same tester. The link no longer looked dead, so a new tail that had been on time was 39.6 s late. Behind a queue of smaller calls it was as late at 070fa5e.
+
+Now a link counts as [jammed](../crates/node/src/relay/peers/jam.rs) while its pong is late and its owner reports that it is receiving without a break. Tails then subscribe over a tail link, unless the
+owner is short of CPU. Those that have subscribed already stay, since their updates travel the other way. A late pong alone would not do: it may wait behind pushes, which a second link would only double.
+
+`a_new_tail_is_in_time_although_a_long_call_fills_its_link` and the test after it failed before.
+
+**Its cost.** A new signal in the peer protocol, and a probe and a second connection during a jam. A stream that has tails on both links is pushed twice. If the tail link was used, all of the relay's tails at that
+owner read again when it ends, 3 s after the jam.

@@ -31,10 +31,11 @@ const YIELD_AFTER_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Copy)]
 pub(crate) enum LinkEnd<'a> {
-    /// It always reads, and an answer may wait for room for any time, since others overtake it. The flag
+    /// It always reads, and an answer may wait for room for any time, since others overtake it. The first flag
     /// is set while an answer waits for room or holds it, so that the link is pinged: the owner then sees that
-    /// the relay is alive, and the relay ends the link if the owner is not.
-    Relay { expects_large_answer: &'a AtomicBool },
+    /// the relay is alive, and the relay ends the link if the owner is not. The second flag is set
+    /// by each [`FlowSignal::Receiving`].
+    Relay { expects_large_answer: &'a AtomicBool, is_owner_receiving: &'a AtomicBool },
     /// It reads no requests while its answers pile up. A call that gets no room soon is denied it, since the
     /// calls behind it wait too.
     Owner,
@@ -66,7 +67,7 @@ impl<'a> LinkReceiver<'a> {
         let mut room = None;
         let mut making_room = pin!(Fuse::terminated());
         let mut unyielded_bytes = 0;
-        // When the message that is arriving began, or its progress was last reported.
+        // When bytes began to arrive without a break, or that was last reported.
         let mut unreported_since = None;
         loop {
             let size = frame::size(&buffer).unwrap_or(frame::HEADER_BYTES);
@@ -92,7 +93,7 @@ impl<'a> LinkReceiver<'a> {
                 if is_owner && !buffer.is_empty() {
                     let now = host.now();
                     if now - *unreported_since.get_or_insert(now) >= PEER_TICK {
-                        self.send_buffer.signal(FlowSignal::Window(announced_bytes));
+                        self.send_buffer.signal(FlowSignal::Receiving);
                         unreported_since = Some(now);
                     }
                 }
@@ -111,6 +112,7 @@ impl<'a> LinkReceiver<'a> {
                     FlowSignal::RoomGranted => self.send_buffer.note_room_granted(),
                     FlowSignal::RoomDenied => self.send_buffer.withdraw_large_calls(),
                     FlowSignal::KeepAlive => {}
+                    FlowSignal::Receiving => self.note_owner_receiving(),
                 }
             }
             let window_bytes = window.bytes();
@@ -135,7 +137,7 @@ impl<'a> LinkReceiver<'a> {
                 }
                 self.note_large_message(false);
             }
-            if bulk.is_empty() {
+            if bulk.is_empty() && buffer.is_empty() {
                 unreported_since = None;
             }
             if size > MAX_KEPT_BUFFER_BYTES {
@@ -170,8 +172,14 @@ impl<'a> LinkReceiver<'a> {
         room
     }
 
+    fn note_owner_receiving(&self) {
+        if let LinkEnd::Relay { is_owner_receiving, .. } = self.end {
+            is_owner_receiving.store(true, Relaxed);
+        }
+    }
+
     fn note_large_message(&self, is_expected: bool) {
-        if let LinkEnd::Relay { expects_large_answer } = self.end {
+        if let LinkEnd::Relay { expects_large_answer, .. } = self.end {
             expects_large_answer.store(is_expected, Relaxed);
         }
     }

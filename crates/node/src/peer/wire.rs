@@ -46,6 +46,8 @@ pub enum FlowSignal {
     RoomDenied,
     /// Shows the owner that the link carries the relay's bytes, while the relay waits for a pong.
     KeepAlive,
+    /// The owner has been receiving for a tick without a break, so the relay's pings may be waiting behind calls.
+    Receiving,
 }
 
 /// Asks an owner for its part of a page of a listing.

@@ -92,6 +92,12 @@ pub(crate) const PONG_OVERDUE_TICKS: u32 = 5;
 pub(crate) const LINK_BROKEN_AFTER_TICKS: u32 = 15;
 /// Ticks without a byte on a link after which its tails move to another, if the peer answers its probe.
 pub(crate) const MOVE_TAILS_AFTER_TICKS: u32 = HOLD_CALLS_AFTER_TICKS;
+/// Ticks without a pong after which a link seems jammed, if its owner is receiving without a break.
+pub(crate) const JAMMED_AFTER_TICKS: u32 = 3;
+/// Ticks for which an owner's report of that counts. It is repeated about once in a tick.
+pub(crate) const JAM_REPORT_LASTS_TICKS: u32 = 3;
+/// How long a tail link outlasts a jam. Its end interrupts the tails, and the next jam may follow soon.
+pub(crate) const JAM_LINGER: Duration = Duration::from_secs(3);
 /// Ticks without a call or an update after which a link is closed, unless its peer is a standing one.
 pub(crate) const LINK_UNUSED_AFTER_TICKS: u32 = 450;
 /// The most ticks between two pings on an idle link, which a node with many links waits.

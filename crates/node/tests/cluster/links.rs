@@ -533,7 +533,6 @@ async fn the_last_step_of_a_fork_does_not_run_after_its_answer() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 112")]
 async fn a_new_tail_is_in_time_although_a_long_call_fills_its_link() {
     let mut rig = Rig::new();
     let pair = Pair::start(&mut rig, 8192).await;
@@ -545,6 +544,33 @@ async fn a_new_tail_is_in_time_although_a_long_call_fills_its_link() {
     let mut tail = pair.relay.tail(name(0), Start::Oldest);
     let chunk = rig.host.timeout(Duration::from_secs(2), tail.next()).await;
     chunk.expect("bug 112: the record is late").unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn tails_are_in_time_before_during_and_after_a_queue_of_small_calls_on_their_link() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 8192).await;
+    let busy = create_many(&pair.owner, 1).await.remove(0);
+    let mut tails = vec![pair.relay.tail(name(0), Start::Oldest)];
+    tails[0].next().await.unwrap();
+    // The appends then take 8 s.
+    pair.wire.first_link_rate.store(200_000, Relaxed);
+    let bodies = Bodies::one(&[b'x'; 2000]).unwrap();
+    let op = Op::Append(Append { bodies, ..Append::default() });
+    let _queue = Vec::from_iter((0..800).map(|_| pair.relay.call(busy.clone(), op.clone())));
+
+    for counter in 0..30 {
+        append(&pair.owner, &name(0), counter, "x").await;
+        tails.push(pair.relay.tail(name(0), Start::Oldest));
+        let delivery = async |tail: &mut Tail| {
+            while tail.next().await.unwrap().end() <= Seq(counter) {}
+        };
+        let deliveries = join_all(tails.iter_mut().map(delivery));
+        let delivered = rig.host.timeout(Duration::from_millis(1500), deliveries).await;
+        assert!(delivered.is_some(), "record {counter} is late");
+        rig.host.sleep(Duration::from_millis(500)).await;
+    }
+    pair.assert_link_has_lasted();
 }
 
 #[tokio::test(start_paused = true)]

@@ -58,7 +58,9 @@ impl DeferredCalls {
         let is_in_flight = |later: &RelayedCall| later.sent.is_some() && later.is_ordered();
         match refused_on.filter(|_| queue.calls.range(index + 1..).any(is_in_flight)) {
             Some(link) => calls.pacer.defer(&mut queue.calls[index], queue.hash, &link, shortage),
-            None => calls.dispatch(queue, index, &calls.route(queue.hash), None),
+            None => {
+                calls.dispatch(queue, index, &calls.route_of(&queue.calls[index], queue.hash), None)
+            }
         }
     }
 }

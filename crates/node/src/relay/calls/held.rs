@@ -84,15 +84,17 @@ impl HeldCalls {
                 pending.complete(host, outcome);
                 continue;
             }
+            let detour = pending.detour(&route, &self.calls.pool);
+            let route = detour.as_ref().unwrap_or(&route);
             // A deferred tail moves too, since the pacer waits for a pong on the silent link.
-            if let CallRoute::TailsOnly(link, epoch) = &route
+            if let CallRoute::TailsOnly(link, epoch) = route
                 && pending.is_tail()
                 && !pending.is_in_flight_on(link, *epoch)
             {
                 pending.sent = None;
                 pending.deferral = None;
             }
-            match &route {
+            match route {
                 _ if pending.sent.is_some() || pending.deferral.is_some() => {}
                 _ if pending.is_cancelled() => continue,
                 CallRoute::Stopped(_) if pending.may_have_applied() => {}
@@ -111,7 +113,7 @@ impl HeldCalls {
                 }
                 CallRoute::Open(..) | CallRoute::TailsOnly(..) | CallRoute::Blocked => {}
             }
-            let is_in_flight = match &route {
+            let is_in_flight = match route {
                 CallRoute::Open(link, epoch) => pending.is_in_flight_on(link, *epoch),
                 CallRoute::TailsOnly(..) | CallRoute::Blocked | CallRoute::Stopped(_) => false,
             };

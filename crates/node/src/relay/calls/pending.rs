@@ -8,8 +8,9 @@ use freshet_core::{LogicalTime, StreamEpoch};
 use freshet_host::{Event, Host, Instant};
 use tokio::sync::oneshot;
 
+use super::route::CallRoute;
 use crate::peer::wire::{Call, CallKind};
-use crate::relay::peers::PeerLink;
+use crate::relay::peers::{PeerLink, PeerPool};
 
 pub(crate) struct RelayedCall {
     /// What is sent. Its `epoch` is the earliest that the call may still be sent to.
@@ -88,6 +89,11 @@ impl RelayedCall {
 
     pub(super) fn is_tail(&self) -> bool {
         matches!(self.call.kind, CallKind::Subscribe(_))
+    }
+
+    /// The route that the call takes in place of its stream's, if any.
+    pub(super) fn detour(&self, route: &CallRoute, pool: &PeerPool) -> Option<CallRoute> {
+        self.is_tail().then(|| route.detour_for_tails(pool))?
     }
 
     /// Whether the client has stopped waiting for the outcome.

@@ -12,7 +12,8 @@ use crate::relay::peers::{PeerLink, PeerPool};
 pub(super) enum CallRoute {
     /// The link to the owner, and the epoch in which it owns the stream's shard.
     Open(Arc<PeerLink>, StreamEpoch),
-    /// The same for a link that takes only tails' reads, while the owner's own is silent. Other calls wait.
+    /// The same for a link that takes only tails' reads, while the owner's own is silent or jammed. Other
+    /// calls wait.
     TailsOnly(Arc<PeerLink>, StreamEpoch),
     /// The shard has no live owner, must skip numbers first, or the link is not ready. Calls wait.
     Blocked,
@@ -40,6 +41,12 @@ impl CallRoute {
             },
             Err(outage) => outage.map_or(Self::Blocked, Self::Stopped),
         }
+    }
+
+    /// The route that tails take in place of this one, if its link is open but jammed.
+    pub fn detour_for_tails(&self, pool: &PeerPool) -> Option<Self> {
+        let Self::Open(link, epoch) = self else { return None };
+        Some(Self::TailsOnly(pool.table.tail_link(link.peer)?, *epoch))
     }
 
     /// Why a call with this route is held, if it is.

@@ -115,7 +115,7 @@ impl CallTable {
             deadline: requester.deadline(self.context.host.now()),
             outcome,
         };
-        let route = self.route(hash);
+        let route = self.route_of(&pending, hash);
         let backpressure = self.pacer.backpressure(&route, &pending);
         if let Some(shortage) = backpressure.filter(|_| patience == Patience::GivesUp) {
             pending.complete(&self.context.host, Err(Refusal::Overloaded(shortage)));
@@ -208,8 +208,11 @@ impl CallTable {
             let shard = map.shard_of(hash);
             (shard.owner(), shard.epoch)
         });
-        if let Some(link) = owner.and_then(|owner| self.pool.table.link(owner)) {
-            link.send_call(&Call::internal(name, epoch, CallKind::Unsubscribe), None);
+        let Some(owner) = owner else { return };
+        let call = Call::internal(name, epoch, CallKind::Unsubscribe);
+        for link in [self.pool.table.link(owner), self.pool.table.tail_link(owner)].iter().flatten()
+        {
+            link.send_call(&call, None);
         }
     }
 
@@ -264,6 +267,11 @@ impl CallTable {
 
     pub(super) fn route(&self, hash: NameHash) -> CallRoute {
         CallRoute::find(&self.context, &self.pool, hash)
+    }
+
+    pub(super) fn route_of(&self, pending: &RelayedCall, hash: NameHash) -> CallRoute {
+        let route = self.route(hash);
+        pending.detour(&route, &self.pool).unwrap_or(route)
     }
 
     /// The queues that have a call for which `test` holds, ordered by the age of the oldest such call.

@@ -5,7 +5,8 @@
 //!
 //! If the probe is answered, the connection may have died silently. Closing the link puts its changes in
 //! doubt, so that waits until a retransmission can be ruled out. Tails cannot wait so long, and can be
-//! repeated freely, so they move to a *tail link* meanwhile.
+//! repeated freely, so they move to a *tail link* meanwhile. New tails also take one while the link is
+//! [jammed](super::jam).
 
 use std::convert::Infallible;
 use std::future::pending;
@@ -18,6 +19,7 @@ use freshet_core::NodeEpoch;
 use freshet_host::{Connection, Event};
 use tokio_util::io::{InspectReader, InspectWriter};
 
+use super::jam::JamDetector;
 use super::link::{LinkObserver, PeerLink, RemoteLink};
 use super::prober::ProbeStatus;
 use super::table::PeerTable;
@@ -27,7 +29,7 @@ use crate::peer::handshake::Purpose;
 use crate::peer::receiver::{LinkEnd, LinkReceiver};
 use crate::peer::wire::{FlowSignal, PeerResponse};
 use crate::timing::relay::{
-    FAST_REDIAL_INTERVAL, LINK_BROKEN_AFTER_TICKS, LINK_UNUSED_AFTER_TICKS,
+    FAST_REDIAL_INTERVAL, JAM_LINGER, LINK_BROKEN_AFTER_TICKS, LINK_UNUSED_AFTER_TICKS,
     MAX_PING_INTERVAL_TICKS, MAX_TAILED_PING_INTERVAL_TICKS, MOVE_TAILS_AFTER_TICKS, PEER_TICK,
     PONG_OVERDUE_TICKS, PROBE_AFTER_TICKS, SLOW_REDIAL_PAUSE, UNREACHABLE_AFTER_TICKS,
 };
@@ -113,32 +115,58 @@ impl PeerConnection {
         }
     }
 
-    /// Keeps a tail link up whenever `main` seems to be dead.
+    /// Keeps a tail link up whenever `main` seems to be dead or jammed.
     async fn stand_in_forever(&self, main: &RemoteLink) -> Infallible {
-        let host = &self.context.host;
         loop {
-            main.seems_dead.notified().await;
-            let recovery = async {
-                while main.is_silent() {
-                    host.sleep(PEER_TICK).await;
-                }
-            };
             tokio::select! {
                 biased;
-                () = recovery => {}
-                () = self.run_tail_link(main) => {}
+                () = main.seems_dead.notified() => self.stand_in_while_silent(main).await,
+                () = main.seems_jammed.notified() => self.stand_in_while_jammed(main).await,
             }
             self.table.set_tail_link(self.node, None);
         }
     }
 
-    async fn run_tail_link(&self, main: &RemoteLink) {
+    /// Moves all tails to a tail link.
+    async fn stand_in_while_silent(&self, main: &RemoteLink) {
+        let recovery = async {
+            while main.is_silent() {
+                self.context.host.sleep(PEER_TICK).await;
+            }
+        };
+        // A peer that had only paused answers on both links, and then no tail has to move.
+        let on_up = |link| {
+            if main.is_silent() {
+                self.table.set_tail_link(self.node, Some(link));
+                self.observer.on_link_lost(self.node);
+            }
+        };
+        tokio::select! {
+            biased;
+            () = recovery => {}
+            () = self.run_tail_link(on_up) => {}
+        }
+    }
+
+    /// Lets tails subscribe over a tail link. Those that have subscribed already get their updates as before.
+    async fn stand_in_while_jammed(&self, main: &RemoteLink) {
+        let host = &self.context.host;
+        let recovery = async {
+            while host.timeout(JAM_LINGER, main.seems_jammed.notified()).await.is_some() {}
+        };
+        tokio::select! {
+            biased;
+            () = main.seems_dead.notified() => main.seems_dead.notify_one(),
+            () = recovery => {}
+            () = self.run_tail_link(|link| self.table.set_tail_link(self.node, Some(link))) => {}
+        }
+    }
+
+    async fn run_tail_link(&self, on_up: impl Fn(Arc<PeerLink>)) {
         let connected = self.table.dialer.connect(self.node, Purpose::TailLink).await;
         let Ok(Some(connection)) = connected else { return };
         let remote = Arc::<RemoteLink>::default();
         remote.ping();
-        // A peer that had only paused answers on both links, and then no tail has to move.
-        let on_up = |link| self.table.set_tail_link(self.node, main.is_silent().then_some(link));
         self.carry_messages(connection, &remote, on_up).await;
     }
 
@@ -218,7 +246,10 @@ impl PeerConnection {
         let receiver = LinkReceiver {
             context: &self.context,
             send_buffer: &remote.send_buffer,
-            end: LinkEnd::Relay { expects_large_answer: &remote.expects_large_answer },
+            end: LinkEnd::Relay {
+                expects_large_answer: &remote.expects_large_answer,
+                is_owner_receiving: &remote.is_owner_receiving,
+            },
         };
         let ended = tokio::select! {
             biased;
@@ -232,10 +263,18 @@ impl PeerConnection {
     async fn ping_until_unused(&self, remote: &RemoteLink) -> io::Result<()> {
         let host = &self.context.host;
         let mut unused_ticks = 0;
+        let mut jam = JamDetector::default();
         loop {
+            let jammed_ticks = jam.tick(remote);
+            // The probe starts in the first tick, and has its answer in the second.
+            if jammed_ticks > 0 && self.table.prober.probe(self.node).is_well() && jammed_ticks > 1
+            {
+                remote.seems_jammed.notify_one();
+            }
             let mut pause = PEER_TICK;
             let is_ping_due = unused_ticks % self.idle_ping_interval_ticks(remote) == 0
-                || remote.expects_large_answer.load(Relaxed);
+                || remote.expects_large_answer.load(Relaxed)
+                || jam.is_owner_receiving();
             if is_ping_due || remote.unanswered_ticks.load(Relaxed) > 0 {
                 let probe = self.count_silent_tick();
                 remote.ticks_since_pong.fetch_add(1, Relaxed);
@@ -245,8 +284,7 @@ impl PeerConnection {
                 let is_flowing = quiet_ticks < LINK_BROKEN_AFTER_TICKS;
                 let is_only_slow =
                     probe.silent_ticks < UNREACHABLE_AFTER_TICKS && (probe.is_busy || is_flowing);
-                let is_peer_well = probe.silent_ticks == 0 && !probe.is_busy;
-                if is_peer_well && quiet_ticks >= MOVE_TAILS_AFTER_TICKS {
+                if probe.is_well() && quiet_ticks >= MOVE_TAILS_AFTER_TICKS {
                     remote.seems_dead.notify_one();
                 }
                 let is_owner_sending = quiet_ticks == 0 || remote.unheard_ticks.load(Relaxed) > 0;

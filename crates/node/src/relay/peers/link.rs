@@ -73,6 +73,10 @@ pub(super) struct RemoteLink {
     pub carries_tails: AtomicBool,
     /// Notified in each tick in which the link is silent although its peer is well.
     pub seems_dead: Notify,
+    /// Whether the owner has said that it is receiving without a break, since the last tick.
+    pub is_owner_receiving: AtomicBool,
+    /// Notified in each tick in which the link is [jammed](super::jam) although its peer is well.
+    pub seems_jammed: Notify,
 }
 
 impl RemoteLink {
@@ -86,6 +90,10 @@ impl RemoteLink {
     /// Whether a ping has gone unanswered for so long that calls should be held.
     pub fn is_silent(&self) -> bool {
         self.unanswered_ticks.load(Relaxed) >= HOLD_CALLS_AFTER_TICKS
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        self.pings.load(Relaxed) >= self.pongs.load(Relaxed) + BACKLOGGED_PINGS
     }
 
     fn send_call(&self, call: &Call, deadline: Option<Instant>) {
@@ -174,9 +182,12 @@ impl PeerLink {
 
     /// Whether the owner is answering, but calls queue on their way to it or back.
     pub fn is_backlogged(&self) -> bool {
-        self.as_remote().is_some_and(|remote| {
-            remote.pings.load(Relaxed) >= remote.pongs.load(Relaxed) + BACKLOGGED_PINGS
-        })
+        self.as_remote().is_some_and(RemoteLink::is_backlogged)
+    }
+
+    /// Whether any subscription has been made over the link's connection.
+    pub(super) fn carries_tails(&self) -> bool {
+        self.as_remote().is_some_and(|remote| remote.carries_tails.load(Relaxed))
     }
 
     /// Sends a ping behind the calls so far, and returns its number for [`Self::has_answered`].

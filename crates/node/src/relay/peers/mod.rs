@@ -6,6 +6,7 @@
 mod connection;
 mod gathering;
 mod isolation;
+mod jam;
 mod link;
 mod pool;
 mod prober;

@@ -27,6 +27,13 @@ pub(crate) struct ProbeStatus {
     pub is_busy: bool,
 }
 
+impl ProbeStatus {
+    /// Whether the peer answers, and is not busy.
+    pub fn is_well(self) -> bool {
+        self.silent_ticks == 0 && !self.is_busy
+    }
+}
+
 pub(crate) struct Prober {
     dialer: Arc<Dialer>,
     probes: Arc<RunningProbes>,

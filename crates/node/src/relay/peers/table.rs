@@ -37,7 +37,7 @@ pub(crate) struct PeerTable {
 struct PeerEntry {
     /// `None` while the link is down.
     link: Option<Arc<PeerLink>>,
-    /// The link that carries the tails while `link` is silent.
+    /// The link that carries the tails while `link` is silent or jammed.
     tail_link: Option<Arc<PeerLink>>,
     /// Whether the last attempt to connect was refused.
     refused: bool,
@@ -112,7 +112,7 @@ impl PeerTable {
         self.notify(|observer| observer.on_peer_changed());
     }
 
-    /// The link that stands in for the silent one to `node`, if there is one.
+    /// The link that stands in for the silent or jammed one to `node`, if there is one.
     pub fn tail_link(&self, node: NodeEpoch) -> Option<Arc<PeerLink>> {
         self.peers.read().get(&node)?.tail_link.clone()
     }
@@ -121,8 +121,8 @@ impl PeerTable {
         self.peers.read().values().any(|peer| peer.tail_link.is_some())
     }
 
-    /// Records that a link for the tails has come up, or with `None` that it has ended. Either way the
-    /// tails have to subscribe again.
+    /// Records that a link for the tails has come up, or with `None` that it has ended. Then the
+    /// tails have to subscribe again, if any has used it.
     pub(super) fn set_tail_link(&self, node: NodeEpoch, link: Option<Arc<PeerLink>>) {
         let is_up = link.is_some();
         let mut peers = self.peers.write();
@@ -130,8 +130,9 @@ impl PeerTable {
         let replaced = std::mem::replace(&mut peer.tail_link, link);
         drop(peers);
         match replaced {
-            Some(replaced) => self.close(&replaced),
-            None if is_up => self.notify(|observer| observer.on_link_lost(node)),
+            Some(replaced) if replaced.carries_tails() => self.close(&replaced),
+            Some(unused) => unused.close(),
+            None if is_up => self.notify(|observer| observer.on_peer_changed()),
             None => {}
         }
     }
