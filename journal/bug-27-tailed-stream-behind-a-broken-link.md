@@ -18,5 +18,12 @@ Ending every such tail instead would not reach a client that has stalled, nor he
 
 **Cost.** During such a cut, or an outage of the database, streams whose readers were cut off by any handoff or link do not expire at that owner.
 
-**Left.** A client that has stalled, at a node that is cut from both the database and the owner, is not told before it reads again.
-`a_stalled_reader_keeps_its_stream_at_a_node_that_is_cut_from_the_owner_and_the_database` shows that, and is expected to fail.
+## A stalled reader at a sealed node
+
+A client that has stalled is not told that its tail has ended before it reads again. So its stream still expired if its node was cut from both the database and the owner.
+
+Now a sealed node with such readers [reports](../crates/node/src/relay/tails/cut_off.rs) the cut to three of its peers each second, and they pass that on to the owner, which keeps its `RelayOutage` open.
+`a_stalled_reader_keeps_its_stream_at_a_node_that_is_cut_from_the_owner_and_the_database` failed before. The cost is a new message in the peer protocol, and that such a cut delays expiry as a live node's does.
+
+A node that reaches neither the database nor any peer that reaches the owner is like a dead one to that owner, which must let a dead node's streams expire. Its readers are *cut off*: they
+count as present for the promised 10 s, and their tails end. One that has stalled finds that out when it reads again, as it would if the node had died.

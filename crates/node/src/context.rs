@@ -1,17 +1,19 @@
 //! The services that every part of a node shares, for as long as the process lives.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use freshet_admission::Admission;
 use freshet_core::cluster::ClusterMap;
-use freshet_core::{NameHash, StreamName};
+use freshet_core::{NameHash, NodeEpoch, StreamName};
 use freshet_host::{Host, Task, ThreadPool};
 use freshet_meta::{Database, Pairing};
 use freshet_storage::lsm::RunReader;
 use freshet_storage::wal::{LogStores, RecoveryBudget, StoreOpener};
 use freshet_storage::{RetryingStore, Store, keys};
+use parking_lot::Mutex;
 
 use crate::config::NodeConfig;
 use crate::fatal::{Fatal, FatalSignal};
@@ -39,6 +41,8 @@ pub(crate) struct NodeContext {
     pub hasher: TableHasher,
     pub fatal: FatalSignal,
     pub ref_checks: ForkRefCheckQueue,
+    /// The owners that sealed nodes cannot reach, and that this node's relay is to tell so.
+    pub cut_off_reports: Mutex<BTreeSet<NodeEpoch>>,
     pub pause_detector: PauseDetector,
     pub quarantine: Quarantine,
     pub rollback_check: Arc<RollbackCheck>,
@@ -95,6 +99,7 @@ impl NodeContext {
             hasher: TableHasher::new(&host),
             pause_detector: PauseDetector::new(host.clone()),
             ref_checks: ForkRefCheckQueue::default(),
+            cut_off_reports: Mutex::default(),
             quarantine: Quarantine::new(
                 host.clone(),
                 log_stores.clone(),

@@ -143,6 +143,12 @@ async fn serve_until_closed(
                 }
                 PeerRequest::List(request) => owner.lister.submit(request, &caller),
                 PeerRequest::Feed(poll) => owner.feeds.submit(poll, &caller),
+                PeerRequest::CutOff(from) if from == owner.epoch => {
+                    owner.server.note_relay_cut_off()
+                }
+                PeerRequest::CutOff(from) => {
+                    owner.context.cut_off_reports.lock().insert(from);
+                }
                 PeerRequest::Ping => caller.send(PeerResponse::Pong),
                 PeerRequest::Map(after) => owner.context.map_watcher.peek(|map| {
                     if map.position > after {

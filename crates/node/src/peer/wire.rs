@@ -6,7 +6,8 @@ use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::{Op, Outcome, Read, Refusal, Stamp};
 use freshet_core::{
-    BatchNo, HashRange, LogPosition, LogicalTime, NameHash, Span, StreamEpoch, StreamId, StreamName,
+    BatchNo, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, Span, StreamEpoch, StreamId,
+    StreamName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,9 @@ pub enum PeerRequest<C = Call> {
     Withdrawn(StreamName, u64),
     /// A call that changes its stream, and the deadline from which it must not be decided.
     Change(C, OwnerTime),
+    /// A sealed node has readers of streams with a TTL, and cannot reach their owner, whom this names.
+    /// Any other node passes the report on to that owner.
+    CutOff(NodeEpoch),
 }
 
 /// What comes before a packet's whole messages: its signals, and its slice with the number of bytes that follow

@@ -10,7 +10,7 @@ use freshet_host::Instant;
 
 use super::calls::{CallTable, HeldCalls, HoldReason};
 use super::peers::IsolationDetector;
-use super::tails::{Subscriptions, resubscribe_interrupted_readers};
+use super::tails::{CutOffReporter, Subscriptions, resubscribe_interrupted_readers};
 use crate::context::NodeContext;
 use crate::timing::relay::{
     ASK_PEERS_FOR_MAP_AFTER, MAINTENANCE_BUSY_INTERVAL, MAINTENANCE_DEBOUNCE,
@@ -26,6 +26,7 @@ pub(super) struct Maintenance {
     subscriptions: Arc<Subscriptions>,
     isolation: Arc<IsolationDetector>,
     held_calls: HeldCalls,
+    cut_off_reporter: CutOffReporter,
     /// The map as of the last run.
     map: Arc<ClusterMap>,
     /// The map's position and the peers that could take calls, as of the last scan of the calls.
@@ -44,6 +45,7 @@ impl Maintenance {
         Self {
             context: calls.context.clone(),
             held_calls: HeldCalls::new(calls.clone(), isolation.clone()),
+            cut_off_reporter: CutOffReporter::default(),
             calls,
             subscriptions,
             isolation,
@@ -65,6 +67,7 @@ impl Maintenance {
             self.apply_map(map);
             self.subscriptions.reclaim_memory();
             resubscribe_interrupted_readers(&self.subscriptions);
+            self.cut_off_reporter.run(&self.subscriptions, &self.map);
             self.scan_calls_if_due();
             let is_holding = self.calls.hold_signal.reason() != HoldReason::None;
             if is_holding {

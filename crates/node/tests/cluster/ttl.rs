@@ -310,7 +310,7 @@ async fn a_tailed_stream_does_not_expire_however_long_its_relay_cannot_reach_the
                 }
             };
             if meanwhile == RelayIsSealed {
-                // No owner hears of a sealed node's readers, so they are sent elsewhere in time.
+                // An owner may not hear of a sealed node's readers, so they are sent elsewhere in time.
                 let ended = rig.host.timeout(GRACE + TTL, tail.as_mut().unwrap().next()).await;
                 assert_eq!(ended, Some(Err(Refusal::Unavailable)));
                 tail = Some(self::tail(near, &name).await);
@@ -329,9 +329,7 @@ async fn a_tailed_stream_does_not_expire_however_long_its_relay_cannot_reach_the
     }
 }
 
-/// The owner cannot tell such a node from a dead one, and the node can tell a client only when it reads.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 27")]
 async fn a_stalled_reader_keeps_its_stream_at_a_node_that_is_cut_from_the_owner_and_the_database() {
     let mut rig = Rig::new();
     let owner = rig.start(1).await.remove(0);

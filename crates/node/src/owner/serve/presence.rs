@@ -20,13 +20,13 @@ use super::stream::{ResidentStream, TailPresence};
 use crate::peer::wire::CallKind;
 use crate::timing::owner::READER_RECONNECT_GRACE;
 
-/// The latest time during which some live node could not reach this one, and a grace after it. That
+/// The latest time during which some running node could not reach this one, and a grace after it. That
 /// node's readers stay connected to it and wait, so any grace that was running lasts as long.
 #[derive(Default)]
 pub(crate) struct RelayOutage(Mutex<Range<Timestamp>>);
 
 impl RelayOutage {
-    /// Notes that some live node cannot reach this one `now`.
+    /// Notes that some running node cannot reach this one `now`.
     pub fn note(&self, now: Timestamp) {
         let mut outage = self.0.lock();
         let start = if now < outage.end { outage.start } else { now };

@@ -146,7 +146,7 @@ impl StreamServer {
         });
     }
 
-    /// Notes that some live node cannot reach this one, and so cannot tell it of its readers.
+    /// Notes that some running node cannot reach this one, and so cannot tell it of its readers.
     pub fn note_relay_cut_off(&self) {
         self.sequencer.relay_outage.note(self.context.host.wall());
     }

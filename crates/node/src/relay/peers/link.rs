@@ -164,6 +164,13 @@ impl PeerLink {
         }
     }
 
+    /// Sends a [report](PeerRequest::CutOff) for `owner`, which may be the peer itself.
+    pub fn report_cut_off_from(&self, owner: NodeEpoch) {
+        if let Some(remote) = self.as_remote() {
+            remote.send_request(&PeerRequest::CutOff(owner));
+        }
+    }
+
     /// The owner's durable prefix, as last heard. A call that is sent now can be logged only after it.
     pub fn durable_prefix(&self) -> BatchNo {
         match &self.transport {

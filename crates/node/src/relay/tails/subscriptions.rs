@@ -1,10 +1,12 @@
 //! This node's tailing readers, by stream. An owner sends each update to a relay once, and the relay
 //! fans it out to however many readers there are.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use freshet_admission::{MemoryPool, Priority, Tenant};
-use freshet_core::{NameHash, StreamName};
+use freshet_core::cluster::ClusterMap;
+use freshet_core::{NameHash, NodeEpoch, StreamName};
 use freshet_host::Event;
 use hashbrown::HashTable;
 use parking_lot::Mutex;
@@ -119,6 +121,16 @@ impl Subscriptions {
                 }
             }
         }
+    }
+
+    pub(super) fn owners_of_streams_with_ttl(&self, map: &ClusterMap) -> BTreeSet<NodeEpoch> {
+        let has_ttl = |it: &&Subscription| it.readers.iter().any(|(_, buffer)| buffer.has_ttl());
+        let mut owners = BTreeSet::new();
+        for stripe in self.stripes.each() {
+            let shards = stripe.iter().filter(has_ttl).map(|it| map.shard_of(it.key.hash));
+            owners.extend(shards.filter_map(|shard| shard.owner()));
+        }
+        owners
     }
 
     pub(super) fn queue_resubscription(&self, name: &StreamName, buffer: &Arc<UpdateBuffer>) {

@@ -236,8 +236,8 @@ impl Tail {
         }
     }
 
-    /// Whether the stream could expire while this reader waits for its owner. An owner waits only for
-    /// the readers of live nodes, so those of a sealed one had better go to another.
+    /// Whether the stream could expire while this reader waits for its owner. An owner hears of a
+    /// sealed node's readers only through a peer that reaches both, so they had better go to another node.
     fn may_expire_unheard(&self) -> bool {
         let Subscriptions { context, calls, .. } = &*self.subscriptions;
         let own_epoch = calls.pool.table.own_epoch();
