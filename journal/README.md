@@ -216,7 +216,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 101](bug-101-wakes-after-a-lost-state.md): a dispatcher reads its feed again when its subscription's state has gone back.
 - [Bug 78](bug-78-own-streams-after-a-salvage.md): the readers of the cluster's own streams step over lost records.
 - [Bug 3: a batch tail opened its streams late](bug-03-batch-tail-opens-late.md): every stream is subscribed to at once, and only the reading of records takes turns.
-- [Bug 83: a tail with `last` skipped records when it reconnected](bug-83-last-resolved-again.md), partly open: every such start is told before any record.
+- [Bug 83: a tail with `last` skipped records when it reconnected](bug-83-last-resolved-again.md): every such start is told before any record, or counted as of the tail's beginning.
 - [Bug 90: a tail with `last` ended with `trimmed`](bug-90-last-and-a-trim.md): a trim of records that were there before the tail only moves its start.
 - [Bug 4: a long-poll skipped a record](bug-04-long-poll-skips-a-record.md): a live read keeps one tail while it waits for memory.
 - [Bug 10: a batch's read overtook its changes](bug-10-batch-read-out-of-order.md): a read of a stream that the batch changes is ordered as a change is.

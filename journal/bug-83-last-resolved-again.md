@@ -18,9 +18,16 @@ waits for all of them to have their starts.
 when no start has come for 1 s, and the Rust client's requests wait for each other for 1 s.
 `a_new_batch_tail_with_last_does_not_make_healthy_owners_streams_wait_for_a_dead_ones` failed without that.
 
-**Left.** A stream whose owner is away or that slow gets its first line among the others' records. If the reader has to reconnect before it has read that line,
-`last` is counted again. `a_reader_that_has_had_a_record_can_resume_a_stream_whose_owner_was_away_at_first` is expected to fail. A fix needs a start that counts
-from the end as of an earlier time, which the protocol lacks.
+**The second fix.** That left a stream whose owner is away or slow: it got its first line among the others' records, and a reader that reconnected before that line had `last` counted again.
+Even without a reconnection, such a start could be counted after appends that followed the reader's first record.
+
+Now the response's `Freshet-As-Of` says when the tail began. A start that the node finds after it has stopped waiting is counted back from the first record of that time or later.
+A client that has given its caller a record names the time in each further request. The Rust client's requests share one time, and one that gets a start after
+the first delivery asks again with it. The tests are `a_start_that_is_counted_late_skips_nothing…`, `a_start_that_comes_after_the_first_delivery_is_asked_for_again…`, and
+"a tail that resumes before a stream's first line skips nothing" in TypeScript and Python. `a_reader_that_has_had_a_record_can_resume…` stood in for a client, and now sends the header as they do.
+
+It costs one more read for each such stream. Like `since`, it goes by [the cluster's time](../docs/architecture.md#the-time-of-day). A node gives no record for 1 s after that time while a start is open,
+so an owner may be that far behind it. Nodes differ by more only through [bug 1](bug-01-wrong-clocks.md). A logical time will not do, since the node has not heard from the owner, and records carry none.
 
 **A tester's attempt.** Through kills, stops and pauses, 16 slow tails of 1,500 streams with `last: 2` missed nothing. That was before the wait for the starts
-had a limit, which nobody has attacked since.
+had a limit, and before the second fix.

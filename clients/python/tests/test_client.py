@@ -187,6 +187,26 @@ class Plain(TestCase):
         tail = self.client.tail(["a", "b"], on_end=lambda stream, _: ends.append(stream))
         self.assertEqual((values(tail), ends), (["first", "other"], ["a", "b"]))
 
+    def test_a_tail_that_resumes_before_a_streams_first_line_skips_nothing(self):
+        async def one_stream_only(forward):
+            response = await forward()
+            await response.aclose()
+            # A node waits this long for a start, before it gives the records of other streams.
+            await asyncio.sleep(1)
+            read = {"id": "1.0", "first": 0, "next": 1, "records": ["a"], "timestamps_ms": [0]}
+            line = json.dumps({"stream": "last/a", "read": read | {"closed": True}})
+            return httpx.Response(200, headers=response.headers, content=line + "\n")
+
+        producer = self.client.producer(create=True)
+        producer.append_all("last/a", ["a"])
+        producer.append_all("last/b", [0])
+        self.network.plan.append(one_stream_only)
+        tail = self.client.tail(["last/a", "last/b"], last=1)
+        self.assertEqual(next(tail).value, "a")
+        producer.append_all("last/b", [1, 2])
+        self.client.close_stream("last/b")
+        self.assertEqual(values(tail), [0, 1, 2])
+
     def test_closing_the_client_wakes_a_thread_that_tails(self):
         self.client.create("quiet")
 

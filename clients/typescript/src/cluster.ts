@@ -28,6 +28,8 @@ export interface NodeRequest {
   /** JSON text. */
   body?: string;
   signal?: AbortSignal;
+  /** Takes the headers of a successful response. */
+  onResponse?: (headers: Headers) => void;
 }
 
 /**
@@ -185,6 +187,7 @@ export class Cluster {
       if (!response.ok) throw rejection(response, await inTime(response.text()));
       // The answer to a PUT has no body by which to tell that it is a node's.
       if (method === "PUT" && !response.headers.has("freshet-stream-epoch")) throw foreignAnswer();
+      request.onResponse?.(response.headers);
       const reader = response.body?.getReader();
       const decoder = new TextDecoder();
       while (reader) {

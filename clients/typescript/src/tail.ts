@@ -31,6 +31,8 @@ export interface TailOptions extends ReadOptions {
 /** A stream's name, or its name with a start of its own. */
 export type TailSource = string | ({ stream: string } & Start);
 
+const AS_OF_HEADER = "freshet-as-of";
+
 interface TailLine {
   stream: string;
   read?: Page;
@@ -94,10 +96,16 @@ export async function* tail<T>(
     unheard.delete(stream);
     return !read || read.next > read.first || unheard.size === 0;
   };
+  // The time at which the latest response began. Once the caller has had a record, each request names
+  // it, so that a `last` whose start is not yet known skips nothing that was appended since.
+  let began: string | null = null;
+  let hasGivenRecords = false;
+  const onResponse = (headers: Headers) => (began = headers.get(AS_OF_HEADER) ?? began);
   const request = (): NodeRequest => {
     unheard = new Set(cursors.keys());
     const body = JSON.stringify(Array.from(cursors.values(), (cursor) => cursor.position));
-    return { method: "POST", path: "/v1/tail", body, signal };
+    const headers = hasGivenRecords && began ? { [AS_OF_HEADER]: began } : undefined;
+    return { method: "POST", path: "/v1/tail", headers, body, signal, onResponse };
   };
   for await (const { stream, read, error } of resumingLines(cluster, request, isProgress)) {
     const cursor = cursors.get(stream);
@@ -106,6 +114,7 @@ export async function* tail<T>(
     const result = cursor.advance(read ?? new FreshetError(error!));
     const failure = result instanceof FreshetError ? result : undefined;
     if (failure && !onEnd) throw failure;
+    hasGivenRecords ||= !failure && read!.next > read!.first;
     if (!failure) yield* decodeRecords<T>(stream, read!);
     if (failure || read!.closed) {
       cursors.delete(stream);

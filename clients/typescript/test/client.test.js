@@ -230,6 +230,23 @@ const cases = {
     assert.deepEqual(ends, ["a not_found", "b undefined"]);
   },
 
+  async "a tail that resumes before a stream's first line skips nothing"({ client, plan }) {
+    const producer = client.producer({ create: true });
+    await Promise.all([producer.append("last/a", "a"), producer.append("last/b", 0)]);
+    const read = { id: "1.0", first: 0, next: 1, records: ["a"], timestamps_ms: [0], closed: true };
+    // A node waits this long for a start, before it gives the records of other streams.
+    plan.push(async (forward) => {
+      const { headers } = await forward();
+      await sleep(1000);
+      return new Response(`${JSON.stringify({ stream: "last/a", read })}\n`, { headers });
+    });
+    const tail = client.tail(["last/a", "last/b"], { last: 1 });
+    assert.equal((await tail.next()).value.value, "a");
+    await producer.appendAll("last/b", [1, 2]);
+    await client.close("last/b");
+    assert.deepEqual(await values(tail), [0, 1, 2]);
+  },
+
   async "a waiting tail ends with its signal"({ client }) {
     await client.create("quiet");
     const signal = AbortSignal.timeout(300);

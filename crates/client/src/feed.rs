@@ -64,7 +64,8 @@ impl FeedReader {
                 let node =
                     self.cluster.router.view().any(|it| it.is_answering() && !has_failed(it));
                 self.node = Some(node.clone());
-                self.response.insert(FrameReader::open(node, "/v1/feed", &self.request).await?)
+                self.response
+                    .insert(FrameReader::open(node, "/v1/feed", None, &self.request).await?)
             }
         };
         let event = response.next::<Result<FeedEvent, Refusal>>().await??;

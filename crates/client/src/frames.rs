@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use freshet_core::batch;
 use freshet_core::stream::Refusal;
-use http::Method;
+use http::header::CONTENT_TYPE;
+use http::{HeaderMap, Method};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -13,6 +14,7 @@ use crate::node_client::{IncomingBody, NodeClient};
 
 pub struct FrameReader {
     pub node: Arc<NodeClient>,
+    pub headers: HeaderMap,
     body: IncomingBody,
     arrived: Vec<u8>,
     taken: usize,
@@ -22,12 +24,16 @@ impl FrameReader {
     pub async fn open(
         node: Arc<NodeClient>,
         path: &str,
+        header: Option<(&str, &str)>,
         request: &impl Serialize,
     ) -> Result<Self, Error> {
         let mut bytes = Vec::new();
         batch::encode(request, &mut bytes);
-        let body = node.open(Method::POST, path, bytes.into()).await.map_err(|f| f.error)?;
-        Ok(Self { node, body, arrived: Vec::new(), taken: 0 })
+        let content_type = (CONTENT_TYPE.as_str(), batch::MEDIA_TYPE);
+        let headers = Vec::from_iter(header.into_iter().chain([content_type]));
+        let response = node.send(Method::POST, path, &headers, bytes.into()).await;
+        let (headers, body) = response.map_err(|failure| failure.error)?;
+        Ok(Self { node, headers, body, arrived: Vec::new(), taken: 0 })
     }
 
     /// The next message. The end of the response counts as the node's becoming unavailable.

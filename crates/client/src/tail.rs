@@ -1,7 +1,7 @@
 //! Tails many streams with a request per owner, and resumes each at its position after a failure.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use freshet_core::batch::{Delivery, Follow, MAX_ITEMS};
 use freshet_core::stream::{Chunk, Refusal, Start};
@@ -18,10 +18,13 @@ use crate::node_client::NodeClient;
 use crate::retry::CallBackoff;
 use crate::timing::TAIL_START_PATIENCE;
 
+const AS_OF_HEADER: &str = "freshet-as-of";
+
 type TailEvent = (StreamName, Result<Chunk, Error>);
 
 /// Starts one request for each owner's streams, and interleaves what they deliver. Deliveries wait
 /// until each start that counts from the end is known as a number, since a new request would count again.
+/// One that takes too long is counted as of the time before the first delivery.
 pub fn start(
     cluster: &ClusterHandle,
     streams: impl IntoIterator<Item = (StreamName, Start)>,
@@ -32,10 +35,11 @@ pub fn start(
         heard: false,
         ended: false,
     };
+    let as_of = Arc::<OnceLock<String>>::default();
     let mut tails = Vec::new();
     for group in cluster.router.view().group(streams.into_iter().map(cursor), |p| &p.follow.name) {
         for cursors in group.chunks(MAX_ITEMS) {
-            tails.push(TailRequest::new(cluster.clone(), cursors.to_vec()));
+            tails.push(TailRequest::new(cluster.clone(), cursors.to_vec(), as_of.clone()));
         }
     }
     let next = |mut tail: TailRequest| async { Some((tail.next().await?, tail)) };
@@ -89,6 +93,12 @@ struct TailRequest {
     unended: usize,
     /// How many of the streams have a start that still counts from the end.
     open_starts: usize,
+    /// The time as of which open starts are counted, once any request has made a delivery.
+    as_of: Arc<OnceLock<String>>,
+    /// Whether the current request has named `as_of`.
+    has_named_as_of: bool,
+    /// The time at which this request's latest response began.
+    began: Option<String>,
     /// How many of the streams the current response has had no delivery for.
     unheard: usize,
     response: Option<FrameReader>,
@@ -100,7 +110,7 @@ struct TailRequest {
 }
 
 impl TailRequest {
-    fn new(cluster: ClusterHandle, cursors: Vec<TailCursor>) -> Self {
+    fn new(cluster: ClusterHandle, cursors: Vec<TailCursor>, as_of: Arc<OnceLock<String>>) -> Self {
         let unended = cursors.len();
         let open_starts = cursors.iter().filter(|cursor| cursor.has_open_start()).count();
         Self {
@@ -108,6 +118,9 @@ impl TailRequest {
             cursors,
             unended,
             open_starts,
+            as_of,
+            has_named_as_of: false,
+            began: None,
             unheard: 0,
             response: None,
             node: None,
@@ -135,6 +148,9 @@ impl TailRequest {
         while self.unended > 0 && self.undelivered.is_empty() {
             self.receive().await;
         }
+        if let Some(began) = &self.began {
+            self.as_of.get_or_init(|| began.clone());
+        }
         self.undelivered.pop_front()
     }
 
@@ -156,7 +172,12 @@ impl TailRequest {
                 let node = view.pick(&self.cursors[0].follow.name, self.node.as_ref());
                 self.node = Some(node.clone());
                 let follows = Vec::from_iter(self.cursors.iter().map(|cursor| &cursor.follow));
-                self.response.insert(FrameReader::open(node, "/v1/tail", &follows).await?)
+                let as_of = self.as_of.get().map(|time| (AS_OF_HEADER, time.as_str()));
+                self.has_named_as_of = as_of.is_some();
+                let response = FrameReader::open(node, "/v1/tail", as_of, &follows).await?;
+                let began = response.headers.get(AS_OF_HEADER).and_then(|it| it.to_str().ok());
+                self.began = began.map(str::to_owned);
+                self.response.insert(response)
             }
         };
         let Delivery { index, chunk } = response.next().await?;
@@ -171,6 +192,11 @@ impl TailRequest {
             Err(error) if error.is_transient() => return Err(error),
             delivered => delivered,
         };
+        // The node may have counted this start after another request's first delivery.
+        if cursor.has_open_start() && self.as_of.get().is_some() && !self.has_named_as_of {
+            self.response = None;
+            return Ok(None);
+        }
         self.unheard -= usize::from(!std::mem::replace(&mut cursor.heard, true));
         self.open_starts -= usize::from(cursor.has_open_start());
         let event = cursor.advance(delivered);

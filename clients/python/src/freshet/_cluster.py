@@ -51,6 +51,8 @@ class Request:
     path: str
     json: str | None = None
     headers: dict[str, str] = field(default_factory=dict)
+    on_response: Callable[[httpx.Headers], None] | None = None
+    """Takes the headers of a successful response."""
 
 
 class _Connections:
@@ -191,6 +193,8 @@ class Cluster:
                     request.method == "PUT" and "freshet-stream-epoch" not in response.headers
                 )
                 if response.is_success and not is_foreign:
+                    if request.on_response:
+                        request.on_response(response.headers)
                     async for piece in response.aiter_bytes():
                         yield piece
                     return

@@ -13,6 +13,8 @@ from ._error import FreshetError, parse_error, stream_replaced
 from ._json import parse_json
 from ._records import Record, decode_records, encode_time
 
+_AS_OF_HEADER = "freshet-as-of"
+
 
 class Start(TypedDict, total=False):
     """Where to begin: at most one of these. By default, at the oldest record."""
@@ -106,10 +108,21 @@ async def tail(
         unheard.discard(line["stream"])
         return "error" in line or line["read"]["next"] > line["read"]["first"] or not unheard
 
+    # The time at which the latest response began. Once the caller has had a record, each request
+    # names it, so that a `last` whose start is not yet known skips nothing that was appended since.
+    began: str | None = None
+    has_given_records = False
+
+    def on_response(headers: Mapping[str, str]) -> None:
+        nonlocal began
+        began = headers.get(_AS_OF_HEADER, began)
+
     def request() -> Request:
         unheard.clear()
         unheard.update(cursors)
-        return Request("POST", "/v1/tail", json.dumps([it.position for it in cursors.values()]))
+        body = json.dumps([it.position for it in cursors.values()])
+        headers = {_AS_OF_HEADER: began} if has_given_records and began else {}
+        return Request("POST", "/v1/tail", body, headers, on_response)
 
     async with aclosing(resuming_lines(cluster, request, is_progress)) as lines:
         async for line in lines:
@@ -120,6 +133,7 @@ async def tail(
             delivery = cursors[line["stream"]].advance(page)
             if delivery.is_last:
                 del cursors[delivery.stream]
+            has_given_records |= bool(delivery.records)
             if delivery.records or delivery.is_last:
                 yield delivery
             if not cursors:

@@ -8,7 +8,7 @@ use freshet_client::{Ack, Answer, Client, Config, Item, Op, Seq};
 use freshet_core::StreamEpoch;
 use freshet_core::batch::{self, Routes};
 use freshet_core::stream::Outcome;
-use http::{HeaderMap, Request, Response, StatusCode};
+use http::{HeaderMap, HeaderValue, Request, Response, StatusCode};
 use http_body_util::{BodyExt, Either, Full, StreamBody};
 use hyper::body::{Frame, Incoming};
 use hyper::server::conn::http2::Builder;
@@ -19,6 +19,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 /// A real node's limit on the requests that are open on one connection.
 pub const MAX_STREAMS: u32 = 2048;
+pub const TAIL_BEGAN: &str = "2030-01-31T12:00:00.000Z";
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Condition {
@@ -36,6 +37,8 @@ pub struct Node {
     pub tails: watch::Receiver<u32>,
     /// If set, the whole answer to each tail instead.
     pub tail_frames: watch::Sender<Option<Vec<u8>>>,
+    /// The `Freshet-As-Of` of each tail that has been given `tail_frames`.
+    pub named_times: watch::Receiver<Vec<Option<HeaderValue>>>,
     pub condition: watch::Sender<Condition>,
 }
 
@@ -51,6 +54,7 @@ struct Handler {
     calls: mpsc::UnboundedSender<Call>,
     tails: watch::Sender<u32>,
     tail_frames: watch::Receiver<Option<Vec<u8>>>,
+    named_times: watch::Sender<Vec<Option<HeaderValue>>>,
 }
 
 type Endless = StreamBody<futures::stream::Pending<Result<Frame<Bytes>, Infallible>>>;
@@ -63,14 +67,20 @@ impl Node {
         let (tail_counter, tails) = watch::channel(0);
         let (condition, current) = watch::channel(Condition::Well);
         let (tail_frames, frames) = watch::channel(None);
-        let handler = Handler { calls: call_sender, tails: tail_counter, tail_frames: frames };
+        let (times, named_times) = watch::channel(Vec::new());
+        let handler = Handler {
+            calls: call_sender,
+            tails: tail_counter,
+            tail_frames: frames,
+            named_times: times,
+        };
         tokio::spawn(async move {
             for number in 0.. {
                 let (socket, _) = listener.accept().await.unwrap();
                 tokio::spawn(handler.clone().serve(socket, number == 0, current.clone()));
             }
         });
-        Self { address, calls, tails, tail_frames, condition }
+        Self { address, calls, tails, tail_frames, named_times, condition }
     }
 
     pub async fn client(&self, config: Config) -> Client {
@@ -112,7 +122,10 @@ impl Handler {
         let response = match head.uri.path() {
             "/v1/map" => Response::new(serde_json::to_vec(&Routes::default()).unwrap()),
             "/v1/tail" if let Some(frames) = &*self.tail_frames.borrow() => {
-                Response::new(frames.clone())
+                let named = head.headers.get("freshet-as-of").cloned();
+                self.named_times.send_modify(|times| times.push(named));
+                let response = Response::builder().header("freshet-as-of", TAIL_BEGAN);
+                response.body(frames.clone()).unwrap()
             }
             "/v1/tail" => {
                 self.tails.send_modify(|tails| *tails += 1);

@@ -7,13 +7,13 @@ use freshet_client::{
     Chunk, Config, ContentType, Error, Expiry, Info, Op, ProducerConfig, Refusal, Seq, Start,
     StreamName,
 };
-use freshet_core::StreamId;
 use freshet_core::batch::{self, Delivery};
+use freshet_core::{Bodies, Span, StreamId, Timestamp};
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use http::StatusCode;
+use http::{HeaderValue, StatusCode};
 use tokio::time::timeout;
 
-use crate::node::Node;
+use crate::node::{Node, TAIL_BEGAN};
 use crate::{append, producer, send};
 
 #[tokio::test]
@@ -163,4 +163,24 @@ async fn a_tail_of_several_requests_waits_a_moment_for_a_start_from_the_end() {
     let mut tail = client.tail(first_request.chain([(name(batch::MAX_ITEMS), Start::Last(1))]));
     assert!(timeout(Duration::from_millis(500), tail.next()).await.is_err());
     assert_eq!(tail.next().await.unwrap().0, name(1));
+}
+
+#[tokio::test]
+async fn a_start_that_comes_after_the_first_delivery_is_asked_for_again_as_of_the_tails_beginning()
+{
+    let mut node = Node::start().await;
+    let record =
+        Span { first: Seq(0), timestamp: Timestamp(0), bodies: Bodies::one(b"1").unwrap() };
+    let mut frames = Vec::new();
+    for (index, spans) in [(0, vec![record]), (1, Vec::new())] {
+        let chunk = Ok(Chunk { info: empty_stream(), start: Seq(0), spans });
+        batch::frame(&Delivery { index, chunk }, &mut frames);
+    }
+    node.tail_frames.send_replace(Some(frames));
+
+    let client = node.client(Config::default()).await;
+    let tail = client.tail(["a", "b"].map(|name| (StreamName::new(name).unwrap(), Start::Last(1))));
+    tail.take_while(|(name, _)| std::future::ready(name.as_str() == "a")).count().await;
+    let began = HeaderValue::from_static(TAIL_BEGAN);
+    assert_eq!(*node.named_times.borrow_and_update(), [None, Some(began)]);
 }

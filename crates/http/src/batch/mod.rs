@@ -10,6 +10,7 @@ mod tailer;
 use std::sync::Arc;
 
 use freshet_admission::cost;
+use freshet_core::Timestamp;
 use freshet_core::batch::{self, Routes};
 use freshet_core::feed::CommitRequest;
 use freshet_core::stream::{Op, Refusal};
@@ -22,10 +23,13 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::encoding::{BatchEncoding, RESULT_BYTES};
 use self::execute::{collect, submit, withhold_records};
+use self::tail::TailBeginning;
 use crate::auth::{Access, Right};
 use crate::cluster_id;
 use crate::compression::ContentCoding;
 use crate::error::ApiError;
+use crate::header::FRESHET_AS_OF;
+use crate::notation;
 use crate::records;
 use crate::response::{ResponseBody, ResponseBuilder};
 use crate::transport::{ReceivedBody, RequestContext, Upload};
@@ -37,8 +41,8 @@ const MAX_FEED_REQUEST_BYTES: usize = 1 << 20;
 pub enum BatchCall {
     /// `POST /v1/batch`: many operations on many streams.
     Batch(BatchEncoding, ContentCoding),
-    /// `POST /v1/tail`: a live read of many streams.
-    Tail(BatchEncoding),
+    /// `POST /v1/tail`: a live read of many streams, with its `Freshet-As-Of`.
+    Tail(BatchEncoding, Option<Timestamp>),
     /// `POST /v1/feed`: the changes to every stream under a prefix.
     Feed(BatchEncoding),
     /// `POST /v1/feed/commit`: the commit of a worker that shares a feed. The answer is always JSON.
@@ -53,7 +57,7 @@ impl BatchCall {
         Some(match (head.uri.path(), &head.method) {
             ("/v1/batch", &Method::POST) => BatchEncoding::of(head)
                 .map(|encoding| Self::Batch(encoding, ContentCoding::accepted(&head.headers))),
-            ("/v1/tail", &Method::POST) => BatchEncoding::of(head).map(Self::Tail),
+            ("/v1/tail", &Method::POST) => Self::parse_tail(head),
             ("/v1/feed", &Method::POST) => BatchEncoding::of(head).map(Self::Feed),
             ("/v1/feed/commit", &Method::POST) => BatchEncoding::of(head).map(Self::FeedCommit),
             ("/v1/map", &Method::GET) => Ok(Self::Map),
@@ -63,6 +67,12 @@ impl BatchCall {
             ("/v1/map", _) => Err(ApiError::MethodNotAllowed { allowed: "GET" }),
             _ => return None,
         })
+    }
+
+    fn parse_tail(head: &Parts) -> Result<Self, ApiError> {
+        let as_of = head.headers.get(FRESHET_AS_OF);
+        let as_of = as_of.map(|time| notation::time("Freshet-As-Of", time.as_bytes()));
+        Ok(Self::Tail(BatchEncoding::of(head)?, as_of.transpose()?))
     }
 
     pub async fn respond(
@@ -133,7 +143,7 @@ impl BatchCall {
                     .fill(response(encoding.media_type(json::MEDIA_TYPE)), results, node.host())
                     .await
             }
-            Self::Tail(encoding) => {
+            Self::Tail(encoding, as_of) => {
                 let follows = encoding.follows(&body)?;
                 check_each(&follows, |follow| access.may(Right::Read, &follow.name))?;
                 access
@@ -141,9 +151,12 @@ impl BatchCall {
                     .await?;
                 context.reserve_tails(follows.len()).await?;
                 context.acquire_cpu(cost::BATCH_ITEM * follows.len() as u32).await;
-                let frames = tail::frames(follows, encoding, node, context);
+                let now = TailBeginning::Now(node.host().wall());
+                let beginning = as_of.map_or(now, TailBeginning::Earlier);
+                let frames = tail::frames(follows, beginning, encoding, node, context);
                 let frames = frames.take_until(access.invalidated()).boxed();
                 response(encoding.media_type(json::LINES_MEDIA_TYPE))
+                    .text(FRESHET_AS_OF, notation::write_time(beginning.time()))
                     .content(ResponseBody::Streaming(frames))
             }
             Self::Feed(encoding) => {

@@ -3,11 +3,13 @@
 //!
 //! A client that reconnects can resume a stream only at a position that it has been told. So each stream
 //! that begins with its last records is given an empty line with its start, before any record is sent.
-//! Only a start whose owner is away is not waited for.
+//! Only a start whose owner is away is not waited for. That one is counted as of the time at which the
+//! tail began, which the client is told, and names when it reconnects.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use freshet_core::Timestamp;
 use freshet_core::batch::{Delivery, Follow};
 use freshet_core::stream::Start;
 use freshet_node::Node;
@@ -24,20 +26,42 @@ use crate::transport::RequestContext;
 /// Deliveries that are ready together are sent in one frame, until it reaches this size.
 const FRAME_BYTES: usize = 64 << 10;
 
+/// The time at which a tail began, which is its response's `Freshet-As-Of`.
+#[derive(Clone, Copy)]
+pub enum TailBeginning {
+    Now(Timestamp),
+    /// With an earlier response, of which the reader has had records.
+    Earlier(Timestamp),
+}
+
+impl TailBeginning {
+    pub fn time(self) -> Timestamp {
+        let (Self::Now(time) | Self::Earlier(time)) = self;
+        time
+    }
+}
+
 /// The response's body.
 pub fn frames(
     follows: Vec<Follow>,
+    beginning: TailBeginning,
     encoding: BatchEncoding,
     node: &Node,
     context: &Arc<RequestContext>,
 ) -> BoxStream<'static, Bytes> {
     let group = TailGroup::new(node.clone(), context.clone());
+    if let TailBeginning::Earlier(time) = beginning {
+        group.as_of.get_or_init(|| time);
+    }
+    let is_awaited = |follow: &Follow| {
+        matches!((follow.from, beginning), (Start::Last(_), TailBeginning::Now(_)))
+    };
     let tailer = |(index, follow)| StreamTailer::start(index, follow, group.clone()).boxed();
     let (from_the_end, others): (Vec<_>, Vec<_>) =
-        follows.into_iter().enumerate().partition(|(_, it)| matches!(it.from, Start::Last(_)));
+        follows.into_iter().enumerate().partition(|(_, it)| is_awaited(it));
     let starts = from_the_end.into_iter().map(tailer).collect();
     let tailers = others.into_iter().map(tailer).collect();
-    let response = TailResponse { starts, tailers, encoding, group };
+    let response = TailResponse { starts, tailers, began: beginning.time(), encoding, group };
     stream::unfold(response, TailResponse::next_frame).boxed()
 }
 
@@ -45,6 +69,7 @@ struct TailResponse {
     /// The streams that begin with their last records, until each has had its first line.
     starts: FuturesUnordered<BoxFuture<'static, TailerResult>>,
     tailers: FuturesUnordered<BoxFuture<'static, TailerResult>>,
+    began: Timestamp,
     encoding: BatchEncoding,
     group: Arc<TailGroup>,
 }
@@ -64,6 +89,7 @@ impl TailResponse {
         };
         let Some(first) = first else {
             // Healthy owners' records are due within 2 s, so the starts that are left wait for their turn.
+            self.group.as_of.get_or_init(|| self.began);
             self.tailers.extend(std::mem::take(&mut self.starts));
             let keep_alive = Bytes::from_static(self.encoding.keep_alive());
             return self.group.node.is_ready().then_some((keep_alive, self));

@@ -9,11 +9,11 @@
 //! Each owner's streams take turns among themselves, a bulkhead that keeps a slow owner from delaying others.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use freshet_core::batch::Follow;
 use freshet_core::stream::{Chunk, Refusal};
-use freshet_core::{NodeEpoch, StreamName};
+use freshet_core::{NodeEpoch, StreamName, Timestamp};
 use freshet_host::{Task, ThreadPool};
 use freshet_node::{Node, Tail};
 use parking_lot::Mutex;
@@ -38,6 +38,9 @@ pub type TailerResult = (StreamTailer, Result<Chunk, Refusal>);
 pub struct TailGroup {
     pub node: Node,
     pub context: Arc<RequestContext>,
+    /// The time as of which a start is counted from the end. It is set before the reader can have had a
+    /// record, unless every start is fixed by then.
+    pub as_of: OnceLock<Timestamp>,
     /// By owner. `None` stands for the shards that have none.
     shares: Mutex<BTreeMap<Option<NodeEpoch>, PermitShare>>,
 }
@@ -51,7 +54,7 @@ struct PermitShare {
 
 impl TailGroup {
     pub fn new(node: Node, context: Arc<RequestContext>) -> Arc<Self> {
-        Arc::new(Self { node, context, shares: Mutex::default() })
+        Arc::new(Self { node, context, as_of: OnceLock::new(), shares: Mutex::default() })
     }
 
     /// The share of the stream's present owner.
@@ -122,7 +125,12 @@ impl StreamTailer {
     /// overload, because failing would make the client reconnect with all of its streams.
     async fn locate_and_read(&mut self) -> Result<Chunk, Refusal> {
         loop {
+            let open_start = self.tail.open_start();
             match self.tail.locate().await {
+                // Counted after the reader has had records, it would skip what was appended in between.
+                Ok(_) if let Some((count, &time)) = open_start.zip(self.group.as_of.get()) => {
+                    self.tail.restart_as_of(count, time);
+                }
                 Ok(Some(empty)) => {
                     self.permits = usize::from(!empty.is_up_to_date());
                     // A frame for which there is no memory would end the response.

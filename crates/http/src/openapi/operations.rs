@@ -159,9 +159,9 @@ fn batch(schemas: &mut Schemas) -> Operation {
 }
 
 fn tail(schemas: &mut Schemas) -> Operation {
-    Operation::new("tail", "Follow many streams", &[])
+    Operation::new("tail", "Follow many streams", &["Freshet-As-Of"])
         .takes(json!({json::MEDIA_TYPE: schemas.request::<Vec<JsonRead>>()}), true)
-        .answers(200, "Lines of JSON, each as in the schema, or empty.", &[])
+        .answers(200, "Lines of JSON, each as in the schema, or empty.", &["Freshet-As-Of"])
         .with(json!({json::LINES_MEDIA_TYPE: schemas.response::<JsonTailLine>()}))
         .fails(&[408, 413, 415])
 }

@@ -9,9 +9,10 @@ use freshet_core::{Bodies, Seq, StreamName};
 use freshet_node::Node;
 use futures::future::join;
 use futures::join;
+use hyper::Request;
 use serde_json::{Value, json};
 
-use crate::http::{Lines, batch, get, json_of, post};
+use crate::http::{Lines, batch, get, json_of, post, send};
 use crate::rig::{Rig, name, name_at, owns, soon};
 
 /// More streams than one batch tail reads at a time.
@@ -237,7 +238,6 @@ async fn a_new_batch_tail_with_last_does_not_make_healthy_owners_streams_wait_fo
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 83")]
 async fn a_reader_that_has_had_a_record_can_resume_a_stream_whose_owner_was_away_at_first() {
     let rig = Rig::new();
     let (dying, (node, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
@@ -246,14 +246,61 @@ async fn a_reader_that_has_had_a_record_can_resume_a_stream_whose_owner_was_away
     for_each(&node, &names, "create", json!({ "records": [0] })).await;
     let recovery = faults.hold("sql finish");
     drop(dying);
-    let mut lines = tail(&node, &names, json!({ "last": 1 })).await;
+    rig.host.sleep(SECOND / 10).await;
+    let follows = names.iter().map(|name| with_name(name, &json!({ "last": 1 })));
+    let response = post(&node, "/v1/tail", follows.collect()).await;
+    let began = response.headers()["freshet-as-of"].clone();
+    let mut lines = Lines::new(response);
     soon(until_each(&mut lines, &names[..1], has_records)).await;
 
     // The reader is busy with that record until its connection breaks.
     drop(recovery);
     for_each(&node, &names, "append", json!({ "records": [1, 2] })).await;
-    let mut lines = tail(&node, &[away], json!({ "last": 1 })).await;
-    assert!(lines.next().await["read"]["first"].as_u64().unwrap() <= 1, "bug 83");
+    for (last, first) in [(0, 1), (1, 0), (9, 0)] {
+        let request = Request::post("/v1/tail").header("content-type", "application/json");
+        let follows = json!([{ "stream": away, "last": last }]).to_string();
+        let request = request.header("freshet-as-of", &began).body(follows).unwrap();
+        let mut lines = Lines::new(send(&node, request).await);
+        let is_first = |read: &Value| {
+            assert_eq!(read["first"], first);
+            has_records(read)
+        };
+        soon(until_each(&mut lines, &names[1..], is_first)).await;
+    }
+}
+
+/// The node that tails hears of the failover later than the one that appends.
+#[tokio::test(start_paused = true)]
+async fn a_start_that_is_counted_late_skips_nothing_that_was_appended_after_the_tails_first_record()
+{
+    let rig = Rig::new();
+    let mut owners = rig.start(2).await;
+    let (node, faults) = rig.start_faulty().await;
+    let names = Vec::from_iter((0..MANY).map(name));
+    for_each(&node, &names, "create", json!({ "records": [0] })).await;
+    let (dying, survivor) = (owners.remove(0), owners.remove(0));
+    let healthy = [name_at(&survivor)];
+    let mut away = Vec::from_iter(names.iter().filter(|name| owns(&dying, name)).cloned());
+    let news = faults.hold("sql");
+    drop(dying);
+    let follows = [&healthy[..], &away].concat();
+    let mut lines = tail(&node, &follows, json!({ "last": 1 })).await;
+    soon(until_each(&mut lines, &healthy, has_records)).await;
+
+    let inherited = async {
+        while !away.iter().any(|name| owns(&survivor, name)) {
+            rig.host.sleep(SECOND / 10).await;
+        }
+    };
+    soon(inherited).await;
+    away.retain(|name| owns(&survivor, name));
+    for_each(&survivor, &away[..1], "append", json!({ "records": [1, 2] })).await;
+    drop(news);
+    let is_first = |read: &Value| {
+        assert!(read["first"].as_u64().unwrap() <= 1 || !has_records(read), "{read}");
+        has_records(read)
+    };
+    soon(until_each(&mut lines, &away[..1], is_first)).await;
 }
 
 /// Trims a stream of three records while a live read of it waits for memory, after `appended` more.

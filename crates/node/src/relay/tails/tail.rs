@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use freshet_admission::Patience;
 use freshet_core::stream::{Answer, Chunk, Expiry, Info, Outcome, Read, Refusal, Start};
-use freshet_core::{NameHash, Seq, StreamName};
+use freshet_core::{NameHash, Seq, StreamName, Timestamp};
 
 use super::buffer::{BufferedUpdates, UpdateBuffer};
 use super::subscriptions::Subscriptions;
@@ -34,6 +34,8 @@ pub struct Tail {
     index: usize,
     /// Where the next chunk begins.
     from: Start,
+    /// While `from` is a time: how many records before that time the tail begins.
+    records_before_time: u64,
     /// The records from the start that were there when the tail began, unless the reader gave its start
     /// as a number. Until it has had one of them, a trim among them only moves the start.
     backlog: Range<Seq>,
@@ -63,6 +65,7 @@ impl Tail {
             hash,
             buffer,
             from,
+            records_before_time: 0,
             backlog: Seq(0)..Seq(0),
             info: None,
             is_caught_up: false,
@@ -156,6 +159,18 @@ impl Tail {
         Ok(chunk.inspect(|chunk| self.move_past(chunk)))
     }
 
+    /// How many records before the end the tail is to begin, until that start has been fixed.
+    pub fn open_start(&self) -> Option<u64> {
+        if let Start::Last(count) = self.from { Some(count) } else { None }
+    }
+
+    /// Begins again, with the last `count` records that the stream had at `time`.
+    pub fn restart_as_of(&mut self, count: u64, time: Timestamp) {
+        self.from = Start::Time(time);
+        self.records_before_time = count;
+        self.is_caught_up = false;
+    }
+
     /// Moves back to a record of the last chunk, so that the next chunk begins there.
     pub fn rewind(&mut self, to: Seq) {
         self.from = Start::At(to);
@@ -194,9 +209,21 @@ impl Tail {
             self.from = Start::At(first);
             return Ok(None);
         }
-        let chunk = self.chunk_or_pause(outcome).await?;
+        let chunk = self.chunk_or_pause(outcome).await?.map(|chunk| self.count_back(chunk));
         self.is_caught_up = chunk.as_ref().is_some_and(Chunk::is_up_to_date);
         Ok(chunk)
+    }
+
+    /// Turns the chunk that was read from a time into an empty one, if the tail begins before that.
+    fn count_back(&mut self, chunk: Chunk) -> Chunk {
+        if !matches!(self.from, Start::Time(_)) || self.records_before_time == 0 {
+            return chunk;
+        }
+        let start = Seq(chunk.start.0.saturating_sub(self.records_before_time));
+        let start = start.max(chunk.info.first);
+        self.backlog = start..chunk.start;
+        self.from = Start::At(start);
+        Chunk { start, spans: Vec::new(), ..chunk }
     }
 
     /// Starts a read that also subscribes. Once the tail has met a stream, it reads no other.
