@@ -195,7 +195,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 96](bug-96-late-erasure.md): a prefix is erased by its streams' IDs, so a late copy of the request erases no newer stream.
 - [Bug 97](bug-97-late-creations.md): a creation names its name's last deletion, so a late copy brings no deleted stream back.
 - [Bug 108](bug-108-late-leave.md): a `leave` is fenced by the generation at which its worker joined.
-- [Bug 114](bug-114-late-commits.md), open: a late join or commit takes streams from a busy worker.
+- [Bug 114](bug-114-late-commits.md): a late join or commit took streams from a busy worker.
 - [Bug 109](bug-109-rm-hid-a-doubt.md): `freshet rm` reports a deletion that is done or in doubt, whatever else has failed.
 - [Bug 77: a late `tenant resume` undid a suspension](bug-77-late-settings.md)
 - [Bug 123](bug-123-order-in-doubt.md): an order that the database did not answer is in doubt.

@@ -100,6 +100,21 @@ class Plain(TestCase):
             self.assertEqual(next(client.work("slow/", group="groups/slow")).stream, "slow/a")
             self.assertEqual([it.next for it in client.feed("slow/", live=False)][-1], 1)
 
+    def test_a_late_copy_of_a_commit_takes_no_stream_from_a_busy_worker(self):
+        def commit(body):
+            headers = {"authorization": f"Bearer {mint()}"}
+            return httpx.post(f"{URL}/v1/feed/commit", headers=headers, json=body).json()
+
+        network = FaultyTransport()
+        client = self.enterContext(Freshet(URL, token=mint(), transport=network))
+        client.producer(create=True).append_all("late/a", [1])
+        other = {"group": "groups/late", "prefix": "late/", "worker": "other"}
+        for _ in client.work("late/", group="groups/late", lease=3600):
+            commit(other)
+            commit(json.loads(next(body for body in network.requests if b'"group"' in body)))
+            self.assertIsNone(commit(other)["position"])
+            break
+
     def test_workers_miss_nothing_though_one_of_them_and_a_node_are_killed(self):
         token = mint(read=["orders/", "groups/billing"], write=["groups/billing"])
         command = [sys.executable, "-c", WORKER, URL, token]

@@ -61,6 +61,8 @@ class GroupMember {
   readonly #left = new AbortController();
   readonly #backgroundCommits: Promise<void>;
   #generation: number | undefined;
+  /** Counts the commits, so that the group can tell a late copy from a new one. */
+  #counter = 0;
 
   constructor(cluster: Cluster, prefix: string, options: WorkOptions) {
     const { group, from, leaseSeconds: lease = DEFAULT_LEASE_SECONDS } = options;
@@ -104,8 +106,9 @@ class GroupMember {
   }
 
   #request(flags: object) {
+    const counter = ++this.#counter;
     const progress = { generation: this.#generation, position: this.position ?? undefined };
-    const body = JSON.stringify({ ...this.#identity, ...progress, ...flags });
+    const body = JSON.stringify({ ...this.#identity, ...progress, ...flags, counter });
     return { method: "POST", path: "/v1/feed/commit", body } as const;
   }
 }

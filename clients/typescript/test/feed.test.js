@@ -120,6 +120,24 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
     await successor.stop();
   }
 
+  async function lateCommitTakesNothing() {
+    const copies = [];
+    const copying = (url, init) => {
+      copies.push((body = init.body) => fetch(url, { ...init, body, signal: null }));
+      return fetch(url, init);
+    };
+    await producer.append("late/a", 1);
+    const options = { group: "groups/late", leaseSeconds: 3600 };
+    const other = JSON.stringify({ group: options.group, prefix: "late/", worker: "other" });
+    for await (const _ of connect({ fetch: copying }).work("late/", options)) {
+      const commit = async (body) => (await copies[0](body)).json();
+      await commit(other);
+      await commit();
+      assert.equal((await commit(other)).position, null);
+      break;
+    }
+  }
+
   async function newShareRepeatsWhatIsUnsaved() {
     // Another worker may have had the share meanwhile, and left its streams in an earlier state.
     let generation = 0;
@@ -136,6 +154,7 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
 
   await Promise.all([
     t.test("a worker whose share changes repeats what is unsaved", newShareRepeatsWhatIsUnsaved),
+    t.test("a late copy of a commit takes no stream from a busy worker", lateCommitTakesNothing),
     t.test("a feed catches up from a saved position", catchesUpFromASavedPosition),
     t.test("a feed that resumes repeats nothing", dropsRepeats),
     t.test("workers share the streams, and one that leaves hands over", workersShareAndHandOver),

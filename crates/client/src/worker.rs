@@ -98,9 +98,14 @@ impl FeedWorker {
 
     fn start_busy_commit(&mut self) {
         if self.busy_commit.is_empty() {
-            let commit = CommitRequest { busy: true, ..self.commit.clone() };
+            let commit = CommitRequest { busy: true, ..self.next_commit() };
             self.busy_commit.spawn(send_commit(self.cluster.clone(), commit));
         }
+    }
+
+    fn next_commit(&mut self) -> CommitRequest {
+        *self.commit.counter.get_or_insert(0) += 1;
+        self.commit.clone()
     }
 
     fn forget_share(&mut self) {
@@ -129,7 +134,7 @@ impl FeedWorker {
                 if is_at_work || !self.busy_commit.is_empty() {
                     self.renew_lease().await?;
                 } else {
-                    let commit = CommitRequest { busy: false, ..self.commit.clone() };
+                    let commit = CommitRequest { busy: false, ..self.next_commit() };
                     self.accept(send_commit(self.cluster.clone(), commit).await?);
                 }
                 continue;
@@ -155,7 +160,8 @@ impl FeedWorker {
     pub async fn leave(mut self) -> Result<(), Error> {
         // A commit that arrived after this one would join the group again.
         self.busy_commit.join_next().await;
-        send_commit(self.cluster, CommitRequest { leave: true, ..self.commit }).await.map(drop)
+        let commit = CommitRequest { leave: true, ..self.next_commit() };
+        send_commit(self.cluster, commit).await.map(drop)
     }
 
     fn accept(&mut self, Assignment { generation, position, rebalance, .. }: Assignment) {
@@ -181,7 +187,7 @@ impl FeedWorker {
 
 async fn send_commit(cluster: ClusterHandle, commit: CommitRequest) -> Result<Assignment, Error> {
     let mut body = Vec::new();
-    batch::encode(&commit, &mut body);
+    batch::encode_commit(&commit, &mut body);
     let answer =
         cluster.call_any(Resend::Always, Method::POST, "/v1/feed/commit", body.into()).await;
     answer.map_err(|failure| failure.error)

@@ -1,6 +1,7 @@
 """A worker of a group: follows its share of a prefix, and commits its position to the cluster."""
 
 import asyncio
+import itertools
 import json
 import secrets
 from collections.abc import AsyncGenerator
@@ -35,6 +36,8 @@ class GroupWorker:
         }
         self._commit_every = min(_timing.COMMIT_EVERY, lease / 4)
         self._generation: int | None = None
+        # Counts the commits, so that the group can tell a late copy from a new one.
+        self._counter = itertools.count(1)
         # The last position before which every change has been dealt with. There is none while other
         # workers still hold all of this one's share.
         self._position: str | None = None
@@ -112,4 +115,5 @@ class GroupWorker:
 
     def _request(self, **flags: bool) -> Request:
         progress = {"generation": self._generation, "position": self._position}
+        progress["counter"] = next(self._counter)
         return Request("POST", "/v1/feed/commit", json.dumps(self._identity | progress | flags))

@@ -13,6 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 pub use self::check::{Invalid, MAX_NUMBER, MAX_WRITER_SEQ_BYTES, check, check_op, check_record};
 pub use self::routes::{Routes, ShardRoute};
 use crate::codec::{self, DecodeError};
+use crate::feed::CommitRequest;
 use crate::stream::{Chunk, Op, Refusal, Start};
 use crate::{LogicalTime, StreamName};
 
@@ -21,6 +22,8 @@ pub const MEDIA_TYPE: &str = "application/vnd.freshet.batch";
 const VERSION: u8 = 2;
 /// The version of a list of [`ConditionalItem`]s. A list of plain items has [`VERSION`].
 const CONDITIONAL_VERSION: u8 = 3;
+/// The version of a [`CommitRequest`]. One without its last field, the counter, has [`VERSION`].
+const COMMIT_VERSION: u8 = 3;
 
 /// The most items in one batch, and the most streams in one tail.
 pub const MAX_ITEMS: usize = 10_000;
@@ -120,6 +123,21 @@ pub fn decode_items(bytes: &[u8]) -> Result<Vec<ConditionalItem>, DecodeError> {
     }
 }
 
+/// Adds the request of a worker's commit to the end of `bytes`.
+pub fn encode_commit(commit: &CommitRequest, bytes: &mut Vec<u8>) {
+    codec::encode(&(COMMIT_VERSION, commit), bytes);
+}
+
+/// Decodes the request of a worker's commit, also as clients send it that have no counter.
+pub fn decode_commit(bytes: &[u8]) -> Result<CommitRequest, DecodeError> {
+    if let Some((&COMMIT_VERSION, commit)) = bytes.split_first() {
+        return codec::decode(commit);
+    }
+    let mut completed = bytes.to_vec();
+    codec::encode(&None::<u64>, &mut completed);
+    decode(&completed)
+}
+
 /// A frame with nothing in it, which shows that a quiet tail is alive.
 pub const KEEP_ALIVE: [u8; 4] = [0; 4];
 
@@ -178,6 +196,14 @@ mod tests {
         assert_eq!(encoded(&items), sent);
         assert_eq!(decode::<Bounded<Item>>(sent).unwrap().0, items);
         assert_eq!(decode_items(sent), Ok(items.into_iter().map(Into::into).collect()));
+    }
+
+    #[test]
+    fn a_released_clients_commit_is_read_as_one_without_a_counter() {
+        let join = CommitRequest::join(StreamName::new("g").unwrap(), "p".into(), "w".into());
+        let none = None::<u64>;
+        let sent = encoded(&("g", "p", "w", none, none, &join.from, none, false, false));
+        assert_eq!(decode_commit(&sent), Ok(join));
     }
 
     #[test]

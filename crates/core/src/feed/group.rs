@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::FeedPosition;
@@ -40,33 +41,66 @@ impl GroupRecord {
 
 impl Versioned for GroupRecord {
     /// The versions of a position count from 1, so that neither is taken for the other.
-    const VERSION: u8 = 130;
+    const VERSION: u8 = 131;
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        let 129 = version else { return Err(DecodeError::Version(version)) };
-        Ok(match codec::decode(bytes)? {
-            GroupRecordV129::Commit(commit) => Self::Commit(commit),
-            GroupRecordV129::Snapshot { end, position, workers, last_generation } => {
-                let workers = workers.into_iter().map(|(name, (generation, share, lease_ends))| {
-                    (name, GroupMember { joined_generation: 0, generation, share, lease_ends })
-                });
-                let group = Group { position, workers: workers.collect(), last_generation };
-                Self::Snapshot { end, group }
-            }
-        })
+        let member = |joined_generation, generation, share, lease_ends| GroupMember {
+            joined_generation,
+            generation,
+            counter: None,
+            share,
+            lease_ends,
+        };
+        match version {
+            129 => EarlierGroupRecord::upgrade(bytes, |(generation, share, lease_ends)| {
+                member(0, generation, share, lease_ends)
+            }),
+            130 => EarlierGroupRecord::upgrade(bytes, |(joined, generation, share, lease_ends)| {
+                member(joined, generation, share, lease_ends)
+            }),
+            _ => Err(DecodeError::Version(version)),
+        }
     }
 }
 
-/// A [`GroupRecord`] of version 129, whose members lack the generation at which they joined.
+/// A [`GroupRecord`] of a version without counters, whose members have the fields `Member`.
 #[derive(Deserialize)]
-enum GroupRecordV129 {
-    Commit(WorkerCommit),
+enum EarlierGroupRecord<Member> {
+    Commit(String, Option<u64>, Option<FeedPosition>, u32, bool, bool),
     Snapshot {
         end: Seq,
         position: FeedPosition,
-        workers: BTreeMap<String, (u64, Option<HashRange>, Timestamp)>,
+        workers: BTreeMap<String, Member>,
         last_generation: u64,
     },
+}
+
+impl<Member: DeserializeOwned> EarlierGroupRecord<Member> {
+    fn upgrade(
+        bytes: &[u8],
+        upgrade_member: impl Fn(Member) -> GroupMember,
+    ) -> Result<GroupRecord, DecodeError> {
+        Ok(match codec::decode::<Self>(bytes)? {
+            Self::Commit(worker, generation, position, lease_s, is_busy, is_leaving) => {
+                let counter = None;
+                let commit = WorkerCommit {
+                    worker,
+                    generation,
+                    position,
+                    lease_s,
+                    is_busy,
+                    is_leaving,
+                    counter,
+                };
+                GroupRecord::Commit(commit)
+            }
+            Self::Snapshot { end, position, workers, last_generation } => {
+                let workers = workers.into_iter().map(|(name, it)| (name, upgrade_member(it)));
+                let group = Group { position, workers: workers.collect(), last_generation };
+                GroupRecord::Snapshot { end, group }
+            }
+        })
+    }
 }
 
 /// A [`CommitRequest`](super::CommitRequest) that has been checked.
@@ -78,6 +112,7 @@ pub struct WorkerCommit {
     pub lease_s: u32,
     pub is_busy: bool,
     pub is_leaving: bool,
+    pub counter: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,9 +127,20 @@ struct GroupMember {
     /// The first generation that the worker was given. Earlier ones were another's of the same name.
     joined_generation: u64,
     generation: u64,
+    /// The highest counter of a commit with that generation.
+    counter: Option<u64>,
     /// No two workers' shares overlap.
     share: Option<HashRange>,
     lease_ends: Timestamp,
+}
+
+impl GroupMember {
+    /// Whether the commit may be a copy that has arrived after its worker has gone on. Only one process
+    /// is ever told a generation, and it counts its commits. One without a counter is believed.
+    fn may_have_outrun(&self, commit: &WorkerCommit) -> bool {
+        commit.counter.is_some()
+            && (commit.generation != Some(self.generation) || commit.counter <= self.counter)
+    }
 }
 
 impl Group {
@@ -131,8 +177,10 @@ impl Group {
         self.workers.retain(|_, other| now < other.lease_ends);
         let old_share = old.as_ref().and_then(|old| old.share);
         let is_current = old.as_ref().is_some_and(|old| Some(old.generation) == commit.generation);
+        let outrun = old.clone().filter(|old| old.may_have_outrun(commit));
         if let Some(position) = &commit.position
             && is_current
+            && outrun.is_none()
             && Some(position.hashes()) == old_share
         {
             self.position.update(position);
@@ -148,8 +196,10 @@ impl Group {
         if commit.is_leaving || self.workers.len() >= Self::MAX_WORKERS {
             return;
         }
+        // A late copy does not show that its worker is between two changes.
+        let may_be_busy = commit.is_busy || outrun.is_some();
         let share =
-            if commit.is_busy { old_share } else { self.next_share(&commit.worker, old_share) };
+            if may_be_busy { old_share } else { self.next_share(&commit.worker, old_share) };
         // A commit without a generation begins a new membership.
         let continued = old.filter(|_| commit.generation.is_some());
         let generation = match &continued {
@@ -160,8 +210,12 @@ impl Group {
             }
         };
         let lease_ends = now + Duration::from_secs(commit.lease_s.into());
+        let lease_ends = outrun.map_or(lease_ends, |old| old.lease_ends.max(lease_ends));
+        let counter = continued.as_ref().filter(|old| old.generation == generation);
+        let counter =
+            counter.and_then(|old| old.counter.max(commit.counter.filter(|_| is_current)));
         let joined_generation = continued.map_or(generation, |old| old.joined_generation);
-        let member = GroupMember { joined_generation, generation, share, lease_ends };
+        let member = GroupMember { joined_generation, generation, counter, share, lease_ends };
         self.workers.insert(commit.worker.clone(), member);
     }
 
@@ -210,6 +264,7 @@ mod tests {
             lease_s: 10,
             is_busy: false,
             is_leaving: true,
+            counter: Some(1),
         };
         group.apply(&leave, Timestamp(0));
         assert_eq!(group.workers(), 0);
@@ -223,6 +278,7 @@ mod tests {
     fn next_commit(group: &Group, worker: &str) -> WorkerCommit {
         let (generation, position) = group.assignment(worker).unzip();
         let position = position.flatten();
+        let last_counter = group.workers.get(worker).and_then(|member| member.counter);
         let worker = worker.to_owned();
         WorkerCommit {
             worker,
@@ -231,6 +287,7 @@ mod tests {
             lease_s: 10,
             is_busy: false,
             is_leaving: false,
+            counter: Some(last_counter.unwrap_or(0) + 1),
         }
     }
 
@@ -258,22 +315,28 @@ mod tests {
     }
 
     #[test]
-    fn records_of_version_129_are_read() {
+    fn records_of_versions_129_and_130_are_read() {
         let mut group = Group::new(FeedPosition::start(), 6);
         commit(&mut group, 1, false, Timestamp(0));
+        let snapshot =
+            |group: &Group| Ok(GroupRecord::Snapshot { end: Seq(3), group: group.clone() });
+        let mut bytes = vec![130, 1];
+        let workers = [("1", 7u64, 7u64, Some(HashRange::ALL), Timestamp(10_000))];
+        codec::encode(&(Seq(3), FeedPosition::start(), &workers[..], 7u64), &mut bytes);
+        assert_eq!(GroupRecord::from_bytes(&bytes), snapshot(&group));
+
         let mut bytes = vec![129, 1];
         let workers = [("1", 7u64, Some(HashRange::ALL), Timestamp(10_000))];
         codec::encode(&(Seq(3), FeedPosition::start(), &workers[..], 7u64), &mut bytes);
         group.workers.get_mut("1").unwrap().joined_generation = 0;
-        let commit = next_commit(&group, "1");
-        assert_eq!(
-            GroupRecord::from_bytes(&bytes),
-            Ok(GroupRecord::Snapshot { end: Seq(3), group })
-        );
+        assert_eq!(GroupRecord::from_bytes(&bytes), snapshot(&group));
 
-        let mut bytes = vec![129, 0];
-        codec::encode(&commit, &mut bytes);
-        assert_eq!(GroupRecord::from_bytes(&bytes), Ok(GroupRecord::Commit(commit)));
+        let commit = WorkerCommit { counter: None, ..next_commit(&group, "1") };
+        for version in [129, 130] {
+            let mut bytes = vec![version, 0];
+            codec::encode(&("1", Some(7u64), &commit.position, 10u32, false, false), &mut bytes);
+            assert_eq!(GroupRecord::from_bytes(&bytes), Ok(GroupRecord::Commit(commit.clone())));
+        }
     }
 
     #[test]
@@ -290,7 +353,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "bug 114")]
     fn a_late_commit_takes_no_stream_from_a_busy_worker() {
         let mut group = Group::new(FeedPosition::start(), 0);
         commit(&mut group, 1, false, Timestamp(0));
@@ -305,6 +367,30 @@ mod tests {
     }
 
     proptest! {
+        /// The copies include joins, and commits from before a restart or a change of the share.
+        #[test]
+        fn no_late_copy_changes_a_share_or_keeps_the_group_from_settling(
+            steps in vec((0u8..3, 0u8..4, any::<prop::sample::Index>()), 0..60),
+        ) {
+            let mut group = Group::new(FeedPosition::start(), 0);
+            let mut sent = Vec::<WorkerCommit>::new();
+            for (worker, kind, copy) in steps {
+                let next = next_commit(&group, &worker.to_string());
+                sent.push(match kind {
+                    0 => WorkerCommit { generation: None, position: None, counter: Some(0), ..next },
+                    _ => WorkerCommit { is_busy: kind == 1, ..next },
+                });
+                group.apply(sent.last().unwrap(), Timestamp(0));
+                let before = shares(&group);
+                group.apply(copy.get(&sent), Timestamp(0));
+                prop_assert_eq!(shares(&group), before);
+            }
+            for worker in (0..3).cycle().take(9) {
+                commit(&mut group, worker, false, Timestamp(0));
+            }
+            prop_assert_eq!(shares(&group).len(), 3);
+        }
+
         #[test]
         fn shares_never_overlap_and_two_rounds_of_commits_give_out_every_hash(
             steps in vec((0u8..6, any::<bool>(), 0u64..4000), 0..60),

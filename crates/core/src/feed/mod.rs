@@ -181,6 +181,9 @@ pub struct CommitRequest {
     pub busy: bool,
     #[serde(default)]
     pub leave: bool,
+    /// A number that rises with each of the worker's commits, by which a late copy is recognized.
+    #[serde(default)]
+    pub counter: Option<u64>,
 }
 
 impl CommitRequest {
@@ -196,6 +199,7 @@ impl CommitRequest {
             lease: None,
             busy: false,
             leave: false,
+            counter: None,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use freshet_core::batch::{self, Bounded, Delivery, Follow, Invalid, Item};
 use freshet_core::codec::DecodeError;
-use freshet_core::feed::FeedEvent;
+use freshet_core::feed::{CommitRequest, FeedEvent};
 use freshet_core::stream::{Chunk, Outcome, Refusal};
 use freshet_core::{BadHeaders, LogicalTime, Record};
 use http::StatusCode;
@@ -65,6 +65,13 @@ impl BatchEncoding {
         match self {
             Self::Json => json::follows(body),
             Self::Binary => batch::decode(body).map(|Bounded(list)| list).map_err(bad_list),
+        }
+    }
+
+    pub fn commit(self, body: &[u8]) -> Result<CommitRequest, ApiError> {
+        match self {
+            Self::Json => self.request(body),
+            Self::Binary => batch::decode_commit(body).map_err(ApiError::bad_request),
         }
     }
 

@@ -12,7 +12,6 @@ use std::sync::Arc;
 use freshet_admission::cost;
 use freshet_core::Timestamp;
 use freshet_core::batch::{self, Routes};
-use freshet_core::feed::CommitRequest;
 use freshet_core::stream::{Op, Refusal};
 use freshet_node::Node;
 use futures::StreamExt;
@@ -166,7 +165,7 @@ impl BatchCall {
                     .content(ResponseBody::Streaming(frames.await?))
             }
             Self::FeedCommit(encoding) => {
-                let request: CommitRequest = encoding.request(&body)?;
+                let request = encoding.commit(&body)?;
                 feed::check_prefix(&request.prefix, access)?;
                 access.may(Right::Read, &request.group)?;
                 access.may(Right::Write, &request.group)?;

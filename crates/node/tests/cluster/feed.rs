@@ -412,6 +412,7 @@ fn signed_commit(node: &Node, generation: u64, position: Option<FeedPosition>) -
         lease_s: 10,
         is_busy: false,
         is_leaving: false,
+        counter: None,
     };
     FeedSigner { seed: node.seed(), life: None, prefix: PREFIX }
         .write_record(&GroupRecord::Commit(commit))

@@ -116,6 +116,7 @@ fn check(request: &CommitRequest, signer: FeedSigner) -> Result<WorkerCommit, Fe
         lease_s,
         is_busy: request.busy,
         is_leaving: request.leave,
+        counter: request.counter,
     })
 }
 
