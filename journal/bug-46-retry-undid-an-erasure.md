@@ -14,9 +14,13 @@ If somebody else created the name again before the retry, the record was still s
 deletion. Its appends carry that, and fail with `not_found` after a later one, or `unknown` if they were in doubt. That takes no further call. The tests are
 "a producer that creates puts no deleted record in a later stream", in all three clients.
 
-**What is left** is the producer without `create`, which sends a record before it has heard of its stream. If that attempt is in doubt, and the retry learns of a deletion,
-nothing tells whether the deletion came before the attempt or after it. Reporting `unknown` would fail a failover's records on most streams of an old cluster. Asking first is sound,
-but would double the calls for all records that go to idle streams, which is most of the target load. That was not built. "A retry puts no deleted record in a later stream of the name" is expected to fail.
+**The producer without `create`** still sent a record before it had heard of its stream. Now its queue begins with a `look_up`, which gives the name's last deletion, writes nothing,
+and needs only the right to append. So every queue has an opening, and every append a condition. Rust looks up first for a caller's own stamped appends too.
+The tests are "a retry puts no deleted record in a later stream of the name", its like in Python and Rust, and "a producer stores once through every fault, though its name has been deleted".
+
+Ways without that call were rejected. If an attempt with an unconfirmed condition is in doubt, and its retry learns of a deletion, nothing tells whether the deletion came before the attempt
+or after it. With "no deletion" as the guess, a failover would fail the records of most streams of an old cluster. A bound from an earlier answer narrows that to names that were deleted since,
+but does not close it. Such a bound is also either a logical time for each shard, or a time of day, on which no promise of safety may rest.
 
 **Tests.** "A retry does not bring back a stream that was deleted" in TypeScript and Python, `a_producer_creates_a_stream_first_and_never_with_a_record`
 and `no_retry_can_create_a_stream_with_records_that_may_have_been_erased`.

@@ -47,15 +47,21 @@ async def hold_request(forward):
 
 
 class FaultyTransport(httpx.AsyncHTTPTransport):
-    """Meets each request with the next fault of `plan`, and keeps the bodies of all requests."""
+    """Meets each request with the next fault of `plan`, and keeps the bodies of all requests.
+
+    A request that has only look-ups meets `look_up_plan` instead.
+    """
 
     def __init__(self):
         super().__init__(limits=httpx.Limits(max_connections=None))
         self.plan = []
+        self.look_up_plan = []
         self.requests = []
 
     async def handle_async_request(self, request):
         self.requests.append(request.content)
-        fault = self.plan.pop(0) if self.plan else no_fault
+        items = json.loads(request.content) if b"look_up" in request.content else [{}]
+        plan = self.look_up_plan if all("look_up" in item for item in items) else self.plan
+        fault = plan.pop(0) if plan else no_fault
         forward = super().handle_async_request
         return await fault(lambda: forward(request))

@@ -329,6 +329,10 @@ class Asyncio(IsolatedAsyncioTestCase):
         await (await self.connect(token=tokens.pop)).create("renewed twice")
 
     async def test_a_refused_token_is_an_error_however_large_the_request(self):
+        async def look_up(_):
+            return httpx.Response(200, json=[{"looked_up": {"last_deletion": "0.0"}}])
+
+        self.network.look_up_plan.append(look_up)
         expired = await self.connect(token=lambda: mint(seconds=-5))
         with fails_with("unauthorized"):
             await expired.producer().append_all("any", ["x" * (7 << 20)])

@@ -241,6 +241,26 @@ class Plain(TestCase):
             deliver(copies)
             self.assertEqual(values(self.client.read("late/reused")), [])
 
+    def test_a_producer_that_does_not_create_puts_no_deleted_record_in_a_later_stream(self):
+        self.client.create("late/again")
+        for _ in range(2):
+            copies = self.copies_of_requests(
+                lambda client: client.producer().append_all("late/again", ["secret"])
+            )
+            self.client.delete("late/again")
+            self.client.create("late/again")
+            deliver(copies)
+            self.assertEqual(values(self.client.read("late/again")), [])
+
+    def test_a_producer_stores_once_through_every_fault_though_its_name_has_been_deleted(self):
+        for change in (self.client.create, self.client.delete, self.client.create):
+            change("faulty/again")
+        for plan in (self.network.look_up_plan, self.network.plan):
+            plan += [rig.refuse, rig.lose_request, rig.lose_response, rig.cut_response]
+        self.client.producer().append_all("faulty/again", [1, 2])
+        self.assertEqual(self.network.look_up_plan + self.network.plan, [])
+        self.assertEqual(values(self.client.read("faulty/again")), [1, 2])
+
     def test_calls_tails_and_feeds_leave_a_node_that_is_cut_off(self):
         class CutOff(httpx.AsyncHTTPTransport):
             async def handle_async_request(self, request):

@@ -16,20 +16,20 @@ import {
  */
 export type Effect = "none" | "idempotent" | "destructive";
 
-/** An item in JSON, or the fields of a create, to which each attempt adds the name's last deletion. */
-export type Item = string | { create: object };
+/** An item in JSON, a look-up, or a create, to which each attempt adds the name's last deletion. */
+export type Item = string | { look_up: object } | { create: object };
 
 /** What came of all attempts at an item. */
 export interface Attempts<Reply> {
   last: Reply | FreshetError;
   /** Whether some attempt may have changed the stream. */
   inDoubt: boolean;
-  /** For a create, the last deletion of the name that its last attempt knew of. */
+  /** For a create or a look-up, the last deletion of the name that its last attempt knew of. */
   lastDeletion?: string;
 }
 
 /** The kinds of result, other than `error`, that a node gives an item. */
-const REPLY_KINDS = ["created", "found", "appended", "read", "deleted"];
+const REPLY_KINDS = ["created", "found", "appended", "read", "deleted", "looked_up"];
 
 /**
  * Sends items, and returns what came of them, in order. Items for one stream must be
@@ -54,8 +54,10 @@ export async function sendBatch<Reply>(
       const { item, index, lastDeletion } = entry;
       const last = outcomes[place]!;
       cluster.moveOnAfter(last, turn);
-      const inDoubt = results[index]?.inDoubt || (effect !== "none" && hasCode(last, "unknown"));
-      results[index] = { last, inDoubt, lastDeletion };
+      const isChange = effect !== "none" && (typeof item === "string" || "create" in item);
+      const inDoubt = results[index]?.inDoubt || (isChange && hasCode(last, "unknown"));
+      const lookedUp = (last as { last_deletion?: string }).last_deletion;
+      results[index] = { last, inDoubt, lastDeletion: lookedUp ?? lastDeletion };
       const later = typeof item === "string" ? undefined : laterDeletion(last, lastDeletion);
       if (later) {
         entry.lastDeletion = later;
@@ -91,6 +93,7 @@ export async function sendItem<Reply>(
 
 function encode(item: Item, lastDeletion: string): string {
   if (typeof item === "string") return item;
+  if ("look_up" in item) return JSON.stringify(item);
   return JSON.stringify({ create: { ...item.create, last_deletion: lastDeletion } });
 }
 

@@ -20,9 +20,8 @@ import { DEFAULT_LINGER_MS, DEFAULT_SLOW_CALL_MS } from "./timing.js";
 /** The settings other than `contentType` are for the streams that the producer creates. */
 export interface ProducerOptions extends StreamSettings {
   // Saves the caller from creating each stream first; that was not measured. Off because a wrong
-  // name would make a stream, and an idle stream takes a call more: in TypeScript a first append to
-  // a new one took about 200 ms, where one that exists takes 100. Turn it on if the writer is the
-  // first to know of a stream. See `journal/bug-46-retry-undid-an-erasure.md`.
+  // name would make a stream. Turn it on if the writer is the first to know of a stream. See
+  // `journal/bug-46-retry-undid-an-erasure.md`.
   /** Create a stream before its first record, if it does not exist. */
   create?: boolean;
   /** How long a record waits for others to share its call: 5 ms by default. */
@@ -49,7 +48,7 @@ const RECORD_OVERHEAD_BYTES = 1024;
 
 interface CallItem {
   queue: StreamQueue;
-  /** The stream's creation has none. */
+  /** The stream's creation or look-up has none. */
   append?: Append;
   item: Item;
 }
@@ -189,7 +188,7 @@ export class Producer<T = unknown> {
     let queue = this.#queues.get(stream);
     if (!queue) {
       checkName(stream);
-      queue = new StreamQueue(stream, ++this.#lastEpoch, this.#options.create ?? false);
+      queue = new StreamQueue(stream, ++this.#lastEpoch);
       this.#queues.set(stream, queue);
     }
     return queue;
@@ -220,9 +219,10 @@ export class Producer<T = unknown> {
   }
 
   #nextItem(queue: StreamQueue): CallItem | undefined {
-    if (queue.beginCreation()) {
-      const create = { stream: queue.stream, ...encodeSettings(this.#options) };
-      return { queue, item: { create } };
+    if (queue.beginOpening()) {
+      const { stream } = queue;
+      const create = { stream, ...encodeSettings(this.#options) };
+      return { queue, item: this.#options.create ? { create } : { look_up: { stream } } };
     }
     const append = queue.nextAppend();
     return append && { queue, append, item: this.#encodeAppend(queue, append) };
@@ -250,7 +250,7 @@ export class Producer<T = unknown> {
     });
     items.forEach(({ queue, append }, place) => {
       if (append) queue.finish(append, results[place]!);
-      else queue.finishCreation(results[place]!);
+      else queue.finishOpening(results[place]!);
       if (!queue.isEmpty) this.#due.add(queue);
       else if (this.#queues.get(queue.stream) === queue) this.#queues.delete(queue.stream);
     });

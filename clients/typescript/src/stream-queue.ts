@@ -39,7 +39,7 @@ export interface Appended {
 }
 
 export class StreamQueue {
-  /** The name's last deletion before the creation. Appends carry it, so none reaches a later stream. */
+  /** The name's last deletion at the opening. Appends carry it, so none reaches a later stream. */
   lastDeletion: string | undefined;
   /** The records that are not yet part of an append. */
   readonly #records: QueuedRecord[] = [];
@@ -47,18 +47,15 @@ export class StreamQueue {
   readonly #appends: Append[] = [];
   #nextCounter = 0;
   /**
-   * How far a producer that creates streams has got with this one. No record is sent until the stream
-   * is known to exist: the retry of an append that created it would bring it back after an erasure.
+   * How far the stream's creation or look-up has got. No record is sent before that has told the name's
+   * last deletion: a retry could put it in a later stream, or bring an erased one back.
    */
-  #creation: "due" | "sent" | "done";
+  #opening: "due" | "sent" | "done" = "due";
 
   constructor(
     readonly stream: string,
     readonly epoch: number,
-    creates: boolean,
-  ) {
-    this.#creation = creates ? "due" : "done";
-  }
+  ) {}
 
   get isEmpty(): boolean {
     return this.#records.length === 0 && this.#appends.length === 0;
@@ -68,23 +65,23 @@ export class StreamQueue {
     this.#records.push(record);
   }
 
-  /** Whether the stream's creation is to be sent now. */
-  beginCreation(): boolean {
-    const isDue = this.#creation === "due";
-    if (isDue) this.#creation = "sent";
+  /** Whether the stream's creation or look-up is to be sent now. */
+  beginOpening(): boolean {
+    const isDue = this.#opening === "due";
+    if (isDue) this.#opening = "sent";
     return isDue;
   }
 
-  /** Takes the result of the creation. A stream that exists with other settings will do. */
-  finishCreation({ last, inDoubt, lastDeletion }: Attempts<unknown>): void {
-    this.#creation = "done";
+  /** Takes the result of the creation or look-up. A stream that exists with other settings will do. */
+  finishOpening({ last, inDoubt, lastDeletion }: Attempts<unknown>): void {
+    this.#opening = "done";
     this.lastDeletion = lastDeletion;
     if (last instanceof FreshetError && last.code !== "exists") this.#failAll(last, inDoubt);
   }
 
   /** The append that is to be sent now, if any may be. */
   nextAppend(): Append | undefined {
-    if (this.#creation !== "done") return;
+    if (this.#opening !== "done") return;
     const append = this.#appends.find(({ state }) => state === "due") ?? this.#joinRecords();
     if (append) {
       append.state = "sent";

@@ -26,6 +26,8 @@ const faults = {
 /** The result or the line with which a node refuses an item or a stream. */
 const refusal = (code) => ({ error: { code, message: code } });
 
+const isLookUp = ({ body }) => body?.includes("look_up") && JSON.parse(body).every((it) => it.look_up);
+
 const cases = {
   async "a stream goes from its creation to its deletion"({ client }) {
     const name = "life/a b%?é#+";
@@ -276,7 +278,11 @@ const cases = {
 
   async "a refused token is an error, however large the request"({ cluster, connect }) {
     const large = "x".repeat(7 << 20);
-    const expired = connect({ token: () => cluster.token({ seconds: -5 }) });
+    const lookedUp = faults.answer([{ looked_up: { last_deletion: "0.0" } }]);
+    const expired = connect({
+      token: () => cluster.token({ seconds: -5 }),
+      fetch: (url, init) => (isLookUp(init) ? lookedUp() : fetch(url, init)),
+    });
     await assert.rejects(expired.producer().append("any", large), { code: "unauthorized" });
     const narrow = connect({ token: cluster.token({ read: ["mine/"] }) });
     await assert.rejects(values(narrow.tail("yours")), { code: "forbidden" });
@@ -371,8 +377,19 @@ const cases = {
       throw new TypeError("fetch failed");
     });
     await Promise.allSettled([connect().producer().append("reused", "secret")]);
-    const found = await values(client.read("reused"));
-    await expectFailure("bug 46", () => assert.deepEqual(found, []));
+    assert.deepEqual(await values(client.read("reused")), []);
+  },
+
+  async "a producer stores once through every fault, though its name has been deleted"({ client, connect }) {
+    await client.create("faulty/again");
+    await client.delete("faulty/again");
+    await client.create("faulty/again");
+    const { none, refuse, loseRequest, loseResponse, cutResponse } = faults;
+    const each = [refuse, loseRequest, loseResponse, cutResponse, none];
+    const plan = [...each, ...each];
+    const faulty = (url, init) => plan.shift()(() => fetch(url, init));
+    await connect({ fetch: faulty }).producer().appendAll("faulty/again", [1, 2]);
+    assert.deepEqual([plan, await values(client.read("faulty/again"))], [[], [1, 2]]);
   },
 
   async "a late copy of a creation brings no deleted stream back"({ client, plan }) {
@@ -436,6 +453,7 @@ const cases = {
     assert.equal(await producer.append("devices/old", 1), 0);
     assert.equal(await producer.append("devices/new", 1), 0);
     assert.equal(await producer.append("devices/new", 2), 1);
+    assert.equal(await narrow.producer().append("devices/new", 3), 2);
     for (const life of [{ ttlSeconds: 60 }, { retentionSeconds: 60 }]) {
       const stored = narrow.producer({ create: true, ...life }).append("devices/brief", 1);
       await assert.rejects(stored, { code: "forbidden" });
@@ -516,12 +534,12 @@ test("TypeScript", { timeout: 180_000 }, async (t) => {
   const cluster = await startCluster(t);
   const run = ([name, check]) =>
     t.test(name, () => {
-      // The faults that the next requests meet, and the bodies of all requests so far.
+      // The faults that the next requests meet, look-ups aside, and the bodies of all requests so far.
       const plan = [];
       const requests = [];
       const faultyFetch = (url, init) => {
         requests.push(init.body ?? "");
-        return (plan.shift() ?? faults.none)(
+        return ((!isLookUp(init) && plan.shift()) || faults.none)(
           // The client aborts each request that it is done with, which a late copy must outlast.
           (signal = init.signal) => fetch(url, { ...init, signal }),
         );

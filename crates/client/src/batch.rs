@@ -3,13 +3,16 @@
 //! An attempt whose answer is lost can still arrive after its retry has succeeded. So that it cannot
 //! bring back a stream that has been deleted since, a creation names the last deletion that the client
 //! knows of. That is none at first, and the owner's refusal tells it of a later one.
+//!
+//! An append that may be sent again names the last deletion too, so that it reaches no later stream. That
+//! is looked up first: after a lost answer, a refusal would not tell whether the records had been stored.
 
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 
-use freshet_core::LogicalTime;
 use freshet_core::batch::{self, ConditionalItem, Item, MAX_ITEMS, MAX_READS, MAX_REQUEST_BYTES};
 use freshet_core::stream::{Answer, Append, Op, Outcome, Refusal};
+use freshet_core::{LogicalTime, StreamName};
 use futures::future::join_all;
 use http::Method;
 
@@ -25,7 +28,7 @@ pub struct ItemAttempts {
     pub last: Result<Answer, Error>,
     /// Whether some attempt may have changed the stream.
     pub in_doubt: bool,
-    /// The condition of the last attempt.
+    /// The condition of the last attempt, or the result of a look-up.
     pub last_deletion: Option<LogicalTime>,
 }
 
@@ -80,7 +83,33 @@ async fn send_with_retries(
     items: &[ConditionalItem],
 ) -> impl Iterator<Item = ItemAttempts> {
     let mut entries = Vec::from_iter(items.iter().map(BatchEntry::new));
-    add_conditions(&mut entries);
+    add_conditions(&mut entries, look_up_deletions(cluster, items).await);
+    send_entries(cluster, entries).await
+}
+
+/// The last deletions of the names that have a stamped append without a condition. If one cannot be found
+/// out, none is assumed, which the owner may refuse.
+async fn look_up_deletions(
+    cluster: &ClusterHandle,
+    items: &[ConditionalItem],
+) -> HashMap<StreamName, LogicalTime> {
+    let appends =
+        items.iter().filter(|it| it.last_deletion.is_none() && is_stamped_append(&it.item.op));
+    let names = HashSet::<_>::from_iter(appends.map(|it| &it.item.name));
+    if names.is_empty() {
+        return HashMap::new();
+    }
+    let look_up = |name: &StreamName| Item { name: name.clone(), op: Op::LookUp }.into();
+    let look_ups = Vec::from_iter(names.into_iter().map(look_up));
+    let results = send_entries(cluster, look_ups.iter().map(BatchEntry::new).collect()).await;
+    let deletions = results.map(|attempts| attempts.last_deletion.unwrap_or_default());
+    look_ups.iter().map(|it| it.item.name.clone()).zip(deletions).collect()
+}
+
+async fn send_entries(
+    cluster: &ClusterHandle,
+    mut entries: Vec<BatchEntry<'_>>,
+) -> impl Iterator<Item = ItemAttempts> {
     let mut backoff = cluster.backoff();
     let mut failed = None;
     loop {
@@ -180,8 +209,12 @@ impl<'a> BatchEntry<'a> {
 
     fn answer(&mut self, outcome: Outcome) {
         let in_doubt = matches!(outcome, Err(Refusal::Unknown));
+        if let Ok(Answer::LookedUp { last_deletion }) = outcome {
+            self.last_deletion = Some(last_deletion);
+        }
+        let may_be_in_deleted_stream = self.in_doubt && is_stamped_append(&self.item.op);
         match outcome {
-            Err(Refusal::DeletedSince { .. }) if self.is_pinned => {
+            Err(Refusal::DeletedSince { .. }) if self.is_pinned || may_be_in_deleted_stream => {
                 self.note(Err(Refusal::NotFound.into()), false);
             }
             Err(Refusal::DeletedSince { last_deletion }) => {
@@ -223,23 +256,27 @@ impl<'a> BatchEntry<'a> {
     }
 }
 
-/// Gives a condition to each item that may create its stream and may be repeated. The later items of that
-/// stream get it too, so that they are refused with it, and keep their order.
-fn add_conditions(entries: &mut [BatchEntry]) {
+/// Gives a condition to each item that may be repeated, and may create its stream or store records. The later
+/// items of that stream get it too, so that they are refused with it, and keep their order.
+fn add_conditions(entries: &mut [BatchEntry], known_deletions: HashMap<StreamName, LogicalTime>) {
     let mut conditional = HashSet::new();
     for entry in entries {
         let Item { name, op } = &*entry.item;
-        let may_create = matches!(
-            op,
-            Op::Create(_) | Op::Import(_) | Op::Append(Append { or_create: Some(_), .. })
-        );
-        if may_create && is_idempotent(op) {
+        let may_create = matches!(op, Op::Create(_) | Op::Import(_));
+        if entry.is_pinned {
+            continue;
+        }
+        if may_create && is_idempotent(op) || is_stamped_append(op) {
             conditional.insert(name.clone());
         }
         if conditional.contains(name) {
-            entry.last_deletion.get_or_insert_default();
+            entry.last_deletion = Some(known_deletions.get(name).copied().unwrap_or_default());
         }
     }
+}
+
+fn is_stamped_append(op: &Op) -> bool {
+    matches!(op, Op::Append(Append { stamp: Some(_), .. }))
 }
 
 /// Whether an op that may have been done can safely be sent again. By now its name may belong to a
@@ -248,7 +285,7 @@ fn add_conditions(entries: &mut [BatchEntry]) {
 fn is_idempotent(op: &Op) -> bool {
     match op {
         Op::Create(create) => create.bodies.is_empty(),
-        Op::Import(_) | Op::Skip(_) | Op::Read(_) | Op::Inspect => true,
+        Op::Import(_) | Op::Skip(_) | Op::Read(_) | Op::Inspect | Op::LookUp => true,
         Op::Append(append) => append.stamp.is_some(),
         Op::Trim { .. } | Op::Delete | Op::DeleteUnlessForked => false,
     }
@@ -280,7 +317,7 @@ fn keep_order(entries: &mut [BatchEntry]) {
 #[cfg(test)]
 mod tests {
     use freshet_core::stream::{Create, Expiry, ProducerId, Stamp};
-    use freshet_core::{Bodies, Seq, StreamName};
+    use freshet_core::{Bodies, Seq};
 
     use freshet_core::stream::Shortage;
 
@@ -344,6 +381,16 @@ mod tests {
             entry.answer(Err(refusal));
             assert_eq!(entry.finish().result(), Err(Error::UNKNOWN));
         }
+    }
+
+    #[test]
+    fn an_append_in_doubt_is_not_retried_on_a_later_stream() {
+        let item = append("a", Some(0)).into();
+        let mut entry = BatchEntry::new(&item);
+        entry.answer(Err(Refusal::Unknown));
+        entry.answer(Err(Refusal::DeletedSince { last_deletion: LogicalTime::default() }));
+        assert!(!entry.open);
+        assert_eq!(entry.finish().result(), Err(Error::UNKNOWN));
     }
 
     #[test]

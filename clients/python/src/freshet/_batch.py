@@ -11,13 +11,13 @@ from ._error import DeletedSince, FreshetError, after_doubt, foreign_answer, par
 # or a deletion is destructive: it is not sent again, since the name may be a later stream's by then.
 Effect = Literal["none", "idempotent", "destructive"]
 
-# An item in JSON, or the fields of a create, to which each attempt adds the name's last deletion.
+# An item in JSON, a look-up, or a create, to which each attempt adds the name's last deletion.
 Item = str | dict[str, Any]
 
 Result = dict[str, Any] | FreshetError
 
 # The kinds of result, other than `error`, that a node gives an item.
-_REPLY_KINDS = ("created", "found", "appended", "read", "deleted")
+_REPLY_KINDS = ("created", "found", "appended", "read", "deleted", "looked_up")
 
 
 @dataclass(frozen=True, slots=True)
@@ -28,7 +28,7 @@ class Attempts:
     in_doubt: bool
     """Whether some attempt may have changed the stream."""
     last_deletion: str = NO_DELETION
-    """For a create, the last deletion of the name that its last attempt knew of."""
+    """For a create or a look-up, the last deletion of the name that its last attempt knew of."""
 
 
 async def send_batch(cluster: Cluster, items: list[Item], effect: Effect) -> list[Attempts]:
@@ -49,6 +49,7 @@ async def send_batch(cluster: Cluster, items: list[Item], effect: Effect) -> lis
         for index, outcome in zip(sent, outcomes):
             results[index] = outcome
             if not isinstance(outcome, FreshetError):
+                deletions[index] = outcome.get("last_deletion", deletions[index])
                 continue
             if (
                 isinstance(outcome, DeletedSince)
@@ -61,7 +62,7 @@ async def send_batch(cluster: Cluster, items: list[Item], effect: Effect) -> lis
                 to_send.append(index)
                 continue
             cluster.move_on_after(outcome, turn)
-            if outcome.code == "unknown" and effect != "none":
+            if outcome.code == "unknown" and effect != "none" and not _is_look_up(items[index]):
                 in_doubt.add(index)
             if outcome.is_transient and not (index in in_doubt and effect == "destructive"):
                 to_send.append(index)
@@ -77,7 +78,7 @@ async def send_batch(cluster: Cluster, items: list[Item], effect: Effect) -> lis
 
 async def send_item(cluster: Cluster, item: dict[str, Any], effect: Effect) -> dict[str, Any]:
     """Sends one item, and raises if it fails."""
-    [attempts] = await send_batch(cluster, [item.get("create") or json.dumps(item)], effect)
+    [attempts] = await send_batch(cluster, [item if "create" in item else json.dumps(item)], effect)
     if isinstance(attempts.last, FreshetError):
         raise after_doubt(attempts.last) if attempts.in_doubt else attempts.last
     return attempts.last
@@ -86,7 +87,13 @@ async def send_item(cluster: Cluster, item: dict[str, Any], effect: Effect) -> d
 def _encode(item: Item, last_deletion: str) -> str:
     if isinstance(item, str):
         return item
-    return json.dumps({"create": {**item, "last_deletion": last_deletion}})
+    if _is_look_up(item):
+        return json.dumps(item)
+    return json.dumps({"create": {**item["create"], "last_deletion": last_deletion}})
+
+
+def _is_look_up(item: Item) -> bool:
+    return not isinstance(item, str) and "look_up" in item
 
 
 async def _attempt(cluster: Cluster, items: list[str]) -> list[Result]:

@@ -32,7 +32,7 @@ _MIN_WINDOW = 2
 # The memory charged for a queued record besides its body.
 _RECORD_OVERHEAD_BYTES = 1024
 
-# An item of a call: its stream's queue, its append unless it is the creation, and its JSON.
+# An item of a call: its stream's queue, its append unless it is the opening, and its JSON.
 _CallItem = tuple[StreamQueue, Append | None, Item]
 
 
@@ -40,9 +40,8 @@ class ProducerOptions(StreamSettings, total=False):
     """The settings other than `content_type` are for the streams that the producer creates."""
 
     # Saves the caller from creating each stream first; that was not measured. Off because a wrong
-    # name would make a stream, and an idle stream takes a call more: in TypeScript a first append
-    # to a new one took about 200 ms, where one that exists takes 100. Turn it on if the writer is
-    # the first to know of a stream. See `journal/bug-46-retry-undid-an-erasure.md`.
+    # name would make a stream. Turn it on if the writer is the first to know of a stream. See
+    # `journal/bug-46-retry-undid-an-erasure.md`.
     create: bool
     """Create a stream before its first record, if it does not exist."""
     linger: float
@@ -163,10 +162,7 @@ class Dispatcher:
         queue = self._queues.get(record.stream)
         if queue is None:
             self._last_epoch += 1
-            creates = self._options.get("create", False)
-            queue = self._queues[record.stream] = StreamQueue(
-                record.stream, self._last_epoch, creates
-            )
+            queue = self._queues[record.stream] = StreamQueue(record.stream, self._last_epoch)
         queue.records.append(record)
         self._unsettled.add(record)
         self._due[queue] = None
@@ -249,14 +245,19 @@ class Dispatcher:
             item: Item
             if append:
                 item = self._encode_append(queue, append)
-            elif queue.begin_creation():
-                item = {"stream": queue.stream, **self._settings}
+            elif queue.begin_opening():
+                item = self._opening(queue.stream)
             else:
                 continue
             self._due[queue] = None
             items.append((queue, append, item))
             size += len(item if append else queue.stream)
         return items
+
+    def _opening(self, stream: str) -> Item:
+        if self._options.get("create"):
+            return {"create": {"stream": stream, **self._settings}}
+        return {"look_up": {"stream": stream}}
 
     def _encode_append(self, queue: StreamQueue, append: Append) -> str:
         producer = f'{{"id":"{self._id}","epoch":{queue.epoch},"seq":{append.counter}}}'
@@ -265,9 +266,7 @@ class Dispatcher:
         if any(record.headers_json for record in append.records):
             objects = ",".join(record.headers_json or "null" for record in append.records)
             headers = f'"headers":[{objects}],'
-        condition = (
-            f'"last_deletion":{json.dumps(queue.last_deletion)},' if queue.last_deletion else ""
-        )
+        condition = f'"last_deletion":{json.dumps(queue.last_deletion)},'
         return (
             f'{{"append":{{"stream":{json.dumps(queue.stream)},"producer":{producer},{headers}'
             f'"{"records" if self._is_json else "base64"}":[{bodies}],{condition}'
@@ -281,7 +280,7 @@ class Dispatcher:
         finally:
             self._calls_in_flight -= 1
         for (queue, append, _), result in zip(items, results):
-            settled = queue.finish(append, result) if append else queue.finish_creation(result)
+            settled = queue.finish(append, result) if append else queue.finish_opening(result)
             for record, outcome in settled:
                 self._settle(record, outcome)
             if not queue.is_empty:

@@ -51,41 +51,41 @@ class Append:
 
 
 class StreamQueue:
-    def __init__(self, stream: str, epoch: int, creates: bool) -> None:
+    def __init__(self, stream: str, epoch: int) -> None:
         self.stream = stream
         self.epoch = epoch
-        # The name's last deletion before the creation. Appends carry it, so none reaches a later stream.
+        # The name's last deletion at the opening. Appends carry it, so none reaches a later stream.
         self.last_deletion: str | None = None
         # The records that are not yet part of an append.
         self.records: list[QueuedRecord] = []
         # The appends from the oldest that is not settled.
         self._appends: list[Append] = []
         self._next_counter = 0
-        # How far a producer that creates streams has got with this one. No record is sent until the
-        # stream is known to exist: the retry of an append that created it would undo an erasure.
-        self._creation: Literal["due", "sent", "done"] = "due" if creates else "done"
+        # How far the stream's creation or look-up has got. No record is sent before that has told the
+        # name's last deletion: a retry could put it in a later stream, or bring an erased one back.
+        self._opening: Literal["due", "sent", "done"] = "due"
 
     @property
     def is_empty(self) -> bool:
         return not self.records and not self._appends
 
-    def begin_creation(self) -> bool:
-        """Whether the stream's creation is to be sent now."""
-        is_due = self._creation == "due"
+    def begin_opening(self) -> bool:
+        """Whether the stream's creation or look-up is to be sent now."""
+        is_due = self._opening == "due"
         if is_due:
-            self._creation = "sent"
+            self._opening = "sent"
         return is_due
 
-    def finish_creation(self, attempts: Attempts) -> Iterator[tuple[QueuedRecord, Outcome]]:
-        """Like `finish`, for the creation. A stream that exists with other settings will do."""
-        self._creation = "done"
+    def finish_opening(self, attempts: Attempts) -> Iterator[tuple[QueuedRecord, Outcome]]:
+        """Like `finish`, for the opening. A stream that exists with other settings will do."""
+        self._opening = "done"
         self.last_deletion = attempts.last_deletion
         if isinstance(attempts.last, FreshetError) and attempts.last.code != "exists":
             yield from self._fail_all(attempts.last, attempts.in_doubt)
 
     def next_append(self) -> Append | None:
         """The append that is to be sent now, if any may be."""
-        if self._creation != "done":
+        if self._opening != "done":
             return None
         append = next((it for it in self._appends if it.state == "due"), None)
         append = append or self._join_records()

@@ -11,9 +11,8 @@ use crate::timing;
 pub struct ProducerConfig {
     pub content_type: ContentType,
     // Saves the caller from creating each stream first; that was not measured. Off because a wrong
-    // name would make a stream, and an idle stream takes a call more: in TypeScript a first append
-    // to a new one took about 200 ms, where one that exists takes 100. Turn it on if the writer is
-    // the first to know of a stream. See `journal/bug-46-retry-undid-an-erasure.md`.
+    // name would make a stream. Turn it on if the writer is the first to know of a stream. See
+    // `journal/bug-46-retry-undid-an-erasure.md`.
     /// Create the streams that do not exist, with this expiry.
     pub or_create: Option<Expiry>,
     /// The retention of the streams that the producer creates.

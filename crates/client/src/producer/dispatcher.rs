@@ -112,7 +112,7 @@ impl Dispatcher {
         }
         let stream_queue = self.stream_queues.entry(name.clone()).or_insert_with(|| {
             self.next_epoch += 1;
-            StreamQueue::new(self.next_epoch, self.config.or_create.is_some())
+            StreamQueue::new(self.next_epoch)
         });
         let was_due = !stream_queue.is_empty() && stream_queue.has_something_to_send();
         stream_queue.push(record);
@@ -172,13 +172,8 @@ impl Dispatcher {
             && let Some(name) = queue.pop_front()
         {
             let Some(stream_queue) = self.stream_queues.get_mut(&name) else { continue };
-            if let Some(expiry) = self.config.or_create
-                && stream_queue.begin_creation()
-            {
-                let content_type = self.config.content_type.clone();
-                let settings = Settings { content_type, expiry, retention: self.config.retention };
-                let op = Op::Create(Create { settings, ..Create::default() });
-                items.push(Item { name, op }.into());
+            if stream_queue.begin_opening() {
+                items.push(Item { name, op: self.opening() }.into());
                 continue;
             }
             let Some((counter, bodies)) = stream_queue.next_append() else { continue };
@@ -202,13 +197,21 @@ impl Dispatcher {
         items
     }
 
+    /// The op with which a stream's queue begins.
+    fn opening(&self) -> Op {
+        let Some(expiry) = self.config.or_create else { return Op::LookUp };
+        let content_type = self.config.content_type.clone();
+        let settings = Settings { content_type, expiry, retention: self.config.retention };
+        Op::Create(Create { settings, ..Create::default() })
+    }
+
     fn finish(&mut self, SettledCall { owner, took, items, results }: SettledCall) {
         for (Item { name, op }, result) in items.into_iter().map(|it| it.item).zip(results) {
             let Entry::Occupied(mut entry) = self.stream_queues.entry(name) else { continue };
             let stream_queue = entry.get_mut();
             let was_due = stream_queue.has_something_to_send();
             match op {
-                Op::Create(_) => stream_queue.finish_creation(result),
+                Op::Create(_) | Op::LookUp => stream_queue.finish_opening(result),
                 Op::Append(Append { stamp: Some(stamp), .. })
                     if stamp.epoch == stream_queue.epoch =>
                 {

@@ -20,9 +20,9 @@ const APPEND_BYTES: usize = 256 << 10;
 
 pub struct StreamQueue {
     pub epoch: u64,
-    /// The name's last deletion before the creation. Appends carry it, so none reaches a later stream.
+    /// The name's last deletion at the opening. Appends carry it, so none reaches a later stream.
     pub last_deletion: Option<LogicalTime>,
-    creation: CreationState,
+    opening: OpeningState,
     /// The records that are not yet part of an append.
     records: Vec<QueuedRecord>,
     /// The appends from the oldest that is not settled, whose counter is `front`.
@@ -30,10 +30,10 @@ pub struct StreamQueue {
     front: u64,
 }
 
-/// How far a producer that creates streams has got with this one. No record is sent until the stream
-/// is known to exist: the retry of an append that created it would bring it back after an erasure.
+/// How far the stream's creation or look-up has got. No record is sent before that has told the name's last
+/// deletion: a retry could put it in a later stream, or bring an erased one back.
 #[derive(PartialEq)]
-enum CreationState {
+enum OpeningState {
     Due,
     Sent,
     Done,
@@ -64,11 +64,11 @@ enum AppendState {
 }
 
 impl StreamQueue {
-    pub fn new(epoch: u64, creates: bool) -> Self {
+    pub fn new(epoch: u64) -> Self {
         Self {
             epoch,
             last_deletion: None,
-            creation: if creates { CreationState::Due } else { CreationState::Done },
+            opening: OpeningState::Due,
             records: Vec::with_capacity(1),
             appends: VecDeque::with_capacity(1),
             front: 0,
@@ -84,23 +84,23 @@ impl StreamQueue {
     }
 
     pub fn has_something_to_send(&self) -> bool {
-        self.creation == CreationState::Due
+        self.opening == OpeningState::Due
             || self.first_due().is_some()
             || !self.records.is_empty() && self.has_room()
     }
 
-    /// Whether the stream's creation is to be sent now.
-    pub fn begin_creation(&mut self) -> bool {
-        let is_due = self.creation == CreationState::Due;
+    /// Whether the stream's creation or look-up is to be sent now.
+    pub fn begin_opening(&mut self) -> bool {
+        let is_due = self.opening == OpeningState::Due;
         if is_due {
-            self.creation = CreationState::Sent;
+            self.opening = OpeningState::Sent;
         }
         is_due
     }
 
-    /// Takes the result of the creation. A stream that exists with other settings will do.
-    pub fn finish_creation(&mut self, attempts: ItemAttempts) {
-        self.creation = CreationState::Done;
+    /// Takes the result of the creation or look-up. A stream that exists with other settings will do.
+    pub fn finish_opening(&mut self, attempts: ItemAttempts) {
+        self.opening = OpeningState::Done;
         self.last_deletion = attempts.last_deletion;
         if attempts.last != Err(Refusal::Exists.into())
             && let Err(error) = attempts.result()
@@ -117,7 +117,7 @@ impl StreamQueue {
         let is_unimpeded = |append: &PendingAppend| {
             matches!(append.state, AppendState::Sent { .. } | AppendState::Stored)
         };
-        self.creation == CreationState::Done
+        self.opening == OpeningState::Done
             && self.appends.len() < WINDOW
             && self.appends.iter().all(is_unimpeded)
     }
@@ -236,7 +236,7 @@ mod tests {
 
     /// A queue with `N` appends of one record in flight.
     fn flying<const N: usize>() -> (StreamQueue, [Receipt; N]) {
-        let mut queue = StreamQueue::new(0, false);
+        let mut queue = StreamQueue { opening: OpeningState::Done, ..StreamQueue::new(0) };
         let receipts = std::array::from_fn(|counter| {
             let receipt = push(&mut queue);
             assert_eq!(sent(&mut queue), [counter as u64]);

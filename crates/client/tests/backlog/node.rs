@@ -1,4 +1,5 @@
 //! A stand-in for a node, which shows a test each batch call and answers it when the test says.
+//! It answers a call that has only look-ups by itself.
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -138,7 +139,12 @@ impl Handler {
                     if body.is_empty() { Vec::new() } else { batch::decode_items(&body).unwrap() };
                 let items = items.into_iter().map(|it| it.item).collect();
                 let path = head.uri.path().to_owned();
-                _ = self.calls.send(Call { path, headers: head.headers, items, reply });
+                let call = Call { path, headers: head.headers, items, reply };
+                if !call.items.is_empty() && call.items.iter().all(|item| item.op == Op::LookUp) {
+                    call.acknowledge();
+                } else {
+                    _ = self.calls.send(call);
+                }
                 response.await?
             }
         };
@@ -149,24 +155,30 @@ impl Handler {
 impl Call {
     /// Each append's stream, counter and number of records.
     pub fn appends(&self) -> Vec<(&str, u64, usize)> {
-        let appends = self.items.iter().map(|Item { name, op }| match op {
+        let appends = self.items.iter().filter_map(|Item { name, op }| match op {
             Op::Append(append) => {
                 let counter = append.stamp.as_ref().map_or(0, |stamp| stamp.counter);
-                (name.as_str(), counter, append.bodies.iter().count())
+                Some((name.as_str(), counter, append.bodies.iter().count()))
             }
+            Op::LookUp => None,
             _ => panic!("not an append"),
         });
         appends.collect()
     }
 
     pub fn acknowledge(self) {
-        let ack = |(_, _, records)| {
-            let records = Some(Seq(0)..Seq(records as u64));
-            let epoch = StreamEpoch(1);
-            Ack { records, duplicate: false, highest_counter: None, closed_at: None, epoch }
+        let answer = |item: &Item| match &item.op {
+            Op::Append(append) => Answer::Appended(Ack {
+                records: Some(Seq(0)..Seq(append.bodies.count())),
+                duplicate: false,
+                highest_counter: None,
+                closed_at: None,
+                epoch: StreamEpoch(1),
+            }),
+            Op::LookUp => Answer::LookedUp { last_deletion: Default::default() },
+            _ => panic!("not an append"),
         };
-        let acks = self.appends().into_iter().map(ack);
-        let outcomes = Vec::from_iter(acks.map(|ack| Ok(Answer::Appended(ack))));
+        let outcomes = Vec::from_iter(self.items.iter().map(answer).map(Ok));
         self.answer(&outcomes);
     }
 

@@ -80,7 +80,12 @@ pub fn check_op(op: &Op) -> Result<(), Invalid> {
             check_append(append)
         }
         Op::Skip(numbers) => require(numbers.end.0 <= MAX_IMPORTED_SEQ, Invalid::Import),
-        Op::Read(_) | Op::Inspect | Op::Trim { .. } | Op::Delete | Op::DeleteUnlessForked => Ok(()),
+        Op::Read(_)
+        | Op::Inspect
+        | Op::LookUp
+        | Op::Trim { .. }
+        | Op::Delete
+        | Op::DeleteUnlessForked => Ok(()),
     }
 }
 

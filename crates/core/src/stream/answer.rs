@@ -23,6 +23,9 @@ pub enum Answer {
     Deleted,
     /// The reply to a [`ForkStep`](super::fork::ForkStep). It passes only between nodes.
     Fork(Box<ForkReply>),
+    LookedUp {
+        last_deletion: LogicalTime,
+    },
 }
 
 impl From<ForkReply> for Answer {

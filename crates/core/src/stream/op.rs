@@ -31,6 +31,8 @@ pub enum Op {
     /// Deletes the stream unless it has forks, which would keep its name from being used again. If it
     /// has, the answer is [`Found`](super::Answer::Found).
     DeleteUnlessForked,
+    /// Asks for the name's last deletion. An append that is conditional on it reaches no later stream.
+    LookUp,
 }
 
 /// Creates a stream, with its first records. It also succeeds if the same stream already exists.
@@ -88,7 +90,7 @@ impl Op {
 
     /// Whether the op may change what a reader sees.
     pub fn is_change(&self) -> bool {
-        !matches!(self, Self::Read(_) | Self::Inspect)
+        !matches!(self, Self::Read(_) | Self::Inspect | Self::LookUp)
     }
 
     /// Whether the op is idempotent: on the same stream, sending it twice has the effect and the

@@ -102,6 +102,9 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
             refuse(Refusal::NotFound)
         }
         (_, None) if head.is_soft_deleted() => refuse(Refusal::Gone),
+        (Op::LookUp, _) => {
+            Decision::Answer(Ok(Answer::LookedUp { last_deletion: cleared(head, context) }))
+        }
         (Op::Create(create), None) => self::create(head, create, context),
         (Op::Create(create), Some(info)) if info.id == context.call => {
             let (first, next, closed) = (Seq(0), Seq(create.bodies.count()), create.closed);

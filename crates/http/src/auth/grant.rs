@@ -48,7 +48,7 @@ impl Right {
     pub(super) fn needed_for(op: &Op) -> Self {
         match op {
             Op::Read(_) | Op::Inspect => Self::Read,
-            Op::Create(_) | Op::Append(_) | Op::Import(_) => Self::Append,
+            Op::Create(_) | Op::Append(_) | Op::Import(_) | Op::LookUp => Self::Append,
             Op::Trim { .. } | Op::Skip(_) => Self::Trim,
             Op::Delete | Op::DeleteUnlessForked => Self::Delete,
         }

@@ -85,6 +85,10 @@ fn bulk_bytes(answer: &Answer) -> usize {
             | ForkReply::RefNarrowed
             | ForkReply::Inherited { .. } => 0,
         },
-        Answer::Created(_) | Answer::Found(_) | Answer::Appended(_) | Answer::Deleted => 0,
+        Answer::Created(_)
+        | Answer::Found(_)
+        | Answer::Appended(_)
+        | Answer::Deleted
+        | Answer::LookedUp { .. } => 0,
     }
 }

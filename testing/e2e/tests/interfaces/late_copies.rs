@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use freshet_client::{
-    Append, Bodies, Client, Config, ContentType, Create, Expiry, Item, Op, ProducerConfig, Refusal,
-    Seq, Start, Stream,
+    Append, Bodies, Client, Config, ContentType, Create, Expiry, Item, Op, ProducerConfig,
+    ProducerId, Refusal, Seq, Stamp, Start, Stream,
 };
 use freshet_harness::Cluster;
 use h2::RecvStream;
@@ -187,6 +187,31 @@ async fn a_producer_that_creates_puts_no_deleted_record_in_a_later_stream() -> R
         stream.create(ContentType::JSON).await?;
         proxy.deliver(copies).await?;
         assert_eq!(stream.info().await?.next, Seq(0));
+    }
+    cluster.stop().await
+}
+
+#[tokio::test]
+async fn no_append_that_may_be_repeated_puts_a_deleted_record_in_a_later_stream() -> Result<()> {
+    let (cluster, proxy, client) = CopyingProxy::start().await?;
+    let producer = client.producer(ProducerConfig::of(ContentType::BINARY));
+    let stream = client.stream("reused")?;
+    stream.create(ContentType::BINARY).await?;
+    let stamp = Some(Stamp { producer: ProducerId::new("own")?, epoch: 0, counter: 0 });
+    let append = Append { bodies: Bodies::one(b"x")?, stamp, ..Append::default() };
+    let item = Item { name: stream.name().clone(), op: Op::Append(append) };
+    for way in ["produce", "batch", "produce", "batch"] {
+        let append = async {
+            match way {
+                "produce" => producer.append(stream.name(), "x").await?.await.map(drop),
+                _ => client.batch([item.clone()]).await.remove(0).map(drop),
+            }
+        };
+        let copies = proxy.copies_of(append).await;
+        stream.delete().await?;
+        stream.create(ContentType::BINARY).await?;
+        proxy.deliver(copies).await?;
+        assert_eq!(stream.info().await?.next, Seq(0), "{way}");
     }
     cluster.stop().await
 }

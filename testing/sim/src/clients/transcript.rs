@@ -155,6 +155,7 @@ impl Transcript {
             Op::Inspect => Request::Inspect,
             Op::Trim { before } => Request::Trim { before: before.0 },
             Op::Delete => Request::Delete,
+            Op::LookUp => unreachable!("no workload has a conditional append"),
             Op::Import(_) | Op::Skip(_) | Op::DeleteUnlessForked => {
                 unreachable!("no workload imports a stream")
             }
@@ -217,7 +218,9 @@ impl Transcript {
                 Reply::Records { start: chunk.start.0, marks, view: view(&chunk.info) }
             }
             Ok(Answer::Deleted) => Reply::Deleted,
-            Ok(Answer::Fork(word)) => panic!("a client was told {word:?}"),
+            Ok(word @ (Answer::Fork(_) | Answer::LookedUp { .. })) => {
+                panic!("a client was told {word:?}")
+            }
             Err(Refusal::DeletedSince { .. }) => panic!("a call without a condition has failed it"),
             Err(Refusal::Gone) => Reply::Gone,
             Err(Refusal::BeyondRecord | Refusal::ForkTooDeep | Refusal::TooManyForks) => {

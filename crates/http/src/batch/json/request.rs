@@ -24,6 +24,7 @@ pub enum JsonItem<'a> {
     Close { stream: StreamName },
     Read(JsonRead),
     Inspect { stream: StreamName },
+    LookUp { stream: StreamName },
     Trim { stream: StreamName, before: Seq },
     Delete { stream: StreamName },
 }
@@ -116,6 +117,7 @@ impl JsonItem<'_> {
             }
             Self::Read(read) => read.follow().map(|it| (Op::read(it.from), it.name))?,
             Self::Inspect { stream } => (Op::Inspect, stream),
+            Self::LookUp { stream } => (Op::LookUp, stream),
             Self::Trim { stream, before } => (Op::Trim { before }, stream),
             Self::Delete { stream } => (Op::Delete, stream),
         };

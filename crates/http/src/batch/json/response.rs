@@ -22,6 +22,9 @@ pub enum JsonResult<'a> {
     Appended(JsonReceipt),
     Read(JsonPage<'a>),
     Deleted {},
+    LookedUp {
+        last_deletion: String,
+    },
     /// A failure, with a `code`, a `message`, and `next`, `first`, `epoch`, `expected` or
     /// `last_deletion` where they help.
     Error(Value),
@@ -119,6 +122,9 @@ pub fn write_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
         Ok(Answer::Appended(ack)) => JsonResult::Appended(receipt(ack)),
         Ok(Answer::Read(chunk)) => JsonResult::Read(page(chunk)),
         Ok(Answer::Deleted) => JsonResult::Deleted {},
+        Ok(Answer::LookedUp { last_deletion }) => {
+            JsonResult::LookedUp { last_deletion: last_deletion.to_string() }
+        }
         Ok(Answer::Fork(_)) => JsonResult::Error(error(&Refusal::Unknown)),
         Err(refusal) => JsonResult::Error(error(refusal)),
     });

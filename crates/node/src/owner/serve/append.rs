@@ -121,6 +121,12 @@ impl Sequencer {
                 drop(batch);
                 self.reader.inspect(stream, info, responder);
             }
+            // The answer does not depend on records, so it waits for no other producer's.
+            Decision::Answer(Ok(answer @ Answer::LookedUp { .. }))
+                if stream.state_changes_end <= self.wal.durable() =>
+            {
+                self.barrier.send_after_check(responder, Ok(answer));
+            }
             Decision::Answer(outcome) => {
                 match outcome {
                     Err(Refusal::Gone) => check_first_fork_ref(&self.context, stream),

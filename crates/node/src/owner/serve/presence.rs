@@ -62,7 +62,9 @@ pub(super) fn usage(
             return StreamUsage { call: Use::Tail, tailed: TailState::Now };
         }
         CallKind::Subscribe(_) => Use::Tail,
-        CallKind::Do(Op::Inspect) | CallKind::Fork(_) | CallKind::Unsubscribe => Use::None,
+        CallKind::Do(Op::Inspect | Op::LookUp) | CallKind::Fork(_) | CallKind::Unsubscribe => {
+            Use::None
+        }
         CallKind::Do(_) => Use::Once,
     };
     StreamUsage { call, tailed: outage.tailed(stream, now) }
