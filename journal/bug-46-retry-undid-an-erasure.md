@@ -14,7 +14,7 @@ If somebody else created the name again before the retry, the record was still s
 deletion. Its appends carry that, and fail with `not_found` after a later one, or `unknown` if they were in doubt. That takes no further call. The tests are
 "a producer that creates puts no deleted record in a later stream", in all three clients.
 
-**The producer without `create`** still sent a record before it had heard of its stream. Now its queue begins with a `look_up`, which gives the name's last deletion, writes nothing,
+**The producer without `create`** still sent a record before it had heard of its stream. Now its queue begins with a `look_up`, which gives the last deletion before that stream, writes nothing,
 and needs only the right to append. So every queue has an opening, and every append a condition. Rust looks up first for a caller's own stamped appends too.
 The tests are "a retry puts no deleted record in a later stream of the name", its like in Python and Rust, and "a producer stores once through every fault, though its name has been deleted".
 

@@ -3,6 +3,8 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
+import * as http2 from "node:http2";
+import * as net from "node:net";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 
@@ -10,6 +12,8 @@ import { range, startHaproxy, startNginx } from "./rig.js";
 
 // Each balancer adds a listener, which ends it with this process.
 process.setMaxListeners(20);
+
+const EMPTY_HTTP2_SETTINGS = Buffer.from([0, 0, 0, 4, 0, 0, 0, 0, 0]);
 
 /** Three servers that keep each change that they get. They hang up on those to a path with "fatal". */
 async function startStandIns(t) {
@@ -52,3 +56,23 @@ for (const [name, startBalancer] of Object.entries({ HAProxy: startHaproxy, ngin
     });
   }
 }
+
+test("HAProxy never tells a client of HTTP/2 that a request which a node has had was not done", async (t) => {
+  const cluster = await startStandIns(t);
+  // The stand-in hangs up on the first bytes of a POST, in either protocol.
+  const server = net.createServer((socket) =>
+    socket.on("error", () => {}).on("data", (bytes) => {
+      if (bytes.includes("record")) socket.destroy();
+      else if (bytes.includes("GET ")) socket.end("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n");
+      else if (bytes.includes("PRI ")) socket.write(EMPTY_HTTP2_SETTINGS);
+    }),
+  );
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close());
+  const urls = Array(3).fill(`http://127.0.0.1:${server.address().port}`);
+  const session = http2.connect(await startHaproxy(t, { ...cluster, urls })).on("error", () => {});
+  t.after(() => session.destroy());
+  const request = session.request({ ":method": "POST", ":path": "/fatal" }).on("error", () => {});
+  await new Promise((resolve) => request.on("close", resolve).end("record").resume());
+  assert.notEqual(request.rstCode, http2.constants.NGHTTP2_REFUSED_STREAM);
+});

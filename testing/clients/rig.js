@@ -34,9 +34,9 @@ export async function startCluster(test, labFlags = [], nodeFlags = ["--threads=
       process.kill(node.pid, "SIGKILL");
     },
     /** Mints a token as docs/security.md says. It lasts for `seconds`, or up to one more. */
-    token({ read = ["*"], write = ["*"], append, seconds = 3600 } = {}) {
+    token({ read = ["*"], write = ["*"], seconds = 3600, ...rights } = {}) {
       const encode = (part) => Buffer.from(JSON.stringify(part)).toString("base64url");
-      const claims = { exp: Math.ceil(Date.now() / 1000) + seconds, freshet: { read, write, append } };
+      const claims = { exp: Math.ceil(Date.now() / 1000) + seconds, freshet: { read, write, ...rights } };
       const signed = `${encode({ alg: "EdDSA", kid: "lab" })}.${encode(claims)}`;
       return `${signed}.${sign(null, Buffer.from(signed), key).toString("base64url")}`;
     },

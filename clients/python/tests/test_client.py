@@ -137,11 +137,11 @@ class Plain(TestCase):
         self.network.requests.clear()
         # A request that seems lost may still arrive, whatever state the stream is in now.
         for change in (client.close_stream, lambda it: client.trim(it, before=0), client.delete):
-            for fault in (rig.lose_request, rig.lose_response, rig.lose_request):
+            for fault in (rig.lose_request, rig.lose_request, rig.lose_response):
                 self.network.plan.append(fault)
                 with fails_with("unknown"):
                     change("doomed")
-        self.assertEqual(len(self.network.requests), 9)
+        self.assertEqual(sum(b"look_up" not in body for body in self.network.requests), 9)
         with fails_with("not_found"):
             client.info("doomed")
 

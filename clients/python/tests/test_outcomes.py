@@ -205,6 +205,21 @@ class Plain(TestCase):
             with fails_with("not_found"):
                 self.client.info("late/doomed")
 
+    def test_a_copy_of_a_close_a_trim_or_a_deletion_harms_no_later_stream(self):
+        # The first deletion finds no stream.
+        for change in (
+            lambda client: client.delete("late/spared"),
+            lambda client: client.close_stream("late/spared"),
+            lambda client: client.trim("late/spared", before=1),
+            lambda client: client.delete("late/spared"),
+        ):
+            copies = self.copies_of_requests(change)
+            self.client.delete("late/spared")
+            self.client.producer(create=True).append_all("late/spared", [1])
+            deliver(copies)
+            info = self.client.info("late/spared")
+            self.assertEqual((info.first, info.closed), (0, False))
+
     def test_a_creation_ends_within_its_patience_though_its_name_is_deleted_again_and_again(self):
         other = self.client
         other.create("churned/source")

@@ -8,6 +8,7 @@ import {
   FreshetError,
   hasCode,
   isTransient,
+  streamDeleted,
 } from "./error.js";
 
 /**
@@ -26,6 +27,10 @@ export interface Attempts<Reply> {
   inDoubt: boolean;
   /** For a create or a look-up, the last deletion of the name that its last attempt knew of. */
   lastDeletion?: string;
+}
+
+interface LookedUp {
+  last_deletion: string;
 }
 
 /** The kinds of result, other than `error`, that a node gives an item. */
@@ -56,7 +61,7 @@ export async function sendBatch<Reply>(
       cluster.moveOnAfter(last, turn);
       const isChange = effect !== "none" && (typeof item === "string" || "create" in item);
       const inDoubt = results[index]?.inDoubt || (isChange && hasCode(last, "unknown"));
-      const lookedUp = (last as { last_deletion?: string }).last_deletion;
+      const lookedUp = (last as Partial<LookedUp>).last_deletion;
       results[index] = { last, inDoubt, lastDeletion: lookedUp ?? lastDeletion };
       const later = typeof item === "string" ? undefined : laterDeletion(last, lastDeletion);
       if (later) {
@@ -89,6 +94,23 @@ export async function sendItem<Reply>(
   const { last, inDoubt } = attempts!;
   if (last instanceof FreshetError) throw inDoubt ? afterDoubt(last) : last;
   return last;
+}
+
+/**
+ * Closes, trims or deletes the stream that has the name now. That is looked up first, so that a copy of
+ * the request harms no later stream: a browser sends one by itself if its connection breaks.
+ */
+export async function sendDestructive(
+  cluster: Cluster,
+  kind: "close" | "trim" | "delete",
+  fields: { stream: string; before?: number },
+): Promise<void> {
+  try {
+    const { last_deletion } = await sendItem<LookedUp>(cluster, { look_up: { stream: fields.stream } }, "none");
+    await sendItem(cluster, { [kind]: { ...fields, last_deletion } }, "destructive");
+  } catch (error) {
+    throw hasCode(error, "deleted_since") ? streamDeleted() : error;
+  }
 }
 
 function encode(item: Item, lastDeletion: string): string {

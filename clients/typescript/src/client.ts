@@ -1,6 +1,6 @@
 // The client: the calls on one stream, listing, and the way to producers, tails and feeds.
 
-import { sendItem } from "./batch.js";
+import { sendDestructive, sendItem } from "./batch.js";
 import { type ClientOptions, Cluster, LAST_DELETION_HEADER, NO_DELETION } from "./cluster.js";
 import { hasCode } from "./error.js";
 import { type Change, feed, type FeedOptions } from "./feed.js";
@@ -127,17 +127,17 @@ export class Freshet {
 
   /** Ends a stream for good. Records that a producer has not yet stored are refused. */
   async close(stream: string): Promise<void> {
-    await sendItem(this.#cluster, { close: { stream } }, "destructive");
+    await sendDestructive(this.#cluster, "close", { stream });
   }
 
   /** Drops the records that are numbered below `before`. */
   async trim(stream: string, { before }: { before: number }): Promise<void> {
-    await sendItem(this.#cluster, { trim: { stream, before } }, "destructive");
+    await sendDestructive(this.#cluster, "trim", { stream, before });
   }
 
   /** Deletes a stream. It is no error if there is none. */
   async delete(stream: string): Promise<void> {
-    await sendItem(this.#cluster, { delete: { stream } }, "destructive").catch((error) => {
+    await sendDestructive(this.#cluster, "delete", { stream }).catch((error) => {
       if (!hasCode(error, "not_found", "gone")) throw error;
     });
   }

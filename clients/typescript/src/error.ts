@@ -83,3 +83,8 @@ export function streamReplaced(): FreshetError {
   const message = "the stream was deleted, and another has its name";
   return new FreshetError({ code: "not_found", message });
 }
+
+/** The error of a change that was meant for a stream which has been deleted since it was looked up. */
+export function streamDeleted(): FreshetError {
+  return new FreshetError({ code: "not_found", message: "the stream was deleted" });
+}

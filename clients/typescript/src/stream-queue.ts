@@ -4,7 +4,7 @@
 // counters start at 0 every time, and a producer keeps nothing about a stream that is idle.
 
 import type { Attempts } from "./batch.js";
-import { afterDoubt, FreshetError, hasCode, streamReplaced } from "./error.js";
+import { afterDoubt, FreshetError, hasCode, streamDeleted, streamReplaced } from "./error.js";
 import type { EncodedRecord } from "./records.js";
 
 /** The most appends in flight to a stream, which remembers the record numbers of this many. */
@@ -118,7 +118,7 @@ export class StreamQueue {
     if (!this.#appends.includes(append)) return;
     append.inDoubt ||= inDoubt;
     if (hasCode(result, "deleted_since")) {
-      append.state = new FreshetError({ code: "not_found", message: "the stream was deleted" });
+      append.state = streamDeleted();
     } else if (result instanceof FreshetError) {
       const isGap = hasCode(result, "producer_gap", "epoch_starts_late");
       // Only a later stream of the same name can have forgotten what was acknowledged.

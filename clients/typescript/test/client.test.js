@@ -180,7 +180,7 @@ const cases = {
     const trim = () => client.trim("doomed", { before: 0 });
     // A request that seems lost may still arrive, whatever state the stream is in now.
     for (const change of [close, trim, () => client.delete("doomed")]) {
-      for (const fault of [faults.loseRequest, faults.loseResponse, faults.loseRequest]) {
+      for (const fault of [faults.loseRequest, faults.loseRequest, faults.loseResponse]) {
         plan.push(fault);
         await assert.rejects(change(), { code: "unknown" });
       }
@@ -403,6 +403,32 @@ const cases = {
       for (const deliver of copies) await (await deliver(null)).text();
       await assert.rejects(client.info("late/doomed"), { code: "not_found" });
     }
+  },
+
+  async "a copy of a close, a trim or a deletion harms no later stream"({ client, connect }) {
+    const copies = [];
+    const copying = (url, init) => {
+      copies.push(() => fetch(url, { ...init, signal: null }));
+      return fetch(url, init);
+    };
+    // The first deletion finds no stream.
+    for (const change of ["delete", "close", "trim", "delete"]) {
+      await connect({ fetch: copying })[change]("late/spared", { before: 1 });
+      await client.delete("late/spared");
+      await client.producer({ create: true }).append("late/spared", 1);
+      for (const deliver of copies.splice(0)) await (await deliver()).text();
+      const { first, closed } = await client.info("late/spared");
+      assert.deepEqual([first, closed], [0, false]);
+    }
+  },
+
+  async "a token that may only trim or only delete can do so"({ cluster, client, connect }) {
+    await client.create("removed");
+    const only = (right) => connect({ token: cluster.token({ read: [], write: [], [right]: ["removed"] }) });
+    await only("trim").trim("removed", { before: 0 });
+    await assert.rejects(only("trim").delete("removed"), { code: "forbidden" });
+    await only("delete").delete("removed");
+    await assert.rejects(client.info("removed"), { code: "not_found" });
   },
 
   async "a creation ends within its patience though its name is deleted again and again"({

@@ -4,8 +4,9 @@
 //! bring back a stream that has been deleted since, a creation names the last deletion that the client
 //! knows of. That is none at first, and the owner's refusal tells it of a later one.
 //!
-//! An append that may be sent again names the last deletion too, so that it reaches no later stream. That
-//! is looked up first: after a lost answer, a refusal would not tell whether the records had been stored.
+//! A stamped append, a closing, a trim and a deletion name the last deletion too, so that no copy of them
+//! reaches a later stream. That is looked up first: after a lost answer, a refusal would not tell whether
+//! the change had been made.
 
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
@@ -83,26 +84,26 @@ async fn send_with_retries(
     items: &[ConditionalItem],
 ) -> impl Iterator<Item = ItemAttempts> {
     let mut entries = Vec::from_iter(items.iter().map(BatchEntry::new));
-    add_conditions(&mut entries, look_up_deletions(cluster, items).await);
+    add_conditions(&mut entries, &look_up_streams(cluster, items).await);
     send_entries(cluster, entries).await
 }
 
-/// The last deletions of the names that have a stamped append without a condition. If one cannot be found
-/// out, none is assumed, which the owner may refuse.
-async fn look_up_deletions(
+/// Looks up the streams that have a stamped append or a destructive item, unless that has a condition.
+async fn look_up_streams(
     cluster: &ClusterHandle,
     items: &[ConditionalItem],
-) -> HashMap<StreamName, LogicalTime> {
-    let appends =
-        items.iter().filter(|it| it.last_deletion.is_none() && is_stamped_append(&it.item.op));
-    let names = HashSet::<_>::from_iter(appends.map(|it| &it.item.name));
-    if names.is_empty() {
-        return HashMap::new();
-    }
+) -> HashMap<StreamName, Result<LogicalTime, Error>> {
+    let needs_stream = |op| is_stamped_append(op) || is_destructive(op);
+    let changes = items.iter().filter(|it| it.last_deletion.is_none() && needs_stream(&it.item.op));
+    let names = HashSet::<_>::from_iter(changes.map(|it| &it.item.name));
     let look_up = |name: &StreamName| Item { name: name.clone(), op: Op::LookUp }.into();
     let look_ups = Vec::from_iter(names.into_iter().map(look_up));
     let results = send_entries(cluster, look_ups.iter().map(BatchEntry::new).collect()).await;
-    let deletions = results.map(|attempts| attempts.last_deletion.unwrap_or_default());
+    let deletions = results.map(|attempts| match attempts.last {
+        Ok(Answer::LookedUp { last_deletion }) => Ok(last_deletion),
+        Ok(_) | Err(Error::Refused(Refusal::Unknown)) => Err(Refusal::Unavailable.into()),
+        Err(error) => Err(error),
+    });
     look_ups.iter().map(|it| it.item.name.clone()).zip(deletions).collect()
 }
 
@@ -112,7 +113,7 @@ async fn send_entries(
 ) -> impl Iterator<Item = ItemAttempts> {
     let mut backoff = cluster.backoff();
     let mut failed = None;
-    loop {
+    while entries.iter().any(|entry| entry.open) {
         let open = Vec::from_iter(entries.iter().filter(|it| it.open).map(BatchEntry::attempt));
         let node = cluster.router.view().pick(&open[0].item.name, failed.as_ref());
         let answers = exchange(&node, &open).await;
@@ -256,22 +257,49 @@ impl<'a> BatchEntry<'a> {
     }
 }
 
-/// Gives a condition to each item that may be repeated, and may create its stream or store records. The later
-/// items of that stream get it too, so that they are refused with it, and keep their order.
-fn add_conditions(entries: &mut [BatchEntry], known_deletions: HashMap<StreamName, LogicalTime>) {
+/// Gives a condition to each item whose late copy could do harm. The later items of that stream get it too,
+/// so that they are refused with it, and keep their order.
+///
+/// A destructive item is for the stream that was looked up, unless an earlier item may have created another.
+/// If none was found it is not sent, since a late copy would meet the next stream of the name.
+fn add_conditions(
+    entries: &mut [BatchEntry],
+    looked_up: &HashMap<StreamName, Result<LogicalTime, Error>>,
+) {
     let mut conditional = HashSet::new();
-    for entry in entries {
+    let mut created = HashSet::new();
+    for entry in entries.iter_mut().filter(|entry| !entry.is_pinned) {
         let Item { name, op } = &*entry.item;
-        let may_create = matches!(op, Op::Create(_) | Op::Import(_));
-        if entry.is_pinned {
-            continue;
+        let may_create = matches!(
+            op,
+            Op::Create(_) | Op::Import(_) | Op::Append(Append { or_create: Some(_), .. })
+        );
+        if may_create {
+            created.insert(name.clone());
         }
-        if may_create && is_idempotent(op) || is_stamped_append(op) {
+        if may_create && is_idempotent(op) || is_stamped_append(op) || is_destructive(op) {
             conditional.insert(name.clone());
         }
-        if conditional.contains(name) {
-            entry.last_deletion = Some(known_deletions.get(name).copied().unwrap_or_default());
+        if !conditional.contains(name) {
+            continue;
         }
+        entry.is_pinned = is_destructive(op) && !created.contains(name);
+        match looked_up.get(name) {
+            Some(Ok(last_deletion)) => entry.last_deletion = Some(*last_deletion),
+            Some(Err(error)) if entry.is_pinned => {
+                entry.result = Err(error.clone());
+                entry.open = false;
+            }
+            _ => entry.last_deletion = Some(LogicalTime::default()),
+        }
+    }
+}
+
+/// Whether the op closes, trims or deletes a stream, and stores no record.
+fn is_destructive(op: &Op) -> bool {
+    match op {
+        Op::Append(append) => append.bodies.is_empty(),
+        op => matches!(op, Op::Trim { .. } | Op::Delete | Op::DeleteUnlessForked),
     }
 }
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Any, Literal
 
 from ._cluster import NO_DELETION, Cluster, Request
-from ._error import DeletedSince, FreshetError, after_doubt, foreign_answer, parse_error
+from ._error import DeletedSince, FreshetError, after_doubt, foreign_answer, parse_error, stream_deleted
 
 # What an item does, which decides what follows an attempt whose outcome is unknown. A close, a trim
 # or a deletion is destructive: it is not sent again, since the name may be a later stream's by then.
@@ -82,6 +82,19 @@ async def send_item(cluster: Cluster, item: dict[str, Any], effect: Effect) -> d
     if isinstance(attempts.last, FreshetError):
         raise after_doubt(attempts.last) if attempts.in_doubt else attempts.last
     return attempts.last
+
+
+async def send_destructive(cluster: Cluster, kind: str, stream: str, **fields: int) -> None:
+    """Closes, trims or deletes the stream that has the name now.
+
+    That is looked up first, so that a copy of the request harms no later stream.
+    """
+    found = await send_item(cluster, {"look_up": {"stream": stream}}, "none")
+    item = {kind: {"stream": stream, "last_deletion": found["last_deletion"], **fields}}
+    try:
+        await send_item(cluster, item, "destructive")
+    except DeletedSince:
+        raise stream_deleted() from None
 
 
 def _encode(item: Item, last_deletion: str) -> str:

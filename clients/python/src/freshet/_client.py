@@ -11,7 +11,7 @@ from urllib.parse import urlencode
 import httpx
 
 from . import _tail, _timing
-from ._batch import send_item
+from ._batch import send_destructive, send_item
 from ._cluster import LAST_DELETION_HEADER, NO_DELETION, Cluster, Request, Token
 from ._dispatcher import Dispatcher, ProducerOptions, RecordSequence
 from ._error import FreshetError
@@ -215,17 +215,16 @@ class AsyncFreshet:
 
     async def close_stream(self, stream: str) -> None:
         """Ends a stream for good. Records that a producer has not yet stored are refused."""
-        await send_item(self._cluster, {"close": {"stream": stream}}, "destructive")
+        await send_destructive(self._cluster, "close", stream)
 
     async def trim(self, stream: str, *, before: int) -> None:
         """Drops the records that are numbered below `before`."""
-        item = {"trim": {"stream": stream, "before": before}}
-        await send_item(self._cluster, item, "destructive")
+        await send_destructive(self._cluster, "trim", stream, before=before)
 
     async def delete(self, stream: str) -> None:
         """Deletes a stream. It is no error if there is none."""
         try:
-            await send_item(self._cluster, {"delete": {"stream": stream}}, "destructive")
+            await send_destructive(self._cluster, "delete", stream)
         except FreshetError as error:
             if error.code not in _ABSENT:
                 raise

@@ -60,3 +60,8 @@ def foreign_answer() -> FreshetError:
 
 def stream_replaced() -> FreshetError:
     return FreshetError("not_found", "the stream was deleted, and another has its name")
+
+
+def stream_deleted() -> FreshetError:
+    """The error of a change whose stream has been deleted since it was looked up."""
+    return FreshetError("not_found", "the stream was deleted")

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from ._batch import Attempts
-from ._error import FreshetError, after_doubt, stream_replaced
+from ._error import FreshetError, after_doubt, stream_deleted, stream_replaced
 
 # The most appends in flight to a stream, which remembers the record numbers of this many.
 _MAX_APPENDS = 32
@@ -127,7 +127,7 @@ class StreamQueue:
                 # Only a later stream of the same name can have forgotten what was acknowledged.
                 append.state = stream_replaced() if append.was_oldest else "overtook"
             elif result.code == "deleted_since":
-                append.state = FreshetError("not_found", "the stream was deleted")
+                append.state = stream_deleted()
         elif result["first"] is None:
             append.state = FreshetError("unknown", "the record's number is lost")
         else:

@@ -31,7 +31,7 @@ pub enum Op {
     /// Deletes the stream unless it has forks, which would keep its name from being used again. If it
     /// has, the answer is [`Found`](super::Answer::Found).
     DeleteUnlessForked,
-    /// Asks for the name's last deletion. An append that is conditional on it reaches no later stream.
+    /// Asks for the last deletion before the stream. A change that is conditional on it reaches no later stream.
     LookUp,
 }
 

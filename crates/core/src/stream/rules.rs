@@ -102,7 +102,7 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
             refuse(Refusal::NotFound)
         }
         (_, None) if head.is_soft_deleted() => refuse(Refusal::Gone),
-        (Op::LookUp, _) => {
+        (Op::LookUp, Some(_)) => {
             Decision::Answer(Ok(Answer::LookedUp { last_deletion: cleared(head, context) }))
         }
         (Op::Create(create), None) => self::create(head, create, context),

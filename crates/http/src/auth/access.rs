@@ -168,6 +168,11 @@ impl Access {
     }
 
     pub fn may_perform(&self, name: &StreamName, op: &Op) -> Result<(), ApiError> {
+        let may_remove =
+            || [Right::Trim, Right::Delete].iter().any(|&it| self.may(it, name).is_ok());
+        if matches!(op, Op::LookUp) && may_remove() {
+            return Ok(());
+        }
         self.may(Right::needed_for(op), name)?;
         match op {
             Op::Create(create) => self.may_create_with(name, &create.settings),

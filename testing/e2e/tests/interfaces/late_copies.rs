@@ -217,6 +217,32 @@ async fn no_append_that_may_be_repeated_puts_a_deleted_record_in_a_later_stream(
 }
 
 #[tokio::test]
+async fn no_closing_trim_or_deletion_harms_a_later_stream() -> Result<()> {
+    let (cluster, proxy, client) = CopyingProxy::start().await?;
+    let stream = client.stream("reused")?;
+    let delete_unless_forked = Item { name: stream.name().clone(), op: Op::DeleteUnlessForked };
+    // The first deletion finds no stream.
+    for way in ["delete", "close", "trim", "delete", "delete unless forked"] {
+        let change = async {
+            match way {
+                "close" => stream.close().await.map(drop),
+                "trim" => stream.trim(Seq(1)).await.map(drop),
+                "delete" => stream.delete().await,
+                _ => client.batch([delete_unless_forked.clone()]).await.remove(0).map(drop),
+            }
+        };
+        let copies = proxy.copies_of(change).await;
+        stream.delete().await?;
+        stream.create(ContentType::JSON).await?;
+        stream.append(ContentType::JSON, &["1"]).await?;
+        proxy.deliver(copies).await?;
+        let info = stream.info().await?;
+        assert_eq!((info.first, info.closed), (Seq(0), false), "{way}");
+    }
+    cluster.stop().await
+}
+
+#[tokio::test]
 async fn a_batch_keeps_its_order_though_its_creates_must_learn_of_deletions() -> Result<()> {
     let (cluster, _, client) = CopyingProxy::start().await?;
     let stream = client.stream("s")?;

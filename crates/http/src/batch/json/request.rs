@@ -6,7 +6,7 @@ use freshet_core::batch::{Bounded, ConditionalItem, Follow, Item};
 use freshet_core::stream::{
     Append, ContentType, Create, Expiry, Op, ProducerId, Retention, Settings, Stamp, Start,
 };
-use freshet_core::{Bodies, LogicalTime, Seq, StreamName};
+use freshet_core::{Bodies, Seq, StreamName};
 use schemars::JsonSchema;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -21,12 +21,12 @@ use crate::{notation, records};
 pub enum JsonItem<'a> {
     Create(#[serde(borrow)] JsonWrite<'a>),
     Append(#[serde(borrow)] JsonWrite<'a>),
-    Close { stream: StreamName },
+    Close { stream: StreamName, last_deletion: Option<String> },
     Read(JsonRead),
     Inspect { stream: StreamName },
     LookUp { stream: StreamName },
-    Trim { stream: StreamName, before: Seq },
-    Delete { stream: StreamName },
+    Trim { stream: StreamName, before: Seq, last_deletion: Option<String> },
+    Delete { stream: StreamName, last_deletion: Option<String> },
 }
 
 /// The arguments of a create or an append.
@@ -106,20 +106,25 @@ fn list<'a, Given: Deserialize<'a>, T>(
 impl JsonItem<'_> {
     fn item(self) -> Result<ConditionalItem, ApiError> {
         let last_deletion = match &self {
-            Self::Create(write) | Self::Append(write) => write.last_deletion()?,
-            _ => None,
+            Self::Create(write) | Self::Append(write) => write.last_deletion.as_ref(),
+            Self::Close { last_deletion, .. }
+            | Self::Trim { last_deletion, .. }
+            | Self::Delete { last_deletion, .. } => last_deletion.as_ref(),
+            Self::Read(_) | Self::Inspect { .. } | Self::LookUp { .. } => None,
         };
+        let parse = |text: &String| notation::last_deletion("last_deletion", text.as_bytes());
+        let last_deletion = last_deletion.map(parse).transpose()?;
         let (op, name) = match self {
             Self::Create(write) => (Op::Create(write.create()?), write.stream),
             Self::Append(write) => (Op::Append(write.append()?), write.stream),
-            Self::Close { stream } => {
+            Self::Close { stream, .. } => {
                 (Op::Append(Append { close: true, ..Append::default() }), stream)
             }
             Self::Read(read) => read.follow().map(|it| (Op::read(it.from), it.name))?,
             Self::Inspect { stream } => (Op::Inspect, stream),
             Self::LookUp { stream } => (Op::LookUp, stream),
-            Self::Trim { stream, before } => (Op::Trim { before }, stream),
-            Self::Delete { stream } => (Op::Delete, stream),
+            Self::Trim { stream, before, .. } => (Op::Trim { before }, stream),
+            Self::Delete { stream, .. } => (Op::Delete, stream),
         };
         Ok(ConditionalItem { item: Item { name, op }, last_deletion })
     }
@@ -159,11 +164,6 @@ impl JsonWrite<'_> {
             retention: self.retention()?,
             close: self.close,
         })
-    }
-
-    fn last_deletion(&self) -> Result<Option<LogicalTime>, ApiError> {
-        let parse = |text: &String| notation::last_deletion("last_deletion", text.as_bytes());
-        self.last_deletion.as_ref().map(parse).transpose()
     }
 
     fn content_type(&self) -> Result<ContentType, ApiError> {
