@@ -242,6 +242,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 44: Python dropped queued records at exit](bug-44-python-at-exit.md)
 - [Bug 45: `freshet feed` committed unread lines, and `export` replaced a file](bug-45-feed-pipe-and-export.md)
 - [Bug 120: a deletion that was sent again below the client removed a later stream](bug-120-resent-deletions.md)
+- [Bug 118: one silent node took a healthy worker's lease](bug-118-silent-renewal.md)
+- [Bug 119: a worker that had once outlasted its lease could not leave](bug-119-leave-after-a-lapse.md)
 - [Bug 46: A producer's retry brought back an erased stream](bug-46-retry-undid-an-erasure.md)
 - [Bug 47: A chat lost turns, and a feed repeated a reused name](bug-47-chat-history-and-feed-repeats.md)
 - [Bug 49: Clients stayed with a node that was cut off](bug-49-clients-stayed-with-a-cut-node.md)

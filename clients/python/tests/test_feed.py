@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -99,6 +100,25 @@ class Plain(TestCase):
         with Freshet(URL, token=mint()) as client:
             self.assertEqual(next(client.work("slow/", group="groups/slow")).stream, "slow/a")
             self.assertEqual([it.next for it in client.feed("slow/", live=False)][-1], 1)
+
+    def test_a_renewal_that_is_not_answered_is_followed_by_another_within_the_lease(self):
+        silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        renewals = []
+
+        class SilentOnce(httpx.AsyncHTTPTransport):
+            async def handle_async_request(self, request):
+                if b'"busy"' in request.content:
+                    renewals.append(time.monotonic())
+                    if len(renewals) == 1:
+                        request.url = httpx.URL("http://{}:{}".format(*silent.getsockname()))
+                return await super().handle_async_request(request)
+
+        client = self.enterContext(Freshet(URL, token=mint(), transport=SilentOnce()))
+        client.producer(create=True).append_all("silent/a", [1])
+        for _ in client.work("silent/", group="groups/silent"):
+            until(lambda: len(renewals) > 1)
+            break
+        self.assertLess(renewals[1] - renewals[0], 14)
 
     def test_a_late_copy_of_a_commit_takes_no_stream_from_a_busy_worker(self):
         def commit(body):

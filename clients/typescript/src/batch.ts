@@ -106,7 +106,11 @@ export async function sendDestructive(
   fields: { stream: string; before?: number },
 ): Promise<void> {
   try {
-    const { last_deletion } = await sendItem<LookedUp>(cluster, { look_up: { stream: fields.stream } }, "none");
+    const { last_deletion } = await sendItem<LookedUp>(
+      cluster,
+      { look_up: { stream: fields.stream } },
+      "none",
+    );
     await sendItem(cluster, { [kind]: { ...fields, last_deletion } }, "destructive");
   } catch (error) {
     throw hasCode(error, "deleted_since") ? streamDeleted() : error;

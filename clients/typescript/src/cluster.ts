@@ -28,6 +28,8 @@ export interface NodeRequest {
   /** JSON text. */
   body?: string;
   signal?: AbortSignal;
+  /** For a call that must be quick: it has this timeout, and does not wait its turn behind others. */
+  urgentMs?: number;
   /** Takes the headers of a successful response. */
   onResponse?: (headers: Headers) => void;
 }
@@ -125,14 +127,19 @@ export class Cluster {
 
   /** Makes a request once, and returns its response's JSON, which is null if there is no body. */
   async call<Reply>(request: NodeRequest): Promise<Reply> {
+    if (request.urgentMs) return this.#receive(request);
     if (this.#calls++ >= MAX_CALLS) await new Promise<void>((go) => this.#waitingCalls.push(go));
-    let text = "";
     try {
-      for await (const piece of this.open(request)) text += piece;
+      return await this.#receive(request);
     } finally {
       this.#calls--;
       this.#waitingCalls.shift()?.();
     }
+  }
+
+  async #receive<Reply>(request: NodeRequest): Promise<Reply> {
+    let text = "";
+    for await (const piece of this.open(request)) text += piece;
     return parseJson(text || (request.method === "PUT" ? "null" : ""));
   }
 
@@ -177,7 +184,7 @@ export class Cluster {
     signal?.addEventListener("abort", abort);
     // The timer runs only while the node is awaited, so a slow reader is not taken for a dead node.
     const inTime = <T>(step: Promise<T>) => {
-      const timer = setTimeout(abort, RESPONSE_TIMEOUT_MS);
+      const timer = setTimeout(abort, request.urgentMs ?? RESPONSE_TIMEOUT_MS);
       return step.finally(() => clearTimeout(timer));
     };
     try {

@@ -2,7 +2,7 @@
 
 import type { Cluster } from "./cluster.js";
 import { type Change, type ChangeOptions, feedEvents, RepeatFilter } from "./feed.js";
-import { COMMIT_EVERY_MS, DEFAULT_LEASE_SECONDS, sleep } from "./timing.js";
+import { COMMIT_EVERY_MS, DEFAULT_LEASE_SECONDS, RESPONSE_TIMEOUT_MS, sleep } from "./timing.js";
 
 export interface WorkOptions extends ChangeOptions {
   /** The name of a stream, outside the prefix, in which the cluster keeps the group's state. */
@@ -70,8 +70,7 @@ class GroupMember {
     this.#cluster = cluster;
     this.#identity = { group, prefix, worker, from, lease };
     this.#signal = options.signal;
-    const everyMs = Math.min(COMMIT_EVERY_MS, (lease * 1000) / 4);
-    this.#backgroundCommits = this.#commitUntilLeft(everyMs).catch(() => {});
+    this.#backgroundCommits = this.#commitUntilLeft((lease * 1000) / 4).catch(() => {});
   }
 
   /** Joins, or saves the position. After `reassigned`, the feed must begin again at `position`. */
@@ -94,11 +93,14 @@ class GroupMember {
   }
 
   /** Saves the position and renews the lease, without holding up the work or changing the share. */
-  async #commitUntilLeft(everyMs: number): Promise<never> {
+  async #commitUntilLeft(quarterLeaseMs: number): Promise<never> {
+    const everyMs = Math.min(COMMIT_EVERY_MS, quarterLeaseMs);
+    // A silent node is left while there is time to renew the lease at another.
+    const urgentMs = Math.min(Math.max(quarterLeaseMs, COMMIT_EVERY_MS), RESPONSE_TIMEOUT_MS);
     for (;;) {
       await sleep(everyMs, this.#left.signal);
       if (this.position === null) continue;
-      const request = this.#request({ busy: true });
+      const request = { ...this.#request({ busy: true }), urgentMs };
       // A failure is left for `commit` to retry or to throw.
       const share = await this.#cluster.call<Share>(request).catch(() => undefined);
       this.mustCommit ||= !share || share.rebalance || share.generation !== this.#generation;

@@ -26,7 +26,8 @@ const faults = {
 /** The result or the line with which a node refuses an item or a stream. */
 const refusal = (code) => ({ error: { code, message: code } });
 
-const isLookUp = ({ body }) => body?.includes("look_up") && JSON.parse(body).every((it) => it.look_up);
+const isLookUp = ({ body }) =>
+  body?.includes("look_up") && JSON.parse(body).every((it) => it.look_up);
 
 const cases = {
   async "a stream goes from its creation to its deletion"({ client }) {
@@ -380,7 +381,10 @@ const cases = {
     assert.deepEqual(await values(client.read("reused")), []);
   },
 
-  async "a producer stores once through every fault, though its name has been deleted"({ client, connect }) {
+  async "a producer stores once through every fault, though its name has been deleted"({
+    client,
+    connect,
+  }) {
     await client.create("faulty/again");
     await client.delete("faulty/again");
     await client.create("faulty/again");
@@ -424,7 +428,8 @@ const cases = {
 
   async "a token that may only trim or only delete can do so"({ cluster, client, connect }) {
     await client.create("removed");
-    const only = (right) => connect({ token: cluster.token({ read: [], write: [], [right]: ["removed"] }) });
+    const only = (right) =>
+      connect({ token: cluster.token({ read: [], write: [], [right]: ["removed"] }) });
     await only("trim").trim("removed", { before: 0 });
     await assert.rejects(only("trim").delete("removed"), { code: "forbidden" });
     await only("delete").delete("removed");

@@ -120,6 +120,23 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
     await successor.stop();
   }
 
+  async function silentNodeTakesNoLease() {
+    const renewals = [];
+    const silentOnce = (url, init) => {
+      if (!init.body.includes("busy") || renewals.push(performance.now()) > 1)
+        return fetch(url, init);
+      return new Promise((_, reject) => init.signal.addEventListener("abort", reject));
+    };
+    await producer.append("silent/a", 1);
+    for await (const _ of connect({ fetch: silentOnce }).work("silent/", {
+      group: "groups/silent",
+    })) {
+      await until(() => renewals.length > 1);
+      break;
+    }
+    assert.ok(renewals[1] - renewals[0] < 14_000);
+  }
+
   async function lateCommitTakesNothing() {
     const copies = [];
     const copying = (url, init) => {
@@ -155,6 +172,10 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
   await Promise.all([
     t.test("a worker whose share changes repeats what is unsaved", newShareRepeatsWhatIsUnsaved),
     t.test("a late copy of a commit takes no stream from a busy worker", lateCommitTakesNothing),
+    t.test(
+      "a renewal that is not answered is followed by another within the lease",
+      silentNodeTakesNoLease,
+    ),
     t.test("a feed catches up from a saved position", catchesUpFromASavedPosition),
     t.test("a feed that resumes repeats nothing", dropsRepeats),
     t.test("workers share the streams, and one that leaves hands over", workersShareAndHandOver),

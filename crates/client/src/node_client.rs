@@ -73,6 +73,19 @@ impl NodeClient {
         Some(Self { cluster: Some(id.parse().ok()?), ..self })
     }
 
+    /// A client that shares no connection with this one. Behind a load balancer it may reach another node.
+    pub fn unconnected(&self) -> Self {
+        Self {
+            endpoint: self.endpoint.clone(),
+            token: self.token.clone(),
+            cluster: self.cluster.clone(),
+            connections: Arc::default(),
+            window: Semaphore::new(MAX_UNANSWERED),
+            answering: AtomicBool::new(true),
+            last_answer: None.into(),
+        }
+    }
+
     /// Whether the node's address means the machine that uses it, whichever that is.
     pub fn is_on_loopback(&self) -> bool {
         let host = self.endpoint.address.host().trim_matches(['[', ']']).to_ascii_lowercase();

@@ -1,18 +1,23 @@
 //! One of the workers that share a change feed, with the cluster keeping their position.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_core::batch;
 use freshet_core::feed::{Assignment, CommitRequest, FeedEvent, FeedRequest, FeedStart};
+use freshet_core::timing::DEFAULT_WORKER_LEASE_S;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use http::Method;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::cluster::{ClusterHandle, Resend};
 use crate::timing::WORKER_COMMIT_INTERVAL;
 use crate::{Error, feed};
+
+const COMMIT_PATH: &str = "/v1/feed/commit";
 
 /// A member of a group, which gets the changes to its share of the streams.
 ///
@@ -99,7 +104,7 @@ impl FeedWorker {
     fn start_busy_commit(&mut self) {
         if self.busy_commit.is_empty() {
             let commit = CommitRequest { busy: true, ..self.next_commit() };
-            self.busy_commit.spawn(send_commit(self.cluster.clone(), commit));
+            self.busy_commit.spawn(send_hedged_commit(self.cluster.clone(), commit));
         }
     }
 
@@ -186,9 +191,40 @@ impl FeedWorker {
 }
 
 async fn send_commit(cluster: ClusterHandle, commit: CommitRequest) -> Result<Assignment, Error> {
-    let mut body = Vec::new();
-    batch::encode_commit(&commit, &mut body);
-    let answer =
-        cluster.call_any(Resend::Always, Method::POST, "/v1/feed/commit", body.into()).await;
+    let answer = cluster.call_any(Resend::Always, Method::POST, COMMIT_PATH, encode(&commit)).await;
     answer.map_err(|failure| failure.error)
+}
+
+/// Like [`send_commit`], but sends the commit over a new connection too, after each quarter of the lease
+/// without an answer. One silent connection would otherwise outlast the lease.
+async fn send_hedged_commit(
+    cluster: ClusterHandle,
+    commit: CommitRequest,
+) -> Result<Assignment, Error> {
+    let lease = Duration::from_secs(commit.lease.unwrap_or(DEFAULT_WORKER_LEASE_S).into());
+    let period = (lease / 4).max(WORKER_COMMIT_INTERVAL);
+    let hedges = async {
+        let mut due = Instant::now() + period;
+        loop {
+            sleep_until(due).await;
+            due = Instant::now() + period;
+            let node = cluster.router.view().any(|node| node.is_answering()).unconnected();
+            if let Ok(Ok(answer)) =
+                timeout_at(due, node.call(Method::POST, COMMIT_PATH, encode(&commit))).await
+                && let Ok(assignment) = serde_json::from_slice(&answer)
+            {
+                return assignment;
+            }
+        }
+    };
+    tokio::select! {
+        answer = send_commit(cluster.clone(), commit.clone()) => answer,
+        assignment = hedges => Ok(assignment),
+    }
+}
+
+fn encode(commit: &CommitRequest) -> Bytes {
+    let mut body = Vec::new();
+    batch::encode_commit(commit, &mut body);
+    body.into()
 }

@@ -5,7 +5,14 @@ from dataclasses import dataclass
 from typing import Any, Literal
 
 from ._cluster import NO_DELETION, Cluster, Request
-from ._error import DeletedSince, FreshetError, after_doubt, foreign_answer, parse_error, stream_deleted
+from ._error import (
+    DeletedSince,
+    FreshetError,
+    after_doubt,
+    foreign_answer,
+    parse_error,
+    stream_deleted,
+)
 
 # What an item does, which decides what follows an attempt whose outcome is unknown. A close, a trim
 # or a deletion is destructive: it is not sent again, since the name may be a later stream's by then.

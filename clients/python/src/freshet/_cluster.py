@@ -4,7 +4,7 @@ import asyncio
 import inspect
 import re
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, nullcontext
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -53,6 +53,8 @@ class Request:
     headers: dict[str, str] = field(default_factory=dict)
     on_response: Callable[[httpx.Headers], None] | None = None
     """Takes the headers of a successful response."""
+    urgent_timeout: float | None = None
+    """The timeout of a call that must be quick. It does not wait its turn behind others."""
 
 
 class _Connections:
@@ -131,7 +133,7 @@ class Cluster:
 
     async def call(self, request: Request) -> Any:
         """Makes a request once, and returns its response's JSON. The response to a PUT has none."""
-        async with self._connections.get().calls:
+        async with nullcontext() if request.urgent_timeout else self._connections.get().calls:
             body = b"".join([piece async for piece in self.open(request)])
         return None if request.method == "PUT" else parse_json(body)
 
@@ -186,7 +188,11 @@ class Cluster:
             headers["content-type"] = "application/json"
         try:
             async with self._connections.get().http.stream(
-                request.method, url + request.path, headers=headers, content=request.json
+                request.method,
+                url + request.path,
+                headers=headers,
+                content=request.json,
+                timeout=request.urgent_timeout or httpx.USE_CLIENT_DEFAULT,
             ) as response:
                 # The answer to a PUT has no body by which to tell that it is a node's.
                 is_foreign = (

@@ -35,6 +35,8 @@ class GroupWorker:
             "lease": lease,
         }
         self._commit_every = min(_timing.COMMIT_EVERY, lease / 4)
+        # A silent node is left while there is time to renew the lease at another.
+        self._renewal_timeout = min(max(lease / 4, _timing.COMMIT_EVERY), _timing.RESPONSE_TIMEOUT)
         self._generation: int | None = None
         # Counts the commits, so that the group can tell a late copy from a new one.
         self._counter = itertools.count(1)
@@ -104,8 +106,10 @@ class GroupWorker:
                     return
                 if self._position is None:
                     continue
+                request = self._request(busy=True)
+                request.urgent_timeout = self._renewal_timeout
                 try:
-                    share = await self._cluster.call(self._request(busy=True))
+                    share = await self._cluster.call(request)
                 except FreshetError:
                     # The failure is left for `_commit` to retry or to raise.
                     self._must_commit = True

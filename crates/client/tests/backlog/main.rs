@@ -6,6 +6,7 @@ mod outcomes;
 use std::time::Duration;
 
 use freshet_client::{Config, ContentType, Error, Producer, ProducerConfig, Start, StreamName};
+use freshet_core::feed::CommitRequest;
 use futures::StreamExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
@@ -124,6 +125,16 @@ async fn a_frozen_node_is_given_up_long_before_a_request_would_time_out() {
     node.condition.send_replace(Condition::Frozen);
     let result = timeout(Duration::from_secs(8), stream.append(ContentType::JSON, &["1"])).await;
     assert_eq!(result, Ok(Err(Error::UNKNOWN)));
+}
+
+#[tokio::test]
+async fn a_renewal_that_is_not_answered_is_followed_by_another_within_the_lease() {
+    let mut node = Node::start().await;
+    let join = CommitRequest::join(StreamName::new("group").unwrap(), "a".into(), "w".into());
+    let mut worker = node.client(Config::default()).await.feed_worker(join, false);
+    tokio::spawn(async move { worker.keep_lease().await });
+    let _unanswered = node.next_call().await;
+    assert!(timeout(Duration::from_secs(14), node.next_call()).await.is_ok());
 }
 
 #[tokio::test]

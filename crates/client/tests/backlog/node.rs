@@ -135,8 +135,11 @@ impl Handler {
             }
             _ => {
                 let (reply, response) = oneshot::channel();
-                let items =
-                    if body.is_empty() { Vec::new() } else { batch::decode_items(&body).unwrap() };
+                let items = if head.uri.path() != "/v1/batch" {
+                    Vec::new()
+                } else {
+                    batch::decode_items(&body).unwrap()
+                };
                 let items = items.into_iter().map(|it| it.item).collect();
                 let path = head.uri.path().to_owned();
                 let call = Call { path, headers: head.headers, items, reply };

@@ -124,7 +124,7 @@ pub struct Group {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct GroupMember {
-    /// The first generation that the worker was given. Earlier ones were another's of the same name.
+    /// The earliest generation that the worker may still name. Earlier ones are those of late copies.
     joined_generation: u64,
     generation: u64,
     /// The highest counter of a commit with that generation.
@@ -214,7 +214,10 @@ impl Group {
         let counter = continued.as_ref().filter(|old| old.generation == generation);
         let counter =
             counter.and_then(|old| old.counter.max(commit.counter.filter(|_| is_current)));
-        let joined_generation = continued.map_or(generation, |old| old.joined_generation);
+        // A worker that comes back after its lease may leave before it hears of its new generation.
+        let held = commit.generation.filter(|&held| held < generation);
+        let joined_generation =
+            continued.map(|old| old.joined_generation).max(held).unwrap_or(generation);
         let member = GroupMember { joined_generation, generation, counter, share, lease_ends };
         self.workers.insert(commit.worker.clone(), member);
     }
@@ -300,6 +303,18 @@ mod tests {
         group.apply(&unanswered, Timestamp(0));
         assert_ne!(next_commit(&group, "1").generation, unanswered.generation);
         group.apply(&WorkerCommit { is_leaving: true, ..unanswered }, Timestamp(0));
+        assert_eq!(group.assignment("1"), None);
+    }
+
+    #[test]
+    fn a_worker_leaves_though_it_has_once_outlasted_its_lease() {
+        let mut group = Group::new(FeedPosition::start(), 0);
+        commit(&mut group, 1, false, Timestamp(0));
+        let stale = next_commit(&group, "1");
+        let later = Timestamp(60_000);
+        commit(&mut group, 2, false, later);
+        group.apply(&WorkerCommit { is_busy: true, ..stale.clone() }, later);
+        group.apply(&WorkerCommit { is_leaving: true, ..stale }, later);
         assert_eq!(group.assignment("1"), None);
     }
 
