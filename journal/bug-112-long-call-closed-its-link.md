@@ -24,7 +24,8 @@ Found by the same tester. The link no longer looked dead, so a new tail that had
 Now a link counts as [jammed](../crates/node/src/relay/peers/jam.rs) while its pong is late and its owner reports that it is receiving without a break. Tails then subscribe over a tail link, unless the
 owner is short of CPU. Those that have subscribed already stay, since their updates travel the other way. A late pong alone would not do: it may wait behind pushes, which a second link would only double.
 
-`a_new_tail_is_in_time_although_a_long_call_fills_its_link` and the test after it failed before.
+`a_new_tail_is_in_time_although_a_long_call_fills_its_link` failed before, and `tails_are_in_time_before_during_and_after_a_queue_of_small_calls_on_their_link` too.
+On real processes, the tester's tail was at most 0.4 s late.
 
 **Its cost.** A new signal in the peer protocol, and a probe and a second connection during a jam. A stream that has tails on both links is pushed twice. If the tail link was used, all of the relay's tails at that
 owner read again when it ends, 3 s after the jam.

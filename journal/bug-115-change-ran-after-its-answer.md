@@ -12,8 +12,9 @@ made, if the change was young, or if it already waited at the owner. It has been
 **Fix.** The owner decides no change whose [deadline](../crates/node/src/peer/deadline.rs) has come, or whose link has closed. It checks that once, under the stream's lock and after every wait:
 for room, the shard, a cold load or a predecessor. A change that passes is in the WAL's queue, ahead of every later change of its stream.
 
-The deadline is in the owner's own uptime. Each of its packets has a stamp, and the relay adds the time that is left to the last stamp, less a tenth for drift. That errs early,
-and needs no common time. A change that is refused with time to spare, as after a pause of its relay, is sent again with a fresh stamp.
+The deadline is in the owner's own uptime. Each of its packets has a stamp, and the relay adds the time that is left to a stamp, less a tenth for drift. That errs early,
+and needs no common time. A change that is refused with time to spare, as after a pause of its relay, is sent again with a fresh stamp. The relay keeps the stamp that says
+the most, since on a slow link the latest can be seconds old.
 
 The relay, for its part, no longer answers `unknown` while an owner could still decide the change:
 
@@ -26,6 +27,9 @@ The relay, for its part, no longer answers `unknown` while an owner could still 
 
 **Tests.** The six with `run_after_its` in their names, in `crates/node/tests/cluster/links.rs`. An older test in `repeats.rs` expected an append to be stored after its `unknown`, by a
 first sending that waited in the reorder buffer. Its successor expects a refusal for the gap, and that nothing is stored.
+
+On real processes, one run of each of the tester's two scenarios lost nothing. In the first, the link went on carrying the expired append for 40 s, and every call behind it failed.
+So a jammed link is now closed once no pong has come for a call's 9.5 s (`a_long_call_that_has_expired_does_not_keep_its_link_from_later_ones`). Safety does not depend on that.
 
 **Cost.** The peer protocol has a new version, with a stamp in each packet and a deadline on each change. A change has about 8.5 s to be decided, in place of 9.5 s, and then gets 429 or `unknown`.
 On an isolated node, the changes that were sent before it noticed get their 503 after 9.5 s, in place of about 3 s.

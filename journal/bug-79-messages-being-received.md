@@ -60,6 +60,7 @@ of 3 MiB through in 20 s, against 289 before flow control. With twelve slow rela
 
 Now a node has a reserve of 9 MiB besides. A link gets it only for a message that it would carry within half a second, at the speed of its last large one. Room that is granted in
 parts would not do, since half-received messages can deadlock. `slow_links_delay_no_large_append_of_a_healthy_relay` and the test after it failed before.
+On real processes, beside five slow relays, the healthy one got 225 appends through, at a median of 0.03 s and at most 2.2 s, in one run on a busy machine.
 
 **Its cost.** The 9 MiB come from the fixed part of the memory. A link that has not been measured counts as fast, so a slow one can hold the reserve once. Slow links still take turns at the
 rest of the room, and those that wait too long get 429, or `unknown` at their deadline. That is the price of a bound: each needs room for its whole message. More `--memory` gives more room.

@@ -96,6 +96,9 @@ pub(crate) const MOVE_TAILS_AFTER_TICKS: u32 = HOLD_CALLS_AFTER_TICKS;
 pub(crate) const JAMMED_AFTER_TICKS: u32 = 3;
 /// Ticks for which an owner's report of that counts. It is repeated about once in a tick.
 pub(crate) const JAM_REPORT_LASTS_TICKS: u32 = 3;
+/// Ticks without a pong after which a jammed link is closed. The calls ahead of its ping have expired by then.
+pub(crate) const JAM_EXPIRED_AFTER_TICKS: u32 =
+    CALL_DEADLINE.as_millis().div_ceil(PEER_TICK.as_millis()) as u32;
 /// How long a tail link outlasts a jam. Its end interrupts the tails, and the next jam may follow soon.
 pub(crate) const JAM_LINGER: Duration = Duration::from_secs(3);
 /// Ticks without a call or an update after which a link is closed, unless its peer is a standing one.

@@ -547,6 +547,19 @@ async fn a_new_tail_is_in_time_although_a_long_call_fills_its_link() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_call_that_has_expired_does_not_keep_its_link_from_later_ones() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 8192).await;
+    // The append then takes 40 s.
+    pair.wire.first_link_rate.store(200_000, Relaxed);
+    let op = Op::Append(Append { bodies: largest_record(), ..Append::default() });
+    assert_eq!(pair.relay.call(name(0), op).await, Err(Refusal::Unknown));
+    let next =
+        rig.host.timeout(Duration::from_secs(1), append(&pair.relay, &name(0), 0, "next")).await;
+    assert!(next.is_some(), "the next append is late");
+}
+
+#[tokio::test(start_paused = true)]
 async fn tails_are_in_time_before_during_and_after_a_queue_of_small_calls_on_their_link() {
     let mut rig = Rig::new();
     let pair = Pair::start(&mut rig, 8192).await;

@@ -24,14 +24,14 @@ use super::link::{LinkObserver, PeerLink, RemoteLink};
 use super::prober::ProbeStatus;
 use super::table::PeerTable;
 use crate::context::NodeContext;
-use crate::peer::deadline::OwnerClock;
 use crate::peer::handshake::Purpose;
 use crate::peer::receiver::{LinkEnd, LinkReceiver};
 use crate::peer::wire::{FlowSignal, PeerResponse};
 use crate::timing::relay::{
-    FAST_REDIAL_INTERVAL, JAM_LINGER, LINK_BROKEN_AFTER_TICKS, LINK_UNUSED_AFTER_TICKS,
-    MAX_PING_INTERVAL_TICKS, MAX_TAILED_PING_INTERVAL_TICKS, MOVE_TAILS_AFTER_TICKS, PEER_TICK,
-    PONG_OVERDUE_TICKS, PROBE_AFTER_TICKS, SLOW_REDIAL_PAUSE, UNREACHABLE_AFTER_TICKS,
+    FAST_REDIAL_INTERVAL, JAM_EXPIRED_AFTER_TICKS, JAM_LINGER, LINK_BROKEN_AFTER_TICKS,
+    LINK_UNUSED_AFTER_TICKS, MAX_PING_INTERVAL_TICKS, MAX_TAILED_PING_INTERVAL_TICKS,
+    MOVE_TAILS_AFTER_TICKS, PEER_TICK, PONG_OVERDUE_TICKS, PROBE_AFTER_TICKS, SLOW_REDIAL_PAUSE,
+    UNREACHABLE_AFTER_TICKS,
 };
 
 /// How many failed attempts to connect are repeated quickly.
@@ -203,7 +203,7 @@ impl PeerConnection {
             for response in responses {
                 match response {
                     PeerResponse::Wal { durable, cuts, stamp } => {
-                        *remote.owner_clock.lock() = OwnerClock { stamp, heard: host.now() };
+                        remote.owner_clock.lock().note(stamp, host.now());
                         remote.durable_prefix.store(durable.0, Relaxed);
                         remote.gathering.lock().schedule =
                             cuts.map(|cuts| cuts.to_schedule(host.now()));
@@ -269,6 +269,10 @@ impl PeerConnection {
             // The probe starts in the first tick, and has its answer in the second.
             if jammed_ticks > 0 && self.table.prober.probe(self.node).is_well() && jammed_ticks > 1
             {
+                // The link is carrying calls that can no longer run, and the next calls would wait for them.
+                if remote.ticks_since_pong.load(Relaxed) >= JAM_EXPIRED_AFTER_TICKS {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
                 remote.seems_jammed.notify_one();
             }
             let mut pause = PEER_TICK;
