@@ -19,7 +19,8 @@ use crate::config::NodeConfig;
 use crate::fatal::{Fatal, FatalSignal};
 use crate::fork_ref_checks::ForkRefCheckQueue;
 use crate::metadata::{
-    BucketCheck, BucketClaims, ClusterIdentity, IfEmpty, MapWatcher, MetadataClient, RollbackCheck,
+    BucketCheck, BucketClaims, ClusterClock, ClusterIdentity, IfEmpty, MapWatcher, MetadataClient,
+    RollbackCheck,
 };
 use crate::pause_detector::PauseDetector;
 use crate::quarantine::Quarantine;
@@ -37,6 +38,7 @@ pub(crate) struct NodeContext {
     pub receive_memory: ReceiveMemory,
     pub metadata: Arc<MetadataClient>,
     pub map_watcher: Arc<MapWatcher>,
+    pub clock: Arc<ClusterClock>,
     pub identity: ClusterIdentity,
     pub hasher: TableHasher,
     pub fatal: FatalSignal,
@@ -96,6 +98,11 @@ impl NodeContext {
                 config.link_windows_bytes(),
                 config.link_room_bytes(),
             ),
+            clock: Arc::new(ClusterClock::new(
+                bucket.clone(),
+                metadata.clone(),
+                map_watcher.clone(),
+            )),
             hasher: TableHasher::new(&host),
             pause_detector: PauseDetector::new(host.clone()),
             ref_checks: ForkRefCheckQueue::default(),

@@ -18,6 +18,7 @@ use freshet_storage::keys::{self, WalKeys};
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{LostWalEnd, RunReader};
 use freshet_storage::markers::{MarkerBody, ProgressMarker, Root, Roots};
+use freshet_storage::time_setting;
 use freshet_storage::wal::{
     BatchRange, GapReport, LogStores, RecoveryBudget, SealedLog, StoreOpener, WalRecovery, audit,
     reported_end,
@@ -139,6 +140,10 @@ pub async fn rebuild(
     // Only the lost database knew whether a change feed was in use, so assume that one was.
     let now = retry_until_answered(&host, || database.time()).await;
     map.keeps_tombstones_until = now + replayer.config.feed_retention;
+    map.time = time_setting::read(&replayer.bucket).await.unwrap_or_default();
+    // The tables of a restored backup may bear the time of any machine.
+    let written = roots.all().iter().flat_map(|root| &root.shard().tables).map(|it| it.written);
+    map.time.reached = written.filter(|&time| time <= now).fold(map.time.reached, Ord::max);
     let rebuilt = Rebuilt {
         identity: ClusterIdentity { seed }.to_bytes(),
         pairing: Pairing {

@@ -16,7 +16,6 @@ use crate::context::NodeContext;
 use crate::control::{Controller, recover};
 use crate::fatal::{Fatal, Mismatch};
 use crate::listener::listen_forever;
-use crate::metadata::ClusterClock;
 use crate::owner::Owner;
 use crate::relay::Relay;
 use crate::timing::control::{LEAVE_TIMEOUT, PROBATION};
@@ -135,13 +134,14 @@ impl Supervisor {
     async fn serve_epoch(&self, probation: Duration) -> NodeEpoch {
         let context = &self.context;
         let host = &context.host;
-        let ((), (_, map)) = futures::join!(
+        futures::join!(
             context.bucket_check.check(),
             context.claims.trusted_snapshot(&Wanted::Epochs)
         );
-        let clock = ClusterClock::set(&context.bucket, context.metadata.clone(), &map).await;
-        let _clock = host.spawn(ThreadPool::Requests, clock.run_forever());
+        let time = context.clock.set().await;
         let (epoch, log_buckets) = self.join().await;
+        let _clock =
+            host.spawn(ThreadPool::Requests, context.clock.clone().run_forever(epoch, time));
         let owner = Owner::new(context.clone(), epoch, &log_buckets);
         let controller = Controller::new(context.clone(), self.relay.clone(), owner.clone());
         let heartbeats = controller.heartbeater.clone().run_forever(probation);

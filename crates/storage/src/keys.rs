@@ -46,6 +46,7 @@ pub(crate) const BACKUP_CLAIM: &str = "backup-claim";
 pub(crate) const BACKUP_CUTS: &str = "backup-cuts/";
 pub(crate) const BACKUP_PENDING: &str = "backup-pending";
 pub(crate) const BACKUP_PRUNING: &str = "backup-pruning";
+pub(crate) const TIME_SETTING: &str = "clock/setting";
 pub(crate) const CHECKS: &str = "checks/";
 /// The folder in which the tests of [the contract](crate::contract) write.
 pub const CONTRACT: &str = "checks/contract/";
@@ -54,6 +55,11 @@ pub const CONTRACT: &str = "checks/contract/";
 /// chosen at random, since some stores take only one write a second for a key.
 pub(crate) fn probe(random: u64) -> String {
     format!("probes/{}", random % 1024)
+}
+
+/// The same for a reading of the store's clock.
+pub(crate) fn clock(random: u64) -> String {
+    format!("clock/{}", random % 1024)
 }
 
 /// The same for a test of the store's bandwidth. It lies beside the WALs, since a store may throttle

@@ -16,6 +16,7 @@ pub mod lsm;
 pub mod markers;
 mod object_ids;
 mod store;
+pub mod time_setting;
 pub mod timing;
 pub mod verify;
 pub mod wal;

@@ -38,7 +38,7 @@ pub fn run(input: &[u8]) -> Option<()> {
                 if let Some(change) = due_expiry_change(&head, usage, &context) {
                     head.apply(&Entry { name: name.clone(), stream: head.id, change });
                 }
-                if let Some(change) = due_retention_trim(&head, head.next, now) {
+                if let Some(change) = due_retention_trim(&head, head.next, &context) {
                     head.apply(&Entry { name: name.clone(), stream: head.id, change });
                 }
                 if let Decision::Log(stream, change, _) = decide(&head, op, &context) {

@@ -12,10 +12,10 @@ use freshet_meta::MemoryDatabase;
 use freshet_node::{Environment, Node, NodeConfig, Requester};
 use parking_lot::Mutex;
 
-use crate::plan::{Plan, Plot};
+use crate::plan::{Plan, Plot, WrongClocks};
 use crate::world::cpu::{self, Core};
 use crate::world::executor::{self, Process};
-use crate::world::{Audit, Internet, Machine, Place, RetryingStore, Sql, Weather, dice};
+use crate::world::{Audit, Clock, Internet, Machine, Place, RetryingStore, Sql, Weather, dice};
 
 pub struct Cluster {
     pub plan: Plan,
@@ -24,6 +24,7 @@ pub struct Cluster {
     pub audit: Arc<Audit>,
     /// By machine. There are none unless the plot makes work take time.
     pub cores: Vec<Arc<Core>>,
+    database_clock: Clock,
     state: Mutex<State>,
 }
 
@@ -71,11 +72,34 @@ impl Cluster {
     pub fn new(plan: Plan) -> Arc<Self> {
         let weather = Arc::<Weather>::default();
         let internet = Internet::new(weather.clone(), plan.network_ms, plan.socket_bytes);
-        let audit = Audit::new(MemoryDatabase::new(Machine::true_time));
+        let database_clock = Clock::default();
+        let clock = database_clock.clone();
+        let audit = Audit::new(MemoryDatabase::new(move || clock.since_unix_epoch()));
+        if plan.wrong_clocks != WrongClocks::Nodes {
+            audit.store_clock.get_or_init(Clock::default);
+        }
         let cores =
             if matches!(plan.plot, Plot::Peak(_) | Plot::Mass(_)) { plan.machines } else { 0 };
         let cores = (0..cores).map(|_| Core::new()).collect();
-        Arc::new(Self { plan, weather, internet, audit, cores, state: Mutex::default() })
+        Arc::new(Self {
+            plan,
+            weather,
+            internet,
+            audit,
+            cores,
+            database_clock,
+            state: Mutex::default(),
+        })
+    }
+
+    /// Makes the machine's clock jump, or the database's or the store's if the plan has that one wrong.
+    pub fn skew_clock(&self, machine: &Machine) {
+        let clock = match self.plan.wrong_clocks {
+            WrongClocks::Nodes => &machine.clock,
+            WrongClocks::Database => &self.database_clock,
+            WrongClocks::Store => self.audit.store_clock.get().expect("it was given one"),
+        };
+        clock.skew(self.plan.skew);
     }
 
     /// Starts a process on the machine, unless one is running there.
@@ -88,7 +112,7 @@ impl Cluster {
         if let Some(core) = self.cores.get(index) {
             machine.run_on(core.clone());
         }
-        machine.skew(self.plan.skew);
+        self.skew_clock(&machine);
         let (process, world) = (machine.process, self.world(index, &machine));
         let config = self.config(index);
         let mut state = self.state.lock();

@@ -26,6 +26,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
 use clap::ValueEnum;
 use parking_lot::Mutex;
@@ -33,8 +34,8 @@ use parking_lot::Mutex;
 pub use tally::{Fault, Tally};
 pub use world::trace::Digest;
 
-use crate::plan::Plan;
 use crate::plan::{MassFailure, Trouble};
+use crate::plan::{Plan, WrongClocks};
 use crate::world::executor::{self, Process};
 
 /// What a seed reached, or what went wrong in it.
@@ -50,6 +51,8 @@ pub enum Suite {
     Peak,
     /// The same on 30 machines, which lose a zone or are all restarted.
     Mass,
+    /// The same as `faults`, with the database's clock or the store's wrong by up to a day.
+    Clocks,
 }
 
 impl Suite {
@@ -69,6 +72,10 @@ impl Suite {
     fn plan(self, seed: u64) -> Plan {
         match self {
             Self::Faults => Plan::draw(),
+            Self::Clocks => {
+                let wrong_clocks = [WrongClocks::Database, WrongClocks::Store][seed as usize % 2];
+                Plan { skew: Duration::from_secs(86_400), wrong_clocks, ..Plan::draw() }
+            }
             Self::Peak => peak::trouble::plan(Trouble::ALL[seed as usize % Trouble::ALL.len()]),
             Self::Mass => {
                 peak::mass::plan(MassFailure::ALL[seed as usize % MassFailure::ALL.len()])

@@ -104,7 +104,7 @@ pub async fn strike(
         }
         Fault::DisjointLogBuckets => disjoint_log_buckets(cluster, victim, &others(), over).await,
         Fault::ConnectionReset => cluster.internet.reset(victim),
-        Fault::ClockJump => cluster.machine(victim).iter().for_each(|m| m.skew(cluster.plan.skew)),
+        Fault::ClockJump => cluster.machine(victim).iter().for_each(|m| cluster.skew_clock(m)),
         Fault::Reweigh => {
             let Some(node) = cluster.any_server().and_then(|s| s.node.epoch()) else { return };
             let weight = dice::within(1..5) as u16;

@@ -54,6 +54,14 @@ const SURVIVABLE: &[Fault] = &[
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WrongClocks {
+    /// Those of all nodes, while the store has none.
+    Nodes,
+    Database,
+    Store,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Plot {
     /// Faults overlap, and service is owed once they are over.
     Storm,
@@ -137,8 +145,9 @@ pub struct Plan {
     pub pins_percent: u64,
     pub store: Mishaps,
     pub database: Mishaps,
-    /// The most that a machine's time of day is wrong by.
+    /// The most that the wrong clocks are wrong by.
     pub skew: Duration,
+    pub wrong_clocks: WrongClocks,
     /// The chance in a thousand that a task gets its turn late.
     pub sloth: u64,
 
@@ -201,6 +210,7 @@ impl Plan {
             store: if gentle { ordinary } else { mishaps() },
             database: if gentle { Mishaps::default() } else { mishaps() },
             skew: dice::pick(&[0, 0, 100, 2000, 3_600_000].map(Duration::from_millis)),
+            wrong_clocks: WrongClocks::Nodes,
             sloth: dice::pick(&[0, 5, 50]),
             network_ms: dice::pick(&[1, 5, 20]),
             store_ms: dice::pick(&[5, 20, 75]),
@@ -226,8 +236,8 @@ impl Plan {
         self.machines
     }
 
-    /// The most that a node's time of day may be wrong by. It comes from the database, so however
-    /// wrong the machine's clock is, it is off by no more than a call to the database may take.
+    /// The most that a node's time of day may be wrong by. It is read from the database, so however
+    /// wrong a clock is, it is off by no more than a call to the database may take.
     pub fn clock_error(&self) -> Duration {
         self.skew.min(Duration::from_secs(8))
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use freshet_host::Event;
 
 use crate::Fault::*;
-use crate::plan::{Plan, Plot};
+use crate::plan::{Plan, Plot, WrongClocks};
 use crate::world::Mishaps;
 use crate::{Tally, run_plan};
 
@@ -183,6 +183,22 @@ fn clocks_that_are_a_day_wrong_expire_nothing_early() {
         (plan.blows, plan.blow_every_ms) = (vec![ClockJump, Crash, FrozenPause], 800);
         (plan.skew, plan.retention_percent, plan.streams) = (Duration::from_secs(86_400), 50, 20);
     });
+}
+
+fn jump_a_day_under_retentions(plan: &mut Plan, wrong_clocks: WrongClocks) {
+    (plan.blows, plan.blow_every_ms) = (vec![ClockJump, Crash, FrozenPause], 800);
+    (plan.skew, plan.wrong_clocks) = (Duration::from_secs(86_400), wrong_clocks);
+    (plan.retention_percent, plan.streams) = (50, 20);
+}
+
+#[test]
+fn a_database_whose_clock_jumps_by_a_day_expires_nothing_early_or_late() {
+    holds(40, |plan| jump_a_day_under_retentions(plan, WrongClocks::Database));
+}
+
+#[test]
+fn a_store_whose_clock_jumps_by_a_day_expires_nothing_early_or_late() {
+    holds(40, |plan| jump_a_day_under_retentions(plan, WrongClocks::Store));
 }
 
 #[test]

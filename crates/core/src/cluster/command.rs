@@ -10,6 +10,7 @@ use super::member::Member;
 use super::purge::PurgeStage;
 use super::quarantine::{Job, JobEvent, WalGap};
 use super::shard::{NewOwner, PlanChange};
+use super::time::TimeSetting;
 use crate::codec::Versioned;
 use crate::{BatchNo, HashRange, LogPosition, NameHash, NodeEpoch, StreamEpoch, Timestamp};
 
@@ -78,6 +79,10 @@ pub enum Command {
     NumbersSkipped(Vec<HashRange>),
     /// An operator sets a node's weight to 0, provided that another live node has a weight.
     Drain(NodeEpoch),
+    /// Replaces the setting of the version before. The `node` is `None` for one that is about to join.
+    SetTime { node: Option<NodeEpoch>, setting: TimeSetting },
+    /// The cluster's time has reached this. It stands in for the last heartbeat, whose row is about to go.
+    TimeReached(Timestamp),
 }
 
 impl Versioned for Command {

@@ -12,6 +12,7 @@ use super::purge::{PurgeRequest, Purges};
 use super::quarantine::{Job, JobEvent, JobStatus, JobTable, WalGap};
 use super::shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, Shard};
 use super::shard_table::ShardTable;
+use super::time::TimeSetting;
 use super::wal_audit::{FailedAudit, WalAudits};
 use crate::codec::{self, DecodeError, Versioned};
 use crate::{HashRange, LogPosition, NameHash, NodeEpoch, Timestamp};
@@ -41,17 +42,21 @@ pub struct ClusterMap {
     retired_log_buckets: BTreeMap<String, LogPosition>,
     /// The ranges whose shards [must skip numbers](Self::must_skip_numbers).
     unskipped: Vec<HashRange>,
+    pub time: TimeSetting,
 }
 
 impl Versioned for ClusterMap {
-    const VERSION: u8 = 10;
+    const VERSION: u8 = 11;
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        // Version 9 lacks the last list, and version 8 the last two. An empty list is one zero.
+        // Version 10 lacks the time, 9 the list before it too, and 8 two lists. An empty list is one zero.
+        let mut time = Vec::new();
+        codec::encode(&TimeSetting::default(), &mut time);
         match version {
-            9 => codec::decode(&[bytes, &[0]].concat()),
+            10 => codec::decode(&[bytes, &time].concat()),
+            9 => codec::decode(&[bytes, &[0], &time].concat()),
             8 => {
-                let mut map: Self = codec::decode(&[bytes, &[0, 0]].concat())?;
+                let mut map: Self = codec::decode(&[bytes, &[0, 0], &time].concat())?;
                 map.retire_log_buckets(&Vec::from_iter(map.log_buckets().cloned()));
                 Ok(map)
             }
@@ -361,6 +366,14 @@ impl ClusterMap {
                 let unskipped = unskipped.map(|shard| shard.range);
                 self.unskipped = unskipped.filter(|range| !ranges.contains(range)).collect();
             }
+            Command::SetTime { node, setting } => {
+                // A sealed node may have been frozen, clocks and all.
+                let is_live = node.is_none_or(|node| self.is_live(node));
+                if is_live && setting.version.checked_sub(1) == Some(self.time.version) {
+                    self.time = setting;
+                }
+            }
+            Command::TimeReached(time) => self.time.reached = self.time.reached.max(time),
         }
     }
 
@@ -460,11 +473,12 @@ mod tests {
     }
 
     #[test]
-    fn maps_of_versions_8_and_9_are_still_read() {
+    fn maps_of_versions_8_to_10_are_still_read() {
         let map = after(&[1, 2]);
         let bytes = map.to_bytes();
-        for (version, missing_lists) in [(8, 2), (9, 1)] {
-            let old = [&[version], &bytes[1..bytes.len() - missing_lists]].concat();
+        let time_bytes = 7;
+        for (version, missing_lists) in [(8, 2), (9, 1), (10, 0)] {
+            let old = [&[version], &bytes[1..bytes.len() - time_bytes - missing_lists]].concat();
             assert_eq!(ClusterMap::from_bytes(&old).as_ref(), Ok(&map));
         }
     }

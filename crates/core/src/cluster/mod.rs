@@ -23,6 +23,7 @@ mod rendezvous;
 mod report;
 mod shard;
 mod shard_table;
+mod time;
 mod wal_audit;
 pub mod writers;
 
@@ -34,4 +35,5 @@ pub use purge::{Purge, PurgeRequest, PurgeStage, Purges};
 pub use quarantine::{Job, JobEvent, JobStatus, RETRIES_BEFORE_QUARANTINE, WalGap};
 pub use report::{FailingRequest, Heartbeat, Heartbeats, NodeReport, ShardLoad};
 pub use shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, PlanChange, Shard};
+pub use time::TimeSetting;
 pub use wal_audit::FailedAudit;

@@ -55,14 +55,17 @@ impl NodeReport {
 impl Versioned for NodeReport {
     /// No node starts beside one whose reports have another version. So raise this too for any
     /// release that cannot run beside the last.
-    const VERSION: u8 = 7;
+    const VERSION: u8 = 8;
 
-    /// Version 6 lacks only the `time`. After an upgrade, a killed node's last report is still
-    /// needed as the witness of where its WAL ends.
+    /// Version 7 is the same, and version 6 lacks only the `time`. After an upgrade, a killed node's last
+    /// report is still needed as the witness of where its WAL ends.
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        let 6 = version else { return Err(DecodeError::Version(version)) };
         let mut extended = bytes.to_vec();
-        codec::encode(&Timestamp(0), &mut extended);
+        match version {
+            7 => {}
+            6 => codec::encode(&Timestamp(0), &mut extended),
+            _ => return Err(DecodeError::Version(version)),
+        }
         codec::decode(&extended)
     }
 }

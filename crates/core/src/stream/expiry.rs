@@ -39,10 +39,11 @@ pub fn due_expiry_change(
     let is_overdue = head.deadline()? <= now;
     let Some(ttl) = head.ttl() else { return is_overdue.then(|| deletion(head, context)) };
 
+    let has_lapsed = |used| ttl.deadline(used) <= context.skipped.discount(now, ttl.lifetime());
     let has_expired = match usage.tailed {
-        TailState::No => is_overdue,
+        TailState::No => has_lapsed(head.last_use()),
         TailState::Now => false,
-        TailState::Until(left) => is_overdue && ttl.deadline(left) <= now,
+        TailState::Until(left) => has_lapsed(head.last_use().max(left)),
     };
     if has_expired {
         return Some(deletion(head, context));

@@ -21,6 +21,7 @@ mod producer;
 mod retention;
 mod rules;
 mod settings;
+mod skipped_time;
 mod ttl;
 
 pub use answer::{Ack, Answer, Chunk, Outcome, Refusal, Shortage};
@@ -34,6 +35,7 @@ pub use producer::{ProducerState, Producers, Stamp};
 pub use retention::{BadRetention, Cohorts, Retention};
 pub use rules::{Context, Decision, decide, due_renewals, due_retention_trim};
 pub use settings::{BadContentType, ContentType, Expiry, Settings};
+pub use skipped_time::SkippedTime;
 pub use ttl::{TailState, Ttl};
 
 pub use crate::producer_id::{BadProducerId, ProducerId};

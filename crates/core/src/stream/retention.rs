@@ -27,7 +27,7 @@ impl Retention {
         self.0.get().into()
     }
 
-    fn duration(self) -> Duration {
+    pub(super) fn duration(self) -> Duration {
         Duration::from_secs(self.as_secs())
     }
 }

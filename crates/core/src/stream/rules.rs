@@ -4,11 +4,12 @@
 //! each answer until every change that it depends on is durable.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use super::producer::StampCheck;
 use super::{
     Ack, Answer, Append, Change, Create, Creation, Info, Op, Outcome, ProducerState, Read, Refusal,
-    Settings, StreamHead, Write,
+    Retention, Settings, SkippedTime, StreamHead, Write,
 };
 use crate::{LogicalTime, Seq, Span, StreamId, Timestamp};
 
@@ -16,6 +17,8 @@ use crate::{LogicalTime, Seq, Span, StreamId, Timestamp};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Context<'a> {
     pub now: Timestamp,
+    /// What steps of the clock have skipped. It matters only to a head with a deadline that has passed.
+    pub skipped: SkippedTime,
     /// The earliest time that a change may be given, which the owner may have promised to a change feed.
     pub floor: Timestamp,
     /// The first logical time after any change that is decided now.
@@ -64,7 +67,14 @@ pub enum Decision {
 /// The trim carries the time of the last use, so that it does not count as a use and extend a TTL.
 ///
 /// It spares the records from `acknowledged` on, whose retention has not begun.
-pub fn due_retention_trim(head: &StreamHead, acknowledged: Seq, now: Timestamp) -> Option<Change> {
+pub fn due_retention_trim(
+    head: &StreamHead,
+    acknowledged: Seq,
+    context: &Context,
+) -> Option<Change> {
+    let retention = head.settings().and_then(|settings| settings.retention);
+    let now =
+        context.skipped.discount(context.now, retention.map_or(Duration::MAX, Retention::duration));
     head.trim_due().filter(|&due| due <= now)?;
     let before = head.cohorts.kept_at(now).unwrap_or(head.next).min(acknowledged);
     (before > head.first || acknowledged == head.next)

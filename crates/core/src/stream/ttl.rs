@@ -27,8 +27,13 @@ impl Ttl {
         self.slack().max(MIN_TAIL_LINGER)
     }
 
+    /// How long the stream lives after its last logged use.
+    pub(super) fn lifetime(self) -> Duration {
+        self.0.saturating_add(self.slack())
+    }
+
     pub(super) fn deadline(self, last_use: Timestamp) -> Timestamp {
-        last_use + self.0 + self.slack()
+        last_use + self.lifetime()
     }
 }
 

@@ -63,7 +63,7 @@ impl Owner {
         if let Some(change) = due_expiry_change(&self.head, usage, &self.context(None)) {
             self.log(self.head.id, change);
         }
-        if let Some(trim) = due_retention_trim(&self.head, self.head.next, Timestamp(self.now_ms)) {
+        if let Some(trim) = due_retention_trim(&self.head, self.head.next, &self.context(None)) {
             self.log(self.head.id, trim);
         }
         let overflowed = op.producer().filter(|id| self.head.may_have_row_for(id));
@@ -104,6 +104,7 @@ impl Owner {
     fn context(&self, first_sent: Option<LogicalTime>) -> Context<'static> {
         let moment = self.moment();
         Context {
+            skipped: Default::default(),
             floor: Timestamp(0),
             now: Timestamp(self.now_ms),
             after: LogicalTime { batch: moment.batch + 1, ..moment },

@@ -51,6 +51,12 @@ async fn try_to_recover(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(
         replay_witnessed_wal(context, &map, row, wal, shards.clone()).await?
     };
 
+    // A node that starts in a stopped cluster needs to know how late it is at least.
+    if map.live().next().is_none()
+        && let Some(time) = heartbeats.values().map(|heartbeat| heartbeat.report.time).max()
+    {
+        context.metadata.propose_with_retries(&Command::TimeReached(time)).await;
+    }
     let command = Command::Finish {
         node,
         new_owners: new_owners::choose(context, node, &heartbeats),

@@ -1,234 +1,252 @@
-//! Keeps [`Host::wall`] at the cluster's time of day, so that a node's own clock decides nothing.
+//! Keeps [`Host::wall`] at the cluster's time of day, which no single clock can move.
 //!
 //! Streams expire by one node's time, from deadlines that another has set, so all nodes need the same
-//! time. They take it from the database, by Cristian's algorithm, and let it run with their uptime
-//! between two readings. The database's clock can jump too, so a jump is followed only if the node's
-//! own clock has made it as well. The store can veto any move beyond the tolerance, whether it came
-//! as one jump or as a long drift. A joining node that disagrees with the database asks the running
-//! nodes, or else the store.
+//! time. The command log has its distance from the database's clock, which nodes read by Cristian's
+//! algorithm. When that clock jumps, the distance changes and the time does not.
 //!
-//! Clocks are compared by their *origins*: the time that each would have shown when this machine's
-//! uptime was zero. An origin stays the same for as long as its clock neither jumps nor drifts.
+//! 1. The time runs with the machine's uptime. While no node runs, it advances by
+//!    [the least that any clock shows](ClockReadings::steady_time).
+//! 2. It [steps](ClockReadings::step_from) forward only as far as all clocks are ahead of it. What a
+//!    step [skips](SkippedTime) counts towards no TTL or retention.
+//!
+//! So a TTL or a retention counts only time that a node's uptime or every clock has seen pass.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::ClusterMap;
-use freshet_core::{LogPosition, Timestamp};
-use freshet_host::Host;
-use freshet_meta::{Answered, Unavailable};
-use freshet_storage::RetryingStore;
+use freshet_core::cluster::{ClusterMap, Command, TimeSetting};
+use freshet_core::stream::SkippedTime;
+use freshet_core::{LogPosition, NodeEpoch, Timestamp};
+use freshet_host::{Host, watch};
+use freshet_meta::Wanted;
+use freshet_storage::{RetryingStore, time_setting};
+use futures::future::join;
 
 use super::client::MetadataClient;
+use super::clock_readings::{ClockOrigin, ClockReadings, millis};
+use super::map_watcher::MapWatcher;
 use super::retry::retry_until_answered;
 use crate::timing::control::{
-    CLOCK_READ_INTERVAL, CLOCK_TOLERANCE, LONGEST_DATABASE_TIMEOUT, STORE_CLOCK_RESOLUTION,
-    TIMESTAMP_RESOLUTION,
+    CLOCK_READ_INTERVAL, CLOCK_STEP_SPREAD, CLOCK_TOLERANCE, SMALLEST_CLOCK_STEP,
 };
+use crate::wait::until;
 
 /// Two sound clocks drift apart by at most one part in this many.
-const DRIFT_DIVISOR: u32 = 1000;
-/// How often the store's clock is read, at most, if the readings are too slow to settle a dispute.
-const STORE_READINGS: usize = 3;
+const DRIFT_DIVISOR: i64 = 1000;
 
 pub(crate) struct ClusterClock {
-    host: Host,
-    metadata: Arc<MetadataClient>,
     store: RetryingStore,
-    /// The origin of the cluster's time.
-    origin: Timestamp,
-    /// What `origin` was at the join, or after the last move that the store was asked about.
-    checked_origin: Timestamp,
-    /// Whether the node joined with another time than its machine's, given up then or at an earlier join.
-    was_overruled: bool,
-    /// The origin of the machine's own clock when `origin` was last set.
-    own_origin: Timestamp,
-    /// The machine's uptime then.
-    set_at: Duration,
-    /// How far `origin` may be off because readings take time: the round trip of the quickest.
-    error: Duration,
+    metadata: Arc<MetadataClient>,
+    map_watcher: Arc<MapWatcher>,
+    /// The setting by which the host's time runs. The time steps only under this value's lock.
+    followed: watch::Sender<TimeSetting>,
 }
 
-/// One reading of another machine's clock, as the bounds that it puts on that clock's origin.
-#[derive(Clone, Copy)]
-struct ClockReading {
-    earliest: Timestamp,
-    latest: Timestamp,
+/// The cluster's time, as one node knows it.
+pub(crate) struct LocalTime {
+    bounds: ClockOrigin,
+    /// The point within the bounds that the host uses. It moves only when they leave it behind.
+    origin: i64,
+    /// The uptime up to which the bounds allow for drift.
+    widened_at: Duration,
+    /// By how much the machine's own clock led this time when all clocks were last read.
+    own_lead: i64,
+    /// What [`TimeSetting::other_leads`] were for this node then.
+    other_leads: Vec<i64>,
 }
 
 impl ClusterClock {
-    /// Sets the time for a node that is about to join. It is the database's, unless running nodes
-    /// or the store confirm the time that this node has.
+    pub fn new(
+        store: RetryingStore,
+        metadata: Arc<MetadataClient>,
+        map_watcher: Arc<MapWatcher>,
+    ) -> Self {
+        Self { store, metadata, map_watcher, followed: watch::Sender::default() }
+    }
+
+    fn host(&self) -> &Host {
+        self.store.host()
+    }
+
+    /// The time of day, and what has been skipped of it, as of one instant.
+    pub fn now_and_skipped(&self) -> (Timestamp, SkippedTime) {
+        let followed = self.followed.borrow();
+        (self.host().wall(), followed.skipped)
+    }
+
+    /// Waits until the time has made every step that `map` knows of, as the previous owners of shards may have.
+    pub async fn catch_up_with(&self, map: &ClusterMap) {
+        until(&self.followed, |followed| (followed.version >= map.time.version).then_some(())).await
+    }
+
+    /// Sets the time for a node that is about to join.
     ///
     /// A node that joins again starts afresh too, since it may have been frozen with all its clocks.
-    pub async fn set(
-        store: &RetryingStore,
-        metadata: Arc<MetadataClient>,
-        map: &ClusterMap,
-    ) -> Self {
-        let host = store.host().clone();
-        let reading = retry_until_answered(&host, || ClockReading::take(&host, &metadata)).await;
-        let origin = origin_of(host.wall(), host.uptime());
-        let mut clock = Self {
-            store: store.clone(),
-            origin,
-            checked_origin: origin,
-            was_overruled: false,
-            own_origin: own_origin(&host),
-            set_at: host.uptime(),
-            error: reading.round_trip(),
-            host,
-            metadata,
-        };
-        let off_by = reading.distance_to(origin);
-        if off_by <= CLOCK_TOLERANCE {
-            clock.follow(reading);
-        } else if clock.is_confirmed(map, reading).await {
-            tracing::warn!(?off_by, "the database's clock is wrong; keeping this node's time");
-            clock.host.set_wall_origin(origin);
-        } else {
-            tracing::warn!(?off_by, "this node's clock differs from the database's, which counts");
-            clock.follow(reading);
-        }
-        clock.checked_origin = clock.origin;
-        let off_own = Duration::from_millis(clock.origin.0.abs_diff(clock.own_origin.0));
-        clock.was_overruled = off_own > CLOCK_TOLERANCE;
-        clock
-    }
-
-    /// Corrects the time for drift, and for the jumps that both clocks make.
-    pub async fn run_forever(mut self) -> ! {
-        let mut was_refused = false;
+    pub async fn set(&self) -> LocalTime {
         loop {
-            self.host.sleep(CLOCK_READ_INTERVAL).await;
-            let take = || ClockReading::take(&self.host, &self.metadata);
-            let reading = retry_until_answered(&self.host, take).await;
-            let is_far = reading.distance_to(self.checked_origin) > CLOCK_TOLERANCE + self.error;
-            let is_refused =
-                !self.is_credible(reading) || (is_far && self.is_confirmed_by_store(reading).await);
-            if !is_refused {
-                self.follow(reading);
-                if is_far {
-                    self.checked_origin = self.origin;
-                }
-            } else if !was_refused {
-                let by = reading.distance_to(self.origin);
-                tracing::warn!(
-                    ?by,
-                    "the database's clock has jumped or drifted; keeping the time as it was"
-                );
-            }
-            was_refused = is_refused;
-        }
-    }
-
-    /// Whether the database's clock has run steadily, has jumped as far as the machine's own, or has
-    /// been corrected to the machine's own after it overruled that one.
-    fn is_credible(&self, reading: ClockReading) -> bool {
-        let drift = self.host.uptime().saturating_sub(self.set_at) / DRIFT_DIVISOR;
-        let own = own_origin(&self.host);
-        let after_own_jump = Timestamp((self.origin.0 + own.0).saturating_sub(self.own_origin.0));
-        let is_near = |origin| reading.distance_to(origin) <= CLOCK_TOLERANCE + self.error + drift;
-        is_near(self.origin) || is_near(after_own_jump) || (self.was_overruled && is_near(own))
-    }
-
-    /// Changes the time as little as the reading demands, so that a slow reading spoils no quick one.
-    fn follow(&mut self, reading: ClockReading) {
-        self.origin = self.origin.clamp(reading.earliest, reading.latest);
-        self.own_origin = own_origin(&self.host);
-        self.set_at = self.host.uptime();
-        self.error = self.error.min(reading.round_trip());
-        self.host.set_wall_origin(self.origin);
-    }
-
-    /// Whether no running node has the database's time, and one of them or the store has this node's.
-    ///
-    /// The store may share this node's machine, and a time that is ahead expires streams at once. So
-    /// the two alone do not outvote a database whose time is the earlier and can be right.
-    async fn is_confirmed(&self, map: &ClusterMap, reading: ClockReading) -> bool {
-        let heartbeats = retry_until_answered(&self.host, || self.metadata.read_heartbeats()).await;
-        let uptime = self.host.uptime();
-        let origins: Vec<_> = heartbeats
-            .iter()
-            .filter(|&(&node, heartbeat)| map.is_live(node) && heartbeat.age <= CLOCK_TOLERANCE)
-            .map(|(_, heartbeat)| origin_of(heartbeat.report.time + heartbeat.age, uptime))
-            .collect();
-        let is_shared = |clock: ClockReading| {
-            origins.iter().any(|&origin| clock.distance_to(origin) <= CLOCK_TOLERANCE)
-        };
-        let own = ClockReading { earliest: self.origin, latest: self.origin };
-        if is_shared(reading) {
-            return false;
-        }
-        if is_shared(own) {
-            return true;
-        }
-        let last_heartbeat = heartbeats.values().map(|heartbeat| heartbeat.report.time).max();
-        let has_not_gone_back = |time| time <= reading.latest + uptime + CLOCK_TOLERANCE;
-        let may_have_streams = map.position > LogPosition(0);
-        let is_safer = reading.latest < self.origin
-            && may_have_streams
-            && origins.is_empty()
-            && last_heartbeat.is_none_or(has_not_gone_back);
-        !is_safer && self.is_confirmed_by_store(reading).await
-    }
-
-    /// Whether the store's clock is nearer to the checked time than to the database's. It is too
-    /// coarse to set the time by, but can tell which of two is right.
-    async fn is_confirmed_by_store(&self, database: ClockReading) -> bool {
-        let confirms = |origin: Timestamp| {
-            Duration::from_millis(origin.0.abs_diff(self.checked_origin.0))
-                < database.distance_to(origin)
-        };
-        for _ in 0..STORE_READINGS {
-            let Some(store) = ClockReading::of_store(&self.store).await else { break };
-            if confirms(store.earliest) == confirms(store.latest) {
-                return confirms(store.earliest);
+            let readings = ClockReadings::take(&self.store, &self.metadata);
+            let (readings, (map, reached)) = join(readings, self.read_history()).await;
+            let steady = match reached {
+                _ if map.position == LogPosition(0) => readings.first_time(),
+                // An earlier release may have left no time behind.
+                Timestamp(0) => readings.database,
+                _ => readings.steady_time(&map.time, ClockOrigin::of(reached, self.host())),
+            };
+            let mut time = LocalTime {
+                bounds: steady,
+                origin: steady.nearest(readings.own.earliest),
+                widened_at: self.host().uptime(),
+                own_lead: 0,
+                other_leads: map.time.other_leads.clone(),
+            };
+            let skipped = map.time.skipped;
+            if self.agree(None, &mut time, skipped, steady, &readings, &map.time).await {
+                return time;
             }
         }
-        false
     }
-}
 
-impl ClockReading {
-    async fn take(host: &Host, metadata: &MetadataClient) -> Answered<Self> {
-        let sent = host.uptime();
-        let time = metadata.time().await?;
-        let reading = Self {
-            earliest: origin_of(time, host.uptime()),
-            latest: origin_of(time, sent) + TIMESTAMP_RESOLUTION,
-        };
-        // The call's timeout does not catch a node that was paused while the answer came.
-        if reading.round_trip() > LONGEST_DATABASE_TIMEOUT {
-            return Err(Unavailable("its time took too long to arrive".to_owned()));
+    /// The current map, and the latest time that any node is known to have had.
+    async fn read_history(&self) -> (Arc<ClusterMap>, Timestamp) {
+        // In this order, because the last heartbeat's time moves to the map when its row is deleted.
+        let heartbeats =
+            retry_until_answered(self.host(), || self.metadata.read_heartbeats()).await;
+        let snapshot = self.metadata.snapshot(&Wanted::Epochs).await;
+        let map = self.map_watcher.reach_snapshot(&snapshot).await;
+        let times = heartbeats.values().map(|heartbeat| heartbeat.report.time);
+        let reached = times.fold(map.time.reached, Timestamp::max);
+        (map, reached)
+    }
+
+    /// Corrects the time for drift, and reads all clocks whenever one of them or the setting has moved.
+    pub async fn run_forever(self: Arc<Self>, node: NodeEpoch, mut time: LocalTime) -> ! {
+        let host = self.host();
+        loop {
+            let followed = self.followed.borrow().clone();
+            let is_set_anew = |map: &ClusterMap| map.time.version != followed.version;
+            host.timeout(CLOCK_READ_INTERVAL, self.map_watcher.wait_for(is_set_anew)).await;
+            let database = ClockOrigin::of_database(host, &self.metadata).await;
+            let announced = database.minus(followed.database_lead);
+            let is_steady = announced.is_within(SMALLEST_CLOCK_STEP, time.bounds);
+            if is_steady {
+                time.slew_towards(announced, host.uptime());
+                host.set_wall_origin(time.wall_origin());
+            }
+            let own = ClockOrigin::of(host.machine_wall(), host).minus(time.own_lead);
+            let has_moved = !is_steady || !own.is_within(SMALLEST_CLOCK_STEP, time.bounds);
+            // Then a correction of the store's clock would bring a step.
+            let is_held_by_store =
+                followed.database_lead.signum() * time.own_lead > millis(SMALLEST_CLOCK_STEP);
+            if has_moved || is_held_by_store || self.map_watcher.peek(is_set_anew) {
+                self.check(node, &mut time, &followed).await;
+            }
         }
-        Ok(reading)
     }
 
-    /// Reads the store's clock, if it has one.
-    async fn of_store(store: &RetryingStore) -> Option<Self> {
-        let sent = store.host().uptime();
-        let time = store.time().await?;
-        Some(Self {
-            earliest: origin_of(time, store.host().uptime()),
-            latest: origin_of(time, sent) + STORE_CLOCK_RESOLUTION,
-        })
+    /// Reads all clocks, and takes up the latest setting or proposes the next.
+    async fn check(&self, node: NodeEpoch, time: &mut LocalTime, followed: &TimeSetting) {
+        let setting = self.map_watcher.peek(|map| map.time.clone());
+        let readings = ClockReadings::take(&self.store, &self.metadata).await;
+        let announced = readings.database.minus(setting.database_lead);
+        let has_stepped = setting.version != followed.version
+            && !announced.is_within(SMALLEST_CLOCK_STEP, time.bounds);
+        // The database's clock may have jumped again since another node made the setting.
+        let steady = if has_stepped {
+            readings.steady_time(&setting, ClockOrigin::of(setting.reached, self.host()))
+        } else {
+            time.bounds
+        };
+        self.agree(Some(node), time, followed.skipped, steady, &readings, &setting).await;
     }
 
-    fn round_trip(self) -> Duration {
-        self.latest.since(self.earliest)
+    /// Moves `time` to `steady`, or to where the readings demand, once the command log has all that other
+    /// nodes must know of that. `skipped` is what `time` has skipped so far. Returns `false`, and moves
+    /// nothing, if `setting` has been replaced meanwhile.
+    async fn agree(
+        &self,
+        node: Option<NodeEpoch>,
+        time: &mut LocalTime,
+        skipped: SkippedTime,
+        steady: ClockOrigin,
+        readings: &ClockReadings,
+        setting: &TimeSetting,
+    ) -> bool {
+        let bounds = readings.step_from(steady).unwrap_or(steady);
+        let origin = bounds.nearest(time.origin);
+        let now = Timestamp((origin + millis(self.host().uptime())).max(0) as u64);
+        let other_leads = readings.other_leads(bounds);
+
+        let mut next = setting.clone();
+        if !readings.database.minus(setting.database_lead).is_within(SMALLEST_CLOCK_STEP, bounds) {
+            let agrees = readings.database.is_within(SMALLEST_CLOCK_STEP, bounds);
+            next.database_lead = if agrees { 0 } else { readings.database.lead(bounds) };
+        }
+        // Each node has a clock of its own, so only one whose clocks have moved reports them.
+        let have_moved = !are_alike(&other_leads, &time.other_leads);
+        let must_report = have_moved && !are_alike(&other_leads, &setting.other_leads);
+        if !bounds.is_within(SMALLEST_CLOCK_STEP, time.bounds) {
+            let step = Duration::from_millis((origin - time.origin).max(0) as u64);
+            let total = skipped.total + step;
+            let is_recorded = total <= setting.skipped.total + SMALLEST_CLOCK_STEP
+                && (now..=now + CLOCK_STEP_SPREAD * 2).contains(&setting.skipped.until);
+            if !is_recorded {
+                let total = total.max(setting.skipped.total);
+                next.skipped = SkippedTime { total, until: now + CLOCK_STEP_SPREAD };
+            }
+        }
+        if next != *setting || must_report {
+            next.version += 1;
+            next.other_leads = other_leads.clone();
+            next.reached = now;
+            if !self.propose(node, &next).await {
+                return false;
+            }
+        }
+
+        let own_lead = readings.own.lead(bounds);
+        *time = LocalTime { bounds, origin, own_lead, other_leads, widened_at: time.widened_at };
+        self.followed.send_modify(|followed| {
+            *followed = next;
+            self.host().set_wall_origin(time.wall_origin());
+        });
+        true
     }
 
-    fn distance_to(self, origin: Timestamp) -> Duration {
-        self.earliest.since(origin).max(origin.since(self.latest))
+    /// Returns whether the setting has taken effect.
+    async fn propose(&self, node: Option<NodeEpoch>, setting: &TimeSetting) -> bool {
+        tracing::warn!(
+            database_lead_ms = setting.database_lead,
+            other_leads_ms = ?setting.other_leads,
+            skipped = ?setting.skipped.total,
+            "a clock is wrong or has been corrected; setting the cluster's time"
+        );
+        let command = Command::SetTime { node, setting: setting.clone() };
+        let position = self.metadata.propose_with_retries(&command).await;
+        let has_won = self.map_watcher.reach(position).await.time == *setting;
+        if has_won {
+            time_setting::save(&self.store, setting).await;
+        }
+        has_won
     }
 }
 
-/// The origin of a clock that showed `time` at `uptime`.
-fn origin_of(time: Timestamp, uptime: Duration) -> Timestamp {
-    Timestamp(time.0.saturating_sub(uptime.as_millis() as u64))
+impl LocalTime {
+    /// Narrows the bounds by a new reading, which moves them no faster than a sound clock drifts.
+    fn slew_towards(&mut self, reading: ClockOrigin, uptime: Duration) {
+        let drift = millis(uptime.saturating_sub(self.widened_at)) / DRIFT_DIVISOR;
+        let ClockOrigin { earliest, latest } = self.bounds;
+        let widened = ClockOrigin { earliest: earliest - drift, latest: latest + drift };
+        self.widened_at += Duration::from_millis((drift * DRIFT_DIVISOR) as u64);
+        self.bounds = widened.narrowed_to(reading);
+        self.origin = self.bounds.nearest(self.origin);
+    }
+
+    fn wall_origin(&self) -> Timestamp {
+        Timestamp(self.origin.max(0) as u64)
+    }
 }
 
-fn own_origin(host: &Host) -> Timestamp {
-    origin_of(host.machine_wall(), host.uptime())
+fn are_alike(leads: &[i64], others: &[i64]) -> bool {
+    let is_near = |(lead, other): (&i64, &i64)| (lead - other).abs() <= millis(CLOCK_TOLERANCE);
+    leads.len() == others.len() && leads.iter().zip(others).all(is_near)
 }

@@ -3,7 +3,7 @@
 //!
 //! - [`MapWatcher`] follows the command log and keeps the node's copy of the cluster map.
 //! - [`MetadataClient`] makes every other call to the database.
-//! - [`ClusterClock`] takes the time of day from the database.
+//! - [`ClusterClock`] keeps the cluster's time of day.
 //! - [`check_release`] detects running nodes of another release.
 //! - [`RollbackCheck`] detects a database that was restored from an old backup.
 //! - [`BucketClaims`] detects a copy of the database or of the bucket.
@@ -13,6 +13,7 @@ mod bucket_check;
 mod claims;
 mod client;
 mod clock;
+mod clock_readings;
 mod identity;
 mod map_watcher;
 mod release_check;

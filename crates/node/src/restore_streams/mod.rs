@@ -11,7 +11,9 @@ use std::collections::VecDeque;
 
 use freshet_core::batch::{Item, MAX_ITEMS};
 use freshet_core::listing::NameRange;
-use freshet_core::stream::{Answer, Change, Expiry, Op, Outcome, ProducerId, due_retention_trim};
+use freshet_core::stream::{
+    Answer, Change, Context, Expiry, Op, Outcome, ProducerId, due_retention_trim,
+};
 use freshet_core::{StreamName, Timestamp};
 use freshet_storage::backup::{Backup, BackupError, BackupReader, SavedStream};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -150,7 +152,11 @@ where
         if head.deadline().is_some_and(|deadline| deadline <= as_of) && !head.is_tailed() {
             return Err(StreamOutcome::Expired);
         }
-        let first = match due_retention_trim(head, head.next, taken) {
+        let first = match due_retention_trim(
+            head,
+            head.next,
+            &Context { now: taken, ..Context::default() },
+        ) {
             Some(Change::Trim { before, .. }) => before.max(head.first),
             _ => head.first,
         };

@@ -50,6 +50,10 @@ pub const CLOCK_READ_INTERVAL: Duration = Duration::from_secs(1);
 /// Clocks that differ by no more than this agree. A node that is frozen for longer, clocks and all,
 /// is sealed, and sets its time afresh when it joins again.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
+/// The cluster's time makes no step of this size or less. Drift is corrected gradually instead.
+pub const SMALLEST_CLOCK_STEP: Duration = Duration::from_secs(1);
+/// All nodes make a step of the cluster's time within this. One that is later records its own step.
+pub const CLOCK_STEP_SPREAD: Duration = Duration::from_secs(10);
 /// A store gives the time of an object's write in whole seconds.
 pub const STORE_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 /// A jump of the database's clock by this much makes no healthy node look silent.

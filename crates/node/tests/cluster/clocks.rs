@@ -1,40 +1,22 @@
 //! Clocks that are wrong, jump or stand still, on a node, the database's server or the store's.
 
-use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
-use async_trait::async_trait;
-use bytes::Bytes;
 use freshet_core::stream::{Create, Expiry, Op, Retention, Settings};
 use freshet_core::{StreamName, Timestamp};
 use freshet_host::{Host, Instant, Machine, ThreadPool};
 use freshet_meta::MemoryDatabase;
 use freshet_node::Node;
-use freshet_storage::{ListedObject, Put, Store, StoreError};
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 
+use crate::clocked_store::{ClockedStore, Skew};
 use crate::faults::Faults;
+use crate::rebuild::lose_and_rebuild;
 use crate::rig::{Rig, append, name, owns, read_all};
 
 const DAY_MS: i64 = 86_400_000;
 const HALF_A_DAY_S: u64 = 43_200;
-
-/// By how many milliseconds a clock is ahead.
-#[derive(Clone, Default)]
-struct Skew(Arc<AtomicI64>);
-
-impl Skew {
-    fn set(&self, millis: i64) {
-        self.0.store(millis, Relaxed);
-    }
-
-    fn apply(&self, millis: u64) -> u64 {
-        millis.strict_add_signed(self.0.load(Relaxed))
-    }
-}
 
 /// A machine whose clocks a test can set.
 #[derive(Clone)]
@@ -90,60 +72,6 @@ impl Machine for Skewed {
 
     fn random(&self) -> u64 {
         self.sound.random()
-    }
-}
-
-/// A store with a clock that a test can set.
-struct ClockedStore {
-    inner: Arc<dyn Store>,
-    host: Host,
-    skew: Skew,
-    /// When a node last wrote a probe, which is the only object whose time it asks for.
-    probed_at: Mutex<Timestamp>,
-    /// No HEAD is answered before this.
-    heads_resume_at: Mutex<Instant>,
-}
-
-impl ClockedStore {
-    fn install(rig: &mut Rig) -> Arc<Self> {
-        let store = Arc::new(Self {
-            inner: rig.store.clone(),
-            host: rig.host.clone(),
-            skew: Skew::default(),
-            probed_at: Mutex::default(),
-            heads_resume_at: Mutex::new(rig.host.now()),
-        });
-        rig.store = store.clone();
-        store
-    }
-}
-
-#[async_trait]
-impl Store for ClockedStore {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
-        if key.starts_with("probes/") {
-            let millis = self.skew.apply(self.host.machine_wall().0);
-            *self.probed_at.lock() = Timestamp(millis - millis % 1000);
-        }
-        self.inner.put(key, body, mode).await
-    }
-
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        self.inner.get(key, range).await
-    }
-
-    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
-        self.inner.list(folder, keys).await
-    }
-
-    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        self.inner.delete(keys).await
-    }
-
-    async fn written_at(&self, _key: &str) -> Result<Option<Timestamp>, StoreError> {
-        let resume_at = *self.heads_resume_at.lock();
-        self.host.sleep(resume_at - self.host.now()).await;
-        Ok(Some(*self.probed_at.lock()))
     }
 }
 
@@ -247,13 +175,15 @@ async fn a_jump_that_the_node_the_database_and_the_store_all_make_is_followed() 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_was_frozen_with_its_clocks_has_the_right_time_when_it_joins_again() {
     let mut rig = Rig::new();
+    // Alone, it would see the same if the database's clock and the store's had jumped ahead.
+    let peer = Skewed::by(0, &rig).start(&mut rig).await;
     let machine = Skewed::by(0, &rig);
     let node = machine.start(&mut rig).await;
     let frozen = node.epoch();
     machine.lose_a_day();
     rig.seal(frozen.unwrap()).await;
     rig.until("a new epoch", async || node.epoch() > frozen).await;
-    assert!(is_ahead_by(&rig, &node, 0));
+    assert!(is_ahead_by(&rig, &node, 0) && is_ahead_by(&rig, &peer, 0));
 }
 
 /// Writes streams, and starts a node on `rig` after the database's clock has jumped while none ran.
@@ -278,7 +208,6 @@ async fn a_jump_of_the_databases_clock_expires_nothing_though_no_node_was_runnin
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 1:")]
 async fn a_jump_of_the_databases_clock_expires_nothing_even_on_a_store_without_a_clock() {
     let (mut rig, database_clock) = rig_with_database_clock();
     // Like a directory, this store tells no time.
@@ -423,7 +352,6 @@ async fn a_jump_of_a_machine_with_both_a_node_and_the_database_expires_nothing()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 1:")]
 async fn a_node_that_starts_with_the_same_wrong_time_as_the_database_expires_nothing() {
     let (mut rig, database_clock) = rig_with_database_clock();
     ClockedStore::install(&mut rig);
@@ -435,7 +363,6 @@ async fn a_node_that_starts_with_the_same_wrong_time_as_the_database_expires_not
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 1:")]
 async fn the_correction_of_a_time_that_was_behind_expires_nothing() {
     let (mut rig, database_clock) = rig_with_database_clock();
     Skewed::by(0, &rig).start(&mut rig).await.leave().await;
@@ -449,7 +376,7 @@ async fn the_correction_of_a_time_that_was_behind_expires_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_that_took_a_wrong_time_follows_its_correction_even_after_joining_again() {
+async fn a_node_takes_no_time_from_a_database_that_went_back_even_after_joining_again() {
     let (mut rig, database_clock) = rig_with_database_clock();
     ClockedStore::install(&mut rig);
     Skewed::by(0, &rig).start(&mut rig).await.leave().await;
@@ -458,7 +385,7 @@ async fn a_node_that_took_a_wrong_time_follows_its_correction_even_after_joining
     let sealed = node.epoch();
     rig.seal(sealed.unwrap()).await;
     rig.until("a new epoch", async || node.epoch() > sealed).await;
-    assert!(is_ahead_by(&rig, &node, -DAY_MS));
+    assert!(is_ahead_by(&rig, &node, 0));
 
     database_clock.set(0);
     rig.host.sleep(Duration::from_secs(10)).await;
@@ -468,7 +395,6 @@ async fn a_node_that_took_a_wrong_time_follows_its_correction_even_after_joining
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 1:")]
 async fn a_store_that_is_far_behind_vetoes_no_correction_of_the_other_clocks() {
     let (mut rig, database_clock) = rig_with_database_clock();
     ClockedStore::install(&mut rig).skew.set(-DAY_MS);
@@ -487,7 +413,6 @@ async fn a_store_that_is_far_behind_vetoes_no_correction_of_the_other_clocks() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 1:")]
 async fn a_drift_of_the_databases_clock_between_rolling_restarts_expires_nothing() {
     let (mut rig, database_clock) = rig_with_database_clock();
     ClockedStore::install(&mut rig);
@@ -502,5 +427,146 @@ async fn a_drift_of_the_databases_clock_between_rolling_restarts_expires_nothing
     database_clock.set(0);
     rig.host.sleep(Duration::from_secs(3)).await;
     let read = read_all(&node, &names[0]).await;
+    assert!(read.is_ok(), "bug 1: {read:?}");
+}
+
+/// A rig like one machine with SQLite and a directory: the machine's clock is the only one.
+fn rig_with_one_clock() -> (Rig, Skewed) {
+    let (mut rig, wall) = rig_with_database_clock();
+    rig.store = Faults::new(rig.store.clone(), rig.database.clone());
+    let machine = Skewed { wall, ..Skewed::by(0, &rig) };
+    (rig, machine)
+}
+
+async fn assert_have_expired(node: &Node, names: &[StreamName]) {
+    for name in names {
+        assert_eq!(read_all(node, name).await.unwrap_or_default(), [""; 0], "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_jump_of_every_clock_under_running_nodes_shortens_no_ttl_or_retention_under_any_owner() {
+    let (mut rig, machine) = rig_with_one_clock();
+    let nodes = [machine.start(&mut rig).await, machine.start(&mut rig).await];
+    let names = write_streams(&nodes[0]).await;
+    // The jump, its correction, and another.
+    for skew in [DAY_MS, 0, 3 * DAY_MS] {
+        machine.wall.set(skew);
+        let have_stepped = async || {
+            assert_are_kept(&nodes[1], &names).await;
+            nodes.iter().all(|node| is_ahead_by(&rig, node, skew))
+        };
+        rig.until("the step", have_stepped).await;
+        assert_are_kept(&nodes[0], &names).await;
+    }
+    drop(nodes);
+    assert_are_kept(&machine.start(&mut rig).await, &names).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_from_before_and_after_a_step_still_expire() {
+    for is_from_before in [true, false] {
+        let (mut rig, machine) = rig_with_one_clock();
+        let node = machine.start(&mut rig).await;
+        if !is_from_before {
+            machine.wall.set(DAY_MS);
+            rig.host.sleep(Duration::from_secs(15)).await;
+        }
+        let names = write_streams_lasting(&node, 32).await;
+        machine.wall.set(DAY_MS);
+        rig.host.sleep(Duration::from_secs(if is_from_before { 48 } else { 35 })).await;
+        assert_have_expired(&node, &names).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_that_starts_with_its_clock_far_behind_loses_nothing_by_the_correction() {
+    let (mut rig, machine) = rig_with_one_clock();
+    let first = machine.start(&mut rig).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    first.leave().await;
+    machine.wall.set(-1000 * DAY_MS);
+    let node = machine.start(&mut rig).await;
+    let names = write_streams(&node).await;
+    machine.wall.set(0);
+    rig.until("the right time", async || is_ahead_by(&rig, &node, 0)).await;
+    assert_are_kept(&node, &names).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_correction_during_a_stop_is_not_taken_for_time_that_has_passed() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    database_clock.set(-DAY_MS);
+    let behind = Skewed::by(-DAY_MS, &rig).start(&mut rig).await;
+    let names = write_streams(&behind).await;
+    behind.leave().await;
+    database_clock.set(0);
+    let node = Skewed::by(0, &rig).start(&mut rig).await;
+    assert!(is_ahead_by(&rig, &node, 0));
+    assert_are_kept(&node, &names).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_counts_towards_ttls_and_retentions_even_if_the_next_nodes_clock_is_far_off() {
+    for skew in [0, DAY_MS, -DAY_MS] {
+        let mut rig = Rig::new();
+        let first = Skewed::by(0, &rig).start(&mut rig).await;
+        let names = write_streams_lasting(&first, 32).await;
+        first.leave().await;
+        rig.host.sleep(Duration::from_secs(35)).await;
+        assert_have_expired(&Skewed::by(skew, &rig).start(&mut rig).await, &names).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_two_clocks_that_jump_ahead_during_a_stop_expire_a_stream_with_a_fixed_expiry() {
+    for [own, database, stores] in [[DAY_MS, DAY_MS, 0], [DAY_MS, 0, DAY_MS], [0, DAY_MS, DAY_MS]] {
+        let (mut rig, database_clock) = rig_with_database_clock();
+        let store = ClockedStore::install(&mut rig);
+        let first = Skewed::by(0, &rig).start(&mut rig).await;
+        let expiry = Expiry::At(rig.host.machine_wall() + Duration::from_secs(HALF_A_DAY_S));
+        let settings = Settings { expiry, ..Settings::default() };
+        first.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+        first.leave().await;
+        database_clock.set(database);
+        store.skew.set(stores);
+        let node = Skewed::by(own, &rig).start(&mut rig).await;
+        rig.host.sleep(Duration::from_secs(10)).await;
+        assert!(read_all(&node, &name(0)).await.is_ok(), "{own} {database} {stores}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_step_has_skipped_ages_nothing_after_a_rebuild() {
+    let (mut rig, machine) = rig_with_one_clock();
+    let node = machine.start(&mut rig).await;
+    let names = write_streams(&node).await;
+    machine.wall.set(DAY_MS);
+    rig.until("the step", async || is_ahead_by(&rig, &node, DAY_MS)).await;
+    drop(node);
+    lose_and_rebuild(&rig).await;
+    assert_are_kept(&machine.start(&mut rig).await, &names).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_on_a_database_whose_clock_is_ahead_expires_nothing() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    let node = Skewed::by(0, &rig).start(&mut rig).await;
+    let names = write_streams(&node).await;
+    rig.until_trimmed().await;
+    drop(node);
+    database_clock.set(DAY_MS);
+    lose_and_rebuild(&rig).await;
+    assert_are_kept(&Skewed::by(DAY_MS, &rig).start(&mut rig).await, &names).await;
+}
+
+/// The new node sees exactly what it would if a day had passed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 1:")]
+async fn a_jump_of_every_clock_while_no_node_runs_expires_nothing() {
+    let (mut rig, machine) = rig_with_one_clock();
+    let names = write_streams(&machine.start(&mut rig).await).await;
+    machine.wall.set(DAY_MS);
+    let read = read_all(&machine.start(&mut rig).await, &names[0]).await;
     assert!(read.is_ok(), "bug 1: {read:?}");
 }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod backups;
+mod clocked_store;
 mod clocks;
 mod cold;
 mod congestion;

@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::mpsc;
 
+use crate::clocked_store::ClockedStore;
 use crate::faults::Faults;
 use crate::log_stores::LogStores;
 use crate::seeded::SeededMachine;
@@ -64,6 +65,7 @@ impl Rig {
         let host = Host::new(SeededMachine::new());
         Self {
             database: new_database(&host),
+            store: new_store(&host),
             host,
             config: NodeConfig {
                 checkpoint_every: Duration::from_millis(200),
@@ -71,7 +73,6 @@ impl Rig {
                 tuning: Tuning { compaction_fan_in: 6, ..Tuning::default() },
                 ..NodeConfig::default()
             },
-            store: Arc::new(ObjectStoreBackend::in_memory()),
             log_stores: Arc::default(),
             listeners: Listeners::default(),
         }
@@ -178,7 +179,7 @@ impl Rig {
         Self {
             host: self.host.clone(),
             config: self.config.clone(),
-            store: Arc::new(ObjectStoreBackend::in_memory()),
+            store: new_store(&self.host),
             log_stores: self.log_stores.clone(),
             database: new_database(&self.host),
             listeners: self.listeners.clone(),
@@ -211,6 +212,10 @@ async fn divert_witness_connections(
         }
     };
     select(pin!(others.closed()), pin!(divert)).await;
+}
+
+fn new_store(host: &Host) -> Arc<dyn Store> {
+    ClockedStore::over(Arc::new(ObjectStoreBackend::in_memory()), host)
 }
 
 fn new_database(host: &Host) -> Arc<MemoryDatabase> {

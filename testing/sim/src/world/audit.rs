@@ -2,7 +2,7 @@
 //! client happens to notice.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use freshet_core::cluster::{ClusterMap, Command, LogBucket, LogBuckets, RecoveryOutcome};
@@ -16,6 +16,7 @@ use freshet_storage::wal::Contents;
 use futures::FutureExt;
 use parking_lot::Mutex;
 
+use super::clock::Clock;
 use super::roots::RootAudit;
 use super::stale::StaleAudit;
 
@@ -23,6 +24,8 @@ use super::stale::StaleAudit;
 pub struct Audit {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
     pub memory: MemoryDatabase,
+    /// Without one, the store tells no time, like a directory.
+    pub store_clock: OnceLock<Clock>,
     state: Mutex<State>,
 }
 
@@ -41,7 +44,12 @@ struct State {
 impl Audit {
     pub fn new(memory: MemoryDatabase) -> Arc<Self> {
         let state = State { roots: Some(RootAudit::default()), ..State::default() };
-        Arc::new(Self { objects: Mutex::default(), memory, state: state.into() })
+        Arc::new(Self {
+            objects: Mutex::default(),
+            memory,
+            store_clock: OnceLock::new(),
+            state: state.into(),
+        })
     }
 
     /// Ends the checks that compare the bucket with the database.

@@ -1,13 +1,13 @@
 //! One process's view of time, tasks and chance.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_core::Timestamp;
 use freshet_host::{Instant, ThreadPool};
 use futures::future::BoxFuture;
 
+use super::clock::Clock;
 use super::cpu::{Core, Scheduler};
 use super::dice;
 use super::executor::{self, Process};
@@ -17,8 +17,7 @@ pub struct Machine {
     pub process: Process,
     /// The chance in a thousand that a task of the live lane gets its turn late.
     sloth: u64,
-    /// What its time of day would have been when the seed began.
-    origin: Arc<AtomicU64>,
+    pub clock: Clock,
     /// Without this, work takes no time.
     scheduler: Option<Scheduler>,
 }
@@ -27,25 +26,18 @@ impl Machine {
     /// The true time of day when a seed begins.
     pub const ORIGIN: Timestamp = Timestamp(1_800_000_000_000);
 
-    /// The true time since the Unix epoch, which is what the database's clock shows.
+    /// The true time since the Unix epoch.
     pub fn true_time() -> Duration {
         Self::ORIGIN.since(Timestamp(0)) + executor::now()
     }
 
     pub fn new(name: String, sloth: u64) -> Self {
-        let origin = Arc::new(Self::ORIGIN.0.into());
-        Self { process: Process::new(name), sloth, origin, scheduler: None }
+        Self { process: Process::new(name), sloth, clock: Clock::default(), scheduler: None }
     }
 
     /// Makes all lanes but the vital one share `core`.
     pub fn run_on(&mut self, core: Arc<Core>) {
         self.scheduler = Some(Scheduler::start(self.process, core));
-    }
-
-    /// Makes its time of day wrong by up to `most`, either way.
-    pub fn skew(&self, most: Duration) {
-        let most = most.as_millis() as u64;
-        self.origin.store(Self::ORIGIN.0 - most + dice::within(0..2 * most + 1), Relaxed);
     }
 }
 
@@ -59,7 +51,7 @@ impl freshet_host::Machine for Machine {
     }
 
     fn wall(&self) -> Timestamp {
-        Timestamp(self.origin.load(Relaxed)) + executor::now()
+        self.clock.time()
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

@@ -2,6 +2,7 @@
 
 mod audit;
 mod bandwidth;
+mod clock;
 pub mod cpu;
 mod database;
 pub mod dice;
@@ -16,6 +17,7 @@ pub mod trace;
 mod weather;
 
 pub use audit::Audit;
+pub use clock::Clock;
 pub use database::Sql;
 pub use machine::Machine;
 pub use network::Internet;

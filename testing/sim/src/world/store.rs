@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use freshet_core::Timestamp;
 use freshet_storage::{ListedObject, Put, Store, StoreError};
 use parking_lot::Mutex;
 
@@ -165,6 +166,12 @@ impl Store for RetryingStore {
             }
         }
         Ok(listed)
+    }
+
+    /// Nodes ask only about what they have just written, so this gives the present second.
+    async fn written_at(&self, _key: &str) -> Result<Option<Timestamp>, StoreError> {
+        let Some(clock) = self.audit.store_clock.get().cloned() else { return Ok(None) };
+        self.call(move |_| Ok(Some(Timestamp(clock.time().0 / 1000 * 1000)))).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

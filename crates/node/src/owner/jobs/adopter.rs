@@ -157,6 +157,7 @@ impl Adopter {
         if self.refuser.refuse_if_wal_is_lost(&shards).await {
             return shards;
         }
+        context.clock.catch_up_with(&assigned_by).await;
         let inherited = shards.iter().filter(|shard| shard.inherited);
         let jobs = inherited.map(|shard| Job::Adoption(shard.id())).collect();
         let declared = context.quarantine.declare(jobs);

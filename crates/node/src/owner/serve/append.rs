@@ -9,8 +9,8 @@ use std::sync::Arc;
 use freshet_admission::MemoryPool;
 use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::{
-    self, Answer, Change, Context, Decision, Entry, Op, Outcome, Refusal, Shortage, Stamp,
-    TailState,
+    self, Answer, Change, Context, Decision, Entry, Op, Outcome, Refusal, Shortage, SkippedTime,
+    Stamp, TailState,
 };
 use freshet_core::{LogicalTime, StreamId};
 use freshet_host::Event;
@@ -66,7 +66,11 @@ impl Sequencer {
             return None;
         }
         shard.meter.count_call(kind.record_bytes());
-        let now = host.wall();
+        let mut now = host.wall();
+        let mut skipped = SkippedTime::default();
+        if stream.head.next_deadline().is_some_and(|deadline| deadline <= now) {
+            (now, skipped) = self.context.clock.now_and_skipped();
+        }
         let mut batch = self.wal.open_batch();
         if kind.is_change() && batch.refuses(class.tenant, kind.record_bytes()) {
             responder.send_overloaded(Shortage::Log, host);
@@ -74,6 +78,7 @@ impl Sequencer {
         }
         let context = Context {
             now,
+            skipped,
             floor: batch.floor(now),
             after: LogicalTime { epoch, batch: batch.number() + 1 },
             forgotten: shard.manifest.forgotten(),
@@ -241,7 +246,7 @@ impl Sequencer {
             }
         }
         if let Some(trim) =
-            stream::due_retention_trim(&stream.head, stream.next_before(acknowledged), context.now)
+            stream::due_retention_trim(&stream.head, stream.next_before(acknowledged), context)
         {
             self.add_to_wal(stream, batch, stream.head.id, trim);
         }

@@ -101,7 +101,7 @@ impl RetryingStore {
 
     /// The time of day by the store's clock, to about a second, if it has a clock of its own.
     pub async fn time(&self) -> Option<Timestamp> {
-        let key = keys::probe(self.host.random());
+        let key = keys::clock(self.host.random());
         self.put(&key, &[], Put::Overwrite).await;
         self.written_at(&key).await
     }

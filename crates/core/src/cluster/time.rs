@@ -1,0 +1,28 @@
+//! The cluster's time of day, as the command log records it.
+//!
+//! The time is handed from node to node as its distance from the database's clock. It runs with
+//! each node's uptime, and steps only by a command.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Timestamp;
+use crate::codec::Versioned;
+use crate::stream::SkippedTime;
+
+/// How the cluster's time was last set.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeSetting {
+    /// Counts the settings, so that of two that race only one takes effect.
+    pub version: u64,
+    /// By how many milliseconds the database's clock is ahead of the cluster's time.
+    pub database_lead: i64,
+    /// The same for those other clocks of the setting's author that disagreed with the cluster's time.
+    pub other_leads: Vec<i64>,
+    pub skipped: SkippedTime,
+    /// A time that the cluster has reached, or zero if none is known. Heartbeats tell of later ones.
+    pub reached: Timestamp,
+}
+
+impl Versioned for TimeSetting {
+    const VERSION: u8 = 1;
+}
