@@ -17,13 +17,19 @@ sixteenth after its timestamp, which was this bug. It now counts from when a cli
 **Cost.** WAL objects have version 7, and version 6 is still read. A busy stream logs about one more entry in each sixteenth of its retention, or one for
 each batch if the store takes longer than that. Each durable write looks its stream up once more.
 
-**What is left.** The acknowledgement does not wait for the renewal, which could be late again. So if the owner dies or hands the shard off within
-that one batch, the record ages from its timestamp. Listings and feeds see only what is durable, and go by the timestamp for that batch too.
-That is `a_slow_record_is_kept_though_its_owner_dies_right_after_acknowledging_it`, which is expected to fail.
+**When the owner fails or hands off.** The acknowledgement does not wait for the renewal, which could be late again. So the renewal could be lost with the owner, or come too late for a handoff.
+Now a handoff waits for it, and so does a checkpoint of the write. A recovery makes up for it: the last heartbeat says until when each batch was not durable, and
+[`LateWrites`](../crates/node/src/late_writes.rs) renews those batches' writes from then. Renewing them from the recovery instead would keep quick writes for too long.
+The tests are `a_slow_record_is_kept_though_its_owner_dies_right_after_acknowledging_it` and the two named `a_slow_write_lasts_its_time_and_no_longer…`.
+
+That costs WAL version 8, in which every write to a stream with a retention names it, and a list in the heartbeat. On a slow store, a checkpoint or a handoff waits for one more batch.
+
+**What is left.** The recovery's time is early by up to one heartbeat, 0.1 s, which the sixteenth covers for a retention or TTL of 2 s or more. It is earlier if the owner was cut from the database too.
+A rebuild, a backup and a replay shard by shard have no heartbeat, and renew nothing. Listings and feeds see only what is durable, and go by the timestamp until the renewal is.
 
 An acknowledgement can also come long after its record became durable: when a failover delays it, the record may be trimmed already. That was found by a tester, and is
-`a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement`, also expected to fail. No fix can be complete. An owner may pause for longer than the retention just
-before it sends an acknowledgement, or just after, and the new owner cannot tell which. In one case it would have to keep the record, and in the other to trim it.
+`a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement`, which is expected to fail. No fix is possible. In one history the owner acknowledges a write and dies, and in another it dies
+just before. The WAL and the heartbeats are the same. Once the retention has passed, a read must not get the record in the first. In the second, the producer's retry is acknowledged later still, and a read after that must.
 
 **Attempts to break it.** A tester found that the fix [renewed what a fork had inherited](bug-89-fork-renewed-inherited-records.md), and the case above.
 

@@ -18,6 +18,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use crate::context::NodeContext;
+use crate::late_writes::LateWrites;
 
 /// Which of a WAL's entries go into checkpoints.
 #[derive(Clone)]
@@ -45,6 +46,7 @@ pub(crate) struct WalReplay {
     pub known_end: Option<BatchNo>,
     /// Whether an earlier attempt found a gap, so that this one probably will too.
     pub had_gap: bool,
+    pub late_writes: LateWrites,
 }
 
 impl WalReplay {
@@ -131,7 +133,7 @@ impl WalReplay {
 /// committed together.
 async fn checkpoint_in_ranges(
     context: &Arc<NodeContext>,
-    WalReplay { sealed, reused, buckets, lease, .. }: &WalReplay,
+    WalReplay { sealed, reused, buckets, lease, late_writes, .. }: &WalReplay,
     scope: ReplayScope,
 ) -> Result<(Vec<TableRow>, Result<BatchNo, WalGap>), DecodeError> {
     let mut recovery = WalRecovery::open(buckets, &context.recovery_budget, *sealed).await;
@@ -139,7 +141,9 @@ async fn checkpoint_in_ranges(
     let mut writes = FuturesUnordered::new();
     let mut held_bytes = 0;
     let mut tables = Vec::new();
-    while let Some(range) = recovery.next_range(range_bytes).await? {
+    let mut late_writes = late_writes.clone();
+    let mut renew = |batch, entries| late_writes.renew(batch, entries);
+    while let Some(range) = recovery.next_amended_range(range_bytes, &mut renew).await? {
         let bytes: usize = range.batches.iter().flatten().map(Entry::bytes).sum();
         let write = write_checkpoint(context.clone(), lease.clone(), scope.clone(), range);
         writes.push(context.host.spawn(ThreadPool::Compute, write).map(move |it| (it, bytes)));

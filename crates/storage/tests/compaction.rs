@@ -103,7 +103,7 @@ fn entry(stream: u64, record: u64) -> Entry {
         Creation { settings: Settings::default(), cleared: LogicalTime::default(), lineage: None };
     let write = Write {
         is_json: false,
-        cohort: None,
+        cohort: Default::default(),
         creation: (record == 0).then(|| birth.into()),
         span: Span { first: Seq(record), timestamp: Timestamp(0), bodies },
         stamp: None,

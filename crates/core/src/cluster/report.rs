@@ -37,6 +37,9 @@ pub struct NodeReport {
     pub failing: Vec<FailingRequest>,
     /// The cluster's time of day when the node made the report, as the node knew it.
     pub time: Timestamp,
+    /// The durable batches whose renewals of TTLs and retentions are not durable, each with the time at
+    /// which it became so.
+    pub unrenewed: Vec<(BatchNo, Timestamp)>,
 }
 
 impl NodeReport {
@@ -57,7 +60,7 @@ impl Versioned for NodeReport {
     /// release that cannot run beside the last.
     const VERSION: u8 = 8;
 
-    /// Version 7 is the same, and version 6 lacks only the `time`. After an upgrade, a killed node's last
+    /// Version 7 lacks the last list, and version 6 the `time` too. After an upgrade, a killed node's last
     /// report is still needed as the witness of where its WAL ends.
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut extended = bytes.to_vec();
@@ -66,6 +69,7 @@ impl Versioned for NodeReport {
             6 => codec::encode(&Timestamp(0), &mut extended),
             _ => return Err(DecodeError::Version(version)),
         }
+        extended.push(0);
         codec::decode(&extended)
     }
 }

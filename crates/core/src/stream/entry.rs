@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::fork::{ForkRef, Lineage};
-use super::{ProducerId, ProducerState, Retention, Settings, Stamp, TailState};
+use super::{CohortChoice, ProducerId, ProducerState, Retention, Settings, Stamp, TailState};
 use crate::{LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
 
 /// One change to one stream, as the WAL stores it.
@@ -91,8 +91,7 @@ pub struct Write {
     pub close: bool,
     /// Whether the stream holds JSON, so that the change feed can show records without the stream's head.
     pub is_json: bool,
-    /// The stream's retention, if these records begin a new one of its [cohorts](super::Cohorts).
-    pub cohort: Option<Retention>,
+    pub cohort: CohortChoice,
     /// The ID of the call that asked for this write. If the owner fails before it answers, the
     /// relay searches the WAL for this ID to learn whether the write took effect.
     pub call: StreamId,
@@ -119,7 +118,7 @@ impl Write {
             writer_seq: None,
             close: false,
             is_json: settings.content_type.is_json(),
-            cohort: None,
+            cohort: CohortChoice::None,
             call,
         }
     }

@@ -7,8 +7,8 @@ use super::rules::{
     check_last_deletion, cleared, deletion, may_have_been_deleted_since_sent, refuse,
 };
 use super::{
-    Answer, Change, Context, Create, Creation, Decision, Info, Read, Refusal, Start, StreamHead,
-    Write,
+    Answer, Change, CohortChoice, Context, Create, Creation, Decision, Info, Read, Refusal, Start,
+    StreamHead, Write,
 };
 use crate::{BatchNo, LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
 
@@ -132,7 +132,7 @@ fn create_fork(
     } else {
         let (cleared, lineage) = (cleared(head, context), Some(lineage));
         // Inherited records join the first cohort, so their age in the fork counts from now.
-        let cohort = settings.retention;
+        let cohort = settings.retention.map_or(CohortChoice::None, CohortChoice::Begin);
         let creation = Some(Box::new(Creation { settings, cleared, lineage }));
         let write =
             Write { creation, close: closed, cohort, ..Write::of(span, &info.settings, id) };

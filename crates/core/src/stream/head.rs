@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use super::fork::{ForkLinks, ForkRef, KeptRecords, Lineage};
 use super::producer::StampCheck;
 use super::{
-    Activity, Change, Cohorts, Entry, Expiry, Info, ProducerId, ProducerState, Producers, Settings,
-    Stamp, TailState, Ttl,
+    Activity, Change, CohortChoice, Cohorts, Entry, Expiry, Info, ProducerId, ProducerState,
+    Producers, Settings, Stamp, TailState, Ttl,
 };
 use crate::{LogicalTime, Seq, StreamEpoch, StreamId, Timestamp};
 
@@ -100,7 +100,7 @@ impl StreamHead {
                     self.producers
                         .update(&stamp.producer, ProducerState::after(stamp, &write.span));
                 }
-                if let Some(retention) = write.cohort {
+                if let CohortChoice::Begin(retention) = write.cohort {
                     self.add_cohorts(Cohorts::one(
                         write.span.first,
                         write.span.timestamp,

@@ -32,7 +32,7 @@ pub use head::{Origin, StreamHead};
 pub use info::{Activity, Info};
 pub use op::{Append, Create, Op, Read, Start};
 pub use producer::{ProducerState, Producers, Stamp};
-pub use retention::{BadRetention, Cohorts, Retention};
+pub use retention::{BadRetention, CohortChoice, Cohorts, Retention};
 pub use rules::{Context, Decision, decide, due_renewals, due_retention_trim};
 pub use settings::{BadContentType, ContentType, Expiry, Settings};
 pub use skipped_time::SkippedTime;

@@ -32,6 +32,26 @@ impl Retention {
     }
 }
 
+/// How the records of a write enter their stream's [`Cohorts`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CohortChoice {
+    /// The stream has no retention, or the write no records.
+    #[default]
+    None,
+    Begin(Retention),
+    /// They join the latest. A recovery needs the retention to renew it without the stream's head.
+    Join(Retention),
+}
+
+impl CohortChoice {
+    pub fn retention(self) -> Option<Retention> {
+        match self {
+            Self::None => None,
+            Self::Begin(retention) | Self::Join(retention) => Some(retention),
+        }
+    }
+}
+
 /// A stream's records in *cohorts*: groups that are trimmed together, like Kafka's log segments.
 /// Each spans a sixteenth of the retention, so there are about 17 at most, however many records
 /// there are.

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use super::producer::StampCheck;
 use super::{
-    Ack, Answer, Append, Change, Create, Creation, Info, Op, Outcome, ProducerState, Read, Refusal,
-    Retention, Settings, SkippedTime, StreamHead, Write,
+    Ack, Answer, Append, Change, CohortChoice, Create, Creation, Info, Op, Outcome, ProducerState,
+    Read, Refusal, Retention, Settings, SkippedTime, StreamHead, Write,
 };
 use crate::{LogicalTime, Seq, Span, StreamId, Timestamp};
 
@@ -194,7 +194,7 @@ pub(super) fn cleared(head: &StreamHead, context: &Context) -> LogicalTime {
 fn create(head: &StreamHead, create: Create, context: &Context) -> Decision {
     let Create { settings, bodies, closed } = create;
     let span = Span { first: Seq(0), timestamp: context.timestamp(head), bodies };
-    let cohort = settings.retention;
+    let cohort = settings.retention.map_or(CohortChoice::None, CohortChoice::Begin);
     let creation =
         Creation { settings: settings.clone(), cleared: cleared(head, context), lineage: None };
     let (id, epoch) = (context.call, context.after.epoch);
@@ -273,7 +273,11 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
     // A stream without records starts a new cohort, since the runs no longer say when the last is
     // due.
     let joins = |retention| head.first < next && head.cohorts.admits(span.timestamp, retention);
-    let cohort = settings.retention.filter(|&it| !span.bodies.is_empty() && !joins(it));
+    let cohort = match settings.retention.filter(|_| !span.bodies.is_empty()) {
+        None => CohortChoice::None,
+        Some(retention) if joins(retention) => CohortChoice::Join(retention),
+        Some(retention) => CohortChoice::Begin(retention),
+    };
     let head_is_full = head.overflowed || head.producers.count() >= context.inline_producers;
     let overflow = stamp.is_some() && inline.is_none() && head_is_full;
     let write = Write {

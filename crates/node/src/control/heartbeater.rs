@@ -77,6 +77,9 @@ impl Heartbeater {
     fn report(&self, map: &ClusterMap, settled: bool, now: Instant) -> NodeReport {
         let mut failing = self.context.log_stores.failing_requests();
         failing.extend(self.owner.wal.buckets.losses());
+        // In this order, so that what the report does not call durable was not so at its time.
+        let time = self.context.host.wall();
+        let durable = self.owner.wal.durable();
         NodeReport {
             settled: settled && !self.owner.refuser.is_refusing(),
             unreachable: self.relay.peers.unreachable(map),
@@ -84,11 +87,12 @@ impl Heartbeater {
             stalled: self.owner.store_silence(),
             log_lag: self.log_lag(),
             behind: self.last_behind.lock().is_some_and(|at| now - at < REPORT_BEHIND_FOR),
-            durable: self.owner.wal.durable(),
+            durable,
             loads: self.loads.lock().clone(),
             ready_for: self.owner.adopter.ready_for(),
             failing,
-            time: self.context.host.wall(),
+            time,
+            unrenewed: self.owner.wal.unrenewed(),
         }
     }
 

@@ -17,6 +17,7 @@ use freshet_storage::wal::{ProgressReport, SealedLog, post_seal_notice};
 use futures::future::join;
 
 use crate::context::NodeContext;
+use crate::late_writes::LateWrites;
 use crate::metadata::retry_until_answered;
 use crate::new_owners;
 use crate::wal_replay::{ReplayScope, WalReplay};
@@ -145,6 +146,7 @@ async fn replay_wal(
         may_end_at: map.jobs().accepted_end(job),
         known_end: None,
         had_gap: map.jobs().unaccepted_gap(job).is_some(),
+        late_writes: heartbeats.get(&node).map(|it| LateWrites::of(&it.report)).unwrap_or_default(),
     };
     // Earlier attempts have crashed or hung, so each new owner will replay its own shard instead.
     if map.jobs().must_defer(node) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use freshet_core::Seq;
 use freshet_core::cluster::Command;
 use freshet_core::stream::{Answer, Create, Expiry, Op, Retention, Settings};
+use freshet_host::Instant;
 use freshet_node::Node;
 
 use crate::rig::{Rig, append, name, owns, read_all, stamped};
@@ -84,7 +85,6 @@ async fn a_retention_and_a_ttl_count_from_the_acknowledgement_under_any_owner() 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 23")]
 async fn a_slow_record_is_kept_though_its_owner_dies_right_after_acknowledging_it() {
     let rig = Rig::new();
     let (node, faults) = rig.start_faulty().await;
@@ -126,4 +126,72 @@ async fn a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement() {
     };
     tokio::join!(relay.call(name(0), stamped(0, "late")), failover).0.unwrap();
     assert_eq!(read_all(&relay, &name(0)).await.unwrap(), ["late"], "bug 23");
+}
+
+/// Streams that last for 8 s, by a retention or by a TTL.
+fn short_lived_settings() -> [Settings; 2] {
+    [
+        Settings { retention: Retention::from_secs(8).ok(), ..Settings::default() },
+        Settings { expiry: Expiry::Idle { seconds: 8 }, ..Settings::default() },
+    ]
+}
+
+/// Asserts that the stream's last record, which was acknowledged `then`, goes 8 s and a sixteenth later.
+async fn assert_lasts_its_time(rig: &Rig, node: &Node, then: Instant) {
+    let has_record = async || match node.call(name(0), Op::Inspect).await {
+        Ok(Answer::Found(info)) => info.first < info.next,
+        _ => false,
+    };
+    rig.until("the record's end", async || !has_record().await).await;
+    let kept_ms = (rig.host.now() - then).as_millis();
+    assert!((8000..8600).contains(&kept_ms), "it was kept for {kept_ms} ms");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_write_lasts_its_time_and_no_longer_if_its_renewal_dies_with_the_owner() {
+    for (settings, stuck_ms) in short_lived_settings().into_iter().cycle().zip([0, 0, 2000, 2000]) {
+        let rig = Rig::new();
+        let (node, faults) = rig.start_faulty().await;
+        node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+        // The slow record joins this one's cohort.
+        append(&node, &name(0), 0, "quick").await;
+        let outage = faults.hold("put log/");
+        let mend = async {
+            rig.host.sleep(Duration::from_secs(3)).await;
+            let _check = faults.hold("get claims/");
+            drop(outage);
+            rig.host.sleep(Duration::from_millis(10)).await;
+            faults.hold("put log/")
+        };
+        let (answer, _renewal) = tokio::join!(node.call(name(0), stamped(1, "slow")), mend);
+        answer.unwrap();
+        let acknowledged = rig.host.now();
+        rig.host.sleep(Duration::from_millis(stuck_ms)).await;
+        drop(node);
+        assert_lasts_its_time(&rig, &rig.try_start().await.unwrap(), acknowledged).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_write_lasts_its_time_and_no_longer_if_its_shard_is_handed_off_meanwhile() {
+    for settings in short_lived_settings() {
+        let rig = Rig::new();
+        let (owner, faults) = rig.start_faulty().await;
+        let next = rig.start(1).await.remove(0);
+        let shard = owner.seed().hash(&name(0));
+        owner.propose(Command::Pin { shard, node: owner.epoch() }).await.unwrap();
+        rig.until("the move", async || owns(&owner, &name(0))).await;
+        owner.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+        rig.until_trimmed().await;
+        let outage = faults.hold("put log/");
+        let hand_off = async {
+            outage.caught(1).await;
+            next.propose(Command::Pin { shard, node: next.epoch() }).await.unwrap();
+            rig.host.sleep(Duration::from_secs(4)).await;
+            drop(outage);
+        };
+        tokio::join!(owner.call(name(0), stamped(0, "slow")), hand_off).0.unwrap();
+        assert_lasts_its_time(&rig, &next, rig.host.now()).await;
+        assert!(owns(&next, &name(0)));
+    }
 }

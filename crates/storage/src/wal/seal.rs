@@ -102,13 +102,24 @@ impl WalRecovery {
         &mut self,
         most_bytes: usize,
     ) -> Result<Option<BatchRange>, DecodeError> {
+        self.next_amended_range(most_bytes, |_, entries| entries).await
+    }
+
+    /// The same, with each batch passed through `amend`.
+    pub async fn next_amended_range(
+        &mut self,
+        most_bytes: usize,
+        mut amend: impl FnMut(BatchNo, Vec<Entry>) -> Vec<Entry>,
+    ) -> Result<Option<BatchRange>, DecodeError> {
         let (mut batches, mut bytes) = (Vec::new(), 0);
         loop {
             self.reader.check_format()?;
             if self.is_about_to_fence() {
                 self.begin_fences();
             }
+            let batch = self.reader.next();
             if let Some(entries) = self.reader.take_batch() {
+                let entries = amend(batch, entries);
                 bytes += entries.iter().map(Entry::bytes).sum::<usize>();
                 batches.extend(Some(entries).filter(|entries| !entries.is_empty()));
                 if bytes > most_bytes.min(self.reader.entry_allowance()) {

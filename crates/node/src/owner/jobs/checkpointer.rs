@@ -134,6 +134,8 @@ impl Checkpointer {
     pub(super) async fn write(&self, input: CheckpointInput) -> WrittenCheckpoint {
         let Self { context, committer, .. } = self;
         assert!(input.end <= self.wal.durable(), "a checkpoint may hold only durable batches");
+        // A recovery can make up for a missing renewal only while the write is in the WAL.
+        self.wal.until_renewed(input.end).await;
         let shards: Vec<_> =
             self.shards.current().shards.iter().map(|it| it.as_shard(committer.epoch)).collect();
         let lease = committer.object_ids.lease();

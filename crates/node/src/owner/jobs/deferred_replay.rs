@@ -16,6 +16,7 @@ use freshet_storage::keys::WalKeys;
 use freshet_storage::wal::SealedLog;
 
 use crate::context::NodeContext;
+use crate::late_writes::LateWrites;
 use crate::owner::shards::Committer;
 use crate::wal_replay::{ReplayScope, WalReplay};
 
@@ -48,6 +49,8 @@ pub(super) async fn replay_deferred(
         may_end_at: map.jobs().accepted_end(job),
         known_end: Some(wal.end),
         had_gap: map.jobs().unaccepted_gap(job).is_some(),
+        // The writer's heartbeat has gone with its epoch.
+        late_writes: LateWrites::default(),
     };
     let scope = ReplayScope::Only(Shard { epoch: wal.epoch, ..shard.clone() });
     let task_context = context.clone();

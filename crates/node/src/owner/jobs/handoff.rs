@@ -171,7 +171,7 @@ impl Handoff {
             }
         });
         log_departed_readers(server);
-        let input = checkpointer.last_input_reaching(wal.flush().await).await;
+        let input = checkpointer.last_input_reaching(wal.flush_with_renewals().await).await;
         // Until the release is committed, it is not known which objects it takes to other nodes.
         gc.set_shared_below(u64::MAX);
         let command =

@@ -83,11 +83,14 @@ pub(crate) fn renew_deadlines(server: &StreamServer, key: StreamKey, entry: &Ent
         stream.head.id == entry.stream && stream.head.next_deadline().is_some()
     };
     if stripe.find(&entry.name, key).is_some_and(has_deadline)
-        && stripe.shard_set.find(key.hash).is_some_and(|shard| shard.is_open)
+        && stripe.shard_set.find(key.hash).is_some_and(|it| it.is_open || it.is_closing)
         && let Some(stream) = stripe.find(&entry.name, key)
     {
-        for change in due_renewals(&stream.head, write, context.host.wall()) {
-            sequencer.add_to_wal(stream, &mut sequencer.wal.open_batch(), entry.stream, change);
+        let now = context.host.wall();
+        for change in due_renewals(&stream.head, write, now) {
+            let mut batch = sequencer.wal.open_batch();
+            sequencer.add_to_wal(stream, &mut batch, entry.stream, change);
+            sequencer.wal.note_renewal(batch.number(), now);
         }
     }
 }

@@ -76,6 +76,8 @@ pub(crate) struct WalBuffer {
     witness_wanted: Notify,
     /// The number of the first batch whose answers have not all been sent. It trails `durable`.
     acknowledged: AtomicU64,
+    /// The latest renewals of deadlines, oldest first. It has all that are not durable.
+    renewals: Mutex<VecDeque<Renewal>>,
     /// When the first batch that is not durable was cut, if it has been.
     pub(super) oldest_in_flight_cut_at: Mutex<Option<Instant>>,
     /// How often the writer has woken to find that batch overdue, and no answer from the store.
@@ -92,6 +94,13 @@ pub(crate) struct WalBuffer {
     unsent_limit: AtomicUsize,
     /// The size of the largest entry in flight, which that limit does not count.
     largest_entry_in_flight: AtomicUsize,
+}
+
+/// The renewals of deadlines that a batch needed, because it was slow to become durable.
+struct Renewal {
+    of: BatchNo,
+    durable_at: Timestamp,
+    logged_in: BatchNo,
 }
 
 /// The batches that the writer has not cut yet.
@@ -134,6 +143,7 @@ impl WalBuffer {
             witness_advanced: Notify::new(),
             witness_wanted: Notify::new(),
             acknowledged: AtomicU64::new(0),
+            renewals: Mutex::default(),
             oldest_in_flight_cut_at: Mutex::default(),
             turns_in_vain: AtomicUsize::new(0),
             steady_schedule: Mutex::default(),
@@ -293,6 +303,39 @@ impl WalBuffer {
             open.number + u64::from(!open.is_empty())
         };
         until(&self.backlog, |backlog| (backlog.end >= end).then_some(end)).await
+    }
+
+    /// Like [`flush`](Self::flush), but also waits for the renewals that those batches turn out to need.
+    pub async fn flush_with_renewals(&self) -> BatchNo {
+        let flushed = self.flush().await;
+        let end = self.renewals.lock().back().map_or(flushed, |it| flushed.max(it.logged_in + 1));
+        until(&self.backlog, |backlog| (backlog.end >= end).then_some(end)).await
+    }
+
+    /// Waits until the renewals of the batches before `end` are durable.
+    pub async fn until_renewed(&self, end: BatchNo) {
+        let last = self.renewals.lock().iter().rfind(|it| it.of < end).map(|it| it.logged_in);
+        if let Some(batch) = last {
+            self.until_in_backlog(batch).await;
+        }
+    }
+
+    /// Notes a renewal for the batch that is being acknowledged `now`.
+    pub fn note_renewal(&self, logged_in: BatchNo, now: Timestamp) {
+        let of = self.acknowledged();
+        let mut renewals = self.renewals.lock();
+        while renewals.pop_front_if(|it| it.logged_in < of).is_some() {}
+        match renewals.back_mut().filter(|it| it.of == of) {
+            Some(renewal) => renewal.logged_in = logged_in,
+            None => renewals.push_back(Renewal { of, durable_at: now, logged_in }),
+        }
+    }
+
+    /// The batches whose renewals are not durable, each with the time at which it became durable.
+    pub fn unrenewed(&self) -> Vec<(BatchNo, Timestamp)> {
+        let renewals = self.renewals.lock();
+        let pending = renewals.iter().filter(|it| it.logged_in >= self.durable());
+        pending.map(|it| (it.of, it.durable_at)).collect()
     }
 
     /// The batches from `from` on that no installed checkpoint holds, up to at least the last
