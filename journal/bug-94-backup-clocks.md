@@ -28,7 +28,15 @@ So a prune counts ages by its machine's clock or by the time of its own note, wh
 `restore --at` took a backup from after the time that was asked for, and exited with 0. Two clocks cannot say which is wrong, and that fault is silent where the old one is loud,
 so the change was undone: `a_store_whose_clock_is_slow_backdates_no_backup`.
 
-**What is open.** A backup from the future stops later ones until its entry is deleted: `a_backup_with_a_fast_clock_stops_no_later_one_if_its_store_has_a_clock` is expected to fail.
-A directory has no clock of its own, and a backup only reads the cluster's bucket, whose objects show how late it is at least, but not at most. So with backups in a
-directory, a fast clock still expires records in a restore, and makes a prune delete too much.
-`a_fast_clock_expires_nothing_in_a_backup_whose_store_has_no_clock` shows the first, and is expected to fail.
+## Backups from the future
+
+It takes two clocks to overrule a third. So a backup now records what its store's clock showed, for one more request and version 4 of its entry. If a later backup finds it dated in the future, and that time of the store's
+is in the past too, it lists the earlier one again under that time. Otherwise it fails as before. The tests are `a_backup_with_a_fast_clock_stops_no_later_one_if_its_store_has_a_clock`,
+`backups_from_the_future_get_their_true_times_and_stay_whole` and `a_machine_with_a_slow_clock_dates_no_earlier_backup_anew`.
+
+A restore also takes no backup for later than the cluster's present time: `a_fast_clock_expires_nothing_in_a_backup_whose_store_has_no_clock`.
+
+**What is open.** A directory has no clock of its own, and a backup only reads the cluster's bucket, to which an idle or stopped cluster writes nothing. So a backup whose clock is a day fast reads and writes
+the same bytes as one that is taken a day later. A restore after that day must leave out what had expired in the second case, and must not in the first. No fix is possible:
+`a_fast_clock_expires_nothing_in_a_backup_in_a_directory_that_is_restored_later` is expected to fail. A prune of a directory with a fast clock likewise sees what it would later, and deletes too much.
+And when two backups in a directory are out of order, nothing says which clock was wrong, so the second fails.

@@ -152,3 +152,6 @@ pub fn slow_transfer(bytes: usize) -> Duration {
 pub fn transfer(per_byte: Duration, bytes: u64) -> Duration {
     Duration::from_nanos((per_byte.as_nanos() as u64).saturating_mul(bytes))
 }
+
+/// A store gives the time of an object's write in whole seconds.
+pub const STORE_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);

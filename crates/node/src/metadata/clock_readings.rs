@@ -10,12 +10,12 @@ use freshet_core::cluster::TimeSetting;
 use freshet_host::Host;
 use freshet_meta::Unavailable;
 use freshet_storage::RetryingStore;
+use freshet_storage::timing::STORE_CLOCK_RESOLUTION;
 
 use super::client::MetadataClient;
 use super::retry::retry_until_answered;
 use crate::timing::control::{
-    CLOCK_TOLERANCE, LONGEST_DATABASE_TIMEOUT, SMALLEST_CLOCK_STEP, STORE_CLOCK_RESOLUTION,
-    TIMESTAMP_RESOLUTION,
+    CLOCK_TOLERANCE, LONGEST_DATABASE_TIMEOUT, SMALLEST_CLOCK_STEP, TIMESTAMP_RESOLUTION,
 };
 
 /// Bounds on a clock's origin, in milliseconds. They differ because a reading takes time.

@@ -105,7 +105,7 @@ where
 
     /// Restores the streams, and tells `report` of each by its name in the backup.
     pub async fn run(&self, report: impl Fn(&StreamName, StreamOutcome)) -> Result<(), Error> {
-        let taken = self.reader.earliest_time().await;
+        let taken = self.reader.earliest_time().await.min(self.now);
         self.for_each_page(async |streams| {
             let mut waiting = VecDeque::new();
             for saved in streams {

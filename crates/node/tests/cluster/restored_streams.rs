@@ -268,7 +268,6 @@ async fn nothing_expires_because_the_machine_that_took_the_backup_had_a_fast_clo
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 94")]
 async fn a_fast_clock_expires_nothing_in_a_backup_whose_store_has_no_clock() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
@@ -282,6 +281,27 @@ async fn a_fast_clock_expires_nothing_in_a_backup_whose_store_has_no_clock() {
     vault.rig.host.set_wall_origin(rig.host.wall() + Duration::from_secs(2 * day));
     let backup = vault.take().await;
 
+    restore(node, (&vault, &backup), select("again/", false)).await;
+    assert_eq!(read_all(node, &renamed(0)).await.unwrap(), ["young"], "bug 94");
+}
+
+/// The restore sees exactly what it would if the backup had been taken 20 s after the cluster stopped.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 94")]
+async fn a_fast_clock_expires_nothing_in_a_backup_in_a_directory_that_is_restored_later() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let settings = Settings { retention: Retention::from_secs(10).ok(), ..Settings::default() };
+    let create = Create { settings, bodies: Bodies::one(b"young").unwrap(), closed: false };
+    node.call(name(0), Op::Create(create)).await.unwrap();
+    node.leave().await;
+    let mut vault = Vault::of(&rig);
+    vault.rig.host = Host::new(RealMachine::on_current_runtime());
+    vault.rig.host.set_wall_origin(rig.host.wall() + Duration::from_secs(20));
+    let backup = vault.take().await;
+
+    rig.host.sleep(Duration::from_secs(30)).await;
+    let node = &rig.start(1).await[0];
     restore(node, (&vault, &backup), select("again/", false)).await;
     assert_eq!(read_all(node, &renamed(0)).await.unwrap(), ["young"], "bug 94");
 }

@@ -88,6 +88,10 @@ pub async fn prune(
     let pending = store.read::<Backup>(keys::BACKUP_PENDING).await?;
     let mut kept = store.list().await?;
     kept.retain(|backup| !expired.contains(backup));
+    // A backup from the future that is being dated anew can slip through a listing.
+    if !kept.contains(&latest) {
+        kept.push(latest.clone());
+    }
     // Torn uploads go first and from the last, since only the entries before them tell them from damage.
     for torn in listed.iter().rev().filter(|key| !whole.contains(*key)) {
         bucket.delete(std::slice::from_ref(torn)).await;

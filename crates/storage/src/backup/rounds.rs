@@ -85,30 +85,67 @@ pub async fn take(
     let narrowest = job.narrowest_round().await?;
     let mut round = job.keep_orphaned_forks(narrowest).await?;
     let cut_notes = std::mem::take(&mut round.cut_notes);
-    let mut backup = job.finish(round).await?;
-    // A prune and a restore go by the times of the backups, so those must be in the true order.
-    if let Some(key) = earlier_backups.into_iter().rfind(|key| *key > keys::backup(backup.time)) {
-        return Err(BackupError::DatedLater(key));
+    let own_note = cut_notes.last().expect("each round leaves a note");
+    let mut backup = job.finish(round, store.bucket.written_at(own_note).await).await?;
+    for (key, mut redated) in redate_from_future(store, earlier_backups, backup.time).await? {
+        tracing::warn!(key, "a backup was dated in the future; giving it its store's time");
+        publish_unless_pruned(store, &mut redated, &last_prune).await?;
+        store.bucket.delete(&[key]).await;
     }
-    publish_unless_pruned(store, &mut backup, last_prune).await?;
+    publish_unless_pruned(store, &mut backup, &last_prune).await?;
     store.bucket.delete(&cut_notes).await;
     Ok(backup)
+}
+
+/// Those of the `earlier` backups that are dated after one that began at `time`, each with its key,
+/// and with the times of its store's clock in place of its machine's.
+///
+/// A prune and a restore go by the times of the backups, so those must be in the true order. It takes
+/// two clocks to overrule a machine's: this fails unless the store's puts the backup before `time` too.
+async fn redate_from_future(
+    store: &BackupStore,
+    mut earlier: Vec<String>,
+    time: Timestamp,
+) -> Result<Vec<(String, Backup)>, BackupError> {
+    let from_future = earlier.split_off(earlier.partition_point(|key| *key <= keys::backup(time)));
+    let mut redated = Vec::new();
+    if from_future.is_empty() {
+        return Ok(redated);
+    }
+    let mut previous = store.find(Some(time)).await.map_or(Timestamp(0), |backup| backup.time);
+    for key in from_future {
+        let Ok(Some(mut backup @ Backup { store_time: Some(store_time), .. })) =
+            store.read_listed(&key).await
+        else {
+            return Err(BackupError::DatedLater(key));
+        };
+        let window = backup.until.since(backup.time);
+        let began = store_time.0.saturating_sub(window.as_millis() as u64);
+        backup.time = Timestamp(began.max(previous.0 + 1));
+        backup.until = backup.time.max(store_time) + window + timing::STORE_CLOCK_RESOLUTION;
+        if backup.time >= time {
+            return Err(BackupError::DatedLater(key));
+        }
+        previous = backup.time;
+        redated.push((key, backup));
+    }
+    Ok(redated)
 }
 
 /// Lists the backup, unless a prune after `last_prune` may have deleted objects of it.
 async fn publish_unless_pruned(
     store: &BackupStore,
     backup: &mut Backup,
-    last_prune: PruneNote,
+    last_prune: &PruneNote,
 ) -> Result<(), BackupError> {
     let pending = backup.clone();
     store.write(keys::BACKUP_PENDING, &pending, Put::Overwrite).await;
-    if PruneNote::read(store).await? != last_prune {
+    if PruneNote::read(store).await? != *last_prune {
         return Err(BackupError::Pruning);
     }
     store.publish(backup).await?;
     // A prune that has begun since has spared this backup, unless another took its place as pending.
-    if PruneNote::read(store).await? != last_prune
+    if PruneNote::read(store).await? != *last_prune
         && store.read(keys::BACKUP_PENDING).await? != Some(pending)
     {
         store.bucket.delete(&[keys::backup(backup.time)]).await;
@@ -210,13 +247,26 @@ impl BackupJob {
         self.cutter.add_checkpoint(node, shards, BatchRange { batches: vec![entries], end }).await;
     }
 
-    async fn finish(&self, mut round: CopyRound) -> Result<Backup, BackupError> {
+    async fn finish(
+        &self,
+        mut round: CopyRound,
+        store_time: Option<Timestamp>,
+    ) -> Result<Backup, BackupError> {
         let markers = ProgressMarker::list(&self.source).await;
         let reached = markers.iter().map(|marker| marker.position.max(LogPosition(marker.node.0)));
         let position = reached.max().ok_or(BackupError::NoCluster)?;
         self.delete_dangling_forks(NodeEpoch(position.0), &mut round).await;
         let CopyRound { time, window, shards, contents, .. } = round;
         let ShardContents { streams, bytes, .. } = contents;
-        Ok(Backup { time, until: time + window, streams, bytes, seed: self.seed, position, shards })
+        Ok(Backup {
+            time,
+            until: time + window,
+            streams,
+            bytes,
+            seed: self.seed,
+            position,
+            shards,
+            store_time,
+        })
     }
 }

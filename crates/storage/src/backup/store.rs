@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::codec::Versioned;
+use freshet_core::codec::{self, DecodeError, Versioned};
 use freshet_core::{Generation, HashSeed, LogPosition, Timestamp};
 use freshet_host::Host;
 use freshet_meta::BucketClaim;
@@ -32,10 +32,18 @@ pub struct Backup {
     pub(super) position: LogPosition,
     /// In the order of their ranges, which cover all hashes.
     pub(super) shards: Vec<MarkedShard>,
+    /// What the clock of the backups' store showed at a moment between `time` and `until`, if it has one.
+    pub(super) store_time: Option<Timestamp>,
 }
 
 impl Versioned for Backup {
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
+
+    fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
+        // Version 3 lacks the store's time. `None` is one zero.
+        let 3 = version else { return Err(DecodeError::Version(version)) };
+        codec::decode(&[bytes, &[0]].concat())
+    }
 }
 
 /// The cluster whose backups a store holds. A copy of that cluster, or one that was restored from
@@ -84,7 +92,7 @@ impl BackupStore {
 
     /// Reads an entry of the list, unless it has been pruned or is a torn upload. Any other that ends too
     /// early is damaged, and to pass over it would make an older backup the latest.
-    async fn read_listed(&self, key: &str) -> Result<Option<Backup>, BackupError> {
+    pub(super) async fn read_listed(&self, key: &str) -> Result<Option<Backup>, BackupError> {
         match self.read_framed(key).await? {
             Framed::Absent => Ok(None),
             Framed::Whole(backup) => Ok(Some(backup)),

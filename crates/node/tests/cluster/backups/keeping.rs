@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use freshet_core::Timestamp;
 use freshet_host::{Host, RealMachine};
 use freshet_meta::Incarnation;
 use freshet_storage::backup::{self, Backup, BackupError, BackupStore, EarlierCopies};
@@ -15,6 +16,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 
 use super::{Vault, churning, fill, flip_first_bit};
+use crate::clocked_store::ClockedStore;
 use crate::faults::Faults;
 use crate::rig::{Rig, append, create, name, read_all};
 
@@ -286,7 +288,43 @@ async fn a_store_whose_clock_is_slow_backdates_no_backup() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "DatedLater")]
+async fn backups_from_the_future_get_their_true_times_and_stay_whole() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let mut vault = Vault::of(&rig);
+    vault.backups =
+        BackupStore::new(ClockedStore::over(vault.rig.store.clone(), &rig.host), rig.host.clone());
+    let mut began = Vec::new();
+    for (stream, is_fast) in [false, true, true, false].into_iter().enumerate() {
+        create(node, &name(stream)).await;
+        vault.rig.host = if is_fast { with_fast_clock(&rig) } else { rig.host.clone() };
+        began.push(rig.host.wall());
+        vault.take().await;
+        rig.host.sleep(Duration::from_secs(60)).await;
+    }
+    let backups = vault.backups.list().await.unwrap();
+    assert_eq!(Vec::from_iter(backups.iter().map(|backup| backup.streams)), [1, 2, 3, 4]);
+    for (backup, began) in backups.iter().zip(began) {
+        assert!((backup.time..=backup.until).contains(&began), "{began:?} {backup:?}");
+        assert!(backup.until.since(backup.time) < Duration::from_secs(5));
+        vault.verify(backup).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_with_a_slow_clock_dates_no_earlier_backup_anew() {
+    let rig = Rig::new();
+    let _node = rig.start(1).await;
+    let mut vault = Vault::of(&rig);
+    vault.backups = BackupStore::new(vault.rig.store.clone(), rig.host.clone());
+    let right = vault.take().await;
+    vault.rig.host = Host::new(RealMachine::on_current_runtime());
+    vault.rig.host.set_wall_origin(Timestamp(right.time.0 - 86_400_000));
+    assert!(matches!(vault.try_take(EarlierCopies::Trust).await, Err(BackupError::DatedLater(_))));
+    assert_eq!(vault.backups.list().await.unwrap(), [right]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_backup_with_a_fast_clock_stops_no_later_one_if_its_store_has_a_clock() {
     let rig = Rig::new();
     let _node = rig.start(1).await;
