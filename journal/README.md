@@ -275,3 +275,4 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 69](bug-69-seeds-that-blamed-the-test.md), partly open: two of five failing seeds were the test's fault, and two showed a group that missed a deletion.
 - [Bug 117](bug-117-age-from-an-earlier-stream.md): the simulation counted a record's age from its copy in an earlier stream.
 - [Bug 72](bug-72-flaky-tests.md): tests on a paused clock print a seed, and two rare failures were faults of the node.
+- [Bug 135](bug-135-revocation-by-a-slow-clock.md): a revocation left tokens valid if the cluster's time was behind.

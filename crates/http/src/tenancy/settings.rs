@@ -39,6 +39,7 @@ pub struct SubjectSettings {
 pub struct SettingsChange {
     pub subject: String,
     pub limits: Option<SubjectLimits>,
+    /// Zero forgets the revocations. Any other time can only add to them.
     pub revoked_before: Option<u64>,
     pub suspended: Option<bool>,
 }
@@ -64,7 +65,11 @@ impl SettingsTable {
         let old = self.0.remove(&change.subject).unwrap_or_default();
         let new = SubjectSettings {
             limits: change.limits.unwrap_or(old.limits),
-            revoked_before: change.revoked_before.unwrap_or(old.revoked_before),
+            revoked_before: match change.revoked_before {
+                Some(0) => 0,
+                // A node whose clock is behind must not bring revoked tokens back.
+                time => time.unwrap_or_default().max(old.revoked_before),
+            },
             suspended: change.suspended.unwrap_or(old.suspended),
         };
         if new != SubjectSettings::default() {
@@ -83,5 +88,24 @@ impl SettingsTable {
             connections: own.limits.connections.or(default.connections),
         };
         SubjectSettings { limits, ..own }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_revocation_with_an_earlier_time_brings_no_token_back() {
+        let mut table = SettingsTable::default();
+        for (time, in_force) in [(200, 200), (100, 200), (300, 300), (0, 0)] {
+            let revoked_before = Some(time);
+            table.apply(&SettingsChange {
+                subject: "a".into(),
+                revoked_before,
+                ..Default::default()
+            });
+            assert_eq!(table.in_force_for("a").revoked_before, in_force);
+        }
     }
 }
