@@ -169,7 +169,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 74](bug-74-restore-gaps-and-reruns.md): a restore skips lost numbers, and leaves a note until it has ended.
 - [Bug 92](bug-92-second-overwrite.md): each `--overwrite` has an ID, so that its second run keeps what the first has restored. It also keeps a stream that was created again meanwhile.
 - [Bug 124](bug-124-overwrite-with-another-token.md): that also holds if the runs' tokens have different rights.
-- [Bug 94](bug-94-backup-clocks.md): a fast clock expires nothing in a restore, and backups are listed in their true order or not at all. In a directory, the machine's clock still counts (open).
+- [Bug 94](bug-94-backup-clocks.md): a fast clock expires nothing in a restore, and a backup from the future gets its true time. In a directory, the machine's clock still counts (open).
 - [Bug 95](bug-95-short-backup-entry.md): a backup's entry that ends early is damaged, and not absent.
 - [Bug 104](bug-104-overwrite-left-lost-records.md): a new `--overwrite` also replaces a stream that only looks as it was restored.
 
