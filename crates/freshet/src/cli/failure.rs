@@ -49,6 +49,11 @@ impl CommandFailure {
         FailureCode::Unavailable.because(format!("no node answered ({why}); {advice}"))
     }
 
+    /// The same failure, of a command that has made some of its changes.
+    pub fn after_a_change(self) -> Self {
+        Self { code: FailureCode::Unknown, ..self }
+    }
+
     pub fn rejected(status: u16, message: &str) -> Self {
         let message = message.trim().trim_start_matches("item 0: ");
         match status {

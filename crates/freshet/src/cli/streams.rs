@@ -11,7 +11,7 @@ use freshet_client::{
 use serde_json::{Value, json};
 
 use super::connection::ConnectionFlags;
-use super::failure::About;
+use super::failure::{About, CommandFailure};
 use super::output::{OutputFormat, count, progress, table, time};
 
 /// How many streams `rm` deletes with one call.
@@ -255,14 +255,15 @@ pub async fn remove(
     format.print(json, text)
 }
 
-/// Fails if a deletion has. `results` are those of the names from `first` on. One that is in doubt decides
-/// the exit code, and the message says how many streams are gone all the same.
+/// Fails if a deletion has. `results` are those of the names from `first` on. Unless nothing can have been
+/// deleted, the exit code says that a change may have been stored. The message says how many streams are gone.
 fn check_deletions(
     names: &[StreamName],
     first: usize,
     results: Vec<Result<Answer, Error>>,
 ) -> anyhow::Result<()> {
     let asked = first + results.len();
+    let may_have_deleted = first > 0 || results.iter().any(Result::is_ok);
     let failures = names[first..].iter().zip(results).filter_map(|(name, result)| match result {
         Ok(_) | Err(Error::Refused(Refusal::NotFound | Refusal::Gone)) => None,
         Err(error) => Some((name, error)),
@@ -272,10 +273,14 @@ fn check_deletions(
     match failures.into_iter().min_by_key(|(_, error)| *error != Error::UNKNOWN) {
         None => Ok(()),
         Some((name, error)) if names.len() == 1 => Err(error).about(name),
-        Some((name, error)) => Err(error).about(format_args!(
-            "{gone} of {} streams are gone, and deleting {failed} has failed, such as {name}",
-            names.len()
-        )),
+        Some((name, error)) => {
+            let failure = CommandFailure::from(error);
+            let failure = if may_have_deleted { failure.after_a_change() } else { failure };
+            Err(anyhow::Error::new(failure).context(format!(
+                "{gone} of {} streams are gone, and deleting {failed} has failed, such as {name}",
+                names.len()
+            )))
+        }
     }
 }
 
@@ -329,5 +334,19 @@ mod tests {
         let start = "1 of 3 streams are gone, and deleting 2 has failed, such as c: ";
         assert!(message.starts_with(start), "{message}");
         assert!(message.contains("may have been stored"), "{message}");
+    }
+
+    #[test]
+    fn a_removal_that_has_deleted_some_streams_does_not_exit_as_if_nothing_had_changed() {
+        let names = ["a", "b"].map(|name| StreamName::new(name).unwrap());
+        let refused = || Err(Refusal::Unavailable.into());
+        for (first, results, code) in [
+            (0, vec![Ok(Answer::Deleted), refused()], 7),
+            (1, vec![refused()], 7),
+            (0, vec![Err(Refusal::NotFound.into()), refused()], 6),
+        ] {
+            let error = check_deletions(&names, first, results).unwrap_err();
+            assert_eq!(crate::cli::failure::report(&error), code.into());
+        }
     }
 }

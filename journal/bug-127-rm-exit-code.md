@@ -1,0 +1,12 @@
+# Bug 127: `freshet rm` exited with 6 after it had deleted streams
+
+**How it showed.** Found by a tester, who attacked the fix of [bug 109](bug-109-rm-hid-a-doubt.md). With one owner dead, `rm` said "3 of 6 streams are gone" and exited with 6.
+Only 7 may mean that something has changed, so a script would try again, and could delete later streams of those names.
+
+**Cause.** The exit code was that of the worst failure, whatever had succeeded.
+
+**Fix.** `rm` exits with 7 if it fails after any of its deletions.
+
+**Test.** `a_removal_that_has_deleted_some_streams_does_not_exit_as_if_nothing_had_changed`.
+
+**Cost.** None.
