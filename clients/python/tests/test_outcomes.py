@@ -301,6 +301,14 @@ class Plain(TestCase):
         self.network.plan += [answer(200, *changes), answer(200, *changes, end)]
         self.assertEqual(len(list(self.client.feed("twice", live=False))), 3)
 
+    def test_a_feed_that_goes_back_to_an_earlier_stream_of_a_name_ends_on_the_live_one(self):
+        fields = {"stream": "twice", "next": 1, "closed": False}
+        earlier = {"change": {**fields, "id": "1.0", "deleted": True}}
+        live = {"change": {**fields, "id": "1.1", "deleted": False}}
+        end = {"position": "end", "up_to_date": True}
+        self.network.plan += [answer(200, live), answer(200, earlier, live, end)]
+        self.assertEqual(list(self.client.feed("twice", live=False))[-1].id, "1.1")
+
     def test_a_record_that_python_cannot_parse_holds_up_no_other(self):
         client = self.connect(patience=0)
         huge = [b"9" * 5000, b"[" * 100_000 + b"]" * 100_000]

@@ -42,31 +42,41 @@ interface FeedLine {
   error?: ErrorFields;
 }
 
-/** The streams in one generation of a `RepeatFilter`, which has two. */
-const FILTER_STREAMS = 100_000;
+type SeenChange = Pick<Change, "id" | "next" | "closed">;
+
+/** The entries in one generation of a `RepeatFilter`, which has two. A stream takes one or two. */
+const FILTER_ENTRIES = 200_000;
 
 /** Drops what a feed repeats after a failure, for the streams that have changed most recently. */
 export class RepeatFilter {
-  #recent = new Map<string, Pick<Change, "next" | "closed" | "deleted">>();
-  #older = new Map<string, Pick<Change, "next" | "closed" | "deleted">>();
+  // By name, the last change that was let through. By ID and name, the deletions.
+  #recent = new Map<string, SeenChange>();
+  #older = new Map<string, SeenChange>();
 
-  /** What is new in the change, if anything is. */
+  /**
+   * What is new in the change, if anything is. A repeat can go back to a stream that had the name earlier,
+   * and was never seen. The later stream is then given again, or the earlier would have the last word.
+   */
   news<T>(change: Change<T>): Change<T> | undefined {
     const { stream, id, next, closed, deleted } = change;
-    // A repeat goes through every stream that has had the name, so each is remembered by itself.
-    const key = `${id} ${stream}`;
-    const seen = this.#recent.get(key) ?? this.#older.get(key);
-    if (seen) {
-      const isNew = deleted || next > seen.next || (closed && !seen.closed);
-      if (seen.deleted || !isNew) return undefined;
+    const deletion = `${id}\n${stream}`;
+    if (this.#get(deletion)) return undefined;
+    const seen = this.#get(stream);
+    if (seen?.id === id) {
+      if (!(deleted || next > seen.next || (closed && !seen.closed))) return undefined;
       change.records = change.records.filter((record) => record.seq >= seen.next);
     }
-    if (this.#recent.size >= FILTER_STREAMS) {
+    if (this.#recent.size >= FILTER_ENTRIES) {
       this.#older = this.#recent;
       this.#recent = new Map();
     }
-    this.#recent.set(key, { next, closed, deleted });
+    this.#recent.set(stream, { id, next, closed });
+    if (deleted) this.#recent.set(deletion, { id, next, closed });
     return change;
+  }
+
+  #get(key: string): SeenChange | undefined {
+    return this.#recent.get(key) ?? this.#older.get(key);
   }
 }
 

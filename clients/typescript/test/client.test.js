@@ -532,6 +532,25 @@ const cases = {
     assert.equal((await values(connect().feed("twice", { live: false }))).length, 3);
   },
 
+  async "a feed that goes back to an earlier stream of a name ends on the live one"({
+    connect,
+    plan,
+  }) {
+    const change = (id, deleted) => ({ change: { stream: "twice", id, next: 1, deleted } });
+    const answer =
+      (...lines) =>
+      async () =>
+        new Response(lines.map((it) => `${JSON.stringify(it)}\n`).join(""));
+    const live = change("1.1", false);
+    plan.push(
+      answer(live),
+      answer(change("1.0", true), live, { position: "end", up_to_date: true }),
+    );
+    const ids = [];
+    for await (const { id } of connect().feed("twice", { live: false })) ids.push(id);
+    assert.equal(ids.at(-1), "1.1");
+  },
+
   async "an error page from the token function is not kept"({ cluster, connect }) {
     const answers = ["<html>\r\n502 Bad Gateway\r\n</html>", cluster.token()];
     await connect({ token: () => answers.shift() }).create("after a bad token");

@@ -5,15 +5,15 @@ import logging
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
 from dataclasses import dataclass
-from typing import Any, TypedDict
+from typing import Any, NamedTuple, TypedDict
 
 from ._cluster import Cluster, Request
 from ._error import parse_error
 from ._records import Record, decode_records
 from ._tail import resuming_lines
 
-# The streams in one generation of a `RepeatFilter`, which has two.
-_FILTER_STREAMS = 100_000
+# The entries in one generation of a `RepeatFilter`, which has two. A stream takes one or two.
+_FILTER_ENTRIES = 200_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,29 +40,43 @@ class ChangeOptions(TypedDict, total=False):
     known. By default a warning is logged."""
 
 
+class _SeenChange(NamedTuple):
+    id: str
+    next: int
+    closed: bool
+
+
 class RepeatFilter:
     """Drops what a feed repeats after a failure, for the streams that have changed most recently."""
 
     def __init__(self) -> None:
-        # For each stream's name and ID: its next number, and whether it is closed and deleted.
-        self._recent: dict[tuple[str, str], tuple[int, bool, bool]] = {}
-        self._older: dict[tuple[str, str], tuple[int, bool, bool]] = {}
+        # By name, the last change that was let through. By ID and name, the deletions.
+        self._recent: dict[str, _SeenChange] = {}
+        self._older: dict[str, _SeenChange] = {}
 
     def news(self, change: Change) -> Change | None:
-        """What is new in the change, if anything is."""
-        # A repeat goes through every stream that has had the name, so each is remembered by itself.
-        key = (change.stream, change.id)
-        if seen := self._recent.get(key) or self._older.get(key):
-            seen_next, was_closed, was_deleted = seen
-            is_new = change.deleted or change.next > seen_next or (change.closed and not was_closed)
-            if was_deleted or not is_new:
+        """What is new in the change, if anything is.
+
+        A repeat can go back to a stream that had the name earlier, and was never seen. The later
+        stream is then given again, or the earlier would have the last word.
+        """
+        deletion = f"{change.id}\n{change.stream}"
+        if self._get(deletion):
+            return None
+        if (seen := self._get(change.stream)) and seen.id == change.id:
+            if not (change.deleted or change.next > seen.next or change.closed > seen.closed):
                 return None
-            change.records[:] = [record for record in change.records if record.seq >= seen_next]
-        if len(self._recent) >= _FILTER_STREAMS:
+            change.records[:] = [record for record in change.records if record.seq >= seen.next]
+        if len(self._recent) >= _FILTER_ENTRIES:
             self._older = self._recent
             self._recent = {}
-        self._recent[key] = (change.next, change.closed, change.deleted)
+        self._recent[change.stream] = _SeenChange(change.id, change.next, change.closed)
+        if change.deleted:
+            self._recent[deletion] = self._recent[change.stream]
         return change
+
+    def _get(self, key: str) -> _SeenChange | None:
+        return self._recent.get(key) or self._older.get(key)
 
 
 async def feed_events(
