@@ -9,6 +9,7 @@ import {
   generateId,
   HttpChatTransport,
   type HttpChatTransportInitOptions,
+  isToolUIPart,
   readUIMessageStream,
   type UIMessage,
   type UIMessageChunk,
@@ -26,6 +27,12 @@ import type { StreamRecord } from "./records.js";
  */
 export type ChatRecord =
   { message: UIMessage } | { turn: number; chunk: UIMessageChunk } | { turn: number; done: true };
+
+/**
+ * A message as the page posts it. A route stores only the last, so that one brings along the answer before
+ * it, to which the page may have added the results of its own tools.
+ */
+type PostedMessage<Message> = Message & { amends?: Message };
 
 /** How long a reader waits for an answer's next chunk, by default, before it gives up on its writer. */
 const DEFAULT_STALL_MS = 300_000;
@@ -101,10 +108,14 @@ export class FreshetChatTransport<
 
   /** A chat's messages so far. If the last answer is unfinished, `resumeStream` brings it. */
   async loadMessages(chatId: string): Promise<Message[]> {
-    const turns = new Map<number, { message: Message; chunks: UIMessageChunk[]; done: boolean }>();
+    const turns = new Map<
+      number,
+      { message: Message; amends?: Message; chunks: UIMessageChunk[]; done: boolean }
+    >();
     for (const { seq, value } of await this.#records(chatId)) {
       if ("message" in value) {
-        turns.set(seq, { message: value.message as Message, chunks: [], done: false });
+        const { amends, ...message } = value.message as PostedMessage<Message>;
+        turns.set(seq, { message: message as Message, amends, chunks: [], done: false });
         continue;
       }
       // A turn is missing if its beginning has been trimmed.
@@ -122,7 +133,9 @@ export class FreshetChatTransport<
     };
     const lastTurn = [...turns.keys()].at(-1);
     this.#turnsLeftOut.delete(chatId);
-    for (const [turn, { message, chunks, done }] of turns) {
+    for (const [turn, { message, amends, chunks, done }] of turns) {
+      const amended = messages.findIndex(({ id }) => id === amends?.id);
+      if (amended >= 0) messages[amended] = amends!;
       put(message);
       if (turn === lastTurn && !done) {
         this.#turnsLeftOut.set(chatId, turn);
@@ -137,7 +150,13 @@ export class FreshetChatTransport<
 
   override sendMessages(options: Parameters<ChatTransport<Message>["sendMessages"]>[0]) {
     this.#turnsLeftOut.delete(options.chatId);
-    return super.sendMessages(options);
+    const messages: PostedMessage<Message>[] = [...options.messages];
+    const last = messages.at(-1);
+    const amends = messages.filter(({ role }) => role === "assistant").at(-1);
+    if (last && amends !== last && amends?.parts.some(isToolUIPart)) {
+      messages[messages.length - 1] = { ...last, amends };
+    }
+    return super.sendMessages({ ...options, messages });
   }
 
   override async reconnectToStream({

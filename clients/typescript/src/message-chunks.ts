@@ -46,6 +46,10 @@ function* toolChunks(part: ToolUIPart | DynamicToolUIPart): Generator<UIMessageC
     yield { type: "tool-input-available", ...tool, input: part.input };
     return;
   }
+  if (part.state === "output-error" && "rawInput" in part && part.rawInput !== undefined) {
+    yield { type: "tool-input-error", ...tool, input: part.rawInput, errorText: part.errorText };
+    return;
+  }
   // The input goes as text, since `tool-input-available` would have the page run the tool again.
   yield { type: "tool-input-start", ...tool };
   yield { type: "tool-input-delta", toolCallId, inputTextDelta: JSON.stringify(part.input) ?? "" };

@@ -174,6 +174,44 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     assert.deepEqual([json(reloaded), reloaded.error], [json(chat), undefined]);
   });
 
+  await t.test("a reload keeps a tool's result that came with the next question", async () => {
+    async function* askTool() {
+      yield { type: "tool-input-available", toolCallId: "t", toolName: "where", input: {} };
+    }
+    answers.push(askTool(), say("b"));
+    const chat = await open("amended");
+    await chat.sendMessage({ text: "A" });
+    await chat.addToolOutput({ tool: "where", toolCallId: "t", output: "Oslo" });
+    await chat.sendMessage({ text: "B" });
+    const json = ({ messages }) => JSON.parse(JSON.stringify(messages));
+    assert.deepEqual(json(await open("amended")), json(chat));
+  });
+
+  await t.test("a resumed answer keeps the text of a call that was not valid", async () => {
+    async function* askBadly() {
+      yield {
+        type: "tool-input-error",
+        toolCallId: "t",
+        toolName: "where",
+        input: "{",
+        errorText: "bad",
+      };
+    }
+    let mayFinish = false;
+    answers.push(
+      askBadly(),
+      say("before ", () => until(() => mayFinish && "after")),
+    );
+    const chat = await open("invalid");
+    await chat.sendMessage({ text: "Q" });
+    const sent = chat.sendMessage();
+    await until(() => chat.texts[1] === "before ");
+    const reloaded = await open("invalid");
+    mayFinish = true;
+    await Promise.all([sent, reloaded.resumeStream()]);
+    assert.equal(reloaded.messages[1].parts[0].rawInput, "{");
+  });
+
   await t.test("an answer that continues after an approval is resumed as a valid one", async () => {
     const toolCallId = "t";
     async function* ask() {
