@@ -86,6 +86,15 @@ class Asyncio(IsolatedAsyncioTestCase):
         async with aclosing(changes), asyncio.timeout(30):
             self.assertEqual([(await anext(changes)).stream for _ in range(2)], ["back/a"] * 2)
 
+    async def test_a_worker_whose_iterator_is_kept_leaves_with_its_loop(self):
+        network = FaultyTransport()
+        client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint(), transport=network))
+        await client.producer(create=True).append_all("left/a", [1])
+        changes = client.work("left/", group="groups/left")
+        async for _ in changes:
+            break
+        await asyncio.to_thread(until, lambda: any(b'"leave"' in it for it in network.requests))
+
 
 class Plain(TestCase):
     def test_a_slow_change_renews_its_lease_and_a_failed_one_comes_again(self):
@@ -100,6 +109,18 @@ class Plain(TestCase):
         with Freshet(URL, token=mint()) as client:
             self.assertEqual(next(client.work("slow/", group="groups/slow")).stream, "slow/a")
             self.assertEqual([it.next for it in client.feed("slow/", live=False)][-1], 1)
+
+    def test_a_worker_whose_iterator_is_kept_leaves_with_its_loop_and_repeats_what_has_raised(self):
+        network = FaultyTransport()
+        client = self.enterContext(Freshet(URL, token=mint(), transport=network))
+        client.producer(create=True).append_all("kept/a", [1])
+        changes = client.work("kept/", group="groups/kept")
+        for leaves in (1, 2):
+            with suppress(ZeroDivisionError):
+                for change in changes:
+                    self.assertEqual(change.stream, "kept/a")
+                    raise ZeroDivisionError
+            until(lambda n=leaves: sum(b'"leave"' in body for body in network.requests) == n)
 
     def test_a_renewal_that_is_not_answered_is_followed_by_another_within_the_lease(self):
         silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))

@@ -8,10 +8,12 @@ from ._json import UnparsedJson
 from ._plain import Freshet, Producer
 from ._records import ListedStream, Record, StreamInfo, StreamSettings
 from ._tail import Start
+from ._work import AsyncWork, Work
 
 __all__ = [
     "AsyncFreshet",
     "AsyncProducer",
+    "AsyncWork",
     "Change",
     "ChangeOptions",
     "Freshet",
@@ -24,4 +26,5 @@ __all__ = [
     "StreamInfo",
     "StreamSettings",
     "UnparsedJson",
+    "Work",
 ]

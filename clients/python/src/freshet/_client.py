@@ -30,6 +30,7 @@ from ._records import (
 )
 from ._stream_queue import QueuedRecord
 from ._tail import Delivery, OnEnd, Start, TailSources
+from ._work import AsyncWork
 from ._worker import GroupWorker
 
 _ABSENT = ("not_found", "gone")
@@ -190,7 +191,7 @@ class AsyncFreshet:
                 elif on_position and inspect.isawaitable(saved := on_position(event)):
                     await saved
 
-    async def work(
+    def work(
         self,
         prefix: str,
         *,
@@ -198,7 +199,7 @@ class AsyncFreshet:
         worker: str | None = None,
         lease: int = _timing.DEFAULT_LEASE,
         **options: Unpack[ChangeOptions],
-    ) -> AsyncGenerator[Change, None]:
+    ) -> AsyncWork:
         """Like `feed`, for this worker's share of the streams, from its group's saved position.
 
         A change counts as dealt with when the next is asked for, and may come again after a takeover.
@@ -206,12 +207,7 @@ class AsyncFreshet:
         `worker` is a name that no other running worker has, by default a random one. A worker that
         has died keeps its streams for `lease` seconds.
         """
-        member = GroupWorker(self._cluster, prefix, group, worker, lease, options)
-        # Python does not close a generator when its loop is left, so this may have to.
-        self._on_close.get().push_async_callback(member.leave)
-        async with aclosing(member.changes()) as changes:
-            async for change in changes:
-                yield change
+        return AsyncWork(partial(self._worker, prefix, group, worker, lease, options))
 
     async def close_stream(self, stream: str) -> None:
         """Ends a stream for good. Records that a producer has not yet stored are refused."""
@@ -233,6 +229,14 @@ class AsyncFreshet:
         dispatcher = Dispatcher(self._cluster, options)
         self._on_close.get().push_async_callback(dispatcher.flush)
         return dispatcher
+
+    def _worker(
+        self, prefix: str, group: str, name: str | None, lease: int, options: ChangeOptions
+    ) -> GroupWorker:
+        worker = GroupWorker(self._cluster, prefix, group, name, lease, options)
+        # The client may be closed before the event loop has closed the worker's generator.
+        self._on_close.get().push_async_callback(worker.leave)
+        return worker
 
     async def _list_pages(self, prefix: str) -> AsyncGenerator[Iterable[ListedStream], None]:
         after = ""

@@ -25,6 +25,7 @@ from ._process import ProcessLocal
 from ._records import Headers, ListedStream, Record, StreamInfo, StreamSettings
 from ._stream_queue import QueuedRecord
 from ._tail import OnEnd, Start, TailSources
+from ._work import Work
 
 
 class Producer:
@@ -171,9 +172,12 @@ class Freshet:
         worker: str | None = None,
         lease: int = _timing.DEFAULT_LEASE,
         **options: Unpack[ChangeOptions],
-    ) -> Generator[Change, None, None]:
-        changes = self._client.work(prefix, group=group, worker=worker, lease=lease, **options)
-        yield from self._thread.iterate(changes)
+    ) -> Work:
+        def join() -> Generator[Change, None, None]:
+            member = self._client._worker(prefix, group, worker, lease, options)
+            yield from self._thread.iterate(member.changes())
+
+        return Work(join)
 
     def close_stream(self, stream: str) -> None:
         self._thread.run(self._client.close_stream(stream))

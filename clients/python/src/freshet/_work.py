@@ -1,0 +1,64 @@
+"""What `work` returns: iterators whose worker leaves its group when the loop over them is left.
+
+Python does not close a generator when its loop is left, but only when the last reference to it goes.
+One that the caller has kept would renew its lease for ever, and count a change that has raised as
+dealt with when the next loop asks for more. So each loop gets a generator that only it refers to.
+"""
+
+import weakref
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Generator, Iterator
+
+from ._feed import Change
+from ._worker import GroupWorker
+
+
+class Work:
+    """A worker's changes. Each loop over them joins the group, and leaves it when it ends."""
+
+    def __init__(self, join: Callable[[], Generator[Change, None, None]]) -> None:
+        self._join = join
+        # The generator of calls of `next`, until a loop takes it over.
+        self._held: Generator[Change, None, None] | None = None
+        self._in_loops = weakref.WeakSet[Generator[Change, None, None]]()
+
+    def __iter__(self) -> Iterator[Change]:
+        changes = self._held or self._join()
+        self._held = None
+        self._in_loops.add(changes)
+        return changes
+
+    def __next__(self) -> Change:
+        self._held = self._held or self._join()
+        return next(self._held)
+
+    def close(self) -> None:
+        for changes in filter(None, [self._held, *self._in_loops]):
+            changes.close()
+
+
+class AsyncWork:
+    """Like `Work`, for asyncio."""
+
+    def __init__(self, new_worker: Callable[[], GroupWorker]) -> None:
+        self._new_worker = new_worker
+        self._worker: GroupWorker | None = None
+        self._held: AsyncGenerator[Change, None] | None = None
+
+    def __aiter__(self) -> AsyncIterator[Change]:
+        changes = self._held or self._join()
+        self._held = None
+        return changes
+
+    async def __anext__(self) -> Change:
+        self._held = self._held or self._join()
+        return await anext(self._held)
+
+    async def aclose(self) -> None:
+        if self._held:
+            await self._held.aclose()
+        if self._worker:
+            await self._worker.leave()
+
+    def _join(self) -> AsyncGenerator[Change, None]:
+        self._worker = self._new_worker()
+        return self._worker.changes()
