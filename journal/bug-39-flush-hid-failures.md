@@ -15,6 +15,13 @@ also kept for each thread or task in Python and Rust; in Rust for at least the l
 promise still rejects, into its handler or as an unhandled rejection. Failing every later flush would make a long-lived producer useless.
 The same holds in Python and Rust for a flush in another task than the append. "A flush rejects for its caller's record, though another's has reported it" is expected to fail.
 
+**Why no `flush()` can get that right.** Take these calls on one producer: an `append` that fails, a `flush` that reports it, and a second `flush`.
+In one history a single caller makes all three, has dealt with the failure, and flushes what it has appended since. That must succeed: later records start afresh, and a producer is
+to be kept for the life of a process. In the other, the first `flush` is somebody else's, and the second must fail. The library sees the same calls with the same arguments in both.
+A context does not tell them apart either. Browsers have none. In Node.js and Python the other flush may have inherited the appender's, as a timer does, and the right one may lack it,
+as the parent of an appending task does. Only the caller knows whose flush it is. It can say so today, by awaiting its own records, or with a producer of its own.
+To fail every flush after a failure would be sound for the second history, and refuse the first, which works today.
+
 **Tests.** Those with "flush" in their names in `crates/client/tests/backlog/outcomes.rs`, `clients/python/tests/test_outcomes.py` and `clients/typescript/test/client.test.js`.
 
 **Cost.** TypeScript's `flush()` can now reject.
