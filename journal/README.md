@@ -168,6 +168,11 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 65](bug-65-commands-never-gave-up.md): one-off commands exit after a minute of nothing but failures.
 - [Bug 74](bug-74-restore-gaps-and-reruns.md): a restore skips lost numbers, and leaves a note until it has ended.
 - [Bug 92](bug-92-second-overwrite.md): each `--overwrite` has an ID, so that its second run keeps what the first has restored. It also keeps a stream that was created again meanwhile.
+- [Bug 122](bug-122-late-overwrite.md): an overwrite replaces only the stream that it has looked up.
+- [Bug 133](bug-133-stale-fork-stopped-an-overwrite.md): a refused overwrite has the stream's fork references checked.
+- [Bugs 134 and 142](bug-134-overwrite-without-a-copy.md): an overwrite deletes and creates in one op, and first probes for what would be rejected.
+- [Bug 140](bug-140-prune-during-an-overwrite.md), partly open: an overwrite holds its backup against prunes.
+- [Bug 141](bug-141-streams-named-like-a-note.md): a stream is not taken for a restore's note by its name alone.
 - [Bug 124](bug-124-overwrite-with-another-token.md): that also holds if the runs' tokens have different rights.
 - [Bug 94](bug-94-backup-clocks.md): a fast clock expires nothing in a restore, and a backup from the future gets its true time. In a directory, the machine's clock still counts (open).
 - [Bug 95](bug-95-short-backup-entry.md): a backup's entry that ends early is damaged, and not absent.

@@ -20,8 +20,12 @@ accepts connections and never answers. They, `restore` and `adopt-database` now 
 `a_command_gives_up_on_a_database_that_answers_probes_and_refuses_a_statement`. On a read-only Postgres, `rebuild` exited with 1 after 61 s.
 Each of the four tests was seen to fail: the prune's with a lock put back, and the others with the giving up taken out, where that of the silent database never ends.
 Those three test the watchers, and not that each command has one.
-A statement that waits for a lock is waited for, since it cannot be told from a slow one.
 By reading, a store that is silent ends a command only after requests have timed out, which takes ten minutes each.
 
 **A later attempt by a tester.** On a read-only PostgreSQL, `verify`, `restore`, `adopt-copy` and `rebuild` exited with 1 after about a minute, and `rebuild`
 came through a refusal of 45 s.
+
+## Bug 143: a statement that waits for a lock
+
+Found in a review. With a lock on `freshet.log`, `verify` and `rebuild` were still running after 110 s. Their calls timed out and were tried again, and a call that was given up
+counted as no failure. Now it does. The test is `a_command_gives_up_on_a_statement_that_is_never_answered`. The cost is that a lock of over a minute ends a command.

@@ -46,3 +46,8 @@ Found by a tester. Such a run took a note of skipped streams for over, and wrote
 
 Now every run from the same backup goes on with that restore, and a run finds its own backup's entry below those of other backups.
 The test is `no_run_without_overwrite_makes_a_restore_forget_what_it_has_restored`, which fails without the fix. The cost is that a run reads the whole note.
+
+## A wider run in between
+
+Found in a review of that fix. A run without `--overwrite` and with a wider prefix deleted the narrower note, and its own does not count for a narrower prefix. So the `--overwrite` that the first run
+had advised was a new restore. A run that skips streams now keeps the narrower notes. The test is `a_wider_run_without_overwrite_makes_no_restore_forget_what_it_has_restored`.

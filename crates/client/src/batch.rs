@@ -44,13 +44,13 @@ impl ItemAttempts {
 /// Checks the items, sends each owner its share, and returns the results in the items' order.
 pub async fn send(
     cluster: &ClusterHandle,
-    items: impl IntoIterator<Item = Item>,
+    items: impl IntoIterator<Item = ConditionalItem>,
 ) -> Vec<Result<Answer, Error>> {
     let mut results = Vec::new();
     let mut valid = Vec::new();
     for (index, item) in items.into_iter().enumerate() {
-        match batch::check_op(&item.op) {
-            Ok(()) => valid.push((index, ConditionalItem::from(item))),
+        match batch::check_op(&item.item.op) {
+            Ok(()) => valid.push((index, item)),
             Err(invalid) => results.push((index, Err(invalid.into()))),
         }
     }
@@ -295,11 +295,14 @@ fn add_conditions(
     }
 }
 
-/// Whether the op closes, trims or deletes a stream, and stores no record.
+/// Whether the op closes, trims or deletes a stream or skips its numbers, and stores no record in it.
 fn is_destructive(op: &Op) -> bool {
     match op {
         Op::Append(append) => append.bodies.is_empty(),
-        op => matches!(op, Op::Trim { .. } | Op::Delete | Op::DeleteUnlessForked),
+        op => matches!(
+            op,
+            Op::Trim { .. } | Op::Skip(_) | Op::Delete | Op::DeleteUnlessForked | Op::Replace(_)
+        ),
     }
 }
 
@@ -315,7 +318,7 @@ fn is_idempotent(op: &Op) -> bool {
         Op::Create(create) => create.bodies.is_empty(),
         Op::Import(_) | Op::Skip(_) | Op::Read(_) | Op::Inspect | Op::LookUp => true,
         Op::Append(append) => append.stamp.is_some(),
-        Op::Trim { .. } | Op::Delete | Op::DeleteUnlessForked => false,
+        Op::Trim { .. } | Op::Delete | Op::DeleteUnlessForked | Op::Replace(_) => false,
     }
 }
 

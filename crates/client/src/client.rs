@@ -1,7 +1,7 @@
 //! The client, from which every call starts.
 
 use freshet_core::StreamName;
-use freshet_core::batch::Item;
+use freshet_core::batch::{ConditionalItem, Item};
 use freshet_core::erasure::ErasedPage;
 use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest};
 use freshet_core::listing::{ListPage, ListedStream};
@@ -49,6 +49,15 @@ impl Client {
     ///
     /// An item is retried only if that can neither store it twice nor put it after a later one.
     pub async fn batch(&self, items: impl IntoIterator<Item = Item>) -> Vec<Result<Answer, Error>> {
+        self.batch_with_conditions(items.into_iter().map(Into::into)).await
+    }
+
+    /// Like [`Self::batch`]. An item with the last deletion that an [`Op::LookUp`](crate::Op::LookUp) has
+    /// returned is for the stream that was looked up, and fails with `NotFound` once that is gone.
+    pub async fn batch_with_conditions(
+        &self,
+        items: impl IntoIterator<Item = ConditionalItem>,
+    ) -> Vec<Result<Answer, Error>> {
         batch::send(&self.cluster, items).await
     }
 

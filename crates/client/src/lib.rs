@@ -46,7 +46,7 @@ mod tail;
 mod timing;
 mod worker;
 
-pub use freshet_core::batch::{Invalid, Item};
+pub use freshet_core::batch::{ConditionalItem, Invalid, Item};
 pub use freshet_core::erasure::{ErasedPage, ForksPage, Relative};
 pub use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest, FeedStart, StreamChange};
 pub use freshet_core::listing::{ListPage, ListedStream};

@@ -132,6 +132,6 @@ impl Stream {
     }
 
     async fn call(&self, op: Op) -> Result<Answer, Error> {
-        batch::send(&self.cluster, [Item { name: self.name.clone(), op }]).await.remove(0)
+        batch::send(&self.cluster, [Item { name: self.name.clone(), op }.into()]).await.remove(0)
     }
 }

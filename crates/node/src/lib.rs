@@ -51,6 +51,8 @@ pub use peer::wire;
 pub use rebuild::{RebuildConsent, RebuildError, rebuild};
 pub use relay::{Feed, FeedPage, OrderedCalls, Tail};
 pub use restore::{RestoreError, restore};
-pub use restore_streams::{StreamOutcome, StreamRestore, StreamSelection, StreamSurvey};
+pub use restore_streams::{
+    ItemOutcome, Rejection, StreamOutcome, StreamRestore, StreamSelection, StreamSurvey,
+};
 pub use streams::Streams;
 pub use verify::{Verification, verify};

@@ -20,6 +20,7 @@
 //! backups/{time}                                      the list: one object for each backup
 //! backup-claim                                        the cluster's last claim that a backup has seen
 //! backup-cuts/{nonce}                                 a backup has read roots, and is not listed yet
+//! backup-holds/{time}-{restore}                       a restore needs this backup
 //! backup-pending                                      the last backup that was about to enter it
 //! backup-pruning                                      the last prune that has begun
 //! backup-source                                       the cluster that the backups are of
@@ -44,6 +45,7 @@ pub const BACKUPS: &str = "backups/";
 pub(crate) const BACKUP_SOURCE: &str = "backup-source";
 pub(crate) const BACKUP_CLAIM: &str = "backup-claim";
 pub(crate) const BACKUP_CUTS: &str = "backup-cuts/";
+pub(crate) const BACKUP_HOLDS: &str = "backup-holds/";
 pub(crate) const BACKUP_PENDING: &str = "backup-pending";
 pub(crate) const BACKUP_PRUNING: &str = "backup-pruning";
 pub(crate) const TIME_SETTING: &str = "clock/setting";
@@ -169,6 +171,10 @@ pub fn claim(generation: Generation) -> String {
 
 pub(crate) fn backup(time: Timestamp) -> String {
     format!("{BACKUPS}{:015}", time.0)
+}
+
+pub(crate) fn backup_hold(time: Timestamp, restore_id: u64) -> String {
+    format!("{BACKUP_HOLDS}{:015}-{restore_id:016x}", time.0)
 }
 
 /// The key of a backup whose time is a millisecond before that of the backup at `key`.

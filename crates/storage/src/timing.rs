@@ -133,6 +133,10 @@ pub const FORGET_FAILING_AFTER: Duration = Duration::from_secs(30);
 /// A shard whose newest run is older than this has no active streams, so nothing is prefetched.
 pub const SHARD_ACTIVE_WITHIN: Duration = Duration::from_secs(60);
 
+/// How long prunes spare the backup of a restore that has not finished, from the start of its last run.
+/// It is long enough to run that again, and ends so that a restore which was given up keeps no data for ever.
+pub const BACKUP_HOLD_LASTS: Duration = Duration::from_secs(7 * 24 * 3600);
+
 // A GET is hedged, and a request is late, before either times out. A read outlasts a lost attempt.
 const _: () = assert!(LONGEST_HEDGE_DELAY.as_millis() < ATTEMPT_TIMEOUT.as_millis());
 const _: () = assert!(

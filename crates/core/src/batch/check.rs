@@ -73,7 +73,7 @@ pub fn check_op(op: &Op) -> Result<(), Invalid> {
             require(append.close || !append.bodies.is_empty(), Invalid::EmptyAppend)?;
             check_append(append)
         }
-        Op::Import(append) => {
+        Op::Import(append) | Op::Replace(append) => {
             let is_first = append.stamp.as_ref().is_some_and(|stamp| stamp.counter == 0);
             let has_room = append.if_next.is_some_and(|first| first.0 <= MAX_IMPORTED_SEQ);
             require(is_first && has_room && append.or_create.is_some(), Invalid::Import)?;

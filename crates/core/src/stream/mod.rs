@@ -33,7 +33,7 @@ pub use info::{Activity, Info};
 pub use op::{Append, Create, Op, Read, Start};
 pub use producer::{ProducerState, Producers, Stamp};
 pub use retention::{BadRetention, CohortChoice, Cohorts, Retention};
-pub use rules::{Context, Decision, decide, due_renewals, due_retention_trim};
+pub use rules::{Context, Decision, decide, due_renewals, due_retention_trim, import};
 pub use settings::{BadContentType, ContentType, Expiry, Settings};
 pub use skipped_time::SkippedTime;
 pub use ttl::{TailState, Ttl};

@@ -33,6 +33,9 @@ pub enum Op {
     DeleteUnlessForked,
     /// Asks for the last deletion before the stream. A change that is conditional on it reaches no later stream.
     LookUp,
+    /// A [`DeleteUnlessForked`](Self::DeleteUnlessForked) and then an [`Import`](Self::Import), of which
+    /// both are done or neither. No other op comes between them.
+    Replace(Append),
 }
 
 /// Creates a stream, with its first records. It also succeeds if the same stream already exists.
@@ -107,7 +110,8 @@ impl Op {
         let bodies = match self {
             Self::Create(Create { bodies, .. })
             | Self::Append(Append { bodies, .. })
-            | Self::Import(Append { bodies, .. }) => Some(bodies),
+            | Self::Import(Append { bodies, .. })
+            | Self::Replace(Append { bodies, .. }) => Some(bodies),
             _ => None,
         };
         bodies.into_iter().flat_map(Bodies::records)
@@ -128,7 +132,8 @@ impl Op {
         match self {
             Self::Create(Create { bodies, .. })
             | Self::Append(Append { bodies, .. })
-            | Self::Import(Append { bodies, .. }) => bodies.packed().len(),
+            | Self::Import(Append { bodies, .. })
+            | Self::Replace(Append { bodies, .. }) => bodies.packed().len(),
             _ => 0,
         }
     }

@@ -52,6 +52,8 @@ impl Context<'_> {
 pub enum Decision {
     /// Log this change to the stream with this ID, then give the answer.
     Log(StreamId, Change, Answer),
+    /// Log this deletion of the stream with this ID, and then [`import`] the append.
+    Replace(StreamId, Change, Append),
     /// Give this outcome. Nothing changes.
     Answer(Outcome),
     /// Read the records, and answer with them.
@@ -127,9 +129,7 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
         }
         (Op::Append(append), None) => create_by_append(head, Seq(0), append, context),
         (Op::Append(append), Some(info)) => self::append(head, &info.settings, append, context),
-        (Op::Import(append), None) => {
-            create_by_append(head, append.if_next.unwrap_or_default(), append, context)
-        }
+        (Op::Import(append), None) => import(head, append, context),
         (Op::Import(append), Some(info)) => {
             let inline = append.stamp.as_ref().and_then(|it| head.producers.get(&it.producer));
             match inline.or(context.producer_row) {
@@ -142,13 +142,24 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
         (Op::Inspect, Some(info)) => Decision::Answer(Ok(Answer::Found(info))),
         (Op::Trim { before }, Some(info)) => trim(info, before, context.timestamp(head)),
         (Op::Skip(numbers), Some(info)) => skip(info, numbers, context.timestamp(head)),
-        (Op::DeleteUnlessForked, Some(info)) if head.has_fork_refs() => {
+        (Op::DeleteUnlessForked | Op::Replace(_), Some(info)) if head.has_fork_refs() => {
             Decision::Answer(Ok(Answer::Found(info)))
         }
         (Op::Delete | Op::DeleteUnlessForked, Some(info)) => {
             Decision::Log(info.id, deletion(head, context), Answer::Deleted)
         }
+        (Op::Replace(append), Some(info)) => {
+            match import(&StreamHead::default(), append.clone(), context) {
+                Decision::Log(..) => Decision::Replace(info.id, deletion(head, context), append),
+                _ => refuse(Refusal::Exists),
+            }
+        }
     }
+}
+
+/// Creates an imported stream under a name that is free, or that an [`Op::Replace`] has just freed.
+pub fn import(head: &StreamHead, append: Append, context: &Context) -> Decision {
+    create_by_append(head, append.if_next.unwrap_or_default(), append, context)
 }
 
 /// The change that deletes the stream: a soft deletion while forks refer to it.

@@ -86,6 +86,7 @@ impl Owner {
             Decision::Answer(outcome) => outcome,
             Decision::Read(_, info) => Ok(Answer::Found(info)),
             Decision::OutOfOrder(_, refusal) => Err(refusal),
+            Decision::Replace(..) => unreachable!("none of these tests replaces a stream"),
         }
     }
 

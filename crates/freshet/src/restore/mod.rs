@@ -6,10 +6,13 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use freshet_client::{Answer, Client, Error, Item, Refusal, StreamName};
+use freshet_client::{Client, ConditionalItem, Error, StreamName};
 use freshet_host::Host;
-use freshet_node::{NodeConfig, StreamOutcome, StreamRestore, StreamSelection};
-use freshet_storage::backup::{Backup, BackupProgress, BackupReader, BackupStore};
+use freshet_node::{
+    ItemOutcome, NodeConfig, Rejection, StreamOutcome, StreamRestore, StreamSelection,
+};
+use freshet_storage::backup::{Backup, BackupHold, BackupProgress, BackupReader, BackupStore};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::json;
 
@@ -26,8 +29,11 @@ const NOT_KEPT: &str = "Records keep their numbers and offsets, and streams thei
     new timestamps, so TTLs and retention count from now. Streams have new IDs and remember no producers, \
     and forks have become streams of their own.";
 
-const CREATED_SINCE: &str = "a stream with the name has been created since this restore began, so \
-    --overwrite leaves it. To replace it, delete it first";
+const CREATED_SINCE: &str = "a stream with the name has been created since this restore began, or \
+    was unavailable then, so --overwrite leaves it. To replace it, delete it first";
+
+/// The most items of a rejected batch call that are being sent again at once, each by itself.
+const PARALLEL_SINGLE_ITEMS: usize = 16;
 
 #[derive(Args)]
 pub struct RestoreFlags {
@@ -77,7 +83,11 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     let new_prefix = new_prefix.unwrap_or_else(|| prefix.clone());
     let new_id = overwrite.then(|| host.random());
     let mut note = UnfinishedRestore::begin(&client, &new_prefix, backup.time, new_id).await?;
-    let restore = StreamRestore {
+    let hold = BackupHold::new(backup.clone(), note.restore_id.unwrap_or_default(), host.wall());
+    if overwrite && let Err(error) = hold.take(&backups).await? {
+        eprintln!("Run no prune until this has finished, since it cannot hold its backup: {error}");
+    }
+    let mut restore = StreamRestore {
         now: note.cluster_time.unwrap_or(host.wall()),
         backup: &backup,
         reader: BackupReader::new(&backups, &backup),
@@ -86,13 +96,15 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
             new_prefix,
             overwrite,
             restore_id: note.restore_id,
-            earlier_surveys: note.surveys.clone(),
+            surveys: note.surveys.clone(),
+            notes: note.names().cloned().collect(),
         },
         send: |items| send(&client, items),
     };
     if note.is_noted()
         && let Some(survey) = restore.survey().await?
     {
+        restore.selection.surveys.push(survey.clone());
         note.add(&client, survey).await?;
     }
     let tally = Mutex::new(OutcomeTally::default());
@@ -106,6 +118,9 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     }
     if !tally.has_failures() {
         note.finish(&client, tally.has_skipped()).await;
+        if overwrite {
+            hold.release(&backups).await;
+        }
     }
     if overwrite && tally.0.contains_key("restored_before") {
         eprintln!(
@@ -133,14 +148,25 @@ async fn restore_cluster(
     Ok(with_progress(restoring, || describe_copy(progress.counts())).await?)
 }
 
-/// Makes a batch call. A stream's own refusal concerns only that stream, and any other error all.
-async fn send(client: &Client, items: Vec<Item>) -> anyhow::Result<Vec<Result<Answer, Refusal>>> {
-    let outcomes = client.batch(items).await.into_iter().map(|result| match result {
-        Ok(answer) => Ok(Ok(answer)),
-        Err(Error::Refused(refusal)) => Ok(Err(refusal)),
-        Err(error) => Err(CommandFailure::from(error).into()),
+/// Makes a batch call. A stream's own refusal or an item's rejection concerns only that stream, and
+/// any other error all.
+async fn send(client: &Client, items: Vec<ConditionalItem>) -> anyhow::Result<Vec<ItemOutcome>> {
+    let results = client.batch_with_conditions(items.clone()).await;
+    let outcomes = items.into_iter().zip(results).map(async |(item, mut result)| {
+        // One item gets all of its request rejected.
+        if let Err(Error::Rejected { status: 403 | 413, .. }) = result {
+            result = client.batch_with_conditions([item]).await.remove(0);
+        }
+        match result {
+            Ok(answer) => Ok(Ok(Ok(answer))),
+            Err(Error::Refused(refusal)) => Ok(Ok(Err(refusal))),
+            Err(error @ (Error::Rejected { status: 403 | 413, .. } | Error::Invalid(_))) => {
+                Ok(Err(Rejection(error.to_string())))
+            }
+            Err(error) => Err(CommandFailure::from(error).into()),
+        }
     });
-    outcomes.collect()
+    stream::iter(outcomes).buffered(PARALLEL_SINGLE_ITEMS).try_collect().await
 }
 
 /// The number of streams with each kind of outcome.

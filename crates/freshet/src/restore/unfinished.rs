@@ -7,8 +7,8 @@
 
 use anyhow::{Context, bail, ensure};
 use freshet_client::{
-    Answer, Append, Bodies, Client, Create, Error, Item, Op, Refusal, Seq, Start, StreamName,
-    Timestamp,
+    Answer, Append, Bodies, Chunk, Client, Create, Error, Item, Op, Refusal, Seq, Start,
+    StreamName, Timestamp,
 };
 use freshet_node::{StreamSelection, StreamSurvey};
 use futures::TryStreamExt;
@@ -49,6 +49,8 @@ enum NoteWrite {
     Stored,
     /// The note exists, and is left as it is, since the token may not read it.
     Unreadable,
+    /// A user's stream has the note's name.
+    NameTaken,
 }
 
 impl UnfinishedRestore {
@@ -110,7 +112,8 @@ impl UnfinishedRestore {
                      that restore up with `freshet rm {0}`",
                     note.name
                 ),
-                Ok(NoteWrite::Unreadable) | Err(Error::Rejected { status: 403, .. }) => continue,
+                Ok(NoteWrite::Unreadable | NoteWrite::NameTaken)
+                | Err(Error::Rejected { status: 403, .. }) => continue,
                 Err(error) => return Err(CommandFailure::from(error).into()),
             }
             let stored = note.read(client, &time).await.map_err(CommandFailure::from)?;
@@ -120,10 +123,14 @@ impl UnfinishedRestore {
             return Ok(restore);
         }
         eprintln!(
-            "This token may leave no note. If this is interrupted, run it again with --at {time}. \
+            "This token may leave no note, or a stream has its name. If this is interrupted, run it again with --at {time}. \
              With --overwrite, that replaces every stream again."
         );
         Ok(restore)
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &StreamName> {
+        self.notes.iter().map(|note| &note.name)
     }
 
     /// Whether it has a note that its token may read.
@@ -149,18 +156,35 @@ impl UnfinishedRestore {
         self.heading.clone() + &String::from_iter(lines)
     }
 
-    /// Removes the notes, but marks its own as [`SKIPPED`] if streams were. The streams are complete
-    /// even if that fails.
-    pub async fn finish(mut self, client: &Client, has_skipped: bool) {
-        if let Some(own) = self.notes.pop_if(|_| has_skipped)
-            && let Err(error) = own.write(client, &format!("{SKIPPED}{}", self.text())).await
-        {
-            eprintln!("{} still says that this restore is unfinished: {error}", own.name);
-        }
-        for note in self.notes {
-            if let Err(error) = note.remove(client).await {
+    /// Removes the notes, or marks them as [`SKIPPED`] if streams were. The streams are complete even if
+    /// that fails.
+    pub async fn finish(self, client: &Client, has_skipped: bool) {
+        for note in &self.notes {
+            if let Err(error) = self.finish_note(client, note, has_skipped).await {
                 eprintln!("Remove {} with `freshet rm`: {error}", note.name);
             }
+        }
+    }
+
+    /// Leaves the note alone if it is about another restore that still needs it: one that has begun while
+    /// this run was held up, or one whose skipped streams this run has not replaced.
+    async fn finish_note(
+        &self,
+        client: &Client,
+        note: &RestoreNote,
+        has_skipped: bool,
+    ) -> Result<(), Error> {
+        let time = self.heading.split(' ').next().unwrap_or_default();
+        if let Some((text, _)) = note.read(client, time).await? {
+            let skipped = text.strip_prefix(SKIPPED);
+            let is_of_this = skipped.unwrap_or(&text).lines().next() == Some(&self.heading);
+            if !is_of_this && (has_skipped || skipped.is_none()) {
+                return Ok(());
+            }
+        }
+        match has_skipped {
+            true => note.write(client, &format!("{SKIPPED}{}", self.text())).await,
+            false => note.remove(client).await,
         }
     }
 }
@@ -199,7 +223,7 @@ impl RestoreNote {
     }
 
     /// What the note says to a run from the backup of this `time`, and when it was last written. That is
-    /// nothing if it is absent or void, or the token may not read it.
+    /// nothing if it is absent, void or a user's stream, or the token may not read it.
     ///
     /// Its last record counts, unless that is about the skipped streams of another backup. Then an
     /// earlier one about this backup still does.
@@ -213,9 +237,15 @@ impl RestoreNote {
         let mut from = Start::Oldest;
         loop {
             let chunk = match self.call(client, Op::read(from)).await {
+                Ok(Answer::Read(chunk)) if from == Start::Oldest && !begins_note(&chunk) => {
+                    return Ok(None);
+                }
                 Ok(Answer::Read(chunk)) => chunk,
                 Ok(_) => return Err(Refusal::Unavailable.into()),
-                Err(Error::Refused(Refusal::NotFound) | Error::Rejected { status: 403, .. }) => {
+                Err(
+                    Error::Refused(Refusal::NotFound | Refusal::Gone)
+                    | Error::Rejected { status: 403, .. },
+                ) => {
                     return Ok(None);
                 }
                 Err(error) => return Err(error),
@@ -246,10 +276,19 @@ impl RestoreNote {
 
     /// Like [`Self::write`], but does not cover what an earlier run has noted unless it can be read.
     async fn write_first(&self, client: &Client, text: &str) -> Result<NoteWrite, Error> {
-        let Some(next) = self.create(client, text).await? else { return Ok(NoteWrite::Stored) };
-        match self.call(client, Op::Inspect).await {
+        let next = match self.create(client, text).await {
+            Ok(None) => return Ok(NoteWrite::Stored),
+            Ok(Some(next)) => next,
+            Err(Error::Refused(Refusal::Exists | Refusal::Gone)) => {
+                return Ok(NoteWrite::NameTaken);
+            }
+            Err(error) => return Err(error),
+        };
+        match self.call(client, Op::read(Start::Oldest)).await {
+            Ok(Answer::Read(chunk)) if !begins_note(&chunk) => Ok(NoteWrite::NameTaken),
+            Ok(_) => self.append(client, text, next).await.map(|()| NoteWrite::Stored),
             Err(Error::Rejected { status: 403, .. }) => Ok(NoteWrite::Unreadable),
-            _ => self.append(client, text, next).await.map(|()| NoteWrite::Stored),
+            Err(error) => Err(error),
         }
     }
 
@@ -284,4 +323,8 @@ impl RestoreNote {
     async fn call(&self, client: &Client, op: Op) -> Result<Answer, Error> {
         client.batch(vec![Item { name: self.name.clone(), op }]).await.remove(0)
     }
+}
+
+fn begins_note(first_chunk: &Chunk) -> bool {
+    first_chunk.bodies().next().is_some_and(StreamSelection::begins_note)
 }

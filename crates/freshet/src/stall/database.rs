@@ -1,4 +1,5 @@
-//! Notices a database that is up, but keeps refusing a statement, as a standby or a full disk does.
+//! Notices a database that is up, but keeps refusing a statement, as a standby or a full disk does, or
+//! leaves it unanswered, as it does while somebody holds a lock.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use bytes::Bytes;
 use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 use freshet_meta::{
     Answered, CatchUp, Commit, Database, EpochRow, HeartbeatRow, MapSnapshot, MetadataSnapshot,
-    Pairing, Rebuilt, TableRow, Wanted, WriteOutcome,
+    Pairing, Rebuilt, TableRow, Unavailable, Wanted, WriteOutcome,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -22,9 +23,36 @@ pub(super) struct WatchedDatabase {
     on_stall: fn(&str),
 }
 
+/// A drop guard that counts a statement as failed if its caller gives up on it.
+struct RunningStatement<'a> {
+    database: &'a WatchedDatabase,
+    statement: &'static str,
+    is_answered: bool,
+}
+
+impl Drop for RunningStatement<'_> {
+    fn drop(&mut self) {
+        if !self.is_answered {
+            let why = "a statement got no answer in time; see whether it waits for a lock";
+            _ = self.database.note::<()>(self.statement, Err(Unavailable(why.to_owned())));
+        }
+    }
+}
+
 impl WatchedDatabase {
     pub fn new(database: Arc<dyn Database>, on_stall: fn(&str)) -> Self {
         Self { database, failing_since: Mutex::default(), on_stall }
+    }
+
+    async fn watch<T>(
+        &self,
+        statement: &'static str,
+        call: impl Future<Output = Answered<T>>,
+    ) -> Answered<T> {
+        let mut running = RunningStatement { database: self, statement, is_answered: false };
+        let outcome = call.await;
+        running.is_answered = true;
+        self.note(statement, outcome)
     }
 
     fn note<T>(&self, statement: &'static str, outcome: Answered<T>) -> Answered<T> {
@@ -45,39 +73,39 @@ impl WatchedDatabase {
 #[async_trait]
 impl Database for WatchedDatabase {
     async fn identity(&self) -> Answered<Option<Bytes>> {
-        self.note("identity", self.database.identity().await)
+        self.watch("identity", self.database.identity()).await
     }
 
     async fn identify(&self, fresh: Bytes) -> Answered<Bytes> {
-        self.note("identify", self.database.identify(fresh).await)
+        self.watch("identify", self.database.identify(fresh)).await
     }
 
     async fn pair(&self, after: Generation, pairing: &Pairing) -> Answered<()> {
-        self.note("pair", self.database.pair(after, pairing).await)
+        self.watch("pair", self.database.pair(after, pairing)).await
     }
 
     async fn replace(&self, rebuilt: &Rebuilt) -> Answered<()> {
-        self.note("replace", self.database.replace(rebuilt).await)
+        self.watch("replace", self.database.replace(rebuilt)).await
     }
 
     async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp> {
-        self.note("catch_up", self.database.catch_up(after).await)
+        self.watch("catch_up", self.database.catch_up(after)).await
     }
 
     async fn save_snapshot(&self, snapshot: MapSnapshot) -> Answered<()> {
-        self.note("save_snapshot", self.database.save_snapshot(snapshot).await)
+        self.watch("save_snapshot", self.database.save_snapshot(snapshot)).await
     }
 
     async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<WriteOutcome> {
-        self.note("propose", self.database.propose(seen, command).await)
+        self.watch("propose", self.database.propose(seen, command)).await
     }
 
     async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<WriteOutcome> {
-        self.note("join", self.database.join(seen, nonce, command).await)
+        self.watch("join", self.database.join(seen, nonce, command)).await
     }
 
     async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<WriteOutcome> {
-        self.note("commit", self.database.commit(seen, commit).await)
+        self.watch("commit", self.database.commit(seen, commit)).await
     }
 
     async fn seal(
@@ -86,7 +114,7 @@ impl Database for WatchedDatabase {
         node: NodeEpoch,
         command: Bytes,
     ) -> Answered<WriteOutcome> {
-        self.note("seal", self.database.seal(seen, node, command).await)
+        self.watch("seal", self.database.seal(seen, node, command)).await
     }
 
     async fn finish(
@@ -96,23 +124,23 @@ impl Database for WatchedDatabase {
         tables: &[TableRow],
         command: Bytes,
     ) -> Answered<WriteOutcome> {
-        self.note("finish", self.database.finish(seen, epoch, tables, command).await)
+        self.watch("finish", self.database.finish(seen, epoch, tables, command)).await
     }
 
     async fn metadata_snapshot(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
-        self.note("metadata_snapshot", self.database.metadata_snapshot(wanted).await)
+        self.watch("metadata_snapshot", self.database.metadata_snapshot(wanted)).await
     }
 
     async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
-        self.note("write_heartbeat", self.database.write_heartbeat(node, report).await)
+        self.watch("write_heartbeat", self.database.write_heartbeat(node, report)).await
     }
 
     async fn time(&self) -> Answered<Timestamp> {
-        self.note("time", self.database.time().await)
+        self.watch("time", self.database.time()).await
     }
 
     async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>> {
-        self.note("read_heartbeats", self.database.read_heartbeats().await)
+        self.watch("read_heartbeats", self.database.read_heartbeats()).await
     }
 }
 
@@ -121,7 +149,7 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
     use std::time::Duration;
 
-    use freshet_meta::{MemoryDatabase, Unavailable};
+    use freshet_meta::MemoryDatabase;
 
     use super::*;
 
@@ -135,6 +163,19 @@ mod tests {
             database.time().await.unwrap();
             _ = database.note::<()>("replace", Err(Unavailable("read-only".to_owned())));
             tokio::time::sleep(COMMAND_STORE_PATIENCE).await;
+        }
+        assert!(HAS_STALLED.load(Relaxed));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_command_gives_up_on_a_statement_that_is_never_answered() {
+        static HAS_STALLED: AtomicBool = AtomicBool::new(false);
+        let database = Arc::new(MemoryDatabase::new(|| Duration::ZERO));
+        let database = WatchedDatabase::new(database, |_| HAS_STALLED.store(true, Relaxed));
+        for _ in 0..3 {
+            assert!(!HAS_STALLED.load(Relaxed));
+            let blocked = database.watch::<()>("catch_up", std::future::pending());
+            _ = tokio::time::timeout(COMMAND_STORE_PATIENCE / 2, blocked).await;
         }
         assert!(HAS_STALLED.load(Relaxed));
     }

@@ -177,6 +177,9 @@ impl Access {
         match op {
             Op::Create(create) => self.may_create_with(name, &create.settings),
             Op::Append(append) | Op::Import(append) => self.may_create_by(name, append),
+            Op::Replace(append) => {
+                self.may(Right::Append, name).and(self.may_create_by(name, append))
+            }
             _ => Ok(()),
         }
     }
@@ -213,7 +216,7 @@ impl Access {
     /// duplicates, by using that writer's producer ID.
     pub fn confine_producer(&self, name: &StreamName, op: &mut Op) {
         if let Some(PresentedToken { verified, .. }) = self.0.as_deref()
-            && let Op::Append(append) | Op::Import(append) = op
+            && let Op::Append(append) | Op::Import(append) | Op::Replace(append) = op
             && let Append { stamp: Some(stamp), .. } = append
             && !verified.permissions.allow(Right::Write, name)
         {

@@ -50,7 +50,7 @@ impl Right {
             Op::Read(_) | Op::Inspect => Self::Read,
             Op::Create(_) | Op::Append(_) | Op::Import(_) | Op::LookUp => Self::Append,
             Op::Trim { .. } | Op::Skip(_) => Self::Trim,
-            Op::Delete | Op::DeleteUnlessForked => Self::Delete,
+            Op::Delete | Op::DeleteUnlessForked | Op::Replace(_) => Self::Delete,
         }
     }
 

@@ -1,15 +1,19 @@
 //! The restoring of one stream, an op at a time.
+//!
+//! To overwrite, it looks the live stream up *before* it learns that this is not its own copy, and
+//! replaces only the stream that it has looked up. So however late that op is sent or arrives, it
+//! deletes nothing that another run has restored meanwhile.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use freshet_core::batch::Item;
+use freshet_core::batch::{self, ConditionalItem, Invalid, Item};
 use freshet_core::stream::{Answer, Append, Op, Outcome, ProducerId, Refusal, Stamp};
-use freshet_core::{Bodies, Seq, StreamName};
+use freshet_core::{Bodies, LogicalTime, Seq, StreamName};
 use freshet_storage::ReadError;
 use freshet_storage::backup::{BackupReader, SavedStream};
 
-use super::StreamSurvey;
+use super::survey::StreamSurvey;
 
 /// An append is ended before it passes this size, unless it has no record yet.
 const APPEND_BYTES: usize = 1 << 20;
@@ -22,11 +26,26 @@ pub enum StreamOutcome {
     RestoredBefore,
     /// Another stream has the name, and is left as it is.
     NameTaken,
-    /// A stream with the name has been created since an earlier run began, and is left as it is.
+    /// A stream with the name has been created since the restore began, and is left as it is.
     CreatedSince,
     /// Its fixed time of expiry has passed, or its TTL had run out before the backup.
     Expired,
     Failed(String),
+}
+
+/// What came of one item of a batch call.
+pub type ItemOutcome = Result<Outcome, Rejection>;
+
+/// Why a node has let an item reach no stream, for its size or the token's rights.
+pub struct Rejection(pub String);
+
+/// Why a saved stream cannot be copied.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum CopyError {
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
 }
 
 pub(super) struct StreamCopy {
@@ -35,21 +54,41 @@ pub(super) struct StreamCopy {
     /// The first record that the backup's retention had not removed.
     first: Seq,
     producer: ProducerId,
-    /// Whether a live stream that is in the way may still be deleted.
-    may_delete: bool,
-    has_deleted: bool,
+    live: LiveStream,
     step: CopyStep,
     written: CopyPosition,
+    /// What is left to send of the ops that show whether the cluster will take the copy.
+    probes: Vec<Op>,
+}
+
+/// What is known of a stream that may be in the copy's way.
+#[derive(Clone, Copy, PartialEq)]
+enum LiveStream {
+    /// It is not to be replaced.
+    Kept,
+    /// The look-up found none.
+    Absent,
+    Found {
+        last_deletion: LogicalTime,
+    },
+    /// It has been replaced or deleted, or that is in doubt.
+    Replaced,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum CopyStep {
+    /// Asking which stream has the name.
+    LookUp,
     /// Appending the records, and skipping the numbers that are lost.
     Write,
     /// Asking whether the live stream is older than the restore.
     Inspect,
-    /// Deleting the live stream, after which the writing begins again.
-    Delete,
+    /// Going through all of the copy without sending it.
+    Rehearse,
+    /// Sending the probes, and then the first append in place of the live stream.
+    Probe,
+    /// Waiting for the answer to that append.
+    Replace,
 }
 
 /// How far the writing has got.
@@ -69,6 +108,12 @@ struct CopyPosition {
     has_new_appends: bool,
 }
 
+impl CopyPosition {
+    fn at(first: Seq) -> Self {
+        Self { next: first, ..Self::default() }
+    }
+}
+
 enum SavedPart {
     Record(Bodies),
     Lost(Range<Seq>),
@@ -80,72 +125,104 @@ impl StreamCopy {
         name: StreamName,
         first: Seq,
         producer: ProducerId,
-        may_delete: bool,
+        overwrite: bool,
     ) -> Self {
-        let written = CopyPosition { next: first, ..CopyPosition::default() };
-        let step = CopyStep::Write;
-        Self { saved, name, first, producer, may_delete, has_deleted: false, step, written }
+        let written = CopyPosition::at(first);
+        let step = if overwrite { CopyStep::LookUp } else { CopyStep::Write };
+        let live = LiveStream::Kept;
+        Self { saved, name, first, producer, live, step, written, probes: Vec::new() }
     }
 
-    pub async fn next_item(&mut self, reader: &BackupReader) -> Result<Item, ReadError> {
+    pub async fn next_item(&mut self, reader: &BackupReader) -> Result<ConditionalItem, CopyError> {
+        if self.step == CopyStep::Rehearse {
+            self.probes = self.rehearse(reader).await?;
+            self.step = CopyStep::Probe;
+        }
         let op = match self.step {
+            CopyStep::LookUp => Op::LookUp,
             CopyStep::Write => self.next_write(reader).await?,
             CopyStep::Inspect => Op::Inspect,
-            CopyStep::Delete => {
-                self.check_is_readable(reader).await?;
-                Op::DeleteUnlessForked
-            }
+            CopyStep::Rehearse | CopyStep::Probe | CopyStep::Replace => match self.probes.pop() {
+                Some(probe) => probe,
+                None => {
+                    self.step = CopyStep::Replace;
+                    Op::Replace(self.next_append(reader).await?)
+                }
+            },
         };
-        Ok(Item { name: self.name.clone(), op })
+        let last_deletion = match (self.step, self.live) {
+            (CopyStep::Replace, LiveStream::Found { last_deletion }) => Some(last_deletion),
+            _ => None,
+        };
+        Ok(ConditionalItem { item: Item { name: self.name.clone(), op }, last_deletion })
     }
 
     /// Takes in the answer to the last item. Returns the stream's outcome, unless items remain.
     pub fn note_answer(
         &mut self,
-        answer: Outcome,
-        earlier_surveys: &[StreamSurvey],
+        answer: ItemOutcome,
+        surveys: &[StreamSurvey],
     ) -> Option<StreamOutcome> {
-        use CopyStep::{Delete, Inspect, Write};
-        let mut surveys = earlier_surveys.iter().filter(|survey| survey.covers(&self.name));
+        use CopyStep::{Inspect, LookUp, Probe, Rehearse, Replace, Write};
+        use Refusal::{Closed, DeletedSince, Exists, NotFound, NotNext, Unknown, WrongContentType};
+        let answer = match answer {
+            Ok(answer) => answer,
+            Err(Rejection(why)) => return Some(StreamOutcome::Failed(why)),
+        };
+        let mut surveys = surveys.iter().filter(|survey| survey.covers(&self.name));
         let failure = match (self.step, answer) {
-            (Write, Ok(Answer::Appended(ack))) => {
+            (LookUp, Ok(Answer::LookedUp { last_deletion })) => {
+                self.live = LiveStream::Found { last_deletion };
+                return self.go_to(Write);
+            }
+            (LookUp, Err(NotFound)) => {
+                self.live = LiveStream::Absent;
+                return self.go_to(Write);
+            }
+            (Write | Replace, Ok(Answer::Appended(ack))) => {
+                if self.step == Replace {
+                    self.live = LiveStream::Replaced;
+                }
                 self.written.stored = ack.highest_counter;
                 self.written.has_new_appends |= !ack.duplicate;
+                self.step = Write;
                 return self.after_write();
             }
             (Write, Ok(Answer::Found(_))) => return self.after_write(),
-            (Write, Err(Refusal::Exists)) if self.may_delete => {
-                let step = if surveys.next().is_some() { Inspect } else { Delete };
-                return self.go_to(step);
-            }
+            (Write, Err(Exists)) => match self.live {
+                LiveStream::Kept => return Some(StreamOutcome::NameTaken),
+                LiveStream::Absent => return Some(StreamOutcome::CreatedSince),
+                LiveStream::Found { .. } if surveys.next().is_some() => return self.go_to(Inspect),
+                LiveStream::Found { .. } => return self.go_to(Rehearse),
+                LiveStream::Replaced => "the name is still in use; run this again".into(),
+            },
             (Inspect, Ok(Answer::Found(live))) => {
                 if surveys.any(|survey| survey.precedes(live.id)) {
                     return Some(StreamOutcome::CreatedSince);
                 }
-                return self.go_to(Delete);
+                return self.go_to(Rehearse);
             }
-            // A deletion whose outcome is unknown shows in the next write.
-            (Delete, Ok(Answer::Deleted) | Err(Refusal::NotFound | Refusal::Unknown))
-            | (Inspect, Err(Refusal::NotFound)) => {
-                self.may_delete = false;
-                self.has_deleted = true;
-                self.written = CopyPosition { next: self.first, ..CopyPosition::default() };
+            // These are a stream's answers, so the node has let the probe through.
+            (Probe, Ok(_) | Err(NotNext { .. } | Closed { .. } | WrongContentType { .. })) => {
+                return None;
+            }
+            // The next write shows what has the name now.
+            (Inspect | Probe | Replace, Err(NotFound | DeletedSince { .. }))
+            | (Replace, Err(Unknown)) => {
+                self.live = LiveStream::Replaced;
+                self.written = CopyPosition::at(self.first);
                 return self.go_to(Write);
             }
-            (Delete, Ok(Answer::Found(_))) => {
+            (Replace, Ok(Answer::Found(_))) => {
                 "the live stream is left as it is, since its forks would keep its name; delete \
-                 those, or use --as"
+                 those if they still exist and run this again, or use --as"
                     .into()
             }
-            (Write, Err(Refusal::Exists)) if !self.has_deleted => {
-                return Some(StreamOutcome::NameTaken);
-            }
-            (_, Err(Refusal::Exists)) => "the name is still in use; run this again".into(),
             (_, Err(Refusal::Gone)) => {
                 "the name is kept for the forks of a deleted stream; delete those, or use --as"
                     .into()
             }
-            (_, Err(Refusal::NotNext { .. } | Refusal::Closed { .. })) => {
+            (_, Err(NotNext { .. } | Closed { .. })) => {
                 "another client wrote to it before it was complete; delete it, and run this again"
                     .into()
             }
@@ -161,7 +238,8 @@ impl StreamCopy {
     }
 
     fn after_write(&self) -> Option<StreamOutcome> {
-        self.is_complete().then_some(match self.written.has_new_appends || self.has_deleted {
+        let is_new = self.written.has_new_appends || self.live == LiveStream::Replaced;
+        self.is_complete().then_some(match is_new {
             true => StreamOutcome::Restored,
             false => StreamOutcome::RestoredBefore,
         })
@@ -243,18 +321,32 @@ impl StreamCopy {
         Ok(Bodies::from_records(records).expect("each was a record before"))
     }
 
-    /// Reads all of the saved stream, so that no live one is deleted for a copy that cannot be made.
-    async fn check_is_readable(&self, reader: &BackupReader) -> Result<(), ReadError> {
-        let mut next = self.first;
-        while next < self.saved.head.next {
-            for part in read_parts(reader, &self.saved, next).await? {
-                next = match part {
-                    SavedPart::Record(_) => next + 1,
-                    SavedPart::Lost(numbers) => numbers.end,
-                };
+    /// Makes every op of the copy, so that no live stream is deleted for one that cannot be made.
+    /// Returns probes: ops that change nothing, and that a node rejects if it would reject the copy, for
+    /// the size of a record or for the token's rights.
+    async fn rehearse(&mut self, reader: &BackupReader) -> Result<Vec<Op>, CopyError> {
+        self.written = CopyPosition::at(self.first);
+        let mut skip = None;
+        let mut largest = Bodies::default();
+        while !self.is_complete() {
+            let op = self.next_write(reader).await?;
+            batch::check_op(&op)?;
+            match op {
+                Op::Skip(_) => skip = Some(Op::Skip(Seq(0)..Seq(0))),
+                // The first append needs no probe, since it goes with the deletion.
+                Op::Append(Append { bodies, .. }) => {
+                    let size = |one: &Bodies| one.records().map(|record| record.size()).max();
+                    largest = bodies.split().chain([largest]).max_by_key(size).unwrap_or_default();
+                }
+                _ => {}
             }
         }
-        Ok(())
+        self.written = CopyPosition::at(self.first);
+        let never_next = Some(Seq(u64::MAX));
+        let append = (!largest.is_empty()).then(|| {
+            Op::Append(Append { bodies: largest, if_next: never_next, ..Append::default() })
+        });
+        Ok(skip.into_iter().chain(append).collect())
     }
 }
 

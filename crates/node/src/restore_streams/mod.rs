@@ -9,18 +9,16 @@ mod survey;
 
 use std::collections::VecDeque;
 
-use freshet_core::batch::{Item, MAX_ITEMS};
+use freshet_core::batch::{ConditionalItem, Item, MAX_ITEMS};
 use freshet_core::listing::NameRange;
-use freshet_core::stream::{
-    Answer, Change, Context, Expiry, Op, Outcome, ProducerId, due_retention_trim,
-};
+use freshet_core::stream::{Answer, Change, Context, Expiry, Op, ProducerId, due_retention_trim};
 use freshet_core::{StreamName, Timestamp};
 use freshet_storage::backup::{Backup, BackupError, BackupReader, SavedStream};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use self::copy::StreamCopy;
-pub use self::copy::StreamOutcome;
+pub use self::copy::{ItemOutcome, Rejection, StreamOutcome};
 pub use self::survey::StreamSurvey;
 
 /// The most shards whose streams are restored at once.
@@ -41,26 +39,41 @@ pub struct StreamSelection {
     /// Tells this restore from earlier ones of the same backup, whose streams then count as live ones.
     /// Every run of one restore has the same, and leaves alone what the others have restored.
     pub restore_id: Option<u64>,
-    /// What earlier runs of this restore found. A stream that has been created since is not deleted.
-    pub earlier_surveys: Vec<StreamSurvey>,
+    /// What the runs of this restore have found. A stream that has been created since is not deleted.
+    pub surveys: Vec<StreamSurvey>,
+    /// The streams in which this restore is noted. No stream is restored under one of their names.
+    pub notes: Vec<StreamName>,
 }
 
 impl StreamSelection {
     /// The end of the name of the stream in which a restore notes that it is unfinished.
     pub const NOTE_SUFFIX: &str = ".unfinished-restore";
 
+    /// Whether a stream whose name ends like a note's is one, and not a user's. A note begins with the
+    /// time of a backup, to the millisecond.
+    pub fn begins_note(first_record: &[u8]) -> bool {
+        let shape = b"0000-00-00T00:00:00.000Z";
+        let text = first_record.strip_prefix(b"skipped ").unwrap_or(first_record);
+        let digits_as_0 = text.iter().map(|&byte| if byte.is_ascii_digit() { b'0' } else { byte });
+        digits_as_0.take(shape.len()).eq(*shape)
+    }
+
     /// The cluster's own streams are restored only by name. Otherwise restoring all streams would undo
-    /// the revocations and the usage since the backup. A restore's note is never restored.
+    /// the revocations and the usage since the backup.
     fn wants(&self, name: &StreamName) -> bool {
         let is_system = |text: &str| text.starts_with(StreamName::SYSTEM_PREFIX);
-        let is_note = name.as_str().ends_with(Self::NOTE_SUFFIX);
-        !is_note && (!is_system(name.as_str()) || is_system(&self.prefix))
+        !is_system(name.as_str()) || is_system(&self.prefix)
     }
 
     fn new_name(&self, saved: &StreamName) -> Result<StreamName, StreamOutcome> {
         let name = format!("{}{}", self.new_prefix, &saved.as_str()[self.prefix.len()..]);
         let invalid = |error| StreamOutcome::Failed(format!("its new name is not valid: {error}"));
-        StreamName::new(&name).map_err(invalid)
+        let name = StreamName::new(&name).map_err(invalid)?;
+        if self.notes.contains(&name) {
+            let why = "this restore's note has its name; use --as, or an admin's token";
+            return Err(StreamOutcome::Failed(why.into()));
+        }
+        Ok(name)
     }
 }
 
@@ -76,31 +89,34 @@ pub struct StreamRestore<'a, Send> {
 
 impl<Send, Sent, Error> StreamRestore<'_, Send>
 where
-    Send: Fn(Vec<Item>) -> Sent,
-    Sent: Future<Output = Result<Vec<Outcome>, Error>>,
+    Send: Fn(Vec<ConditionalItem>) -> Sent,
+    Sent: Future<Output = Result<Vec<ItemOutcome>, Error>>,
     Error: From<BackupError>,
 {
-    /// Finds the live streams that have the names of those to be restored, unless an earlier run has.
+    /// Finds the live streams that have the names of those to be restored, unless an earlier run has,
+    /// or the token may not.
     pub async fn survey(&self) -> Result<Option<StreamSurvey>, Error> {
-        let StreamSelection { new_prefix, earlier_surveys, .. } = &self.selection;
-        if earlier_surveys.iter().any(|survey| new_prefix.starts_with(&survey.prefix)) {
+        let StreamSelection { new_prefix, surveys, .. } = &self.selection;
+        if surveys.iter().any(|survey| new_prefix.starts_with(&survey.prefix)) {
             return Ok(None);
         }
-        let survey = Mutex::new(StreamSurvey::new(new_prefix.clone()));
+        let survey = Mutex::new(Some(StreamSurvey::new(new_prefix.clone())));
         self.for_each_page(async |streams| {
             let names = streams.iter().flat_map(|saved| self.selection.new_name(&saved.name));
-            let items = Vec::from_iter(names.map(|name| Item { name, op: Op::Inspect }));
+            let items = Vec::from_iter(names.map(|name| Item { name, op: Op::Inspect }.into()));
             for items in items.chunks(MAX_ITEMS) {
                 for outcome in (self.send)(items.to_vec()).await? {
-                    if let Ok(Answer::Found(info)) = outcome {
-                        survey.lock().add(info.id);
+                    match (outcome, &mut *survey.lock()) {
+                        (Ok(Ok(Answer::Found(info))), Some(survey)) => survey.add(info.id),
+                        (Err(Rejection(_)), survey) => *survey = None,
+                        _ => {}
                     }
                 }
             }
             Ok(())
         })
         .await?;
-        Ok(Some(survey.into_inner()))
+        Ok(survey.into_inner())
     }
 
     /// Restores the streams, and tells `report` of each by its name in the backup.
@@ -131,8 +147,13 @@ where
         let visit_shard = async |shard| {
             let mut names = NameRange { prefix: self.selection.prefix.clone(), after: None };
             loop {
-                let (mut streams, through) = self.reader.page(shard, &names).await?;
-                streams.retain(|saved| self.selection.wants(&saved.name));
+                let (page, through) = self.reader.page(shard, &names).await?;
+                let mut streams = Vec::new();
+                for saved in page {
+                    if self.selection.wants(&saved.name) && !self.is_note(&saved).await {
+                        streams.push(saved);
+                    }
+                }
                 visit(streams).await?;
                 let Some(last) = through else { return Ok(()) };
                 names.after = Some(last);
@@ -140,6 +161,17 @@ where
         };
         let shards = stream::iter(self.reader.shards()).map(visit_shard);
         shards.buffer_unordered(PARALLEL_SHARDS).try_collect().await
+    }
+
+    /// Whether this is the note of a restore, which is never restored itself.
+    async fn is_note(&self, saved: &SavedStream) -> bool {
+        let records = saved.head.first..saved.head.next;
+        if !saved.name.as_str().ends_with(StreamSelection::NOTE_SUFFIX) || records.is_empty() {
+            return false;
+        }
+        let spans = self.reader.read(saved, records, GROUP_BYTES).await.unwrap_or_default();
+        let first = spans.iter().flat_map(|span| span.bodies.iter()).next();
+        first.is_some_and(StreamSelection::begins_note)
     }
 
     /// Begins the copy of a stream from the backup, which was `taken` at that time.
@@ -183,7 +215,7 @@ where
             for (item, copy) in futures::future::join_all(reads).await {
                 match item {
                     Ok(item) => {
-                        bytes += item.op.bytes();
+                        bytes += item.item.op.bytes();
                         items.push(item);
                         group.push(copy);
                     }
@@ -194,7 +226,7 @@ where
             }
         }
         for (mut copy, outcome) in group.into_iter().zip((self.send)(items).await?) {
-            match copy.note_answer(outcome, &self.selection.earlier_surveys) {
+            match copy.note_answer(outcome, &self.selection.surveys) {
                 Some(outcome) => report(&copy.saved.name, outcome),
                 None => waiting.push_front(copy),
             }

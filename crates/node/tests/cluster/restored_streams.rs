@@ -4,16 +4,16 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshet_core::batch::{Item, check};
+use freshet_core::batch::{ConditionalItem, Item, check_op};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{
     Answer, Append, ContentType, Create, Expiry, Info, Op, Refusal, Retention, Settings, Start,
 };
 use freshet_core::{Bodies, Headers, Record, Seq, StreamName};
 use freshet_host::{Host, RealMachine};
-use freshet_node::{Node, StreamOutcome, StreamRestore, StreamSelection};
+use freshet_node::{ItemOutcome, Node, StreamOutcome, StreamRestore, StreamSelection};
 use freshet_storage::Put;
-use freshet_storage::backup::{Backup, BackupError, BackupReader, BackupStore};
+use freshet_storage::backup::{Backup, BackupError, BackupReader, BackupStore, prune};
 use futures::future::join_all;
 
 use crate::backups::Vault;
@@ -27,33 +27,53 @@ pub fn select(new_prefix: &str, overwrite: bool) -> StreamSelection {
         new_prefix: new_prefix.to_owned(),
         overwrite,
         restore_id: None,
-        earlier_surveys: Vec::new(),
+        surveys: Vec::new(),
+        notes: Vec::new(),
     }
 }
 
-/// Restores the streams. It fails after `calls` batch calls, without the answers to the last.
-async fn restore_until(
+/// Makes a batch call.
+async fn send(node: &Node, items: Vec<ConditionalItem>) -> Vec<ItemOutcome> {
+    let calls =
+        items.into_iter().map(|ConditionalItem { item: Item { name, op }, last_deletion }| {
+            check_op(&op).unwrap();
+            node.ordered_calls().call_conditional(name, op, last_deletion)
+        });
+    join_all(calls).await.into_iter().map(Ok).collect()
+}
+
+async fn restore_through(
+    send: impl AsyncFn(Vec<ConditionalItem>) -> Result<Vec<ItemOutcome>, BackupError>,
     node: &Node,
     (vault, backup): (&Vault, &Backup),
     selection: StreamSelection,
-    calls: usize,
 ) -> Result<Outcomes, BackupError> {
-    let calls_made = Cell::new(0);
     let restore = StreamRestore {
         now: node.host().wall(),
         backup,
         reader: BackupReader::new(&vault.backups, backup),
         selection,
-        send: async |items: Vec<Item>| {
-            check(&items).unwrap();
-            let outcomes = join_all(items.into_iter().map(|it| node.call(it.name, it.op))).await;
-            calls_made.set(calls_made.get() + 1);
-            if calls_made.get() < calls { Ok(outcomes) } else { Err(BackupError::NoCluster) }
-        },
+        send: |items| send(items),
     };
     let outcomes = RefCell::new(Outcomes::new());
     restore.run(|name, outcome| drop(outcomes.borrow_mut().insert(name.clone(), outcome))).await?;
     Ok(outcomes.take())
+}
+
+/// Restores the streams. It fails after `calls` batch calls, without the answers to the last.
+async fn restore_until(
+    node: &Node,
+    from: (&Vault, &Backup),
+    selection: StreamSelection,
+    calls: usize,
+) -> Result<Outcomes, BackupError> {
+    let calls_made = Cell::new(0);
+    let send = async |items| {
+        let outcomes = send(node, items).await;
+        calls_made.set(calls_made.get() + 1);
+        if calls_made.get() < calls { Ok(outcomes) } else { Err(BackupError::NoCluster) }
+    };
+    restore_through(send, node, from, selection).await
 }
 
 pub async fn restore(node: &Node, from: (&Vault, &Backup), selection: StreamSelection) -> Outcomes {
@@ -342,4 +362,95 @@ async fn a_live_stream_is_not_deleted_unless_all_of_its_backup_can_be_read() {
     let outcomes = restore(node, (&vault, &backup), select("streams/", true)).await;
     assert!(matches!(outcomes[&name(0)], StreamOutcome::Failed(_)));
     assert_eq!(read_all(node, &name(0)).await.unwrap().len(), 4);
+}
+
+/// A node and a backup of its stream 0, which takes three appends and has been spoiled since.
+async fn spoiled_stream(rig: &Rig) -> (Node, Vault, Backup) {
+    let node = rig.start(1).await[0].clone();
+    create(&node, &name(0)).await;
+    for counter in 0..3 {
+        append(&node, &name(0), counter, &"x".repeat(600_000)).await;
+    }
+    let vault = Vault::of(rig);
+    let backup = vault.take().await;
+    append(&node, &name(0), 3, "spoiled").await;
+    (node, vault, backup)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_that_is_held_up_at_any_call_deletes_nothing_that_a_later_run_has_restored() {
+    for held_call in 0.. {
+        let rig = Rig::new();
+        let (node, vault, backup) = spoiled_stream(&rig).await;
+        let from = (&vault, &backup);
+        let calls_made = Cell::new(0);
+        let send_late = async |items: Vec<_>| {
+            if !items.is_empty() && calls_made.replace(calls_made.get() + 1) == held_call {
+                restore(&node, from, select("streams/", true)).await;
+                append(&node, &name(0), 0, "new").await;
+            }
+            Ok(send(&node, items).await)
+        };
+        restore_through(send_late, &node, from, select("streams/", true)).await.unwrap();
+        if calls_made.get() <= held_call {
+            break;
+        }
+        let records = read_all(&node, &name(0)).await.unwrap();
+        assert!(records.len() == 4 && records[3] == "new", "call {held_call}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_is_created_whenever_it_is_missing_can_be_overwritten() {
+    let rig = Rig::new();
+    let (node, vault, backup) = spoiled_stream(&rig).await;
+    // A node does this for the tenants' settings.
+    let send_slowly = async |items| {
+        let outcomes = send(&node, items).await;
+        _ = node.call(name(0), Op::Create(Create::default())).await;
+        Ok(outcomes)
+    };
+    let outcomes = restore_through(send_slowly, &node, (&vault, &backup), select("streams/", true));
+    assert_eq!(outcomes.await.unwrap()[&name(0)], StreamOutcome::Restored);
+    assert_eq!(read_all(&node, &name(0)).await.unwrap().len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn forks_that_were_deleted_just_before_a_crash_stop_only_one_overwrite() {
+    let rig = Rig::new();
+    let (node, vault, backup) = spoiled_stream(&rig).await;
+    let forks = [1, 2, 3].map(name);
+    for fork in forks.clone() {
+        node.fork(fork, Fork::of(name(0))).await.unwrap();
+    }
+    rig.host.sleep(Duration::from_secs(10)).await;
+    join_all(forks.map(|fork| node.call(fork, Op::Delete))).await;
+    drop(node);
+
+    let node = &rig.start(1).await[0];
+    let overwrite = async || restore(node, (&vault, &backup), select("streams/", true)).await;
+    assert!(matches!(overwrite().await[&name(0)], StreamOutcome::Failed(_)));
+    rig.host.sleep(Duration::from_secs(1)).await;
+    assert_eq!(overwrite().await[&name(0)], StreamOutcome::Restored);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 140")]
+async fn an_overwrite_that_may_not_hold_its_backup_can_be_finished_after_a_prune() {
+    let rig = Rig::new();
+    let (node, vault, backup) = spoiled_stream(&rig).await;
+    // It is killed once the stream's first append has replaced the live one.
+    let send_until_replaced = async |items: Vec<ConditionalItem>| {
+        let replaces = items.iter().any(|it| matches!(it.item.op, Op::Replace(_)));
+        let outcomes = send(&node, items).await;
+        if replaces { Err(BackupError::NoCluster) } else { Ok(outcomes) }
+    };
+    let from = (&vault, &backup);
+    restore_through(send_until_replaced, &node, from, select("streams/", true)).await.unwrap_err();
+    rig.host.sleep(Duration::from_secs(1)).await;
+    vault.take().await;
+    prune(&vault.backups, |_, _| false).await.unwrap();
+
+    let is_whole = read_all(&node, &name(0)).await.unwrap().len() >= 3;
+    assert!(is_whole || vault.backups.find(Some(backup.time)).await.is_ok(), "bug 140");
 }

@@ -12,6 +12,7 @@ mod copier;
 mod cut;
 mod error;
 mod forks;
+mod hold;
 mod progress;
 mod prune;
 mod reader;
@@ -21,6 +22,7 @@ mod shard;
 mod store;
 
 pub use error::BackupError;
+pub use hold::BackupHold;
 pub use progress::{BackupProgress, CopyCounts};
 pub use prune::{Pruned, prune};
 pub use reader::{BackupReader, SavedStream};

@@ -24,6 +24,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::error::BackupError;
+use super::hold::held_backups;
 use super::shard::{PARALLEL_SHARDS, scan_reader};
 use super::store::{Backup, BackupStore, SourceIdentity};
 use crate::gc::stream_object_pages;
@@ -60,7 +61,8 @@ pub struct Pruned {
     pub bytes: u64,
 }
 
-/// Deletes the backups that `is_kept` rejects, but never the latest, nor one that overlaps it in time.
+/// Deletes the backups that `is_kept` rejects, but never the latest, nor one that overlaps it in time,
+/// nor one that a restore [holds](super::BackupHold).
 /// `is_kept` is given each backup's age and the number of later ones. The age is by this machine's
 /// clock or the store's, whichever says less.
 pub async fn prune(
@@ -79,8 +81,11 @@ pub async fn prune(
     store.write(keys::BACKUP_PRUNING, &note, Put::Overwrite).await;
     let now = bucket.host().wall();
     let now = bucket.written_at(keys::BACKUP_PRUNING).await.map_or(now, |noted| noted.min(now));
+    let held = held_backups(store, now).await?;
     let is_expired = |(backup, later): &(Backup, usize)| {
-        backup.until <= latest.time && !is_kept(now.since(backup.time), *later)
+        backup.until <= latest.time
+            && !is_kept(now.since(backup.time), *later)
+            && !held.contains(backup)
     };
     let expired = earlier.into_iter().rev().zip(1..).filter(is_expired);
     let expired = Vec::from_iter(expired.map(|(backup, _)| backup));
@@ -99,10 +104,13 @@ pub async fn prune(
     bucket.delete(&Vec::from_iter(expired.iter().map(|it| keys::backup(it.time)))).await;
 
     let runs = by_key(bucket.list_all(keys::RUNS).await);
-    // A pending backup that lacks objects was overtaken by an earlier prune, and never gets published.
+    // A pending or held backup that lacks objects was overtaken by an earlier prune, and is never used.
     let has_runs = |backup: &Backup| run_keys(backup).all(|key| runs.contains_key(&key));
-    let pending = pending.filter(|it| !kept.contains(it) && has_runs(it));
-    kept.extend(pending);
+    for needed in pending.into_iter().chain(held_backups(store, now).await?) {
+        if !kept.contains(&needed) && has_runs(&needed) {
+            kept.push(needed);
+        }
+    }
     let pruner = Arc::new(Pruner { store: store.clone(), listed, kept, expired });
 
     let sweep = |shard: &MarkedShard| {

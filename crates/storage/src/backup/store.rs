@@ -62,11 +62,14 @@ impl Versioned for SourceIdentity {
 #[derive(Clone)]
 pub struct BackupStore {
     pub(super) bucket: RetryingStore,
+    pub(super) without_retries: Arc<dyn Store>,
 }
 
 impl BackupStore {
     pub fn new(store: Arc<dyn Store>, host: Host) -> Self {
-        Self { bucket: RetryingStore::new(store, host).with_priority(StorePriority::Checkpoint) }
+        let bucket =
+            RetryingStore::new(store.clone(), host).with_priority(StorePriority::Checkpoint);
+        Self { bucket, without_retries: store }
     }
 
     /// The complete backups, oldest first.
@@ -180,9 +183,7 @@ impl BackupStore {
 
     /// Returns whether this call is known to have stored the value.
     pub(super) async fn write(&self, key: &str, value: &impl Versioned, mode: Put) -> bool {
-        let mut body = Vec::new();
-        frame::write(&mut body, |payload| payload.extend(value.to_bytes()));
-        self.bucket.put(key, &[Bytes::from(body)], mode).await
+        self.bucket.put(key, &[framed(value)], mode).await
     }
 
     /// Reads a value. `None` means that it is absent, or that its upload was torn.
@@ -204,6 +205,13 @@ impl BackupStore {
         }
         if is_short { Ok(Framed::Short) } else { Err(BackupError::DamagedMetadata(key.to_owned())) }
     }
+}
+
+/// The object that has `value` as its one [frame].
+pub(super) fn framed(value: &impl Versioned) -> Bytes {
+    let mut body = Vec::new();
+    frame::write(&mut body, |payload| payload.extend(value.to_bytes()));
+    body.into()
 }
 
 /// What a key holds whose object is one [frame].

@@ -179,3 +179,76 @@ async fn an_overwrite_after_a_run_without_it_replaces_only_what_that_had_skipped
     }
     cluster.stop().await.unwrap();
 }
+
+#[tokio::test]
+async fn a_wider_run_without_overwrite_makes_no_restore_forget_what_it_has_restored() {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    for stream in ["orders/1", "orders/2"] {
+        succeeded(shell.feed(&format!("append {stream} --create"), "1\n").await);
+    }
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    let first = shell.json("backup list").await["time"].as_str().unwrap().to_owned();
+    shell.text("rm orders/2").await;
+    assert!(shell.feed("restore --prefix orders/", "").await.status.success());
+    succeeded(shell.feed("append orders/2", "2\n").await);
+
+    // One from the same backup, and then one from another.
+    for _ in 0..2 {
+        assert!(shell.feed("restore --prefix ord", "").await.status.success());
+        assert!(cluster.back_up(backups).await.unwrap().status.success());
+    }
+    let advised = format!("restore --prefix orders/ --overwrite --at {first}");
+    assert!(shell.feed(&advised, "").await.status.success());
+    assert_eq!(shell.text("read orders/2").await, "1\n2\n");
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_stream_that_is_named_like_a_restores_note_is_restored_like_any_other() {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    let names = ["files/a.unfinished-restore", "files/.unfinished-restore"];
+    for stream in names {
+        succeeded(shell.feed(&format!("append {stream} --create"), "1\n").await);
+    }
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    for stream in names {
+        succeeded(shell.feed(&format!("append {stream}"), "2\n").await);
+    }
+
+    assert!(shell.feed("restore --prefix files/ --overwrite", "").await.status.success());
+    for stream in names {
+        assert_eq!(shell.text(&format!("read {stream}")).await, "1\n");
+    }
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_prune_spares_the_backup_of_an_overwrite_until_that_has_finished() {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    succeeded(shell.feed("append orders/1 --create", "1\n").await);
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    let first = shell.json("backup list").await["time"].as_str().unwrap().to_owned();
+    let overwrite = format!("restore --prefix orders/ --overwrite --at {first}");
+
+    // The fork keeps the name, so this run leaves the stream missing, as one that is killed leaves it short.
+    shell.text("create shared/1 --fork-of orders/1").await;
+    shell.text("rm orders/1").await;
+    shell.refuses(&overwrite, 1, "some streams failed").await;
+    shell.text("erase orders/1").await;
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    assert_eq!(shell.json("backup prune --keep 1").await["backups"], 0);
+
+    assert!(shell.feed(&overwrite, "").await.status.success());
+    assert_eq!(shell.text("read orders/1").await, "1\n");
+    assert_eq!(shell.json("backup prune --keep 1").await["backups"], 1);
+    cluster.stop().await.unwrap();
+}

@@ -112,3 +112,39 @@ async fn the_overwrite_that_a_restore_advises_keeps_later_appends_whatever_the_t
         assert_eq!(refusal.is_some_and(|why| why.contains("may not read")), second == blind);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stream_with_a_record_that_is_too_large_by_now_is_left_alone_and_stops_no_other() {
+    let mut scene = Scene::start().await;
+    let large = format!("[\"{}\"]", "x".repeat(1_500_000));
+    // It is in the first append of one stream, and in a later one of the other.
+    scene.ask(&format!("PUT /v1/stream/orders/2 {large}"), 201).await;
+    scene.ask("PUT /v1/stream/orders/3 [1]", 201).await;
+    scene.ask(&format!("POST /v1/stream/orders/3 {large}"), 204).await;
+    scene.node = scene.node.restart(&format!("{AUTH} --max-record-size 1MiB")).await;
+    scene.back_up();
+    for stream in 1..=3 {
+        scene.ask(&format!("POST /v1/stream/orders/{stream} [2]"), 204).await;
+    }
+
+    let line = "restore --backups backups --prefix orders/ --overwrite";
+    let complaint = scene.run(line, &scene.operator).unwrap_err();
+    let count = |name| scene.run(&format!("read {name}"), &scene.operator).unwrap().lines().count();
+    assert_eq!(["orders/1", "orders/2", "orders/3"].map(count), [1, 2, 3]);
+    assert!(complaint.contains("failed: orders/2") && complaint.contains("failed: orders/3"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replacing_a_stream_needs_the_rights_to_delete_it_and_to_create_it() {
+    let scene = Scene::start().await;
+    scene.ask("POST /v1/stream/orders/1 [2]", 204).await;
+    for (rights, records) in [
+        ("--append orders/", "1\n2\n"),
+        ("--delete orders/", "1\n2\n"),
+        ("--append orders/ --delete orders/", "1\n"),
+    ] {
+        let token = scene.node.vault.token(&format!("--read orders/ {rights}"));
+        _ = scene.run("restore --backups backups --prefix orders/ --overwrite", &token);
+        assert_eq!(scene.run("read orders/1", &scene.operator).unwrap(), records, "{rights}");
+    }
+}

@@ -156,7 +156,7 @@ impl Transcript {
             Op::Trim { before } => Request::Trim { before: before.0 },
             Op::Delete => Request::Delete,
             Op::LookUp => unreachable!("no workload has a conditional append"),
-            Op::Import(_) | Op::Skip(_) | Op::DeleteUnlessForked => {
+            Op::Import(_) | Op::Skip(_) | Op::DeleteUnlessForked | Op::Replace(_) => {
                 unreachable!("no workload imports a stream")
             }
         }

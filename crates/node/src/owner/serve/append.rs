@@ -16,7 +16,7 @@ use freshet_core::{LogicalTime, StreamId};
 use freshet_host::Event;
 
 use super::fork_ref_memory::ForkRefMemory;
-use super::fork_refs::{check_first_fork_ref, check_sample_of_fork_refs};
+use super::fork_refs::{check_all_fork_refs, check_first_fork_ref, check_sample_of_fork_refs};
 use super::pending_call::PendingCall;
 use super::presence::{PresenceTimers, RelayOutage, usage};
 use super::read::{RunRead, StreamReader};
@@ -89,8 +89,10 @@ impl Sequencer {
             producer_row: None,
         };
         let call_bytes = kind.bytes();
-        let is_create = matches!(kind, CallKind::Do(Op::Create(_) | Op::Import(_)));
+        let is_create =
+            matches!(kind, CallKind::Do(Op::Create(_) | Op::Import(_) | Op::Replace(_)));
         let cost = kind.record_bytes() + if is_create { CREATE_COST } else { 0 };
+        let wants_no_forks = matches!(kind, CallKind::Do(Op::DeleteUnlessForked | Op::Replace(_)));
         let is_inspect = matches!(kind, CallKind::Do(Op::Inspect));
         self.apply_expiry_and_retention(stream, &mut batch, &kind, &context);
 
@@ -112,7 +114,9 @@ impl Sequencer {
             return None;
         }
         match decision {
-            Decision::Log(_, Change::Write(_), _) if self.context.bucket.space().is_low => {
+            Decision::Log(_, Change::Write(_), _) | Decision::Replace(..)
+                if self.context.bucket.space().is_low =>
+            {
                 responder.send(Err(Refusal::StoreFull));
             }
             // An accepted append takes this arm.
@@ -121,6 +125,19 @@ impl Sequencer {
                 self.add_to_wal(stream, &mut batch, id, change);
                 batch.charge(class.tenant, batch.entry_bytes() - bytes_before, cost);
                 batch.add_answer(responder, Ok(answer));
+            }
+            // The two entries are in one WAL batch, so no crash comes between them either.
+            Decision::Replace(id, deletion, append) => {
+                let bytes_before = batch.entry_bytes();
+                self.add_to_wal(stream, &mut batch, id, deletion);
+                let Decision::Log(id, creation, imported) =
+                    stream::import(&stream.head, append, &context)
+                else {
+                    unreachable!("the rules have tried this import under a free name")
+                };
+                self.add_to_wal(stream, &mut batch, id, creation);
+                batch.charge(class.tenant, batch.entry_bytes() - bytes_before, cost);
+                batch.add_answer(responder, Ok(imported));
             }
             Decision::Answer(Ok(Answer::Found(info))) if is_inspect => {
                 drop(batch);
@@ -136,6 +153,7 @@ impl Sequencer {
                 match outcome {
                     Err(Refusal::Gone) => check_first_fork_ref(&self.context, stream),
                     Err(Refusal::TooManyForks) => check_sample_of_fork_refs(&self.context, stream),
+                    Ok(_) if wants_no_forks => check_all_fork_refs(&self.context, stream),
                     _ => {}
                 }
                 self.answer_without_entry(stream, &mut batch, responder, outcome)
@@ -190,7 +208,10 @@ impl Sequencer {
             Decision::Log(.., answer) | Decision::Answer(Ok(answer)) => {
                 responder.reserve_for(answer, &self.waiting_memory)
             }
-            Decision::Answer(Err(_)) | Decision::Read(..) | Decision::OutOfOrder(..) => true,
+            Decision::Answer(Err(_))
+            | Decision::Replace(..)
+            | Decision::Read(..)
+            | Decision::OutOfOrder(..) => true,
         }
     }
 

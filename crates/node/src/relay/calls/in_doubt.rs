@@ -210,7 +210,7 @@ impl WalSuffix {
         let was_removed = self.removals.get(&call.name).is_some_and(|&batch| batch >= sent.batch);
         let is_removal = matches!(
             call.kind,
-            CallKind::Do(Op::Trim { .. } | Op::Delete | Op::DeleteUnlessForked)
+            CallKind::Do(Op::Trim { .. } | Op::Delete | Op::DeleteUnlessForked | Op::Replace(_))
         );
         match self.writes.range(key(call.id)..=key(last_call)).next() {
             Some(((_, id), LoggedWrite { records, closed })) if *id == call.id => {
