@@ -496,6 +496,7 @@ async fn an_append_that_waits_at_its_owner_does_not_run_after_its_link_is_replac
     pair.wire.silence_open_links();
     assert_eq!(outcome.await, Err(Refusal::Unknown));
     drop(fetch);
+    rig.host.sleep(Duration::from_secs(1)).await;
     assert_ne!(read_all(&pair.owner, &name(1)).await.unwrap().last().unwrap(), "late");
 }
 
