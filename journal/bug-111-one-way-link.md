@@ -33,3 +33,6 @@ The packets that were written during the pause report silence, and take over 3 s
 
 Now a report says how long the silence has lasted, and the relay counts no more than that while bytes arrive. So a link is closed only once its owner has itself
 waited for 3 s. Calls are still held, and tails moved, until the old reports have passed. `a_slow_link_lasts_although_the_owner_briefly_heard_nothing` failed before.
+
+In two runs of the tester's scenario on a busy machine, no append failed after 3 to 4 s any more. They wait behind the pushes for up to 10 s, as before this bug's fix, and one in each
+run failed at about its deadline.
