@@ -226,8 +226,11 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 4: a long-poll skipped a record](bug-04-long-poll-skips-a-record.md): a live read keeps one tail while it waits for memory.
 - [Bug 10: a batch's read overtook its changes](bug-10-batch-read-out-of-order.md): a read of a stream that the batch changes is ordered as a change is.
 - [Bug 11: a purge confirmed records that were still there](bug-11-purge-confirms-too-much.md): it settles fork references, sweeps retired log buckets, and a directory syncs its deletions.
-- [Bug 105](bug-105-deleted-fork-in-a-chain.md), partly open: the reference of a deleted fork is narrowed to what its own forks inherit.
-- [Bug 107](bug-107-erasure-misses-an-orphan.md), open: an erasure misses a fork whose reference was given up as lost.
+- [Bug 105](bug-105-deleted-fork-in-a-chain.md): the reference of a deleted fork is narrowed to what its own forks inherit.
+- [Bug 107](bug-107-erasure-misses-an-orphan.md): lost fork references are added again after an accepted loss, and erasures wait for that.
+- [Bug 132](bug-132-narrowed-for-a-lost-deletion.md): a reference is widened again when its fork's deletion has been lost.
+- [Bug 125](bug-125-gap-report-swept-early.md): a gap report stays until the skip of its resume is in the bucket.
+- [Bug 126](bug-126-salvage-raised-a-fence.md): a salvage that lost a stream's creation told its producers that it had been deleted.
 - [Bug 64: purges hung, and a WAL stayed in a log bucket](bug-64-purges-hang.md): an idle owner commits its floor, a deleted bucket counts as swept, and log buckets are swept often.
 - [Bug 67: a tail outlived `expires_at`](bug-67-tail-outlives-expiry.md): a quiet tail reads again when that time has come.
 - [Bug 27: a tailed stream expired behind a broken link](bug-27-tailed-stream-behind-a-broken-link.md): the grace of readers lasts for as long as a live node cannot reach the owner.
@@ -281,7 +284,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 ### Tests
 
 - [Bug 68](bug-68-balanced-with-pins.md): a writer whose shards are all pinned does not keep a cluster from reporting balance.
-- [Bug 69](bug-69-seeds-that-blamed-the-test.md), partly open: two of five failing seeds were the test's fault, and two showed a group that missed a deletion.
+- [Bug 69](bug-69-seeds-that-blamed-the-test.md): two of five failing seeds were the test's fault, two showed a group that missed a deletion, and one a slow read of a cold fork.
 - [Bug 117](bug-117-age-from-an-earlier-stream.md): the simulation counted a record's age from its copy in an earlier stream.
 - [Bug 72](bug-72-flaky-tests.md): tests on a paused clock print a seed, and two rare failures were faults of the node.
 - [Bug 135](bug-135-revocation-by-a-slow-clock.md): a revocation left tokens valid if the cluster's time was behind.

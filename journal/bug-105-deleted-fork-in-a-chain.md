@@ -1,7 +1,5 @@
 # Bug 105: a deleted fork in the middle of a chain kept all that it had inherited
 
-**Partly open.**
-
 **How it showed.** Found by a tester. A had ten records, B forked A at 10, and C forked B at 2. A and B were deleted. Two purges were confirmed,
 and records 2 to 9, which no stream could read, were still in the bucket.
 
@@ -32,6 +30,11 @@ Every later backup took the narrowed reference for proof of a deletion, and sile
 one more round, as in [bug 20](bug-20-orphaned-forks.md), and those that are still visible in it are kept. So each backup makes that round while a
 cluster has one. `a_fork_whose_deletion_was_lost_is_backed_up_though_its_reference_stays_narrowed` failed without this, with two streams of four in the backup.
 
-**What is open.** A reference is one range. If B was trimmed between two forks, so that C inherits 0 and 1, and D 5 and 6, the records 2 to 4 stay until
-C or D is deleted. `a_purge_removes_what_lies_between_the_records_that_forks_of_a_deleted_fork_inherit` shows it. A reference with several ranges would fix it,
-and has not been tried: it changes the rows of every table, whose blocks have no version of their own.
+**Gaps.** At first a reference was one range. If B was trimmed between two forks, so that C inherits 0 and 1, and D 5 and 6, the records 2 to 4 stayed.
+A reference now has gaps. Rows have no version, so one with gaps begins with an empty string, where an old one has its fork's name. Tables and WAL objects have new versions
+all the same, so that an earlier release refuses them. Each gap takes 16 bytes of the source's head, and needs a fork of its own.
+The tests are `a_purge_removes_what_lies_between_the_records_that_forks_of_a_deleted_fork_inherit`, which was expected to fail, and
+`the_gaps_between_what_forks_inherit_pass_up_a_chain_and_through_a_backup`.
+
+**The slow purge** broke no promise, since a purge has no time limit. It dropped a deleted fork's references one after another, with a write to the WAL for each.
+It now checks a page of 64 at once. The tester's case with 3,000 forks then took 15 s, in one run of a development build on a busy machine.

@@ -1,15 +1,30 @@
-# Bug 107: an erasure misses a fork whose reference was given up as lost
+# Bug 107: an erasure missed a fork whose reference was given up as lost
 
-**Open.**
-
-**How it showed.** Found by a tester who read the code, and then reproduced. A salvage loses a fork's reference in its source's head. An erasure of the
-source then succeeds, and the fork stays, with the records that were appended to it. Those that it inherited go with the source. By the code,
-`freshet cluster resume` can lose a reference in the same way.
+**How it showed.** Found by a tester who read the code, and then reproduced. A salvage lost a fork's reference in its source's head. An erasure of the
+source then succeeded, and the fork stayed, with the records that were appended to it. `freshet cluster resume` did the same, also by losing the
+deletion of a fork whose reference had been dropped.
 
 **The cause.** An erasure finds forks only through their references. The other half of the link is in the fork's head, in any shard.
 
-**Why it is open.** No fix has been tried. An erasure could find such a fork only by reading every head in the cluster. The better fix is to do that once after each
-accepted loss, and to add the missing references again. That needs a job that spans all shards and survives failovers, as a purge does, and erasures
-would have to wait for it.
+**The fix** is a *reference repair*, which the cluster map tracks as it does a purge. The end of a salvage begins one, as does a resume. So do a rebuild and an upgrade, since
+neither knows what was lost before. Each owner reads its shards' heads. For each fork that is in an affected shard, or has an ancestor there, it has the source add the
+reference if that is missing. The new reference keeps what the source still has.
 
-**The test** is `an_erasure_deletes_a_fork_whose_fork_ref_is_lost`, which is expected to fail.
+The source may be gone: lost whole, or deleted while it seemed to have no forks. Its name is then free, and may be in use again. So the reference goes to a *stand-in*, an empty,
+soft-deleted stream of the same name under `_freshet/lost/`, and also to the next ancestor. An erasure looks in that folder too. The last 30 bytes of the longest names do not fit
+there, so a prefix of over 482 bytes does not find the stand-in of a name of over 498, though the name itself does.
+
+Until every shard is done, owners refuse an erasure's lookups and deletions, and its relay waits. The relay's own map would not do: it may be older than the loss.
+
+A reference that keeps less than its fork inherited is marked as incomplete. Otherwise a backup would take it for [narrowed](bug-105-deleted-fork-in-a-chain.md), and the fork for deleted.
+
+| Not built | Why |
+|---|---|
+| Each erasure reads all heads | It would not end within a request's 10 s. |
+| A stream that lists the orphans | It would keep their names for ever, and protect no records. |
+
+**The tests** are `an_erasure_deletes_a_fork_whose_fork_ref_is_lost`, which was expected to fail, `an_erasure_deletes_a_fork_that_a_resume_has_left_without_its_fork_ref`, and those in
+`crates/node/tests/cluster/damage/orphans.rs`.
+
+**Its cost.** A new command, and new versions of the map and the peer protocol. Each repair reads the directories of all shards once, which was not measured on a large cluster. All erasures wait
+for it, and so for any shard whose heads cannot be read. Every erasure of a name makes one more call, and each page of a prefix one more listing.

@@ -18,6 +18,7 @@ mod numbers;
 mod portion;
 mod producer_id;
 mod record;
+pub mod stand_in;
 pub mod stream;
 pub mod timing;
 

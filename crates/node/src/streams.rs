@@ -87,7 +87,7 @@ impl<'a> Streams<'a> {
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, Refusal> {
         let erasure = self.erasure(may_delete);
-        let erase = async { erasure.erase(erasure.find_roots(vec![name]).await?).await };
+        let erase = async { erasure.erase(erasure.find_roots(&name).await?).await };
         erasure.within_deadline(erase).await
     }
 
@@ -111,10 +111,12 @@ impl<'a> Streams<'a> {
         let may_delete = &|_: &StreamName| false;
         let erasure = self.erasure(may_delete);
         let names = NameRange { prefix: prefix.to_owned(), after };
-        let ListPage { streams, next_after } =
-            self.relay.lists.list_stored(self.requester, names).await?;
-        let streams = erasure.find_roots(streams.into_iter().map(|it| it.name).collect()).await?;
-        Ok(ErasurePlan { streams, next_after })
+        let host = &self.relay.context.host;
+        let now = host.now();
+        let plan = erasure.plan(&self.relay.lists, names);
+        host.timeout(self.requester.deadline(now) - now, plan)
+            .await
+            .unwrap_or(Err(Refusal::Unavailable))
     }
 
     /// [Erases](Self::erase) the page that [`Self::plan_erasure`] gives now.

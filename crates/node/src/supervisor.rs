@@ -16,7 +16,7 @@ use crate::context::NodeContext;
 use crate::control::{Controller, recover};
 use crate::fatal::{Fatal, Mismatch};
 use crate::listener::listen_forever;
-use crate::owner::Owner;
+use crate::owner::{ForkRefTask, Owner};
 use crate::relay::Relay;
 use crate::timing::control::{LEAVE_TIMEOUT, PROBATION};
 use crate::{same_bucket, third_bucket};
@@ -179,9 +179,13 @@ impl Supervisor {
         self.status.send_modify(|status| status.epoch = Some(serving));
         tracing::info!(%epoch, "joined the cluster");
         let relay = self.relay.clone();
+        let run_fork_ref_task = move |task| match task {
+            ForkRefTask::Settle(check) => relay.settle_fork_ref(check),
+            ForkRefTask::Restore(fork, lineage) => relay.restore_fork_ref(fork, lineage),
+        };
         tokio::select! {
             biased;
-            () = owner.run(Box::new(move |check| relay.settle_fork_ref(check))) => epoch,
+            () = owner.run(Box::new(run_fork_ref_task)) => epoch,
             never = controller.run_forever() => never,
         }
     }

@@ -187,10 +187,16 @@ impl Inventory {
                 && !kept_logs.contains(&node)
                 && roots.need_wal_from(node).is_none()
         };
-        let reports = self.reports.iter().map(|listed| listed.key.clone());
-        orphans.delete.extend(
-            reports.filter(|key| keys::parse_progress_report(key).is_some_and(is_finished)),
-        );
+        // A gap report is all that tells a rebuild to skip numbers, until the roots have that skip.
+        let are_roots_latest = roots.are_up_to(map);
+        let are_skips_marked = are_roots_latest && !map.is_skipping_numbers();
+        for ListedObject { key, .. } in &self.reports {
+            if keys::parse_progress_report(key).is_some_and(is_finished) {
+                let is_needed = keys::parse_gap_report(key).is_some() && !are_skips_marked;
+                let list = if is_needed { &mut orphans.held } else { &mut orphans.delete };
+                list.push(key.clone());
+            }
+        }
 
         let obsolete = self
             .markers
@@ -200,7 +206,6 @@ impl Inventory {
         orphans.delete.extend(obsolete.map(ProgressMarker::to_string));
 
         // A node's last receipt stays until all of its shards are known to have later roots.
-        let are_roots_latest = roots.are_up_to(map);
         let is_obsolete = |MarkerReceipt(marker): &&MarkerReceipt| {
             self.receipts.iter().any(|MarkerReceipt(other)| other != marker && other.covers(marker))
                 || are_roots_latest
@@ -294,6 +299,10 @@ impl Inventory {
 impl Orphans {
     pub fn count(&self) -> usize {
         self.delete.len() + self.empty.len()
+    }
+
+    pub fn holds_gap_report(&self) -> bool {
+        self.held.iter().any(|key| keys::parse_gap_report(key).is_some())
     }
 
     /// Deletes or empties the orphans.

@@ -17,7 +17,7 @@ use crate::{assert_travels, sequence};
 pub enum ForkStep {
     Command(Command),
     Beat(NodeEpoch, Duration, NodeReport),
-    Snapshot(ClusterMap),
+    Snapshot(Box<ClusterMap>),
     /// Does what the coordinator would.
     Plan,
 }
@@ -32,7 +32,7 @@ pub fn run(input: &[u8]) -> Option<()> {
             ForkStep::Beat(node, age, report) => {
                 drop(survey.insert(node, Heartbeat { age, report }))
             }
-            ForkStep::Snapshot(snapshot) => map = snapshot,
+            ForkStep::Snapshot(snapshot) => map = *snapshot,
             ForkStep::Plan => plan(&mut map, &survey),
         }
     }

@@ -83,6 +83,9 @@ pub enum Command {
     SetTime { node: Option<NodeEpoch>, setting: TimeSetting },
     /// The cluster's time has reached this. It stands in for the last heartbeat, whose row is about to go.
     TimeReached(Timestamp),
+    /// The node has restored the references of the forks in these shards, in these epochs. It began with
+    /// the map at `seen`.
+    RefsRepaired { node: NodeEpoch, seen: LogPosition, shards: Vec<(HashRange, StreamEpoch)> },
 }
 
 impl Versioned for Command {

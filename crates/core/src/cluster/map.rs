@@ -10,12 +10,13 @@ use super::fingerprint::{Fingerprint, Fingerprints};
 use super::member::{self, FinishedLog, LogBucket, Member, Members};
 use super::purge::{PurgeRequest, Purges};
 use super::quarantine::{Job, JobEvent, JobStatus, JobTable, WalGap};
+use super::ref_repair::RefRepair;
 use super::shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, Shard};
 use super::shard_table::ShardTable;
 use super::time::TimeSetting;
 use super::wal_audit::{FailedAudit, WalAudits};
 use crate::codec::{self, DecodeError, Versioned};
-use crate::{HashRange, LogPosition, NameHash, NodeEpoch, Timestamp};
+use crate::{HashRange, LogPosition, NameHash, NodeEpoch, StreamEpoch, Timestamp};
 
 /// How many finished nodes' WAL ends the map keeps. A relay needs a WAL's end only for a moment, to
 /// resolve its in-doubt writes, so the list need only cover the nodes that fail together.
@@ -43,25 +44,28 @@ pub struct ClusterMap {
     /// The ranges whose shards [must skip numbers](Self::must_skip_numbers).
     unskipped: Vec<HashRange>,
     pub time: TimeSetting,
+    ref_repair: Option<RefRepair>,
 }
 
 impl Versioned for ClusterMap {
-    const VERSION: u8 = 11;
+    const VERSION: u8 = 12;
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        // Version 10 lacks the time, 9 the list before it too, and 8 two lists. An empty list is one zero.
+        // Each version since 8 has added one field at the end. An empty list, like `None`, is one zero.
         let mut time = Vec::new();
         codec::encode(&TimeSetting::default(), &mut time);
-        match version {
-            10 => codec::decode(&[bytes, &time].concat()),
-            9 => codec::decode(&[bytes, &[0], &time].concat()),
-            8 => {
-                let mut map: Self = codec::decode(&[bytes, &[0, 0], &time].concat())?;
-                map.retire_log_buckets(&Vec::from_iter(map.log_buckets().cloned()));
-                Ok(map)
-            }
-            _ => Err(DecodeError::Version(version)),
+        let added: [&[u8]; 4] = [&[0], &[0], &time, &[0]];
+        let missing = match version {
+            8..Self::VERSION => added[usize::from(version - 8)..].concat(),
+            _ => return Err(DecodeError::Version(version)),
+        };
+        let mut map: Self = codec::decode(&[bytes, &missing].concat())?;
+        if version == 8 {
+            map.retire_log_buckets(&Vec::from_iter(map.log_buckets().cloned()));
         }
+        // Earlier releases repaired no references, and kept no record of their losses.
+        map.require_ref_repair(HashRange::ALL);
+        Ok(map)
     }
 }
 
@@ -80,7 +84,15 @@ impl ClusterMap {
     /// The map with which a rebuilt database begins: no nodes, and these `shards`, which must be in
     /// order and cover every hash.
     pub fn rebuilt(position: LogPosition, shards: Vec<Shard>) -> Self {
-        Self { position, shards: ShardTable::new(shards), ..Self::default() }
+        let mut map = Self { position, shards: ShardTable::new(shards), ..Self::default() };
+        // The rebuild may have accepted a loss, and only the lost database knew of an unfinished repair.
+        map.require_ref_repair(HashRange::ALL);
+        map
+    }
+
+    /// Begins a [repair](RefRepair), because the streams in `range` may have lost changes.
+    fn require_ref_repair(&mut self, range: HashRange) {
+        self.ref_repair.get_or_insert_default().add_loss(self.position, range);
     }
 
     /// Makes the shards in these ranges [skip numbers](Self::must_skip_numbers).
@@ -153,6 +165,11 @@ impl ClusterMap {
 
     pub fn purges(&self) -> &Purges {
         &self.purges
+    }
+
+    /// The repair of fork references, while one is unfinished.
+    pub fn ref_repair(&self) -> Option<&RefRepair> {
+        self.ref_repair.as_ref()
     }
 
     /// The sealed nodes that await recovery, except where that is suspended or has found a gap.
@@ -239,6 +256,11 @@ impl ClusterMap {
     /// served again. That is so from when an operator accepts a loss which an audit has found.
     pub fn must_skip_numbers(&self, shard: &Shard) -> bool {
         self.unskipped.iter().any(|range| range.contains(shard.id()))
+    }
+
+    /// Whether any shard [must skip numbers](Self::must_skip_numbers).
+    pub fn is_skipping_numbers(&self) -> bool {
+        !self.unskipped.is_empty()
     }
 
     /// A message for the shard's clients, if damage or a quarantine keeps it from being served.
@@ -332,7 +354,10 @@ impl ClusterMap {
                 let epoch = shard.loss_accepted_in().unwrap_or(shard.epoch);
                 shard.damage = Some(Damage::Accepted(epoch).into());
             }
-            Command::Salvaged(hash) => self.shards.containing_mut(hash).damage = None,
+            Command::Salvaged(hash) => {
+                self.shards.containing_mut(hash).damage = None;
+                self.require_ref_repair(self.shard_of(hash).range);
+            }
             Command::Audited(logs) => {
                 for (node, damage) in logs {
                     self.audits.record_result(node, damage);
@@ -345,18 +370,25 @@ impl ClusterMap {
                 self.purges.request(PurgeRequest { id: self.position, at })
             }
             Command::PurgeProgress { node, id, stage, shards } if self.is_live(node) => {
-                let unchanged = shards.into_iter().filter(|&(range, epoch)| {
-                    let shard = self.shard_of(range.start);
-                    (shard.range, shard.epoch, shard.owner()) == (range, epoch, Some(node))
-                });
-                let ranges = Vec::from_iter(unchanged.map(|(range, _)| range));
+                let ranges = self.still_owned(node, &shards);
                 self.purges.advance(id, stage, &ranges, &self.shards);
             }
             Command::PurgeProgress { .. } => {}
             Command::LogBucketCleared { url, seen } => {
                 self.retired_log_buckets.retain(|other, since| *other != url || *since > seen);
             }
+            Command::RefsRepaired { node, seen, shards } => {
+                let ranges = self.still_owned(node, &shards);
+                if let Some(repair) = &mut self.ref_repair {
+                    repair.advance(seen, &ranges);
+                }
+                self.ref_repair.take_if(|repair| !self.shards.iter().any(|it| repair.awaits(it)));
+            }
             Command::Resume(node) => {
+                let stopped = self.shards.iter().filter(|shard| self.stop_reason(shard).is_some());
+                for range in Vec::from_iter(stopped.map(|shard| shard.range)) {
+                    self.require_ref_repair(range);
+                }
                 let ranges = self.audits.accept_loss(node);
                 self.require_skip(ranges);
                 self.accept_gaps(node);
@@ -375,6 +407,15 @@ impl ClusterMap {
             }
             Command::TimeReached(time) => self.time.reached = self.time.reached.max(time),
         }
+    }
+
+    /// The ranges of those `shards` that `node` still owns, unsplit and in the same epochs.
+    fn still_owned(&self, node: NodeEpoch, shards: &[(HashRange, StreamEpoch)]) -> Vec<HashRange> {
+        let is_unchanged = |&&(range, epoch): &&(HashRange, StreamEpoch)| {
+            let shard = self.shard_of(range.start);
+            (shard.range, shard.epoch, shard.owner()) == (range, epoch, Some(node))
+        };
+        shards.iter().filter(is_unchanged).map(|&(range, _)| range).collect()
     }
 
     fn set_weight(&mut self, node: NodeEpoch, weight: u16) {
@@ -473,12 +514,13 @@ mod tests {
     }
 
     #[test]
-    fn maps_of_versions_8_to_10_are_still_read() {
-        let map = after(&[1, 2]);
+    fn maps_of_earlier_versions_are_still_read_and_have_their_fork_refs_repaired() {
+        let mut map = after(&[1, 2]);
         let bytes = map.to_bytes();
-        let time_bytes = 7;
-        for (version, missing_lists) in [(8, 2), (9, 1), (10, 0)] {
-            let old = [&[version], &bytes[1..bytes.len() - time_bytes - missing_lists]].concat();
+        map.require_ref_repair(HashRange::ALL);
+        // The repair and each list take one byte, and the time seven.
+        for (version, missing_bytes) in [(8, 10), (9, 9), (10, 8), (11, 1)] {
+            let old = [&[version], &bytes[1..bytes.len() - missing_bytes]].concat();
             assert_eq!(ClusterMap::from_bytes(&old).as_ref(), Ok(&map));
         }
     }

@@ -4,12 +4,11 @@
 //! through three [stages](PurgeStage). Its progress is in the cluster map, so every node can report it
 //! and no failover loses it. It rests on no clock.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
 use super::shard::Shard;
-use crate::{HashRange, LogPosition, NameHash, Timestamp};
+use super::shards_done::ShardsDone;
+use crate::{HashRange, LogPosition, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purges {
@@ -33,9 +32,8 @@ pub struct PurgeRequest {
 pub struct Purge {
     pub request: PurgeRequest,
     pub stage: PurgeStage,
-    /// The ranges of the shards that have done this stage, by their first hashes. A shard that splits
-    /// afterwards has done it in both halves.
-    done: BTreeMap<NameHash, HashRange>,
+    /// The shards that have done this stage.
+    done: ShardsDone,
 }
 
 /// Each stage begins when all shards have done the one before. Shards share checkpoint objects, so a
@@ -52,13 +50,12 @@ pub enum PurgeStage {
 
 impl Purge {
     fn new(request: PurgeRequest, stage: PurgeStage) -> Self {
-        Self { request, stage, done: BTreeMap::new() }
+        Self { request, stage, done: ShardsDone::default() }
     }
 
     /// Whether the purge waits for the owner of this shard.
     pub fn awaits(&self, shard: &Shard) -> bool {
-        let nearest = self.done.range(..=shard.id()).next_back();
-        self.stage != PurgeStage::Sweep && nearest.is_none_or(|(_, it)| it.last < shard.range.last)
+        self.stage != PurgeStage::Sweep && !self.done.contains(shard)
     }
 }
 
@@ -80,9 +77,7 @@ impl Purges {
     ) {
         let is_meant = |purge: &&mut Purge| purge.request.id == id && purge.stage == stage;
         let Some(purge) = self.running.as_mut().filter(is_meant) else { return };
-        for &range in ranges {
-            purge.done.entry(range.start).or_insert(range);
-        }
+        purge.done.extend(ranges);
         if shards.iter().any(|shard| purge.awaits(shard)) {
             return;
         }

@@ -72,7 +72,8 @@ pub enum Change {
         numbers: Range<Seq>,
         at: Timestamp,
     },
-    /// Replaces the reference of a soft-deleted fork with one that keeps fewer records.
+    /// Replaces the reference of a soft-deleted fork with one that keeps fewer records, or undoes that
+    /// once the deletion has been lost.
     NarrowRef {
         fork: StreamId,
         fork_ref: Box<ForkRef>,
@@ -175,11 +176,22 @@ impl Entry {
     /// The entry's approximate size in memory, including everything that it points to.
     pub fn bytes(&self) -> usize {
         let fixed = size_of::<Self>() + self.name.as_str().len();
-        let Change::Write(write) = &self.change else { return fixed };
+        let write = match &self.change {
+            Change::Write(write) => write,
+            Change::NarrowRef { fork_ref, .. } => return fixed + fork_ref.bytes(),
+            _ => return fixed,
+        };
         let producer = write.stamp.as_ref().map_or(0, |stamp| stamp.producer.as_str().len());
         // The owner keeps the producer's row in memory for as long as the entry.
         let row = if write.overflow { 2 * size_of::<(ProducerId, ProducerState)>() } else { 0 };
         let writer_seq = write.writer_seq.as_ref().map_or(0, Bytes::len);
-        fixed + producer + row + writer_seq + self.change.records().map_or(0, Span::bytes)
+        let lineage = write.creation.as_ref().and_then(|creation| creation.lineage.as_ref());
+        let ancestors = lineage.map_or(0, Lineage::distant_bytes);
+        fixed
+            + producer
+            + row
+            + writer_seq
+            + ancestors
+            + self.change.records().map_or(0, Span::bytes)
     }
 }

@@ -4,21 +4,22 @@ use std::ops::Range;
 
 use super::fork::{Fork, ForkRef, ForkReply, ForkStep, Lineage, Relatives, SourceRange};
 use super::rules::{
-    check_last_deletion, cleared, deletion, may_have_been_deleted_since_sent, refuse,
+    check_last_deletion, cleared, decide, deletion, may_have_been_deleted_since_sent, refuse,
 };
 use super::{
-    Answer, Change, CohortChoice, Context, Create, Creation, Decision, Info, Read, Refusal, Start,
-    StreamHead, Write,
+    Answer, Change, CohortChoice, Context, Create, Creation, Decision, Info, Op, Read, Refusal,
+    Start, StreamHead, Write,
 };
 use crate::{BatchNo, LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
 
-/// Decides one step of creating, reading or cleaning up after a fork, as [`decide`](super::decide)
+/// Decides one step of creating, reading or cleaning up after a fork, as [`decide`]
 /// does for a client's op.
 pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) -> Decision {
     match step {
         ForkStep::Probe => probe(head, context),
         ForkStep::AddRef { source, .. }
         | ForkStep::Erase { id: source, .. }
+        | ForkStep::RestoreRef { source, .. }
         | ForkStep::ReadSource(SourceRange { stream: source, .. })
             if !head.is(source) =>
         {
@@ -30,12 +31,17 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
         }
         ForkStep::Resolve { id, since } => resolve(head, id, since, context),
         ForkStep::DropRef { id } => drop_ref(head, id, context),
-        ForkStep::NarrowRef { id, records } => narrow_ref(head, id, &records),
+        ForkStep::NarrowRef { id, records } => narrow_ref(head, id, records),
+        ForkStep::RestoreRef { id, fork_ref, .. } => restore_ref(head, id, &fork_ref),
         ForkStep::ReadSource(source_range) => read_source(head, source_range, context),
-        ForkStep::ListRelatives { .. } if head.stored_settings().is_none() => {
+        ForkStep::RestoreRefInStandIn { source, id, fork_ref } => {
+            restore_ref_in_stand_in(head, source, id, &fork_ref, context)
+        }
+        ForkStep::ListRelatives { .. } | ForkStep::FindRoot if head.stored_settings().is_none() => {
             refuse(Refusal::NotFound)
         }
         ForkStep::ListRelatives { after, limit } => answer_with(relatives(head, after, limit)),
+        ForkStep::FindRoot => answer_with(relatives(head, None, 0)),
         ForkStep::Erase { limit, .. } if head.is_soft_deleted() => {
             answer_with(relatives(head, None, limit))
         }
@@ -85,7 +91,10 @@ fn add_ref(
     point: Option<Seq>,
 ) -> Decision {
     let depth = head.lineage().map_or(0, |lineage| lineage.depth).saturating_add(1);
-    let ref_added = |fork_ref| ForkReply::RefAdded { fork_ref, depth, at: head.touched };
+    let ref_added = |fork_ref| {
+        let distant = head.lineage().map(Lineage::ancestors_to_pass_on).unwrap_or_default();
+        ForkReply::RefAdded { fork_ref, depth, distant, at: head.touched }
+    };
     let point = point.unwrap_or(head.next);
     let fork_refs = head.fork_links.as_ref().map(|links| &links.fork_refs);
     if let Some(fork_ref) = fork_refs.and_then(|refs| refs.get(&id)) {
@@ -101,7 +110,7 @@ fn add_ref(
     } else if fork_refs.is_some_and(|refs| refs.len() >= Fork::MAX_PER_SOURCE) {
         refuse(Refusal::TooManyForks)
     } else {
-        let fork_ref = ForkRef { fork, records: head.first..point, since };
+        let fork_ref = ForkRef::new(fork, head.first..point, since);
         let change = Change::AddRef { fork: id, fork_ref: Box::new(fork_ref.clone()) };
         Decision::Log(head.id, change, ref_added(fork_ref).into())
     }
@@ -158,33 +167,80 @@ fn resolve(head: &StreamHead, id: StreamId, since: LogicalTime, context: &Contex
     }
 }
 
-/// The least range that holds all that the forks of a soft-deleted fork inherit from its source, if that
-/// is less than the fork itself inherited.
-fn needed_by_forks(head: &StreamHead) -> Option<Range<Seq>> {
-    let own = &head.lineage().filter(|_| head.is_soft_deleted())?.fork_ref;
-    let inherited = head.fork_refs().map(|(_, fork_ref)| own.overlap(&fork_ref.records));
-    let needed = inherited
-        .filter(|records| !records.is_empty())
-        .reduce(|all, records| all.start.min(records.start)..all.end.max(records.end))
-        .unwrap_or(own.records.start..own.records.start);
-    (needed != own.records).then_some(needed)
+/// All that the forks of a soft-deleted fork inherit from its source, if that is less than the fork
+/// itself inherited.
+fn needed_by_forks(head: &StreamHead) -> Option<Vec<Range<Seq>>> {
+    let needed = head.needed_fork_ref()?;
+    (needed != head.lineage()?.fork_ref).then(|| needed.ranges().collect())
 }
 
 /// Narrows a fork's reference. It never widens one, so a late copy of the step does no harm.
-fn narrow_ref(head: &StreamHead, id: StreamId, records: &Range<Seq>) -> Decision {
-    match head.fork_links.as_ref().and_then(|links| links.fork_refs.get(&id)) {
-        Some(wide) if wide.overlap(records) != wide.records => {
-            let fork_ref = Box::new(ForkRef { records: wide.overlap(records), ..wide.clone() });
-            let change = Change::NarrowRef { fork: id, fork_ref };
-            Decision::Log(head.id, change, ForkReply::RefNarrowed.into())
+fn narrow_ref(head: &StreamHead, id: StreamId, records: Vec<Range<Seq>>) -> Decision {
+    let Some(wide) = head.fork_ref(id) else { return answer_with(ForkReply::RefNarrowed) };
+    let narrow = wide.narrowed_to(records.into_iter());
+    if narrow == *wide {
+        return answer_with(ForkReply::RefNarrowed);
+    }
+    let change = Change::NarrowRef { fork: id, fork_ref: Box::new(narrow) };
+    Decision::Log(head.id, change, ForkReply::RefNarrowed.into())
+}
+
+/// Makes a fork's reference keep as much of what is `needed` as is left. It adds a lost one even to a source
+/// that is soft-deleted, or has all the forks that it may. A late copy of the step keeps too much, until a check.
+fn restore_ref(head: &StreamHead, id: StreamId, needed: &ForkRef) -> Decision {
+    // Whether the records that this stream has inherited are left, only its ancestors can tell.
+    let inherited = Seq(0)..head.fork_point();
+    let left = needed.narrowed_to(head.kept().within(&(Seq(0)..head.next)).chain([inherited]));
+    let is_incomplete = needed.is_incomplete || left != *needed && !needed.records.is_empty();
+    let change = match head.fork_ref(id) {
+        Some(narrow) => {
+            let mut wide = narrow.widened_by(&left);
+            if wide == *narrow {
+                return answer_with(ForkReply::RefIntact);
+            }
+            wide.is_incomplete |= is_incomplete;
+            Change::NarrowRef { fork: id, fork_ref: Box::new(wide) }
         }
-        _ => answer_with(ForkReply::RefNarrowed),
+        None => {
+            let mut fork_ref = left;
+            fork_ref.is_incomplete = is_incomplete;
+            if fork_ref.records.is_empty() {
+                let fork_point = needed.records.end.min(head.next);
+                fork_ref.records = fork_point..fork_point;
+            }
+            Change::AddRef { fork: id, fork_ref: Box::new(fork_ref) }
+        }
+    };
+    Decision::Log(head.id, change, ForkReply::RefRestored.into())
+}
+
+/// Creates the stand-in, adds the reference to it, or soft-deletes it, whichever is next. It gets its source's
+/// ID, so that an erasure which was planned before the loss finds it.
+fn restore_ref_in_stand_in(
+    head: &StreamHead,
+    source: StreamId,
+    id: StreamId,
+    lost: &ForkRef,
+    context: &Context,
+) -> Decision {
+    if head.stored_settings().is_none() {
+        let context = Context { call: source, first_sent: None, ..*context };
+        match decide(head, Op::Create(Create::default()), &context) {
+            Decision::Log(id, change, _) => {
+                Decision::Log(id, change, ForkReply::RefRestored.into())
+            }
+            refusal => refusal,
+        }
+    } else if head.fork_ref(id).is_none() || head.is_soft_deleted() {
+        restore_ref(head, id, lost)
+    } else {
+        Decision::Log(head.id, deletion(head, context), ForkReply::RefIntact.into())
     }
 }
 
 /// Drops a fork's reference. Dropping the last one completes a soft deletion.
 fn drop_ref(head: &StreamHead, id: StreamId, context: &Context) -> Decision {
-    if !head.fork_links.as_ref().is_some_and(|fork_links| fork_links.fork_refs.contains_key(&id)) {
+    if head.fork_ref(id).is_none() {
         return answer_with(ForkReply::RefDropped);
     }
     let change = if head.is_soft_deleted() && head.fork_refs().nth(1).is_none() {
@@ -195,27 +251,25 @@ fn drop_ref(head: &StreamHead, id: StreamId, context: &Context) -> Decision {
     Decision::Log(head.id, change, ForkReply::RefDropped.into())
 }
 
-/// Allows a read on behalf of a fork, if the records are readable or a fork reference keeps them.
+/// Allows a read on behalf of a fork, as far as the records are readable or fork references keep them.
 fn read_source(
     head: &StreamHead,
-    SourceRange { stream, records, since }: SourceRange,
+    SourceRange { stream, records, since, .. }: SourceRange,
     context: &Context,
 ) -> Decision {
-    let is_kept =
+    let is_all_kept =
         !head.is_soft_deleted() && head.first <= records.start && records.end <= head.next
             || head.fork_refs().any(|(_, fork_ref)| fork_ref.covers(&records));
-    match head.stored_info(context.after.epoch) {
-        Some(info) if is_kept => {
+    let first_kept = match is_all_kept {
+        true => Some(records.clone()),
+        false => head.kept().within(&(records.start..records.end.min(head.next))).next(),
+    };
+    match (head.stored_info(context.after.epoch), first_kept) {
+        (Some(info), Some(kept)) if kept.start == records.start => {
             let read = Read { from: Start::Time(since), stream: Some(stream) };
-            Decision::Read(read, Info { first: records.start, next: records.end, ..info })
+            Decision::Read(read, Info { first: kept.start, next: kept.end, ..info })
         }
-        Some(_)
-            if !head.is_soft_deleted()
-                && records.start < head.first
-                && head.first < records.end =>
-        {
-            refuse(Refusal::Trimmed { first: head.first })
-        }
+        (Some(_), Some(kept)) => refuse(Refusal::Trimmed { first: kept.start }),
         _ => refuse(Refusal::NotFound),
     }
 }

@@ -325,6 +325,14 @@ impl StreamHead {
         self.fork_links.as_ref()?.lineage.as_ref()
     }
 
+    /// The least reference that the stream's source must hold, if it is a fork. One that is soft-deleted
+    /// needs only what its own forks inherit.
+    pub fn needed_fork_ref(&self) -> Option<ForkRef> {
+        let whole = &self.lineage()?.fork_ref;
+        let inherited = self.fork_refs().flat_map(|(_, fork_ref)| fork_ref.ranges());
+        Some(if self.is_soft_deleted() { whole.narrowed_to(inherited) } else { whole.clone() })
+    }
+
     /// The first record that is stored under this name, and not under a source's.
     pub fn fork_point(&self) -> Seq {
         self.lineage().map_or(Seq(0), |lineage| lineage.fork_ref.records.end)
@@ -343,6 +351,10 @@ impl StreamHead {
     pub fn fork_refs(&self) -> impl Iterator<Item = (StreamId, &ForkRef)> {
         let fork_refs = self.fork_links.iter().flat_map(|fork_links| &fork_links.fork_refs);
         fork_refs.map(|(&fork, fork_ref)| (fork, fork_ref))
+    }
+
+    pub(super) fn fork_ref(&self, fork: StreamId) -> Option<&ForkRef> {
+        self.fork_links.as_ref()?.fork_refs.get(&fork)
     }
 
     /// About the memory that the fork references take.
@@ -376,9 +388,6 @@ impl StreamHead {
     /// this delta has not trimmed, or that a wider reference covered before.
     pub fn kept(&self) -> KeptRecords {
         let from = if self.is_soft_deleted() { Seq(u64::MAX) } else { self.first };
-        KeptRecords::new(
-            from,
-            self.costly_fork_refs().map(|(_, fork_ref)| fork_ref.records.clone()),
-        )
+        KeptRecords::new(from, self.costly_fork_refs().flat_map(|(_, fork_ref)| fork_ref.ranges()))
     }
 }

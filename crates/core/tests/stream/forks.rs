@@ -1,8 +1,11 @@
 //! A fork reference is dropped only when its fork cannot exist, whatever arrives late.
 
-use freshet_core::stream::fork::{Fork, ForkRef, ForkReply, ForkStep, Lineage};
+use freshet_core::listing::NameRange;
+use freshet_core::stream::fork::{Ancestor, Fork, ForkRef, ForkReply, ForkStep, Lineage};
 use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal};
-use freshet_core::{LogicalTime, NodeEpoch, Seq, StreamId, StreamName, Timestamp};
+use freshet_core::{
+    HashSeed, LogicalTime, NodeEpoch, Seq, StreamId, StreamName, Timestamp, codec, stand_in,
+};
 
 use crate::owner::{Owner, create, records};
 
@@ -22,9 +25,17 @@ fn probe(owner: &mut Owner) -> (ForkStep, ForkStep) {
         panic!("the name is taken")
     };
     let name = StreamName::new("s").unwrap();
-    let fork_ref = ForkRef { fork: name.clone(), records: Seq(1)..Seq(4), since };
+    let fork_ref = ForkRef::new(name.clone(), Seq(1)..Seq(4), since);
     let (stream, offset) = (StreamId::default(), Seq(4));
-    let lineage = Lineage { source: name, stream, fork_ref, depth: 1, offset, sub_offset: 0 };
+    let lineage = Lineage {
+        source: name,
+        stream,
+        fork_ref,
+        depth: 1,
+        offset,
+        sub_offset: 0,
+        distant: Vec::new(),
+    };
     let creation =
         ForkStep::Create { id: ID, lineage, create: Create::default(), at: Timestamp(0) };
     (creation, ForkStep::Resolve { id: ID, since })
@@ -106,7 +117,7 @@ fn a_trim_spares_the_records_that_forks_refer_to_and_no_others() {
 fn a_narrowed_fork_ref_never_widens_again_and_stays_dropped() {
     let narrow = |start, end| ForkStep::NarrowRef {
         id: StreamId { serial: 0, ..ID },
-        records: Seq(start)..Seq(end),
+        records: Vec::from([Seq(start)..Seq(end)]),
     };
     let mut owner = Owner::with_stream(Expiry::Never);
     owner.append(records(5)).unwrap();
@@ -133,4 +144,39 @@ fn a_source_takes_only_so_many_fork_refs_at_a_time() {
     owner.take(fork_ref(source, 0)).expect("one that is sent again is no new one");
     owner.take(drop_ref(0)).unwrap();
     owner.take(fork_ref(source, most)).unwrap();
+}
+
+#[test]
+fn links_that_earlier_releases_stored_are_read_as_are_those_with_later_fields() {
+    let name = StreamName::new("s").unwrap();
+    let (records, since) = (Seq(1)..Seq(9), LogicalTime::default());
+    let mut earlier = Vec::new();
+    codec::encode(&("s", ID, ("s", &records, since), 1_u8, Seq(9), 0_u64), &mut earlier);
+    let mut lineage: Lineage = codec::decode(&earlier).unwrap();
+    assert_eq!(lineage.fork_ref, ForkRef::new(name.clone(), records, since));
+    assert_eq!((lineage.stream, lineage.offset, lineage.distant.len()), (ID, Seq(9), 0));
+
+    let wanted = [Seq(5)..Seq(20), Seq(0)..Seq(2), Seq(2)..Seq(3)];
+    lineage.fork_ref = lineage.fork_ref.narrowed_to(wanted.into_iter());
+    assert_eq!(Vec::from_iter(lineage.fork_ref.ranges()), [Seq(1)..Seq(3), Seq(5)..Seq(9)]);
+    lineage.distant.push(Ancestor { name, id: ID, fork_point: Seq(2) });
+    let mut later = Vec::new();
+    codec::encode(&lineage, &mut later);
+    assert_eq!(codec::decode(&later), Ok(lineage));
+}
+
+#[test]
+fn every_name_has_a_stand_in_that_an_erasure_of_its_prefix_finds() {
+    let seed = HashSeed::default();
+    for name in ["a/b", &"a/".repeat(256)[..511], &format!("a/{}", "\u{20ac}".repeat(170))] {
+        let name = StreamName::new(name).unwrap();
+        let stored = stand_in::name_for(&name, seed);
+        let shown = stand_in::source_of(&stored).unwrap();
+        assert_eq!(stand_in::name_for(&shown, seed), stored);
+        let names = NameRange { prefix: "a/".to_owned(), after: None };
+        assert!(names.contains(shown.as_str()));
+        assert!(stand_in::range_for(&names).contains(stored.as_str()));
+        let after = stand_in::range_for(&NameRange { after: Some(name), ..names }).after;
+        assert!(after <= Some(stored));
+    }
 }

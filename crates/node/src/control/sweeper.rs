@@ -10,7 +10,7 @@ use freshet_core::NameHash;
 use freshet_core::cluster::{ClusterMap, Command, PurgeStage};
 use freshet_host::Event;
 use freshet_meta::MetadataSnapshot;
-use freshet_storage::gc::{Inventory, InventoryPages};
+use freshet_storage::gc::{Inventory, InventoryPages, Orphans};
 use freshet_storage::markers::Roots;
 use freshet_storage::timing::LOG_BUCKET_SWEEP_TIMEOUT;
 
@@ -25,6 +25,14 @@ pub(super) struct BucketSweeper {
     pub owner: Arc<Owner>,
 }
 
+/// What a sweep has left undone.
+#[derive(Default)]
+struct SweepOutcome {
+    has_seen_every_page: bool,
+    /// Whether a gap report has had to stay. Backups fail until it is gone.
+    holds_gap_report: bool,
+}
+
 impl BucketSweeper {
     /// While this node is the coordinator, sweeps once a period. Crashes are what leaves orphans, so
     /// it also sweeps whenever a node has gone, or a recovered WAL no longer has to be kept.
@@ -36,11 +44,12 @@ impl BucketSweeper {
             let before = context.map_watcher.wait_for(is_coordinator).await;
             context.host.sleep(context.config.sweep_every.min(SWEEP_DELAY)).await;
             let kept_wals = context.map().kept_logs();
-            self.sweep(|_, _| {}).await;
+            let SweepOutcome { holds_gap_report, .. } = self.sweep(|_, _| {}).await;
             let may_have_new_orphans = |now: &ClusterMap| {
                 before.members.keys().any(|node| !now.members.contains_key(node))
                     || !kept_wals.is_empty() && !kept_wals.is_subset(&now.kept_logs())
                     || now.to_recover().next().is_some()
+                    || holds_gap_report && !now.is_skipping_numbers()
             };
             let next_period = async { while !schedule.tick().await.includes(NameHash(0)) {} };
             tokio::select! {
@@ -94,7 +103,7 @@ impl BucketSweeper {
                 let sweep = self.sweep(|inventory, snapshot| {
                     left.extend(inventory.unaccounted_keys(snapshot).filter(is_suspect).cloned());
                 });
-                if sweep.await {
+                if sweep.await.has_seen_every_page {
                     suspects = Some(left);
                 }
                 if suspects.as_ref().is_some_and(BTreeSet::is_empty) {
@@ -108,8 +117,8 @@ impl BucketSweeper {
         }
     }
 
-    /// Clears the orphans, and shows each page to `observe`. Returns whether it has seen every page.
-    async fn sweep(&self, observe: impl FnMut(&Inventory, &MetadataSnapshot)) -> bool {
+    /// Clears the orphans, and shows each page to `observe`.
+    async fn sweep(&self, observe: impl FnMut(&Inventory, &MetadataSnapshot)) -> SweepOutcome {
         let map = self.context.map();
         self.sweep_pages(self.pages(&map), &map, observe).await
     }
@@ -125,17 +134,19 @@ impl BucketSweeper {
         mut pages: InventoryPages,
         before: &ClusterMap,
         mut observe: impl FnMut(&Inventory, &MetadataSnapshot),
-    ) -> bool {
+    ) -> SweepOutcome {
         let context = &self.context;
         let began = context.host.now();
         let mut objects = 0;
+        let mut outcome = SweepOutcome::default();
         while let Some(inventory) = context.bucket_check.check_during(pages.next()).await {
             let (snapshot, map) = context.claims.trusted_snapshot(&inventory.wanted()).await;
             observe(&inventory, &snapshot);
             let Some(cleared) = self.sweep_page(&inventory, &snapshot, &map).await else {
-                return false;
+                return outcome;
             };
-            objects += cleared;
+            objects += cleared.count();
+            outcome.holds_gap_report |= cleared.holds_gap_report();
             if let Some(folder) = inventory.log_folder.as_ref().filter(|_| !inventory.has_wal())
                 && before.retired_log_buckets().any(|url| url == folder.bucket)
             {
@@ -147,16 +158,16 @@ impl BucketSweeper {
         if objects > 0 {
             tracing::info!(objects, took = ?context.host.now() - began, "swept the bucket");
         }
-        !pages.has_skipped
+        SweepOutcome { has_seen_every_page: !pages.has_skipped, ..outcome }
     }
 
-    /// Returns how many orphans it has cleared, or `None` if this node may no longer clear any.
+    /// Returns the orphans that it has cleared, or `None` if this node may no longer clear any.
     async fn sweep_page(
         &self,
         inventory: &Inventory,
         snapshot: &MetadataSnapshot,
         map: &ClusterMap,
-    ) -> Option<usize> {
+    ) -> Option<Orphans> {
         let context = &self.context;
         context.rollback_check.check(&inventory.markers, snapshot, map).await;
         // A sealed node would count its own progress marker as an orphan, and that may be the last.
@@ -164,11 +175,11 @@ impl BucketSweeper {
             return None;
         }
         if inventory.is_all_in_use(snapshot) {
-            return Some(0);
+            return Some(Orphans::default());
         }
         let orphans = inventory.orphans(snapshot, map, &Roots::read(&context.bucket).await);
         if orphans.count() == 0 {
-            return Some(0);
+            return Some(orphans);
         }
         // The marker goes first, so that no database that still needs the orphans can use the bucket.
         // Other nodes' commits are in the roots, or else what they let go of is no orphan yet.
@@ -184,6 +195,6 @@ impl BucketSweeper {
             }
         }
         (0..orphans.count()).for_each(|_| context.host.note(Event::OrphanCollected));
-        Some(orphans.count())
+        Some(orphans)
     }
 }

@@ -30,9 +30,10 @@ use freshet_storage::wal::has_seal_notice;
 use futures::FutureExt;
 use futures::future::select_all;
 
+pub(crate) use self::jobs::ForkRefTask;
 use self::jobs::{
-    Adopter, Checkpointer, Compactor, GarbageCollector, Handoff, ProgressReporter, Purger,
-    SettleForkRef, ShardRefuser,
+    Adopter, Checkpointer, Compactor, ForkRefWalker, GarbageCollector, Handoff, ProgressReporter,
+    Purger, RefRepairer, RunForkRefTask, ShardRefuser,
 };
 use self::serve::{FeedServer, Lister, ReadBarrier, StreamServer};
 use self::shards::{Committer, Markers, OwnedShards};
@@ -106,7 +107,7 @@ impl Owner {
     }
 
     /// Runs the owner's tasks until the epoch is over: it has been sealed, or can write no more.
-    pub async fn run(&self, settle_fork_ref: SettleForkRef) {
+    pub async fn run(&self, run_task: RunForkRefTask) {
         let Self { context, wal, server, adopter, gc, checkpointer, handoff, .. } = self;
         let host = &context.host;
         let on_durable = {
@@ -118,13 +119,19 @@ impl Owner {
         };
         let checkpoints =
             jobs::run_checkpoint_loop(context.clone(), checkpointer.clone(), handoff.clone());
-        let purger = Purger {
+        let walker = Arc::new(ForkRefWalker {
             context: context.clone(),
             wal: wal.clone(),
+            shards: self.shards.clone(),
+            run_task,
+        });
+        let ref_repairer = RefRepairer { epoch: self.epoch, walker: walker.clone() };
+        let purger = Purger {
+            context: context.clone(),
             committer: self.committer.clone(),
             shards: self.shards.clone(),
             gc: gc.clone(),
-            settle_fork_ref,
+            walker,
         };
         let tasks = [
             host.spawn(Requests, wal::run_writer(context.clone(), wal.clone(), on_durable)),
@@ -143,6 +150,7 @@ impl Owner {
             host.spawn(Background, gc.clone().run_sweeps()),
             host.spawn(Background, gc.clone().run_handovers()),
             host.spawn(Background, purger.run()),
+            host.spawn(Background, ref_repairer.run()),
             host.spawn(Background, wait_until_replaced(context.clone(), self.wal.clone())),
             host.spawn(
                 Background,

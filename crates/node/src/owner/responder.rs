@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, MemoryPool};
 use freshet_core::Span;
-use freshet_core::stream::fork::ForkReply;
+use freshet_core::stream::fork::{Ancestor, ForkReply, Lineage, SourceRange};
 use freshet_core::stream::{Answer, Outcome, Refusal, Shortage};
 use freshet_host::{Event, Host};
 
@@ -73,22 +73,34 @@ impl Responder {
 fn bulk_bytes(answer: &Answer) -> usize {
     match answer {
         Answer::Read(chunk) => chunk.spans.iter().map(|it| size_of::<Span>() + it.bytes()).sum(),
-        Answer::Fork(reply) => match &**reply {
-            ForkReply::Relatives(page) => page.fork_refs.iter().map(|(_, it)| it.bytes()).sum(),
-            ForkReply::Vacant(_)
-            | ForkReply::Taken(..)
-            | ForkReply::RefAdded { .. }
-            | ForkReply::Alive
-            | ForkReply::Aborted
-            | ForkReply::RefDropped
-            | ForkReply::NeedsOnly(_)
-            | ForkReply::RefNarrowed
-            | ForkReply::Inherited { .. } => 0,
-        },
+        Answer::Fork(reply) => fork_reply_bytes(reply),
         Answer::Created(_)
         | Answer::Found(_)
         | Answer::Appended(_)
         | Answer::Deleted
         | Answer::LookedUp { .. } => 0,
+    }
+}
+
+fn fork_reply_bytes(reply: &ForkReply) -> usize {
+    match reply {
+        ForkReply::Relatives(page) => {
+            let fork_refs = page.fork_refs.iter().map(|(_, it)| it.bytes());
+            fork_refs.chain(page.lineage.as_ref().map(Lineage::distant_bytes)).sum()
+        }
+        ForkReply::Taken(_, lineage) => lineage.distant_bytes(),
+        ForkReply::RefAdded { distant, .. } => distant.iter().map(Ancestor::bytes).sum(),
+        ForkReply::Inherited { sources, .. } => {
+            let distant = sources.iter().skip(1);
+            distant.map(|(name, _)| size_of::<SourceRange>() + name.as_str().len()).sum()
+        }
+        ForkReply::NeedsOnly(ranges) => size_of_val(ranges.get(1..).unwrap_or_default()),
+        ForkReply::Vacant(_)
+        | ForkReply::Alive
+        | ForkReply::Aborted
+        | ForkReply::RefDropped
+        | ForkReply::RefNarrowed
+        | ForkReply::RefRestored
+        | ForkReply::RefIntact => 0,
     }
 }

@@ -24,9 +24,10 @@ mod tails;
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 
-use freshet_core::NodeEpoch;
+use freshet_admission::Tenant;
 use freshet_core::stream::Refusal;
-use freshet_core::stream::fork::ForkRefCheck;
+use freshet_core::stream::fork::{ForkRefCheck, Lineage};
+use freshet_core::{NodeEpoch, StreamId};
 use freshet_host::{Network, Task, ThreadPool};
 use futures::future::BoxFuture;
 
@@ -109,6 +110,18 @@ impl Relay {
     pub fn settle_fork_ref(&self, check: ForkRefCheck) -> BoxFuture<'static, Result<(), Refusal>> {
         let calls = self.calls.clone();
         Box::pin(async move { forks::settle_ref(&calls, check).await.map(drop) })
+    }
+
+    /// Makes a fork's ancestors keep the records of its lineage again, if a loss has undone that.
+    pub fn restore_fork_ref(
+        &self,
+        fork: StreamId,
+        lineage: Lineage,
+    ) -> BoxFuture<'static, Result<(), Refusal>> {
+        let calls = self.calls.clone();
+        Box::pin(
+            async move { forks::restore_refs(&calls, Tenant::DEFAULT.into(), fork, lineage).await },
+        )
     }
 
     /// Closes every link, and fails the calls that are waiting and all that come later.

@@ -115,7 +115,7 @@ const _: () = assert!(SHARD_LOAD_MIN_SAMPLE.as_millis() <= SHARD_LOAD_AVERAGE_WI
 
 /// How often the checkpoint loop looks for due work while the cluster map does not change.
 pub const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How often an owner looks at how far its shards have got, while a purge is running.
+/// How often an owner looks at how far its shards have got, while a purge or a repair of fork references is running.
 pub const PURGE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The longest that the compactor sleeps. Compactions also fall due by age, which nothing signals.
 pub const COMPACTOR_MAX_SLEEP: Duration = Duration::from_secs(10);

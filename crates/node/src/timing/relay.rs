@@ -63,6 +63,8 @@ pub(crate) const FEED_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const FEED_POLL_DEADLINE: Duration = Duration::from_secs(30);
 /// The shortest time between two of a node's commands to keep tombstones for its feeds.
 pub(crate) const TOMBSTONE_CLAIM_RETRY_PAUSE: Duration = Duration::from_secs(5);
+/// The pause before an erasure asks an owner again, whose map may be ahead of the relay's or behind it.
+pub(crate) const ERASURE_RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// The pause between rounds of fork reference checks, which keeps them from displacing clients.
 pub(crate) const FORK_REF_CHECK_PAUSE: Duration = Duration::from_millis(20);
 /// The same after a round in which a check failed, most likely because of a failover.

@@ -1,6 +1,7 @@
 //! A damaged run or stream object: compaction goes on around it, and its loss can be accepted.
 
 mod lifetimes;
+mod orphans;
 mod unreadable;
 
 use std::time::Duration;
@@ -9,7 +10,7 @@ use freshet_core::cluster::{Command, Damage, Plan, Shard};
 use freshet_core::codec::Versioned;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Append, Op, Refusal};
-use freshet_core::{Bodies, LogPosition, Seq, StreamName};
+use freshet_core::{Bodies, LogPosition, LogicalTime, Seq, StreamName};
 use freshet_meta::{Database, Wanted};
 use freshet_node::{Node, StreamOutcome};
 use freshet_storage::Put;
@@ -18,7 +19,7 @@ use futures::future::join_all;
 
 use crate::backups::Vault;
 use crate::restored_streams::{restore, select};
-use crate::rig::{Rig, SKIPPED, create, history, name, read_all, soon};
+use crate::rig::{Rig, SKIPPED, create, history, name, read_all, soon, stamped};
 
 /// One node, and streams that are all in one shard, in the order of their names.
 struct Scene {
@@ -403,7 +404,6 @@ async fn a_fork_whose_fork_ref_is_lost_loses_only_what_its_source_has_trimmed() 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 107")]
 async fn an_erasure_deletes_a_fork_whose_fork_ref_is_lost() {
     let scene = Scene::new(|config| config.tuning.compaction_fan_in = 12).await;
     create(&scene.node, &scene.names[0]).await;
@@ -525,4 +525,40 @@ async fn salvaged_streams_are_brought_back_with_their_lost_numbers() {
     restored.rig.host.sleep(Duration::from_secs(180)).await;
     assert_eq!(restored.history(2).await, expected[1]);
     assert_eq!(restored.rig.verify().await.problems, [""; 0]);
+}
+
+/// The name's last deletion is a tombstone in an older run, or it has had none.
+#[tokio::test(start_paused = true)]
+async fn a_salvage_that_loses_a_creation_tells_no_producer_that_its_stream_was_deleted() {
+    for is_name_reused in [false, true] {
+        let scene = Scene::new(|config| config.tuning.compaction_fan_in = 100).await;
+        let stream = scene.names[0].clone();
+        let call = async |scene: &Scene, op, last_deletion| {
+            let calls = scene.node.streams(freshet_admission::Tenant::DEFAULT).ordered_calls();
+            calls.call_conditional(stream.clone(), op, Some(last_deletion)).await
+        };
+        let mut known = LogicalTime::default();
+        if is_name_reused {
+            create(&scene.node, &stream).await;
+            scene.delete(0).await;
+            scene.newest_table().await;
+            let refused = call(&scene, Op::Inspect, known).await;
+            let Err(Refusal::DeletedSince { last_deletion }) = refused else {
+                panic!("{refused:?}")
+            };
+            known = last_deletion;
+        }
+        create(&scene.node, &stream).await;
+        let creation = scene.newest_table().await;
+        call(&scene, stamped(0, "first"), known).await.unwrap();
+        scene.newest_table().await;
+        let scene = scene.damage(&creation, Block::FirstRow).await;
+        scene.accept_loss().await;
+
+        call(&scene, stamped(1, "second"), known).await.unwrap();
+        if is_name_reused {
+            let late = call(&scene, stamped(2, "late"), LogicalTime::default()).await;
+            assert_eq!(late, Err(Refusal::DeletedSince { last_deletion: known }));
+        }
+    }
 }

@@ -12,6 +12,7 @@ use freshet_node::Node;
 use freshet_storage::{Put, keys};
 use futures::future::join_all;
 
+use crate::backups::Vault;
 use crate::log_stores::ZONES;
 use crate::rebuild::lose_and_rebuild;
 use crate::rig::{Rig, append, create, name, name_at, plan_shard, read_all, soon};
@@ -350,7 +351,6 @@ async fn what_only_a_deleted_fork_had_inherited_leaves_within_the_time_for_recla
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 105")]
 async fn a_purge_removes_what_lies_between_the_records_that_forks_of_a_deleted_fork_inherit() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
@@ -362,6 +362,33 @@ async fn a_purge_removes_what_lies_between_the_records_that_forks_of_a_deleted_f
     delete_all(node, &["source", "middle"]).await;
     purge(&rig, node).await;
     assert_eq!(still_stored(&rig, &secrets).await, [0, 1, 5, 6], "bug 105");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_gaps_between_what_forks_inherit_pass_up_a_chain_and_through_a_backup() {
+    let rig = Rig::new();
+    let node = &rig.start(2).await[0];
+    let secrets = store_ten_secrets(&rig, node).await;
+    fork_at(node, "upper", "source", 10).await;
+    fork_at(node, "lower", "upper", 10).await;
+    for (fork, first) in [("a", 1), ("b", 4), ("c", 7)] {
+        node.call(named("lower"), Op::Trim { before: Seq(first) }).await.unwrap();
+        fork_at(node, fork, "lower", first + 2).await;
+    }
+    delete_all(node, &["source", "upper", "lower"]).await;
+    purge(&rig, node).await;
+    assert_eq!(still_stored(&rig, &secrets).await, [1, 2, 4, 5, 7, 8]);
+    delete_all(node, &["b"]).await;
+    purge(&rig, node).await;
+    assert_eq!(still_stored(&rig, &secrets).await, [1, 2, 7, 8]);
+    assert_eq!(rig.verify().await.problems, [""; 0]);
+
+    let vault = Vault::of(&rig);
+    let (_rig, restored) = vault.restore(&vault.take().await).await;
+    for fork in ["a", "c"].map(named) {
+        let records = read_all(node, &fork).await.unwrap();
+        assert_eq!((records.len(), read_all(&restored, &fork).await), (2, Ok(records)));
+    }
 }
 
 #[tokio::test(start_paused = true)]

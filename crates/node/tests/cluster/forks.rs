@@ -186,9 +186,8 @@ async fn a_read_goes_all_the_way_up_a_chain_on_a_full_node() {
     assert!(calls.into_iter().all(|call| call.now_or_never().is_none()), "the read outwaited them");
 }
 
-/// The relay reads the ancestors one after another, and each has to be loaded at its new owner.
+/// Each ancestor has to be loaded at its new owner.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 69")]
 async fn a_new_tail_of_a_cold_fork_has_its_records_within_two_seconds_after_its_shards_have_moved()
 {
     const GENERATIONS: usize = 64;
@@ -209,6 +208,29 @@ async fn a_new_tail_of_a_cold_fork_has_its_records_within_two_seconds_after_its_
     assert_eq!(chunk.end(), Seq(GENERATIONS as u64));
     let waited = rig.host.now() - began;
     assert!(waited <= Duration::from_secs(2), "bug 69: {waited:?}");
+}
+
+/// The names are too long for a head to hold them all, and some records too large for a prefetch.
+#[tokio::test(start_paused = true)]
+async fn a_fork_has_the_records_of_all_its_ancestors_whatever_their_names_and_sizes() {
+    let rig = Rig::new();
+    let node = rig.start(2).await.remove(0);
+    let long = |number: usize| StreamName::new(&format!("{number:0>512}")).unwrap();
+    fill(&node, &long(0), 1).await;
+    let mut expected = vec!["0".to_owned()];
+    for generation in 1..=usize::from(Fork::MAX_DEPTH) {
+        // Some forks begin before their source's own records.
+        expected.truncate(expected.len() - if generation % 9 == 0 { 3 } else { 0 });
+        let offset = Some(Seq(expected.len() as u64));
+        fork(&node, long(generation), Fork { offset, ..Fork::of(long(generation - 1)) }).await;
+        let repeats = if generation % 5 == 0 { 20_000 } else { 1 };
+        expected.push(generation.to_string().repeat(repeats));
+        append(&node, &long(generation), 0, expected.last().unwrap()).await;
+        assert!(read_all(&node, &long(generation)).await.unwrap() == expected, "{generation}");
+    }
+    drop(node);
+    let node = &rig.start(1).await[0];
+    assert!(read_all(node, &long(Fork::MAX_DEPTH.into())).await.unwrap() == expected);
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_admission::Tenant;
 use freshet_core::cluster::{Command, JobEvent};
-use freshet_core::stream::Refusal;
 use freshet_core::stream::fork::Fork;
-use freshet_core::{NodeEpoch, Seq};
+use freshet_core::stream::{Op, Refusal};
+use freshet_core::{NodeEpoch, Seq, StreamName};
 use freshet_meta::MemoryBackup;
 use freshet_node::{Node, RebuildConsent, RebuildError};
 use freshet_storage::backup::{BackupError, EarlierCopies};
@@ -256,6 +257,124 @@ async fn a_resume_gives_no_lost_records_number_to_another_record() {
     assert_eq!(rig.verify().await.problems, [""; 0]);
 }
 
+/// The lost WAL has either the fork's reference, or the deletion of a fork whose reference has been dropped.
+#[tokio::test(start_paused = true)]
+async fn an_erasure_deletes_a_fork_that_a_resume_has_left_without_its_fork_ref() {
+    for loses_deletion in [false, true] {
+        let mut rig = Rig::new();
+        rig.config.checkpoint_every = Duration::from_secs(20);
+        let mut nodes = rig.start(2).await;
+        let (doomed, survivor) = (nodes.pop().unwrap(), nodes.pop().unwrap());
+        let owners = if loses_deletion { [&survivor, &doomed] } else { [&doomed, &survivor] };
+        let [source, fork] = owners.map(name_at);
+        let create_fork = || survivor.fork(fork.clone(), Fork::of(source.clone()));
+        create(&survivor, &source).await;
+        if loses_deletion {
+            create_fork().await.unwrap();
+        }
+        rig.until_trimmed().await;
+
+        let dead = doomed.epoch().unwrap();
+        let folder = format!("log/{dead}-32/");
+        let kept = rig.keys(&folder).await;
+        if loses_deletion {
+            survivor.call(fork.clone(), Op::Delete).await.unwrap();
+        } else {
+            create_fork().await.unwrap();
+        }
+        rig.host.sleep(Duration::from_secs(1)).await;
+        let mut lost = rig.keys(&folder).await;
+        lost.retain(|key| !kept.contains(key));
+        rig.store.delete(&lost).await.unwrap();
+        drop(doomed);
+        rig.until("the stop", async || survivor.map().has_stopped(dead)).await;
+        survivor.propose(Command::Resume(dead)).await.unwrap();
+        rig.until("the end of the stop", async || !survivor.map().has_stopped(dead)).await;
+
+        let erase = || survivor.streams(Tenant::DEFAULT).erase(source.clone(), &|_| true);
+        rig.until("the erasure", async || erase().await.is_ok()).await;
+        assert_eq!(survivor.call(fork, Op::Inspect).await, Err(Refusal::NotFound));
+    }
+}
+
+/// A root with four records, a deleted fork of it, and a fork of that, whose own deletion is lost. That had
+/// narrowed both references to the two records that its own fork inherits.
+struct UndoneDeletion {
+    rig: Rig,
+    node: Node,
+    root: StreamName,
+    revived: StreamName,
+}
+
+impl UndoneDeletion {
+    async fn new(deletes_root_first: bool) -> Self {
+        let mut rig = Rig::new();
+        rig.config.checkpoint_every = Duration::from_secs(20);
+        rig.config.reclaim_within = Duration::from_secs(120);
+        let mut nodes = rig.start(2).await;
+        let (doomed, node) = (nodes.pop().unwrap(), nodes.pop().unwrap());
+        let healthy = Vec::from_iter((0..).map(name).filter(|it| owns(&node, it)).take(3));
+        let [root, upper, short] = healthy.try_into().unwrap();
+        let revived = name_at(&doomed);
+        create(&node, &root).await;
+        for (counter, body) in (0..).zip(bodies(4)) {
+            append(&node, &root, counter, &body).await;
+        }
+        node.fork(upper.clone(), Fork::of(root.clone())).await.unwrap();
+        node.fork(revived.clone(), Fork::of(upper.clone())).await.unwrap();
+        node.fork(short, Fork { offset: Some(Seq(2)), ..Fork::of(revived.clone()) }).await.unwrap();
+        node.call(upper.clone(), Op::Delete).await.unwrap();
+        rig.until_trimmed().await;
+
+        let dead = doomed.epoch().unwrap();
+        let folder = format!("log/{dead}-32/");
+        let kept = rig.keys(&folder).await;
+        node.call(revived.clone(), Op::Delete).await.unwrap();
+        rig.host.sleep(Duration::from_secs(1)).await;
+        let root_refs =
+            node.streams(Tenant::DEFAULT).relatives(&root, None).await.unwrap().fork_refs;
+        assert_eq!(root_refs[0].1.records, Seq(0)..Seq(2));
+        let mut lost = rig.keys(&folder).await;
+        lost.retain(|key| !kept.contains(key));
+        rig.store.delete(&lost).await.unwrap();
+        drop(doomed);
+        rig.until("the stop", async || node.map().has_stopped(dead)).await;
+        if deletes_root_first {
+            node.call(root.clone(), Op::Delete).await.unwrap();
+        }
+        node.propose(Command::Resume(dead)).await.unwrap();
+        rig.until("the end of the stop", async || !node.map().has_stopped(dead)).await;
+        Self { rig, node, root, revived }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_whose_deletion_was_lost_keeps_what_it_inherits_for_itself_and_for_new_forks() {
+    for forks_at_once in [true, false] {
+        let UndoneDeletion { rig, node, root, revived } = UndoneDeletion::new(false).await;
+        let mut reader = revived.clone();
+        if forks_at_once {
+            reader = StreamName::new("new").unwrap();
+            let fork = Fork { offset: Some(Seq(4)), ..Fork::of(revived) };
+            node.fork(reader.clone(), fork).await.unwrap();
+            assert!(node.map().ref_repair().is_some());
+        } else {
+            rig.until("the repair", async || node.map().ref_repair().is_none()).await;
+        }
+        node.call(root, Op::Delete).await.unwrap();
+        rig.host.sleep(rig.config.reclaim_within).await;
+        assert_eq!(history(&node, &reader).await[..4], bodies(4));
+        assert_eq!(rig.verify().await.problems, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_whose_deletion_was_lost_is_told_of_no_loss_of_records_that_are_kept() {
+    let UndoneDeletion { rig, node, revived, .. } = UndoneDeletion::new(true).await;
+    rig.host.sleep(rig.config.reclaim_within).await;
+    assert_eq!(history(&node, &revived).await, ["0", "1", "2 lost", SKIPPED]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_retry_does_not_take_a_log_for_whole_because_the_proof_of_its_gap_is_lost_too() {
     let log = DeadLog::of(6, false).await;
@@ -461,6 +580,38 @@ async fn a_rebuild_of_an_adopted_copy_stops_at_a_loss_that_an_audit_has_reported
     log.rig = log.rig.copy_elsewhere().await;
     log.rig.adopt_with_database_of(&log.rig).await.unwrap();
     log.assert_rebuild_stops_at_audited_gap().await;
+}
+
+/// The skip is not committed yet, or no marker shows it.
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_stops_at_an_audited_loss_until_the_skip_of_its_resume_is_in_the_bucket() {
+    for slow_call in ["put runs/", "put marks/"] {
+        let (log, coordinator) = DeadLog::stopped_by_an_audit().await;
+        let (owner, faults) = log.rig.start_faulty().await;
+        coordinator.propose(Command::Drain(coordinator.epoch().unwrap())).await.unwrap();
+        log.rig.until("a move", async || owns(&owner, &name(0))).await;
+        log.rig.host.sleep(Duration::from_secs(30)).await;
+        let _slow = faults.hold(slow_call);
+        coordinator.propose(Command::Resume(log.node)).await.unwrap();
+        log.rig.host.sleep(Duration::from_secs(45)).await;
+        drop((coordinator, owner));
+        log.assert_rebuild_stops_at_audited_gap().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_report_that_has_outlasted_a_slow_skip_does_not_wait_for_the_next_period() {
+    let (mut log, node) = DeadLog::stopped_by_an_audit().await;
+    drop(node);
+    log.rig.config.sweep_every = Duration::from_secs(86_400);
+    let (node, faults) = log.rig.start_faulty().await;
+    log.rig.host.sleep(Duration::from_secs(45)).await;
+    let slow = faults.hold("put runs/");
+    node.propose(Command::Resume(log.node)).await.unwrap();
+    log.rig.host.sleep(Duration::from_secs(45)).await;
+    assert_ne!(log.rig.keys("progress/").await, [""; 0]);
+    drop(slow);
+    log.rig.until("a sweep", async || log.rig.keys("progress/").await.is_empty()).await;
 }
 
 #[tokio::test(start_paused = true)]

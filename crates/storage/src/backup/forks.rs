@@ -4,7 +4,7 @@
 //! the cut of the source's shard lacks the reference, the fork did not exist at the moment of that cut,
 //! and neither did any fork of it. The backup then takes the fork as of that moment: absent.
 //!
-//! The exception is an *orphaned* fork, whose reference has been given up as lost, and whose own
+//! The exception is an *orphaned* fork, whose reference has been lost and not restored, and whose own
 //! records are sound. A fork that is older than a round, and has no reference in it, is either orphaned
 //! or was deleted during the round. The next round still has it only in the first case.
 //!
@@ -16,14 +16,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use freshet_core::stream::StreamHead;
+use freshet_core::stream::fork::ForkRef;
 use freshet_core::{LogicalTime, Seq, StreamId, StreamName};
 
 #[derive(Default)]
 pub(super) struct ForkGraph {
     forks: BTreeMap<StreamId, ScannedFork>,
-    /// The forks for which some stream holds a reference, each with the records that it keeps, and with
-    /// `None` those that are kept without one.
-    referenced: BTreeMap<StreamId, Option<Range<Seq>>>,
+    /// The forks for which some stream holds a reference, each with that reference. Those that are kept
+    /// without one, or with one that a loss has left incomplete, have `None`.
+    referenced: BTreeMap<StreamId, Option<ForkRef>>,
 }
 
 pub(super) struct ScannedFork {
@@ -68,7 +69,8 @@ impl ForkGraph {
             };
             self.forks.insert(head.id, fork);
         }
-        self.referenced.extend(head.fork_refs().map(|(fork, it)| (fork, Some(it.records.clone()))));
+        let if_complete = |fork_ref: &ForkRef| (!fork_ref.is_incomplete).then(|| fork_ref.clone());
+        self.referenced.extend(head.fork_refs().map(|(fork, it)| (fork, if_complete(it))));
     }
 
     /// Notes the `end` of the cut of the one shard whose streams have been added.
@@ -125,7 +127,7 @@ impl ForkGraph {
             // Nothing is kept for an orphan, so what is missing beyond it shows no deletion.
             let Some(Some(kept)) = self.referenced.get(&ancestor.id) else { break };
             needed.end = needed.end.min(ancestor.inherited.end);
-            if !needed.is_empty() && (needed.start < kept.start || kept.end < needed.end) {
+            if !needed.is_empty() && !kept.covers(&needed) {
                 return true;
             }
         }

@@ -15,6 +15,7 @@
 
 pub mod checkpoint;
 pub mod compaction;
+mod head_page;
 mod lost_wal;
 mod manifest;
 mod reader;
@@ -22,6 +23,7 @@ mod scan;
 mod stream_object;
 mod table;
 
+pub use head_page::HeadPage;
 pub use lost_wal::LostWalEnd;
 pub use manifest::{Manifest, Run};
 pub use reader::{

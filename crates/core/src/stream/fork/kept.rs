@@ -20,15 +20,7 @@ impl KeptRecords {
         mut from: Seq,
         referenced: impl Iterator<Item = Range<Seq>>,
     ) -> Self {
-        let mut referenced: Vec<_> = referenced.filter(|records| !records.is_empty()).collect();
-        referenced.sort_by_key(|records| records.start);
-        referenced.dedup_by(|later, kept| {
-            let touches = later.start <= kept.end;
-            if touches {
-                kept.end = kept.end.max(later.end);
-            }
-            touches
-        });
+        let mut referenced = union(referenced);
         while let Some(joined) = referenced.pop_if(|last| last.end >= from) {
             from = from.min(joined.start);
         }
@@ -54,4 +46,18 @@ impl KeptRecords {
         let parts = self.within(&(span.first..span.end()));
         parts.filter_map(move |part| span.clone().starting_at(part.start)?.ending_at(part.end))
     }
+}
+
+/// The records of all these ranges, as ranges that are in order, not empty, and do not touch.
+pub(super) fn union(ranges: impl Iterator<Item = Range<Seq>>) -> Vec<Range<Seq>> {
+    let mut ranges: Vec<_> = ranges.filter(|records| !records.is_empty()).collect();
+    ranges.sort_by_key(|records| records.start);
+    ranges.dedup_by(|later, kept| {
+        let touches = later.start <= kept.end;
+        if touches {
+            kept.end = kept.end.max(later.end);
+        }
+        touches
+    });
+    ranges
 }

@@ -1,11 +1,11 @@
 //! The links between a fork and its source, as each one's head stores them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LogicalTime, Seq, StreamId, StreamName};
+use super::{ForkRef, Lineage};
+use crate::{LogicalTime, StreamId};
 
 /// The part of a stream head that only forks and their sources have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,65 +19,6 @@ pub struct ForkLinks {
     dropped: BTreeSet<StreamId>,
     /// The first logical time after the stream's soft deletion, if there was one.
     pub(in crate::stream) soft_deleted: Option<LogicalTime>,
-}
-
-/// A fork's link to its source.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lineage {
-    pub source: StreamName,
-    /// The source's ID.
-    pub stream: StreamId,
-    /// A copy of the reference that the source added for this fork.
-    pub fork_ref: ForkRef,
-    /// The number of ancestors: 1 if the source is not itself a fork.
-    pub depth: u8,
-    /// The fork point as the client gave it, for recognizing a repeated request.
-    pub offset: Seq,
-    pub sub_offset: u64,
-}
-
-/// A fork reference: an entry in a source's head that keeps the records that one fork inherits.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ForkRef {
-    pub fork: StreamName,
-    /// The inherited records: from the oldest that the source had, up to the fork point. The source's
-    /// copy is narrowed once the fork is soft-deleted.
-    pub records: Range<Seq>,
-    /// A logical time of the fork's shard, from before this reference was added. The fork cannot be
-    /// created if its name has been deleted since then, so logging a tombstone aborts its creation.
-    pub since: LogicalTime,
-}
-
-/// A request to check a fork reference with the fork's owner, and to drop it if the fork does not
-/// exist and never will.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ForkRefCheck {
-    pub source: StreamName,
-    pub fork: StreamName,
-    pub id: StreamId,
-    pub since: LogicalTime,
-}
-
-impl ForkRef {
-    /// About the memory that the reference takes in its source's head, whose map may be half empty.
-    pub fn bytes(&self) -> usize {
-        160 + self.fork.as_str().len()
-    }
-
-    /// Whether the reference keeps all of these records.
-    pub fn covers(&self, records: &Range<Seq>) -> bool {
-        self.records.start <= records.start && records.end <= self.records.end
-    }
-
-    /// Those of these records that the reference keeps.
-    pub fn overlap(&self, records: &Range<Seq>) -> Range<Seq> {
-        let kept = |seq: Seq| seq.max(self.records.start).min(self.records.end);
-        kept(records.start)..kept(records.end)
-    }
-
-    pub fn ref_check(&self, source: &StreamName, id: StreamId) -> ForkRefCheck {
-        ForkRefCheck { source: source.clone(), fork: self.fork.clone(), id, since: self.since }
-    }
 }
 
 impl ForkLinks {

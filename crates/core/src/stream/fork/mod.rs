@@ -13,15 +13,23 @@
 //!
 //! A fork that is soft-deleted keeps its reference for the sake of its own forks. A check then narrows
 //! the reference to the records that those inherit.
+//!
+//! Only the loss of data can leave a fork without its reference. A [repair](crate::cluster::RefRepair)
+//! then adds the reference again, to a [stand-in](crate::stand_in) if the source is gone.
 
+mod encoding;
+mod fork_ref;
 mod kept;
+mod lineage;
 mod links;
 mod relatives;
 mod request;
 mod step;
 
+pub use fork_ref::{ForkRef, ForkRefCheck};
 pub use kept::KeptRecords;
-pub use links::{ForkLinks, ForkRef, ForkRefCheck, Lineage};
+pub use lineage::{Ancestor, Lineage, SourceRange};
+pub use links::ForkLinks;
 pub use relatives::Relatives;
 pub use request::Fork;
-pub use step::{ForkReply, ForkStep, SourceRange};
+pub use step::{ForkReply, ForkStep};

@@ -1,6 +1,6 @@
 //! A client's request for a fork.
 
-use super::links::Lineage;
+use super::Lineage;
 use crate::stream::{ContentType, Expiry, Info, Retention, Settings};
 use crate::{Bodies, LogicalTime, Seq, StreamName};
 
@@ -26,8 +26,7 @@ pub struct Fork {
 }
 
 impl Fork {
-    /// The most ancestors that a fork may have. Reading its oldest records takes one call for each,
-    /// one after another.
+    /// The most ancestors that a fork may have. Reading all of its records takes a call for each.
     pub const MAX_DEPTH: u8 = 64;
     /// The most forks that a stream may have. Its head holds a reference for each, and anyone who
     /// may read the stream may add one.

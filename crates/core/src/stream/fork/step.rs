@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ForkRef, Lineage, Relatives};
+use super::{Ancestor, ForkRef, Lineage, Relatives, SourceRange};
 use crate::stream::{Create, Info};
 use crate::{LogicalTime, Seq, StreamId, StreamName, Timestamp};
 
@@ -38,16 +38,15 @@ pub enum ForkStep {
     /// to `limit` of its forks.
     Erase { id: StreamId, limit: usize },
     /// Asks the source to keep, for the fork with this `id`, no records but [these](ForkReply::NeedsOnly).
-    NarrowRef { id: StreamId, records: Range<Seq> },
-}
-
-/// The records of a source that a read of its fork needs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SourceRange {
-    pub stream: StreamId,
-    pub records: Range<Seq>,
-    /// Records with an earlier timestamp are skipped.
-    pub since: Timestamp,
+    NarrowRef { id: StreamId, records: Vec<Range<Seq>> },
+    /// Asks the `source` to add or widen the reference of the fork with this `id`, so that it keeps those of
+    /// these records that are left.
+    RestoreRef { source: StreamId, id: StreamId, fork_ref: ForkRef },
+    /// Asks the [stand-in](crate::stand_in) of a `source` that is gone for the same. The step does the next
+    /// thing that is missing, and is repeated until the reference is [intact](ForkReply::RefIntact).
+    RestoreRefInStandIn { source: StreamId, id: StreamId, fork_ref: ForkRef },
+    /// Asks for the ID of the stream that an erasure of this name must begin with.
+    FindRoot,
 }
 
 /// The reply to a [`ForkStep`], or to a read of a fork's inherited records.
@@ -57,11 +56,12 @@ pub enum ForkReply {
     Vacant(LogicalTime),
     /// A fork has the name.
     Taken(Info, Lineage),
-    /// The source holds the reference. `depth` is the depth that the fork will have, and `at` is no
-    /// earlier than any inherited record's timestamp.
+    /// The source holds the reference. `depth` is the depth that the fork will have, `distant` its
+    /// ancestors beyond the source, and `at` is no earlier than any inherited record's timestamp.
     RefAdded {
         fork_ref: ForkRef,
         depth: u8,
+        distant: Vec<Ancestor>,
         at: Timestamp,
     },
     /// The fork exists.
@@ -70,22 +70,33 @@ pub enum ForkReply {
     Aborted,
     RefDropped,
     /// The read begins before the fork point, so the relay must fetch these records from the
-    /// source.
+    /// ancestors, which are listed nearest first.
     Inherited {
         info: Info,
-        source: StreamName,
-        source_range: SourceRange,
+        sources: Vec<(StreamName, SourceRange)>,
     },
     Relatives(Relatives),
     /// The fork is soft-deleted, and its own forks inherit no records of its source but these. It can
     /// get no new fork, so it will never need more.
-    NeedsOnly(Range<Seq>),
+    NeedsOnly(Vec<Range<Seq>>),
     RefNarrowed,
+    RefRestored,
+    /// The reference that was to be restored is there.
+    RefIntact,
 }
 
 impl ForkStep {
     pub fn is_change(&self) -> bool {
-        !matches!(self, Self::Probe | Self::ReadSource(_) | Self::ListRelatives { .. })
+        !matches!(
+            self,
+            Self::Probe | Self::ReadSource(_) | Self::ListRelatives { .. } | Self::FindRoot
+        )
+    }
+
+    /// Whether the step must wait while references are repaired. An erasure counts on every fork to have its
+    /// reference, and a narrowing could undo a repair that it has not seen.
+    pub fn awaits_ref_repair(&self) -> bool {
+        matches!(self, Self::FindRoot | Self::Erase { .. } | Self::NarrowRef { .. })
     }
 
     /// The size in bytes of the records that the step would store.

@@ -4,6 +4,7 @@
 //! [`GarbageCollector`] deletes the objects that either has made obsolete. Shards arrive through
 //! the [`Adopter`], and split or leave through [`Handoff`]. The [`Purger`] hurries the first three
 //! when an operator asks. The [`ProgressReporter`] tells the bucket what the database cannot be told.
+//! The [`RefRepairer`] restores the fork references that a loss has taken.
 
 mod adopter;
 mod checkpoint_loop;
@@ -12,12 +13,14 @@ mod checkpointer;
 mod compaction;
 mod compactor;
 mod deferred_replay;
+mod fork_ref_walk;
 mod gc;
 mod handoff;
 mod new_owner_wait;
 mod number_skip;
 mod progress_reporter;
 mod purger;
+mod ref_repairer;
 mod refusal;
 mod stagger;
 
@@ -25,8 +28,11 @@ pub(super) use adopter::Adopter;
 pub(super) use checkpoint_loop::run_checkpoint_loop;
 pub(super) use checkpointer::Checkpointer;
 pub(super) use compactor::Compactor;
+pub(crate) use fork_ref_walk::ForkRefTask;
+pub(super) use fork_ref_walk::{ForkRefWalker, RunForkRefTask};
 pub(super) use gc::GarbageCollector;
 pub(super) use handoff::Handoff;
 pub(super) use progress_reporter::ProgressReporter;
-pub(super) use purger::{Purger, SettleForkRef};
+pub(super) use purger::Purger;
+pub(super) use ref_repairer::RefRepairer;
 pub(super) use refusal::ShardRefuser;

@@ -4,37 +4,23 @@
 
 use std::sync::Arc;
 
-use freshet_core::LogPosition;
 use freshet_core::cluster::{ClusterMap, Command, PurgeStage, Shard};
-use freshet_core::stream::Refusal;
-use freshet_core::stream::fork::ForkRefCheck;
-use freshet_storage::lsm::compaction::{PurgeGoal, costly_fork_refs};
-use futures::future::BoxFuture;
-use futures::{StreamExt, TryStreamExt, stream};
+use freshet_core::stream::StreamHead;
+use freshet_core::{LogPosition, StreamName};
+use freshet_storage::lsm::compaction::{PurgeGoal, may_have_costly_fork_refs};
 
+use super::fork_ref_walk::{ForkRefTask, ForkRefWalker};
 use super::gc::GarbageCollector;
 use crate::context::NodeContext;
 use crate::owner::shards::{Committer, OwnedShard, OwnedShards};
-use crate::owner::wal::WalBuffer;
 use crate::timing::owner::PURGE_POLL_INTERVAL;
-
-/// The number of fork references that are checked at once.
-const PARALLEL_REF_CHECKS: usize = 256;
-/// About the most checks of fork references that are held. Each such page costs a scan of its shard.
-const REF_CHECKS_PER_PAGE: usize = 1 << 16;
-
-/// Drops a fork reference, or narrows it to what streams that clients can read inherit through it. It is
-/// the relay's work, since it takes other owners.
-pub(crate) type SettleForkRef =
-    Box<dyn Fn(ForkRefCheck) -> BoxFuture<'static, Result<(), Refusal>> + Send + Sync>;
 
 pub(crate) struct Purger {
     pub context: Arc<NodeContext>,
-    pub wal: Arc<WalBuffer>,
     pub committer: Arc<Committer>,
     pub shards: Arc<OwnedShards>,
     pub gc: Arc<GarbageCollector>,
-    pub settle_fork_ref: SettleForkRef,
+    pub walker: Arc<ForkRefWalker>,
 }
 
 impl Purger {
@@ -85,44 +71,29 @@ impl Purger {
     /// Returns those of the `shards` whose deletions are in committed runs. That includes the dropping of
     /// the references of deleted forks, which no node may have got round to.
     async fn checkpoint_deletions(&self, shards: Vec<OwnedShard>) -> Vec<OwnedShard> {
-        self.await_checkpoint().await;
+        self.walker.await_checkpoint().await;
         let mut settled = Vec::new();
         for shard in shards {
             if self.settle_fork_refs(&shard).await.is_some() {
                 settled.push(shard);
             }
         }
-        self.await_checkpoint().await;
+        self.walker.await_checkpoint().await;
         settled
     }
 
     /// Settles each fork reference that keeps records in the shard's committed runs. Gives `None` if the
     /// shard has moved, or a scan or a check has failed.
     async fn settle_fork_refs(&self, shard: &OwnedShard) -> Option<()> {
-        let NodeContext { run_reader, identity, .. } = &*self.context;
-        let mut after = None;
-        loop {
-            let manifest = self.shards.current().committed().find_same(shard)?.manifest.clone();
-            let page =
-                costly_fork_refs(run_reader, identity.seed, &manifest, after, REF_CHECKS_PER_PAGE);
-            let checks = page.await.ok()?;
-            let is_last_page = checks.len() < REF_CHECKS_PER_PAGE;
-            after = checks.last().map(|check| check.source.clone());
-            let settle = |check| (self.settle_fork_ref)(check);
-            let checks = stream::iter(checks).map(Ok);
-            checks.try_for_each_concurrent(PARALLEL_REF_CHECKS, settle).await.ok()?;
-            if is_last_page {
-                return Some(());
-            }
+        if !may_have_costly_fork_refs(&self.shards.current().committed().find_same(shard)?.manifest)
+        {
+            return Some(());
         }
-    }
-
-    /// Waits until all that the WAL has accepted so far is in committed runs.
-    async fn await_checkpoint(&self) {
-        let end = self.wal.flush().await;
-        while self.shards.current().trim_point < end {
-            self.context.host.sleep(PURGE_POLL_INTERVAL).await;
-        }
+        let find = |name: &StreamName, head: &StreamHead| {
+            let checks = head.costly_fork_refs().map(|(id, it)| it.ref_check(name, id));
+            checks.map(ForkRefTask::Settle).collect()
+        };
+        self.walker.walk(shard, find).await
     }
 
     /// Gives each shard its goal, which the compactor works towards. Sweeps the shards that have reached

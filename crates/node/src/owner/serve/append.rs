@@ -103,6 +103,9 @@ impl Sequencer {
                 stream::decide(&stream.head, op, &Context { producer_row, ..context })
             }
             CallKind::Subscribe(read) => stream::decide(&stream.head, Op::Read(read), &context),
+            CallKind::Fork(step) if self.must_await_ref_repair(&step) => {
+                Decision::Answer(Err(Refusal::Unavailable))
+            }
             CallKind::Fork(step) => {
                 read_source_step = matches!(*step, ForkStep::ReadSource(_)).then(|| step.clone());
                 stream::decide_fork_step(&stream.head, *step, &context)
@@ -192,6 +195,11 @@ impl Sequencer {
         None
     }
 
+    /// The owner decides this, since only its map is sure to show a loss in its shard.
+    fn must_await_ref_repair(&self, step: &ForkStep) -> bool {
+        step.awaits_ref_repair() && self.context.map_watcher.peek(|map| map.ref_repair().is_some())
+    }
+
     /// Reserves the memory that carrying out the decision takes, and returns whether there is enough.
     fn reserve_memory(
         &self,
@@ -200,10 +208,11 @@ impl Sequencer {
         decision: &Decision,
     ) -> bool {
         match decision {
-            Decision::Log(_, Change::AddRef { fork_ref, .. }, _) => {
+            Decision::Log(_, Change::AddRef { fork_ref, .. }, answer) => {
                 let bytes = stream.fork_ref_bytes() + fork_ref.bytes();
                 let tenant = responder.class.tenant;
-                self.fork_ref_memory.resize(&mut stream.fork_ref_permit, tenant, bytes)
+                responder.reserve_for(answer, &self.waiting_memory)
+                    && self.fork_ref_memory.resize(&mut stream.fork_ref_permit, tenant, bytes)
             }
             Decision::Log(.., answer) | Decision::Answer(Ok(answer)) => {
                 responder.reserve_for(answer, &self.waiting_memory)

@@ -87,6 +87,10 @@ impl Lister {
         // only after it has joined the runs.
         let batches = self.wal.durable_batches(BatchNo(0)).await;
         let set = self.shards.current();
+        // An erasure must not take a lost source for absent before it has its stand-in.
+        if request.with_soft_deleted && self.context.map().ref_repair().is_some() {
+            return Err(Refusal::Unavailable);
+        }
         let parts = split_by_shard(&set, &request.hashes).ok_or(Refusal::Unavailable)?;
         let share = parts.iter().map(|(hashes, _)| hashes.share()).sum();
         let is_requested = |hash: NameHash| {

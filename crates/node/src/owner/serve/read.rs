@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_admission::MemoryPool;
-use freshet_core::stream::fork::{ForkReply, SourceRange};
+use freshet_core::stream::fork::{ForkReply, ForkStep, SourceRange};
 use freshet_core::stream::{Answer, Chunk, Info, Outcome, Refusal, Shortage, Start};
 use freshet_core::{Seq, Span, Timestamp, portion};
 use freshet_storage::lsm::RecordReader;
@@ -72,11 +72,13 @@ impl StreamReader {
             }
         };
         if let Some(lineage) = stream.head.lineage().filter(|_| from < stream.head.fork_point()) {
-            // These records are stored in the fork's source, so the relay is sent there.
-            let records = from..stream.head.fork_point().min(info.next);
-            let source_range = SourceRange { stream: lineage.stream, records, since };
-            let reply = ForkReply::Inherited { info, source: lineage.source.clone(), source_range };
-            self.answer(awaits_wal, responder, Ok(reply.into()));
+            // These records are stored in the fork's ancestors, so the relay is sent there.
+            let sources = lineage.locate(from..stream.head.fork_point().min(info.next), since);
+            self.answer_if_room(
+                awaits_wal,
+                responder,
+                ForkReply::Inherited { info, sources }.into(),
+            );
             return None;
         }
         let first_in_memory =
@@ -92,14 +94,15 @@ impl StreamReader {
         let caller = &responder.caller;
         let link_bytes =
             if responder.is_tail { caller.quantum_bytes() } else { caller.max_read_bytes() };
-        let max_bytes = self.context.config.chunk_bytes().min(link_bytes);
+        let limit = byte_limit(&retry);
+        let max_bytes = self.context.config.chunk_bytes().min(link_bytes).min(limit);
         let memory_bytes = if needs_runs { max_bytes.min(MAX_TOP_UP_BYTES) } else { max_bytes };
         let recent = stream.recent.range(passed.min(visible)..visible).map(|(_, span)| span);
         let recent = recent.take_while(|span| !span.bodies.is_empty());
         let recent = portion(recent, memory_bytes, |span| span.bytes());
         let recent = recent.filter_map(|span| span.clone().starting_at(from)).collect();
         if !needs_runs {
-            self.answer_with_records(awaits_wal, responder, info, recent);
+            self.answer_with_records(awaits_wal, responder, info, recent, limit);
             return None;
         }
 
@@ -149,7 +152,10 @@ impl StreamReader {
                 }
                 match lost.filter(|_| spans.is_empty()) {
                     Some(lost) => self.answer(awaits_wal, pending.responder, Err(lost)),
-                    None => self.answer_with_records(awaits_wal, pending.responder, info, spans),
+                    None => {
+                        let limit = byte_limit(&pending.call.kind);
+                        self.answer_with_records(awaits_wal, pending.responder, info, spans, limit);
+                    }
                 }
             }
             Err(error) => {
@@ -188,15 +194,23 @@ impl StreamReader {
         (awaits_wal, visible)
     }
 
+    /// Answers with the records, unless they take more than `limit` bytes.
     fn answer_with_records(
         &self,
         awaits_wal: bool,
-        mut responder: Responder,
+        responder: Responder,
         info: Info,
         spans: Vec<Span>,
+        limit: usize,
     ) {
+        if spans.iter().map(Span::bytes).sum::<usize>() > limit {
+            return responder.send(Err(Refusal::Unavailable));
+        }
         let start = spans.first().map_or(info.next, |span| span.first);
-        let answer = Answer::Read(Chunk { info, start, spans });
+        self.answer_if_room(awaits_wal, responder, Answer::Read(Chunk { info, start, spans }));
+    }
+
+    fn answer_if_room(&self, awaits_wal: bool, mut responder: Responder, answer: Answer) {
         if responder.reserve_for(&answer, &self.waiting_memory) {
             self.answer(awaits_wal, responder, Ok(answer));
         } else {
@@ -210,6 +224,15 @@ impl StreamReader {
         } else {
             self.barrier.send_after_check(responder, outcome);
         }
+    }
+}
+
+/// The most bytes that a read may return, even if that leaves it no record. Only a prefetch has such a limit.
+fn byte_limit(read: &CallKind) -> usize {
+    let CallKind::Fork(step) = read else { return usize::MAX };
+    match **step {
+        ForkStep::ReadSource(SourceRange { is_prefetch: true, .. }) => SourceRange::PREFETCH_BYTES,
+        _ => usize::MAX,
     }
 }
 

@@ -12,6 +12,7 @@ use freshet_core::stream::{Answer, Create, Info, Op, Outcome, Read, Refusal, Sta
 use freshet_core::{Bodies, LogicalTime, Record, Seq, StreamName};
 
 use super::requests::{fork_step, inspect};
+use super::restore::restore_refs_of;
 use crate::admission::Requester;
 use crate::context::NodeContext;
 use crate::peer::wire::CallKind;
@@ -119,8 +120,10 @@ impl ForkCreator {
         let guard = ForkRefGuard { context: &self.calls.context, check: Some(check) };
         let add_ref = ForkStep::AddRef { source: source.id, id, fork: name.clone(), since, point };
         let added = fork_step(&self.calls, requester, &fork.source, add_ref).await;
-        let (fork_ref, depth, at) = match added {
-            Ok(ForkReply::RefAdded { fork_ref, depth, at }) => (fork_ref, depth, at),
+        let (fork_ref, depth, distant, at) = match added {
+            Ok(ForkReply::RefAdded { fork_ref, depth, distant, at }) => {
+                (fork_ref, depth, distant, at)
+            }
             // The reference may exist, but the fork does not, so the client can safely retry.
             Ok(_) | Err(Refusal::Unknown) => return Err(Refusal::Unavailable),
             Err(refusal) => {
@@ -129,6 +132,13 @@ impl ForkCreator {
             }
         };
 
+        // The new fork must not depend on a reference that a repair has yet to come to.
+        if depth > 1 && self.calls.context.map().ref_repair().is_some() {
+            let restored = restore_refs_of(&self.calls, requester, &fork.source, source.id).await;
+            restored
+                .map_err(|it| if it == Refusal::Unknown { Refusal::Unavailable } else { it })?;
+        }
+
         let lineage = Lineage {
             source: fork.source.clone(),
             stream: source.id,
@@ -136,6 +146,7 @@ impl ForkCreator {
             sub_offset: fork.sub_offset,
             fork_ref,
             depth,
+            distant,
         };
         let bodies = fork.bodies_after(partial_record.as_ref());
         let create = Create { settings, bodies, closed: fork.closed };

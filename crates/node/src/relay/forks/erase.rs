@@ -3,20 +3,25 @@
 //! A stream is deleted first, so that it gets no new fork. It stays stored, with its fork references,
 //! until all of its forks are gone. So an erasure keeps no state of its own: one that is cut short
 //! leaves every stream that it has yet to delete within reach of the next.
+//!
+//! A source that has been lost is erased through its [stand-in](stand_in).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use freshet_core::erasure::{ErasedPage, ErasureRoot};
+use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot};
+use freshet_core::listing::{ListPage, MAX_LIMIT, NameRange};
 use freshet_core::stream::Refusal;
 use freshet_core::stream::fork::{ForkRefCheck, ForkStep, Relatives};
-use freshet_core::{StreamId, StreamName};
+use freshet_core::{StreamId, StreamName, stand_in};
 use futures::future::{join_all, try_join_all};
 
 use super::ref_checks::drop_ref_unless_alive;
 use super::requests::relatives;
 use crate::admission::Requester;
 use crate::relay::calls::CallTable;
+use crate::relay::list::ListClient;
+use crate::timing::relay::ERASURE_RETRY_PAUSE;
 
 /// Roughly the memory that a stream takes while it is erased, besides that of its calls.
 const BYTES_PER_STREAM: usize = 1 << 10;
@@ -51,14 +56,66 @@ impl Erasure<'_> {
         }
     }
 
-    /// The streams that are stored under these names now.
-    pub async fn find_roots(&self, names: Vec<StreamName>) -> Result<Vec<ErasureRoot>, Refusal> {
-        let step = ForkStep::ListRelatives { after: None, limit: 0 };
-        let found = names.iter().map(|name| self.relatives(name, step.clone()));
-        let found = try_join_all(found).await?;
-        let root =
-            |(name, found): (_, Option<Relatives>)| Some(ErasureRoot { name, id: found?.id });
-        Ok(names.into_iter().zip(found).filter_map(root).collect())
+    /// The stream that is stored under this name now, and the stand-in for the name.
+    pub async fn find_roots(&self, name: &StreamName) -> Result<Vec<ErasureRoot>, Refusal> {
+        // The name comes first: once its owner answers, any loss of its stream has been repaired.
+        let stream = self.find_root(name, name).await?;
+        let stand_in = self.find_root(name, &self.stand_in_for(name)).await?;
+        Ok(stream.into_iter().chain(stand_in).collect())
+    }
+
+    /// The first page of the streams that are stored under these names now, and of the stand-ins for them.
+    pub async fn plan(&self, lists: &ListClient, names: NameRange) -> Result<ErasurePlan, Refusal> {
+        let streams = lists.list_stored(self.requester, names.clone()).await?;
+        let stand_ins = self.list_stand_ins(lists, &names).await?;
+        let stand_ins_end = stand_ins.next_after.as_ref().and_then(stand_in::source_of);
+        let mut next_after = streams.next_after.into_iter().chain(stand_ins_end).min();
+
+        // Each name, with that of the stream to look for.
+        let mut found =
+            Vec::from_iter(streams.streams.into_iter().map(|it| (it.name.clone(), it.name)));
+        let stand_ins = stand_ins.streams.into_iter();
+        found.extend(stand_ins.filter_map(|it| Some((stand_in::source_of(&it.name)?, it.name))));
+        found.retain(|(name, _)| names.contains(name.as_str()));
+        found.sort();
+        if found.len() > MAX_LIMIT {
+            // A page must not end between the two entries of one name.
+            next_after = next_after.into_iter().chain([found[MAX_LIMIT - 2].0.clone()]).min();
+        }
+        found.retain(|(name, _)| next_after.as_ref().is_none_or(|last| name <= last));
+        let roots = try_join_all(found.iter().map(|(name, stored)| self.find_root(name, stored)));
+        Ok(ErasurePlan { streams: roots.await?.into_iter().flatten().collect(), next_after })
+    }
+
+    /// The first page of stand-ins that gets beyond the start of `names`.
+    async fn list_stand_ins(
+        &self,
+        lists: &ListClient,
+        names: &NameRange,
+    ) -> Result<ListPage, Refusal> {
+        let mut range = stand_in::range_for(names);
+        loop {
+            let page = lists.list_stored(self.requester, range.clone()).await?;
+            let end = page.next_after.as_ref().map(stand_in::source_of);
+            if end.is_none_or(|end| end > names.after) {
+                return Ok(page);
+            }
+            range.after = page.next_after;
+        }
+    }
+
+    /// The root for `name`, if there is a stream under `stored`, which is that name or its stand-in's.
+    async fn find_root(
+        &self,
+        name: &StreamName,
+        stored: &StreamName,
+    ) -> Result<Option<ErasureRoot>, Refusal> {
+        let found = self.relatives(stored, ForkStep::FindRoot).await?;
+        Ok(found.map(|found| ErasureRoot { name: name.clone(), id: found.id }))
+    }
+
+    fn stand_in_for(&self, name: &StreamName) -> StreamName {
+        stand_in::name_for(name, self.calls.context.identity.seed)
     }
 
     pub async fn erase(&self, roots: Vec<ErasureRoot>) -> Result<ErasedPage, Refusal> {
@@ -87,8 +144,7 @@ impl Erasure<'_> {
         let mut generation = roots;
         while !generation.is_empty() {
             let limit = Relatives::MAX_FORK_REFS.div_ceil(generation.len());
-            let delete = |it: &Descendant| ForkStep::Erase { id: it.id, limit };
-            let deleted = generation.iter().map(|it| self.relatives(&it.name, delete(it)));
+            let deleted = generation.iter_mut().map(|stream| self.delete(stream, limit));
             // One failure does not end the wait, or the other deletions could run after the answer.
             let deleted: Vec<_> = join_all(deleted).await.into_iter().collect::<Result<_, _>>()?;
             let mut checks = Vec::new();
@@ -126,15 +182,39 @@ impl Erasure<'_> {
         Ok(unfinished)
     }
 
+    /// Deletes a stream, and returns its source and up to `limit` of its forks. A root that is not under its
+    /// name may be a stand-in, and is then given that one's name.
+    async fn delete(
+        &self,
+        stream: &mut Descendant,
+        limit: usize,
+    ) -> Result<Option<Relatives>, Refusal> {
+        let step = ForkStep::Erase { id: stream.id, limit };
+        let deleted = self.relatives(&stream.name, step.clone()).await?;
+        if deleted.is_some() || stream.name != stream.root {
+            return Ok(deleted);
+        }
+        stream.name = self.stand_in_for(&stream.root);
+        self.relatives(&stream.name, step).await
+    }
+
     /// Takes a step that is answered with a stream's relatives. Returns `None` if the stream is gone.
     async fn relatives(
         &self,
         name: &StreamName,
         step: ForkStep,
     ) -> Result<Option<Relatives>, Refusal> {
-        match relatives(self.calls, self.requester, name, step).await {
-            Err(Refusal::NotFound) => Ok(None),
-            found => found.map(Some),
+        let context = &self.calls.context;
+        loop {
+            match relatives(self.calls, self.requester, name, step.clone()).await {
+                Err(Refusal::NotFound) => return Ok(None),
+                // An owner erases nothing while fork references are being repaired.
+                Err(Refusal::Unavailable) if !self.calls.is_shut_down(context.hash(name)) => {
+                    context.host.sleep(ERASURE_RETRY_PAUSE).await;
+                    context.map_watcher.wait_for(|map| map.ref_repair().is_none()).await;
+                }
+                found => return found.map(Some),
+            }
         }
     }
 }

@@ -1,14 +1,17 @@
 //! Reads that begin before a fork point, and so need records from the fork's ancestors.
 //!
-//! The fork's owner answers such a read with a referral to the fork's source, which may in turn
-//! refer to its own source. The relay follows the referrals, as an iterative DNS resolver does, and
+//! The fork's owner answers such a read with a referral to the fork's ancestors, the oldest of which may
+//! refer to further ones. The relay follows the referrals, as an iterative DNS resolver does, and
 //! joins the records into one chunk. Records never change, so however long that takes, the chunk
 //! shows the fork as its owner described it in the first answer.
+//!
+//! Each ancestor may have to be loaded from the store. So if the oldest does not fill the chunk, all the
+//! others are asked at once, each for a little.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshet_admission::Tenant;
+use freshet_admission::{MemoryPermit, Tenant};
 use freshet_core::stream::fork::{ForkReply, ForkStep, SourceRange};
 use freshet_core::stream::{Answer, Chunk, Info, Outcome, Refusal};
 use freshet_core::{Seq, Span, StreamName};
@@ -17,10 +20,23 @@ use freshet_host::Event;
 use super::requests::inspect;
 use crate::admission::NORMAL;
 use crate::peer::wire::Call;
-use crate::relay::calls::{CallTable, RelayedCall};
+use crate::relay::calls::{CallFuture, CallTable, RelayedCall};
 
 pub(crate) struct InheritedReader {
     calls: Arc<CallTable>,
+}
+
+/// Records that are still to be read from one stream.
+struct UnreadRange {
+    stream: StreamName,
+    range: SourceRange,
+    prefetch: Option<CallFuture>,
+}
+
+impl From<(StreamName, SourceRange)> for UnreadRange {
+    fn from((stream, range): (StreamName, SourceRange)) -> Self {
+        Self { stream, range, prefetch: None }
+    }
 }
 
 impl InheritedReader {
@@ -31,14 +47,14 @@ impl InheritedReader {
     /// Starts a task that completes a read whose owner has answered with `referral`.
     pub fn complete(self: &Arc<Self>, pending: RelayedCall, referral: ForkReply) {
         let host = &self.calls.context.host;
-        let ForkReply::Inherited { info, source, source_range } = referral else {
+        let ForkReply::Inherited { info, sources } = referral else {
             return pending.complete(host, Err(Refusal::Unavailable));
         };
         let this = self.clone();
         host.detach(async move {
             let host = &this.calls.context.host;
             let Call { name, class, .. } = &pending.call;
-            let read = this.read(class.tenant, name, info, source, source_range);
+            let read = this.read(class.tenant, name, info, sources);
             let outcome = host.timeout(pending.deadline - host.now(), read).await;
             // The fork existed when the read had its turn, so a later call has deleted it.
             let is_overtaken =
@@ -48,41 +64,42 @@ impl InheritedReader {
         });
     }
 
-    /// Reads one chunk of `fork`, which `info` describes, starting with `source_range` of `source`.
+    /// Reads one chunk of `fork`, which `info` describes, starting with the last of `sources`.
     async fn read(
         &self,
         tenant: Tenant,
         fork: &StreamName,
         info: Info,
-        source: StreamName,
-        source_range: SourceRange,
+        sources: Vec<(StreamName, SourceRange)>,
     ) -> Outcome {
         let context = &self.calls.context;
         context.host.note(Event::InheritedRead);
-        let own_range = SourceRange {
-            stream: info.id,
-            records: source_range.records.end..info.next,
-            since: source_range.since,
-        };
+        let (_, nearest) = sources.first().ok_or(Refusal::Unavailable)?;
+        let own_range = SourceRange::new(info.id, nearest.records.end..info.next, nearest.since);
         // A stack of what is still to be read, with the oldest records on top.
-        let mut unread = vec![(fork.clone(), own_range), (source, source_range)];
+        let mut unread = Vec::<UnreadRange>::new();
+        unread.extend((!own_range.records.is_empty()).then(|| (fork.clone(), own_range).into()));
+        unread.extend(sources.into_iter().map(UnreadRange::from));
         let mut spans = Vec::<Span>::new();
         let mut total_bytes = 0;
         let mut permits = Vec::new();
-        while let Some((stream, range)) = unread.pop() {
-            if range.records.is_empty() {
-                continue;
-            }
+        while let Some(UnreadRange { stream, range, prefetch }) = unread.pop() {
             let end = range.records.end;
-            let step = ForkStep::ReadSource(range.clone());
-            let read = match self.calls.submit(tenant, stream.clone(), step.into()).await {
-                Ok(Answer::Read(chunk)) => chunk.spans,
+            let read = match self.read_range(tenant, &stream, &range, prefetch).await {
+                Ok(Answer::Read(chunk)) => {
+                    // The stream has lost the rest. A read by time must meet that, even if it has no record yet.
+                    let rest = SourceRange { records: chunk.info.next..end, ..range };
+                    unread.extend((!rest.records.is_empty()).then(|| (stream, rest).into()));
+                    chunk.spans
+                }
                 Ok(Answer::Fork(reply)) => {
-                    let ForkReply::Inherited { source, source_range: older, .. } = *reply else {
+                    let ForkReply::Inherited { sources, .. } = *reply else {
                         return Err(Refusal::Unavailable);
                     };
-                    let rest = SourceRange { records: older.records.end..end, ..range };
-                    unread.extend([(stream, rest), (source, older)]);
+                    let (_, nearest) = sources.first().ok_or(Refusal::Unavailable)?;
+                    let rest = SourceRange { records: nearest.records.end..end, ..range };
+                    unread.extend((!rest.records.is_empty()).then(|| (stream, rest).into()));
+                    unread.extend(sources.into_iter().map(UnreadRange::from));
                     continue;
                 }
                 // The client gets what has been read, and meets the failure in its next read.
@@ -104,9 +121,42 @@ impl InheritedReader {
                 None if !spans.is_empty() => break,
                 permit => permits.extend(permit),
             }
+            permits.extend(self.prefetch(tenant, &mut unread));
         }
         let start = spans.first().map_or(info.next, |span| span.first);
         Ok(Answer::Read(Chunk { info, start, spans }))
+    }
+
+    /// Takes the prefetch's answer if it has the whole range, and otherwise reads the range.
+    async fn read_range(
+        &self,
+        tenant: Tenant,
+        stream: &StreamName,
+        range: &SourceRange,
+        prefetch: Option<CallFuture>,
+    ) -> Outcome {
+        if let Some(prefetch) = prefetch
+            && let Ok(Answer::Read(chunk)) = prefetch.await
+            && chunk.end() >= range.records.end
+        {
+            return Ok(Answer::Read(chunk));
+        }
+        self.calls.submit(tenant, stream.clone(), ForkStep::ReadSource(range.clone()).into()).await
+    }
+
+    /// Starts a prefetch of each range that has none, if there are several and there is memory for the answers.
+    fn prefetch(&self, tenant: Tenant, unread: &mut [UnreadRange]) -> Option<MemoryPermit> {
+        let wanted = Vec::from_iter(unread.iter_mut().rev().filter(|it| it.prefetch.is_none()));
+        if wanted.len() < 2 {
+            return None;
+        }
+        let bytes = wanted.len() * SourceRange::PREFETCH_BYTES;
+        let permit = self.calls.memory().try_take(tenant, bytes, NORMAL)?;
+        for UnreadRange { stream, range, prefetch } in wanted {
+            let step = ForkStep::ReadSource(SourceRange { is_prefetch: true, ..range.clone() });
+            *prefetch = Some(self.calls.submit(tenant, stream.clone(), step.into()));
+        }
+        Some(permit)
     }
 
     /// The refusal to give when `stream` lacks the `missing` records, which the fork had a moment ago.

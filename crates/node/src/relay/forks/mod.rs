@@ -6,9 +6,11 @@ mod erase;
 mod inherited;
 mod ref_checks;
 mod requests;
+mod restore;
 
 pub(super) use create::ForkCreator;
 pub(crate) use erase::Erasure;
 pub(super) use inherited::InheritedReader;
 pub(super) use ref_checks::{ForkRefChecker, settle_ref};
 pub(crate) use requests::relatives;
+pub(super) use restore::restore_refs;

@@ -8,7 +8,7 @@ use freshet_admission::Tenant;
 use freshet_core::stream::Refusal;
 use freshet_core::stream::fork::{ForkRef, ForkRefCheck, ForkReply, ForkStep};
 use freshet_host::Event;
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, join_all, try_join_all};
 
 use super::requests::{fork_step, relatives};
 use crate::admission::Requester;
@@ -66,14 +66,25 @@ async fn check_ref(
     requester: Requester,
     check: &ForkRefCheck,
 ) -> Result<ForkReply, Refusal> {
+    let reply = drop_ref_if_gone(calls, requester, check).await?;
+    if let ForkReply::NeedsOnly(records) = &reply {
+        let narrow = ForkStep::NarrowRef { id: check.id, records: records.clone() };
+        fork_step(calls, requester, &check.source, narrow).await?;
+    }
+    Ok(reply)
+}
+
+/// Like [`check_ref`], but narrows nothing.
+pub(super) async fn drop_ref_if_gone(
+    calls: &CallTable,
+    requester: Requester,
+    check: &ForkRefCheck,
+) -> Result<ForkReply, Refusal> {
     let &ForkRefCheck { id, since, .. } = check;
-    let step = |name, step| fork_step(calls, requester, name, step);
-    let reply = step(&check.fork, ForkStep::Resolve { id, since }).await?;
+    let reply = fork_step(calls, requester, &check.fork, ForkStep::Resolve { id, since }).await?;
     if reply == ForkReply::Aborted {
-        step(&check.source, ForkStep::DropRef { id }).await?;
+        fork_step(calls, requester, &check.source, ForkStep::DropRef { id }).await?;
         calls.context.host.note(Event::ForkRefDropped);
-    } else if let ForkReply::NeedsOnly(records) = &reply {
-        step(&check.source, ForkStep::NarrowRef { id, records: records.clone() }).await?;
     }
     Ok(reply)
 }
@@ -98,8 +109,14 @@ pub(crate) fn settle_ref(
             };
             after = fork.fork_refs.last().map(|&(id, _)| id);
             fork.fork_refs.sort_by_key(|(_, it)| (it.records.start, Reverse(it.records.end)));
-            for (id, fork_ref) in fork.fork_refs {
-                if needed.iter().any(|wider| wider.covers(&fork_ref.records)) {
+            fork.fork_refs.retain(|(_, fork_ref)| !is_covered(&needed, fork_ref));
+            // The references of forks that are gone can be thousands, so they are dropped together.
+            let checks = fork.fork_refs.iter().map(|(id, it)| it.ref_check(&check.fork, *id));
+            let checks = Vec::from_iter(checks);
+            let alive = checks.iter().map(|check| drop_ref_unless_alive(calls, requester, check));
+            let alive = try_join_all(alive).await?;
+            for ((id, fork_ref), is_alive) in fork.fork_refs.into_iter().zip(alive) {
+                if !is_alive || is_covered(&needed, &fork_ref) {
                     continue;
                 }
                 let reply = settle_ref(calls, fork_ref.ref_check(&check.fork, id)).await?;
@@ -111,4 +128,8 @@ pub(crate) fn settle_ref(
         }
         check_ref(calls, requester, &check).await
     })
+}
+
+fn is_covered(needed: &[ForkRef], fork_ref: &ForkRef) -> bool {
+    needed.iter().any(|wider| wider.covers(&fork_ref.records))
 }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use freshet_core::{HashRange, HashSeed};
 
 pub use self::due::{DuePage, DueScan};
-pub use self::purge::{PurgeGoal, costly_fork_refs};
+pub use self::purge::{PurgeGoal, may_have_costly_fork_refs};
 pub use self::spill_policy::SpillPolicy;
 pub use self::tiers::{DueCompaction, Tiers};
 use crate::lsm::{Run, RunReader, Table, TableSizes};

@@ -1,37 +1,15 @@
 //! What a purge has to do in a shard: which fork references to check, and which runs to rewrite.
 
-use freshet_core::stream::fork::ForkRefCheck;
-use freshet_core::{HashSeed, LogicalTime, StreamName, Timestamp};
+use freshet_core::{LogicalTime, Timestamp};
 
-use crate::ReadError;
-use crate::lsm::{Manifest, Run, RunReader, Scan, Table};
+use crate::lsm::{Manifest, Run};
 
-/// The fork references that are the only reason why some of the shard's records are kept, in the order
-/// of their sources, which come `after` this name. It stops after the source with which it has `limit`.
-pub async fn costly_fork_refs(
-    run_reader: &RunReader,
-    seed: HashSeed,
-    manifest: &Manifest,
-    after: Option<StreamName>,
-    limit: usize,
-) -> Result<Vec<ForkRefCheck>, ReadError> {
-    let mut checks = Vec::new();
-    // A reference becomes costly by a deletion or a trim. The table with that obsoletes records, until a
-    // compaction has joined it with the reference, and the table then expires at time zero.
-    let may_have_any = |it: &Table| it.obsoletes.is_some() || it.expires == Some(Timestamp(0));
-    if !manifest.tables().any(may_have_any) {
-        return Ok(checks);
-    }
-    let mut scan = Scan::open(run_reader, seed, manifest.range, &manifest.runs, false).await?;
-    while checks.len() < limit
-        && let Some(stream) = scan.next().await?
-    {
-        if Some(&stream.name) > after.as_ref() {
-            let fork_refs = stream.head.costly_fork_refs();
-            checks.extend(fork_refs.map(|(id, fork_ref)| fork_ref.ref_check(&stream.name, id)));
-        }
-    }
-    Ok(checks)
+/// Whether any fork reference may be the only reason why some of the shard's records are kept.
+///
+/// A reference becomes costly by a deletion or a trim. The table with that obsoletes records, until a
+/// compaction has joined it with the reference, and the table then expires at time zero.
+pub fn may_have_costly_fork_refs(manifest: &Manifest) -> bool {
+    manifest.tables().any(|table| table.obsoletes.is_some() || table.expires == Some(Timestamp(0)))
 }
 
 /// What a shard had to be rid of when a purge came to it. Later writes and deletions do not count, so a

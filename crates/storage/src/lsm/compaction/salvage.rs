@@ -40,7 +40,7 @@ impl Compaction {
                     continue;
                 }
                 let name = stream.name.clone();
-                let mut losses = repair_head(&mut stream, scan.doubt(), end, now);
+                let mut losses = repair_head(&mut stream, scan.doubt(), now);
                 let holes = self.add_readable(&mut output, &mut scan, stream).await?.into_iter();
                 losses.extend(holes.map(|it| format!("lost records {}..{}", it.start, it.end)));
                 losses.iter().for_each(|loss| report(format!("{name} {loss}")));
@@ -123,15 +123,11 @@ fn complete_unreferenced_deletion(stream: &mut ScannedStream, end: LogicalTime) 
 }
 
 /// Makes up for what lost rows did to the head, and says what could not be known.
-fn repair_head(
-    stream: &mut ScannedStream,
-    doubt: LostRowEffects,
-    end: LogicalTime,
-    now: Timestamp,
-) -> Vec<String> {
+fn repair_head(stream: &mut ScannedStream, doubt: LostRowEffects, now: Timestamp) -> Vec<String> {
     let (head, mut losses) = (&mut stream.head, Vec::new());
     if head.origin == Origin::Earlier {
-        head.origin = Origin::Created { settings: Settings::default(), cleared: end };
+        // A time later than the true one would tell the stream's producers that it has been deleted.
+        head.origin = Origin::Created { settings: Settings::default(), cleared: doubt.cleared };
         losses.push("lost its settings".to_owned());
     }
     // A fork shows how long its source was, even if the source's last writes are lost.

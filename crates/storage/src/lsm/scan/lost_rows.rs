@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use freshet_core::stream::StreamHead;
-use freshet_core::{HashSeed, Seq, StreamName};
+use freshet_core::stream::{Origin, StreamHead};
+use freshet_core::{BatchNo, HashSeed, LogicalTime, Seq, StreamName};
 
 use crate::lsm::Index;
 
@@ -49,11 +49,24 @@ pub(crate) struct LostRowEffects {
     pub may_be_deleted: bool,
     /// No row with a write follows it, so the stream may have been longer than its rows say.
     pub may_be_longer: bool,
+    /// If the stream's creation is lost, the latest time that the name's last deletion cannot precede.
+    pub cleared: LogicalTime,
 }
 
 impl LostRowEffects {
     pub(super) fn note_lost_row(&mut self) {
-        *self = Self { may_be_deleted: true, may_be_longer: true };
+        self.may_be_deleted = true;
+        self.may_be_longer = true;
+    }
+
+    /// Notes that a later stream of the name has replaced `earlier`.
+    pub(super) fn note_replaced(&mut self, earlier: &StreamHead) {
+        let known = earlier.cleared().unwrap_or(self.cleared);
+        self.cleared = match earlier.origin {
+            Origin::Deleted { .. } => known,
+            // Its own deletion is lost, and came later than the one before it.
+            _ => LogicalTime { batch: BatchNo(known.batch.0.saturating_add(1)), ..known },
+        };
     }
 
     /// Returns whether this row is the first after a lost one.

@@ -177,7 +177,9 @@ impl<'a> Scan<'a> {
                 sum.head.absorb(stream.head);
             } else {
                 self.extents.iter_mut().for_each(|older| older.page.is_superseded = true);
-                sum = Some(stream);
+                if let Some(earlier) = sum.replace(stream) {
+                    self.doubt.note_replaced(&earlier.head);
+                }
             }
             self.extents.push_back(UntakenExtents { cursor: at, name: name.clone(), page });
         }

@@ -63,11 +63,16 @@ pub struct Table {
 }
 
 impl Versioned for Table {
-    const VERSION: u8 = 7;
+    const VERSION: u8 = 8;
 
-    /// Version 6 differs only in having no [`Part::LaterExtents`].
+    /// Version 7 differs only in lacking the later fields of forks' links, and version 6 also has no
+    /// [`Part::LaterExtents`].
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        if version == 6 { codec::decode(bytes) } else { Err(DecodeError::Version(version)) }
+        if matches!(version, 6 | 7) {
+            codec::decode(bytes)
+        } else {
+            Err(DecodeError::Version(version))
+        }
     }
 }
 

@@ -1,0 +1,123 @@
+//! A fork's link to its source, and to the ancestors beyond that.
+
+use std::iter::once;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::encoding::EncodedLink;
+use super::fork_ref::ForkRef;
+use crate::{Seq, StreamId, StreamName, Timestamp};
+
+/// The most memory that a fork's distant ancestors take in its head. It has room for all of them unless
+/// their names average over 90 bytes, and always for 14.
+const MAX_ANCESTRY_BYTES: usize = 8 << 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedLineage", into = "EncodedLineage")]
+pub struct Lineage {
+    pub source: StreamName,
+    /// The source's ID.
+    pub stream: StreamId,
+    /// A copy of the reference that the source added for this fork.
+    pub fork_ref: ForkRef,
+    /// The number of ancestors: 1 if the source is not itself a fork.
+    pub depth: u8,
+    /// The fork point as the client gave it, for recognizing a repeated request.
+    pub offset: Seq,
+    pub sub_offset: u64,
+    /// The ancestors beyond the source, nearest first. If they are not all here, the last knows further ones.
+    pub distant: Vec<Ancestor>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ancestor {
+    pub name: StreamName,
+    pub id: StreamId,
+    /// The point at which the next generation forked from it.
+    pub fork_point: Seq,
+}
+
+/// The records of an ancestor that a read of a fork needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceRange {
+    pub stream: StreamId,
+    pub records: Range<Seq>,
+    /// Records with an earlier timestamp are skipped.
+    pub since: Timestamp,
+    /// Whether the read is made ahead of its turn. It is then refused unless it is
+    /// [small](Self::PREFETCH_BYTES).
+    pub is_prefetch: bool,
+}
+
+impl SourceRange {
+    /// The most that a prefetch returns, so that those of all ancestors add up to about one chunk.
+    pub const PREFETCH_BYTES: usize = 16 << 10;
+
+    pub fn new(stream: StreamId, records: Range<Seq>, since: Timestamp) -> Self {
+        Self { stream, records, since, is_prefetch: false }
+    }
+}
+
+impl Ancestor {
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        40 + self.name.as_str().len()
+    }
+}
+
+impl Lineage {
+    /// The source and the distant ancestors, nearest first.
+    pub fn ancestors(&self) -> impl Iterator<Item = Ancestor> {
+        let fork_point = self.fork_ref.records.end;
+        let source = Ancestor { name: self.source.clone(), id: self.stream, fork_point };
+        once(source).chain(self.distant.iter().cloned())
+    }
+
+    /// About the memory that the distant ancestors take.
+    pub fn distant_bytes(&self) -> usize {
+        self.distant.iter().map(Ancestor::bytes).sum()
+    }
+
+    /// The distant ancestors of a fork of this fork.
+    pub(in crate::stream) fn ancestors_to_pass_on(&self) -> Vec<Ancestor> {
+        let mut bytes = 0;
+        let fits = |ancestor: &Ancestor| {
+            bytes += ancestor.bytes();
+            bytes <= MAX_ANCESTRY_BYTES
+        };
+        self.ancestors().take_while(fits).collect()
+    }
+
+    /// Divides inherited `records` among the ancestors that store them, nearest first. The last gets
+    /// whatever is left, and may refer the reader further.
+    pub fn locate(&self, records: Range<Seq>, since: Timestamp) -> Vec<(StreamName, SourceRange)> {
+        let starts = self.distant.iter().map(|it| it.fork_point).chain(once(Seq(0)));
+        let mut end = records.end;
+        let mut located = Vec::new();
+        for (Ancestor { name, id, .. }, start) in self.ancestors().zip(starts) {
+            let start = start.max(records.start);
+            if start < end {
+                located.push((name, SourceRange::new(id, start..end, since)));
+                end = start;
+            }
+        }
+        located
+    }
+}
+
+type EncodedLineage = EncodedLink<(StreamId, ForkRef, u8, Seq, u64), Vec<Ancestor>>;
+
+impl From<Lineage> for EncodedLineage {
+    fn from(lineage: Lineage) -> Self {
+        let Lineage { source, stream, fork_ref, depth, offset, sub_offset, distant } = lineage;
+        Self { name: source, first: (stream, fork_ref, depth, offset, sub_offset), later: distant }
+    }
+}
+
+impl From<EncodedLineage> for Lineage {
+    fn from(EncodedLink { name, first, later }: EncodedLineage) -> Self {
+        let (stream, fork_ref, depth, offset, sub_offset) = first;
+        Self { source: name, stream, fork_ref, depth, offset, sub_offset, distant: later }
+    }
+}

@@ -1,0 +1,174 @@
+//! A fork whose reference a salvage has lost gets it back, so that an erasure finds the fork.
+
+use std::time::Duration;
+
+use freshet_admission::Tenant;
+use freshet_core::Seq;
+use freshet_core::cluster::Command;
+use freshet_core::erasure::ErasedPage;
+use freshet_core::stream::{Op, Refusal};
+
+use super::{Block, Scene};
+use crate::backups::Vault;
+use crate::rebuild::lose_and_rebuild;
+use crate::rig::create;
+
+impl Scene {
+    /// Stream 0 has a record. No compaction falls due.
+    async fn before_a_fork() -> Self {
+        let this = Self::new(|config| config.tuning.compaction_fan_in = 100).await;
+        create(&this.node, &this.names[0]).await;
+        this.add_run(&[0], "old").await;
+        this
+    }
+
+    /// Forks stream 0 as stream 1, and damages the row with the reference.
+    async fn with_damaged_fork_ref() -> Self {
+        let this = Self::before_a_fork().await;
+        this.fork(1, 0).await;
+        let fork_ref = this.add_run(&[1], "own").await;
+        this.damage(&fork_ref, Block::FirstRow).await
+    }
+
+    async fn erase(&self, stream: usize) -> Result<ErasedPage, Refusal> {
+        self.node.streams(Tenant::DEFAULT).erase(self.names[stream].clone(), &|_| true).await
+    }
+
+    async fn is_erased(&self, stream: usize) -> bool {
+        self.node.call(self.names[stream].clone(), Op::Inspect).await == Err(Refusal::NotFound)
+    }
+
+    async fn until_repaired(&self) {
+        self.rig.until("the repair", async || self.node.map().ref_repair().is_none()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_that_is_repeated_through_a_salvage_deletes_the_fork() {
+    let scene = Scene::with_damaged_fork_ref().await;
+    scene.node.propose(Command::AcceptLoss(scene.shard().id())).await.unwrap();
+    scene.rig.until("the erasure", async || scene.erase(0).await.is_ok()).await;
+    assert!(scene.is_erased(0).await && scene.is_erased(1).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_that_is_cut_short_goes_on_after_a_failover_or_a_rebuild() {
+    for is_rebuilt in [false, true] {
+        let Scene { rig, node, names } = Scene::with_damaged_fork_ref().await;
+        drop(node);
+        let (node, faults) = rig.start_faulty().await;
+        let scene = Scene { rig, node, names };
+        let wal = faults.hold("put log/");
+        scene.node.propose(Command::AcceptLoss(scene.shard().id())).await.unwrap();
+        scene.rig.until("the salvage", async || scene.node.map().ref_repair().is_some()).await;
+        scene.rig.host.sleep(Duration::from_secs(2)).await;
+        assert!(scene.node.map().ref_repair().is_some());
+
+        let Scene { rig, node, names } = scene;
+        drop((node, wal));
+        if is_rebuilt {
+            lose_and_rebuild(&rig).await;
+        }
+        let scene = Scene { node: rig.start(1).await.remove(0), rig, names };
+        assert_eq!(scene.erase(0).await.unwrap().deleted, 2);
+        assert!(scene.is_erased(1).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_fork_ref_keeps_its_records_through_the_deletion_of_the_source() {
+    let scene = Scene::with_damaged_fork_ref().await;
+    scene.accept_loss().await;
+    scene.until_repaired().await;
+    scene.delete(0).await;
+    scene.rig.host.sleep(scene.rig.config.reclaim_within).await;
+    assert_eq!(scene.history(1).await, ["old-0", "own-1"]);
+
+    scene.delete(1).await;
+    scene.rig.until("the source's end", async || scene.is_erased(0).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_ref_that_is_restored_after_a_trim_keeps_the_rest_also_in_a_backup() {
+    let scene = Scene::before_a_fork().await;
+    scene.add_run(&[0], "new").await;
+    scene.fork(1, 0).await;
+    let fork_ref = scene.add_run(&[1], "own").await;
+    scene.node.call(scene.names[0].clone(), Op::Trim { before: Seq(1) }).await.unwrap();
+    scene.add_run(&[0], "later").await;
+    let scene = scene.damage(&fork_ref, Block::FirstRow).await;
+    scene.accept_loss().await;
+    scene.until_repaired().await;
+    scene.delete(0).await;
+    scene.rig.host.sleep(scene.rig.config.reclaim_within).await;
+    assert_eq!(scene.history(1).await, ["1 lost", "new-0", "own-1"]);
+    assert_eq!(scene.rig.verify().await.problems, [""; 0]);
+
+    let vault = Vault::of(&scene.rig);
+    let (rig, node) = vault.restore(&vault.take().await).await;
+    let restored = Scene { rig, node, names: scene.names };
+    assert_eq!(restored.history(1).await, ["1 lost", "new-0", "own-1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_deletes_a_fork_whose_source_between_them_went_with_the_lost_fork_ref() {
+    let scene = Scene::before_a_fork().await;
+    scene.fork(1, 0).await;
+    scene.add_run(&[1], "own").await;
+    scene.fork(2, 1).await;
+    let fork_ref = scene.add_run(&[2], "own").await;
+    scene.delete(1).await;
+    scene.newest_table().await;
+    let scene = scene.damage(&fork_ref, Block::FirstRow).await;
+    scene.accept_loss().await;
+    assert!(scene.is_erased(1).await);
+    assert_eq!(scene.erase(0).await.unwrap().kept, []);
+    assert!(scene.is_erased(0).await && scene.is_erased(2).await);
+}
+
+/// The source was deleted, so the salvage removes it with its only reference.
+#[tokio::test(start_paused = true)]
+async fn an_erasure_of_a_lost_sources_name_deletes_its_fork_even_if_the_name_is_in_use_again() {
+    for (is_by_prefix, is_reused) in [(false, false), (false, true), (true, false), (true, true)] {
+        let scene = Scene::before_a_fork().await;
+        scene.fork(1, 0).await;
+        let fork_ref = scene.add_run(&[1], "own").await;
+        scene.delete(0).await;
+        scene.newest_table().await;
+        let scene = scene.damage(&fork_ref, Block::FirstRow).await;
+        scene.accept_loss().await;
+        assert!(scene.is_erased(0).await);
+        if is_reused {
+            create(&scene.node, &scene.names[0]).await;
+        }
+
+        let streams = scene.node.streams(Tenant::DEFAULT);
+        let erased = if is_by_prefix {
+            let plan = streams.plan_erasure(scene.names[0].as_str(), None).await.unwrap();
+            let roots = plan.streams.into_iter().filter(|root| root.name == scene.names[0]);
+            streams.erase_roots(roots.collect(), &|_| true).await
+        } else {
+            scene.erase(0).await
+        };
+        assert_eq!(erased.unwrap().deleted, 1 + u64::from(is_reused));
+        assert!(scene.is_erased(0).await && scene.is_erased(1).await);
+        assert_eq!(streams.plan_erasure("_freshet/", None).await.unwrap().streams, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stand_in_goes_with_its_last_fork() {
+    let scene = Scene::before_a_fork().await;
+    scene.fork(1, 0).await;
+    let fork_ref = scene.add_run(&[1], "own").await;
+    scene.delete(0).await;
+    scene.newest_table().await;
+    let scene = scene.damage(&fork_ref, Block::FirstRow).await;
+    scene.accept_loss().await;
+    let streams = scene.node.streams(Tenant::DEFAULT);
+    let stand_ins = async || streams.plan_erasure("_freshet/", None).await.unwrap().streams.len();
+    assert_eq!(stand_ins().await, 1);
+    scene.delete(1).await;
+    scene.rig.host.sleep(scene.rig.config.reclaim_within).await;
+    assert_eq!(stand_ins().await, 0);
+}
