@@ -7,6 +7,10 @@ use std::time::Duration;
 /// up.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A connection that has owed an answer for this long is closed when its caller gives up. It is a little less
+/// than a node's shortest timeout, so that one lost call is enough.
+pub const SILENT_CONNECTION_AFTER: Duration = Duration::from_millis(800);
+
 /// The least time between two probes of one PostgreSQL host. It bounds both the load on a standby
 /// and the delay in noticing its promotion.
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(250);

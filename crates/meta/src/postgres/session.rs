@@ -1,5 +1,5 @@
 //! A connection to the primary that is reopened as needed. One call uses it at a time, and it is
-//! kept only if that call succeeds.
+//! kept only if that call succeeds, or runs out of time for having had to wait for it.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -15,6 +15,7 @@ use tokio_postgres::{Client, Error, Row, SimpleQueryMessage};
 
 use super::connection::PostgresConnection;
 use super::hosts::PostgresHosts;
+use crate::timing::SILENT_CONNECTION_AFTER;
 use crate::{Answered, Unavailable};
 
 pub struct PostgresSession {
@@ -36,8 +37,34 @@ enum SessionState {
         deadline: Instant,
         handshake: BoxFuture<'static, Answered<PostgresConnection>>,
     },
-    /// A call takes the connection out. If the call fails or is dropped, so is the socket.
-    Idle { host: usize, connection: PostgresConnection },
+    /// A call takes the connection out. If the call fails, the socket is closed.
+    Idle {
+        host: usize,
+        connection: PostgresConnection,
+        /// When the oldest statement was sent that has no answer, because its caller gave up.
+        unanswered_since: Option<Instant>,
+    },
+}
+
+/// A statement under way. Dropping it closes the connection, unless its caller has spent its time in the
+/// queue or on the handshake. The next would then fare alike, and a slow database would never be heard.
+struct PendingStatement<'a> {
+    state: &'a mut SessionState,
+    host: usize,
+    called: Instant,
+    connection: Option<PostgresConnection>,
+    unanswered_since: Option<Instant>,
+}
+
+impl Drop for PendingStatement<'_> {
+    fn drop(&mut self) {
+        let Self { host, called, unanswered_since, .. } = *self;
+        let is_long_ago = |time: Instant| time.elapsed() >= SILENT_CONNECTION_AFTER;
+        let is_kept = unanswered_since.is_none_or(|sent| is_long_ago(called) && !is_long_ago(sent));
+        if let Some(connection) = self.connection.take().filter(|_| is_kept) {
+            *self.state = SessionState::Idle { host, connection, unanswered_since };
+        }
+    }
 }
 
 /// A drop guard that reports its host as suspect, unless the call was answered.
@@ -90,15 +117,25 @@ impl PostgresSession {
     }
 
     async fn call<T>(&self, ask: impl AsyncFnOnce(&Client) -> Result<T, Error>) -> Answered<T> {
+        let called = Instant::now();
         let mut state = self.state.lock().await;
         let host = self.hosts.primary();
         let mut reporter = FailureReporter { hosts: &self.hosts, host, is_answered: false };
         let exchange = async {
-            let mut connection = self.take_connection(&mut state, host).await?;
-            let answer = connection.ask(ask).await?;
-            *state = SessionState::Idle { host, connection };
-            reporter.is_answered = true;
-            Ok(answer)
+            let (connection, earlier) = self.take_connection(&mut state, host).await?;
+            let unanswered_since = earlier.or(Some(Instant::now()));
+            let mut pending = PendingStatement {
+                state: &mut state,
+                host,
+                called,
+                connection: None,
+                unanswered_since,
+            };
+            let answer = pending.connection.insert(connection).ask(ask).await;
+            reporter.is_answered = answer.is_ok();
+            pending.connection.take_if(|_| answer.is_err());
+            pending.unanswered_since = None;
+            answer
         };
         match select(pin!(exchange), pin!(self.hosts.replaced(host))).await {
             Either::Left((answer, _)) => answer,
@@ -106,15 +143,16 @@ impl PostgresSession {
         }
     }
 
+    /// Also returns since when the connection has owed an answer.
     async fn take_connection(
         &self,
         state: &mut SessionState,
         primary: usize,
-    ) -> Answered<PostgresConnection> {
+    ) -> Answered<(PostgresConnection, Option<Instant>)> {
         *state = match std::mem::take(state) {
-            SessionState::Idle { host, connection } if host == primary => {
+            SessionState::Idle { host, connection, unanswered_since } if host == primary => {
                 match connection.unless_closed() {
-                    Some(connection) => return Ok(connection),
+                    Some(connection) => return Ok((connection, unanswered_since)),
                     None => self.open(primary),
                 }
             }
@@ -134,7 +172,7 @@ impl PostgresSession {
         });
         let opened = opened.await;
         *state = SessionState::Closed;
-        opened
+        Ok((opened?, None))
     }
 
     fn open(&self, host: usize) -> SessionState {

@@ -2,8 +2,10 @@
 //! itself, and seals the suspects. The rules that name the suspects are in
 //! [`freshet_core::cluster::failure_detector`].
 
+use std::collections::BTreeMap;
 use std::mem::replace;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::failure_detector::{
@@ -34,10 +36,10 @@ pub(super) struct FailureDetector {
     relay: Arc<Relay>,
     heartbeater: Arc<Heartbeater>,
     store_probe: Arc<StoreProbe>,
-    /// The result of the latest read.
+    /// The result of the latest read, with the allowance for a slow database.
     heartbeats: Mutex<Arc<Heartbeats>>,
-    /// When that read began.
-    read_at: Mutex<Instant>,
+    /// When that read began, and the true ages that it gave.
+    last_read: Mutex<(Instant, BTreeMap<NodeEpoch, Duration>)>,
 }
 
 impl FailureDetector {
@@ -48,7 +50,7 @@ impl FailureDetector {
         heartbeater: Arc<Heartbeater>,
         store_probe: Arc<StoreProbe>,
     ) -> Self {
-        let read_at = Mutex::new(context.host.now());
+        let last_read = Mutex::new((context.host.now(), BTreeMap::new()));
         Self {
             context,
             own,
@@ -56,7 +58,7 @@ impl FailureDetector {
             heartbeater,
             store_probe,
             heartbeats: Mutex::default(),
-            read_at,
+            last_read,
         }
     }
 
@@ -155,15 +157,20 @@ impl FailureDetector {
     async fn read_heartbeats(&self) -> Option<Arc<Heartbeats>> {
         let NodeContext { host, metadata, .. } = &*self.context;
         let began = host.now();
-        let heartbeats = Arc::new(metadata.read_heartbeats().await.ok()?);
-        let earlier = replace(&mut *self.heartbeats.lock(), heartbeats.clone());
-        let passed = host.now() - replace(&mut *self.read_at.lock(), began);
+        let heartbeats = metadata.read_heartbeats().await.ok()?;
+        let ages = heartbeats.iter().map(|(&node, heartbeat)| (node, heartbeat.age)).collect();
+        let (earlier_began, earlier_ages) = replace(&mut *self.last_read.lock(), (began, ages));
+        let passed = host.now() - earlier_began;
         let has_jumped = heartbeats.iter().any(|(node, heartbeat)| {
-            earlier.get(node).is_some_and(|it| heartbeat.age > it.age + passed + HARMLESS_AGE_JUMP)
+            earlier_ages
+                .get(node)
+                .is_some_and(|&age| heartbeat.age > age + passed + HARMLESS_AGE_JUMP)
         });
         if has_jumped {
             self.heartbeater.break_contact();
         }
+        let heartbeats = Arc::new(metadata.allow_for_slowness(heartbeats));
+        *self.heartbeats.lock() = heartbeats.clone();
         Some(heartbeats)
     }
 

@@ -108,21 +108,24 @@ impl Heartbeater {
     /// Sends one heartbeat. If that fails, returns only once the database answers again.
     async fn send(&self, map: &ClusterMap, report: &NodeReport) {
         let context = &self.context;
-        let interval = heartbeat_interval(map);
         if context.metadata.write_heartbeat(self.owner.epoch, report).await.is_ok() {
             self.owner.wal.note_witnessed(report.durable);
             let now = context.host.now();
             let mut contact = self.contact.lock();
-            let unbroken = contact.filter(|it| now - it.last <= longest_heartbeat_gap(interval));
+            let unbroken = contact.filter(|it| now - it.last <= self.longest_gap(map));
             let first = unbroken.map_or(now, |it| it.first);
             *contact = Some(DatabaseContact { first, last: now });
         } else {
             // The heartbeats may be arriving, and only the answers lost. A node that cannot hear the
             // database adopts and releases no shards, so it must fall silent and be sealed.
             while context.metadata.read_heartbeats().await.is_err() {
-                context.host.sleep(interval).await;
+                context.host.sleep(heartbeat_interval(map)).await;
             }
         }
+    }
+
+    fn longest_gap(&self, map: &ClusterMap) -> Duration {
+        longest_heartbeat_gap(heartbeat_interval(map)) + self.context.metadata.heartbeat_allowance()
     }
 
     /// For how long this node's heartbeats have reached the database without a break. Another
@@ -133,10 +136,10 @@ impl Heartbeater {
     /// node's own entry in `heartbeats` is old: a database that answers reads can be stuck on writes.
     pub(super) fn time_in_contact(&self, map: &ClusterMap, heartbeats: &Heartbeats) -> Duration {
         let now = self.context.host.now();
-        let longest_gap = longest_heartbeat_gap(heartbeat_interval(map));
+        let oldest_entry = longest_heartbeat_gap(heartbeat_interval(map));
         let mut contact = self.contact.lock();
-        if contact.is_some_and(|it| now - it.last > longest_gap)
-            || heartbeats.get(&self.owner.epoch).is_none_or(|own| own.age > longest_gap)
+        if contact.is_some_and(|it| now - it.last > self.longest_gap(map))
+            || heartbeats.get(&self.owner.epoch).is_none_or(|own| own.age > oldest_entry)
         {
             *contact = None;
         }

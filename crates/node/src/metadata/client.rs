@@ -20,7 +20,10 @@ use parking_lot::Mutex;
 use super::map_watcher::MapWatcher;
 use super::retry::{call_once, retry, retry_until_answered};
 use crate::fatal::{Fatal, FatalSignal};
-use crate::timing::control::{DATABASE_TIMEOUT, MAP_SNAPSHOT_TIMEOUT, PROPOSAL_TIMEOUT};
+use crate::timing::control::{
+    DATABASE_COUNTS_AS_SLOW_FOR, DATABASE_TIMEOUT, MAP_SNAPSHOT_TIMEOUT, PROPOSAL_TIMEOUT,
+    SLOW_HEARTBEAT,
+};
 
 pub(crate) struct MetadataClient {
     host: Host,
@@ -29,6 +32,11 @@ pub(crate) struct MetadataClient {
     fatal: FatalSignal,
     /// When the oldest heartbeat was sent that no answered heartbeat has followed.
     heartbeat_unanswered_since: Mutex<Option<Instant>>,
+    /// Held during a read of the heartbeats. The others wait here, where their timeouts do not run, so that
+    /// a heartbeat has only one ahead of it on their connection.
+    reading_heartbeats: Arc<tokio::sync::Mutex<()>>,
+    /// When a heartbeat was last answered slowly.
+    last_slow_heartbeat: Mutex<Option<Instant>>,
     /// When the oldest commit was sent that no answered durable write has followed.
     commit_unanswered_since: Mutex<Option<Instant>>,
 }
@@ -46,6 +54,8 @@ impl MetadataClient {
             map_watcher,
             fatal,
             heartbeat_unanswered_since: Mutex::default(),
+            reading_heartbeats: Arc::default(),
+            last_slow_heartbeat: Mutex::default(),
             commit_unanswered_since: Mutex::default(),
         }
     }
@@ -185,7 +195,8 @@ impl MetadataClient {
     }
 
     pub async fn write_heartbeat(&self, node: NodeEpoch, report: &NodeReport) -> Answered<()> {
-        self.heartbeat_unanswered_since.lock().get_or_insert(self.host.now());
+        let sent = self.host.now();
+        self.heartbeat_unanswered_since.lock().get_or_insert(sent);
         call_once(
             &self.host,
             DATABASE_TIMEOUT,
@@ -193,7 +204,29 @@ impl MetadataClient {
         )
         .await?;
         *self.heartbeat_unanswered_since.lock() = None;
+        let now = self.host.now();
+        if now - sent > SLOW_HEARTBEAT {
+            *self.last_slow_heartbeat.lock() = Some(now);
+        }
         Ok(())
+    }
+
+    /// By how much any node's heartbeats may be late through no fault of its own. A database that has
+    /// lately been slow to answer this node's is probably as slow for the others.
+    pub fn heartbeat_allowance(&self) -> Duration {
+        let last_slow = *self.last_slow_heartbeat.lock();
+        let is_slow =
+            last_slow.is_some_and(|at| self.host.now() - at < DATABASE_COUNTS_AS_SLOW_FOR);
+        if is_slow { DATABASE_TIMEOUT } else { Duration::ZERO }
+    }
+
+    /// Takes [the allowance](Self::heartbeat_allowance) off each age, for judging the nodes' health.
+    pub fn allow_for_slowness(&self, mut heartbeats: Heartbeats) -> Heartbeats {
+        let allowance = self.heartbeat_allowance();
+        for heartbeat in heartbeats.values_mut() {
+            heartbeat.age = heartbeat.age.saturating_sub(allowance);
+        }
+        heartbeats
     }
 
     /// The time of day by the database's clock, at some moment during the call. It has no timeout.
@@ -206,8 +239,11 @@ impl MetadataClient {
     pub async fn read_heartbeat_rows(&self) -> Answered<Vec<HeartbeatRow>> {
         let host = self.host.clone();
         let database = self.database.clone();
-        let query =
-            async move { call_once(&host, DATABASE_TIMEOUT, database.read_heartbeats()).await };
+        let reading = self.reading_heartbeats.clone();
+        let query = async move {
+            let _turn = reading.lock().await;
+            call_once(&host, DATABASE_TIMEOUT, database.read_heartbeats()).await
+        };
         self.host.spawn(ThreadPool::Control, query).await
     }
 
@@ -219,5 +255,10 @@ impl MetadataClient {
             (row.node, Heartbeat { age: row.age, report })
         });
         Ok(heartbeats.collect())
+    }
+
+    /// The same, [for judging the nodes' health](Self::allow_for_slowness).
+    pub async fn read_health(&self) -> Answered<Heartbeats> {
+        Ok(self.allow_for_slowness(self.read_heartbeats().await?))
     }
 }

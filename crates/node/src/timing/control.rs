@@ -131,6 +131,14 @@ pub const fn longest_heartbeat_gap(heartbeat_interval: Duration) -> Duration {
 const _: () =
     assert!(longest_heartbeat_gap(heartbeat_interval(1)).as_millis() < late_after(1).as_millis());
 
+/// A heartbeat whose answer takes longer than this shows that the database is slow. Any quicker one keeps
+/// within [`longest_heartbeat_gap`] of the one before.
+pub const SLOW_HEARTBEAT: Duration =
+    longest_heartbeat_gap(heartbeat_interval(1)).saturating_sub(heartbeat_interval(1));
+/// For how long after such a heartbeat all nodes' may be late. Stalls that come less often leave time for a
+/// whole failover between them.
+pub const DATABASE_COUNTS_AS_SLOW_FOR: Duration = Duration::from_secs(5);
+
 /// For how long a node that has been sealed asks for no shards, in case the cause is still there.
 pub const PROBATION: Duration = Duration::from_secs(3);
 /// A node on probation asks for shards after all once one has been free for this long. The

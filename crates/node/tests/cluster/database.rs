@@ -1,6 +1,7 @@
 //! How little a node asks of the database, and how it commits to it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::StreamName;
@@ -13,7 +14,7 @@ use futures::future::join_all;
 
 use crate::faults::Faults;
 use crate::rebuild::lose_and_rebuild;
-use crate::rig::{Rig, SKIPPED, append, create, history, name, read_all, stamped};
+use crate::rig::{Rig, SKIPPED, append, create, history, name, name_at, read_all, stamped};
 
 #[tokio::test(start_paused = true)]
 async fn neither_the_database_nor_a_start_grows_with_the_streams() {
@@ -125,6 +126,58 @@ async fn a_failover_after_an_outage_of_the_database_takes_under_ten_seconds() {
     assert!(read_all(&new_owner, &name(0)).await.unwrap() == records);
     rig.until("a sweep", async || rig.keys("progress/").await.is_empty()).await;
     assert!(rig.verify().await.clean);
+}
+
+async fn start_three(rig: &Rig) -> (Vec<Node>, Vec<Arc<Faults>>) {
+    let started = [rig.start_faulty().await, rig.start_faulty().await, rig.start_faulty().await];
+    started.into_iter().unzip()
+}
+
+/// Lets the nodes run for a while, and kills one. Its stream must be back in time, and no other sealed.
+async fn fail_over(rig: &Rig, mut nodes: Vec<Node>) {
+    let stream = name_at(&nodes[2]);
+    create(&nodes[0], &stream).await;
+    let epochs = Vec::from_iter(nodes.iter().map(Node::epoch));
+    rig.host.sleep(Duration::from_secs(20)).await;
+    assert_eq!(nodes[2].epoch(), epochs[2]);
+    nodes.pop();
+    assert!(nodes[0].call(stream, stamped(0, "after")).await.is_ok(), "bug 129");
+    assert_eq!(Vec::from_iter(nodes.iter().map(Node::epoch)), epochs[..2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failover_takes_under_ten_seconds_while_the_database_is_slow() {
+    let rig = Rig::new();
+    let (nodes, faults) = start_three(&rig).await;
+    faults.iter().for_each(|it| it.delay_database(Duration::from_millis(250)));
+    fail_over(&rig, nodes).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 129")]
+async fn a_failover_takes_under_ten_seconds_while_the_database_takes_most_of_a_second() {
+    let rig = Rig::new();
+    let (nodes, faults) = start_three(&rig).await;
+    faults.iter().for_each(|it| it.delay_database(Duration::from_millis(900)));
+    fail_over(&rig, nodes).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failover_takes_under_ten_seconds_while_the_database_stalls_again_and_again() {
+    let rig = Rig::new();
+    let (nodes, faults) = start_three(&rig).await;
+    let stalls = async {
+        loop {
+            let stall = Vec::from_iter(faults.iter().map(|it| it.hold("sql")));
+            rig.host.sleep(Duration::from_millis(450)).await;
+            drop(stall);
+            rig.host.sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = fail_over(&rig, nodes) => {}
+        () = stalls => {}
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -23,6 +23,7 @@ pub struct Faults {
     store: parking_lot::Mutex<Arc<dyn Store>>,
     database: Arc<MemoryDatabase>,
     state: watch::Sender<State>,
+    heartbeat_connection: tokio::sync::Mutex<()>,
     /// Kept so that a test can deliver them late.
     pub last_finish: parking_lot::Mutex<Option<Finish>>,
 }
@@ -37,6 +38,7 @@ struct State {
     unconditional: bool,
     failing_reads: Option<(String, StoreError)>,
     read_latency: Option<Duration>,
+    database_latency: Option<Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -59,6 +61,7 @@ impl Faults {
             store: store.into(),
             database,
             state: watch::Sender::default(),
+            heartbeat_connection: tokio::sync::Mutex::default(),
             last_finish: None.into(),
         })
     }
@@ -100,6 +103,11 @@ impl Faults {
         self.state.send_modify(|state| state.read_latency = Some(latency));
     }
 
+    /// Delays each answer of the database. Heartbeats and their reads then queue, as on one connection.
+    pub fn delay_database(&self, latency: Duration) {
+        self.state.send_modify(|state| state.database_latency = Some(latency));
+    }
+
     pub fn ignore_conditions(&self) {
         self.state.send_modify(|state| state.unconditional = true);
     }
@@ -110,8 +118,16 @@ impl Faults {
     }
 
     async fn pass<T>(&self, call: &str, effect: impl Future<Output = T>) -> T {
+        let latency = self.state.borrow().database_latency.filter(|_| call.starts_with("sql"));
+        let _turn = match latency.is_some() && call.contains("heartbeat") {
+            true => Some(self.heartbeat_connection.lock().await),
+            false => None,
+        };
         self.come_to(Stage::Request, call).await;
         let answer = effect.await;
+        if let Some(latency) = latency {
+            Host::new(RealMachine::on_current_runtime()).sleep(latency).await;
+        }
         self.come_to(Stage::Answer, call).await;
         answer
     }

@@ -10,6 +10,7 @@ use freshet_harness::{Postgres, Silence, SilentHost};
 use freshet_meta::{Answered, Commit, Database, EpochRow, Wanted, open};
 use futures::future::{join_all, try_join_all};
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
@@ -117,6 +118,32 @@ async fn a_handshake_that_takes_longer_than_any_attempt_is_finished() -> Result<
                 sleep(ATTEMPT * 3 / 2).await;
                 tokio::io::copy_bidirectional(&mut node, &mut TcpStream::connect(server).await?)
                     .await
+            });
+        }
+    });
+    let db = open(&url).await?;
+    retry(|| db.write_heartbeat(pair.node, bytes("well"))).await
+}
+
+#[tokio::test]
+async fn a_handshake_that_leaves_its_attempt_too_little_time_is_not_wasted() -> Result<()> {
+    let pair = Pair::start(false).await?;
+    let (listener, server) = (TcpListener::bind("127.0.0.1:0").await?, pair.primary.address());
+    let url = format!("postgres://freshet@{}/postgres?sslmode=disable", listener.local_addr()?);
+    tokio::spawn(async move {
+        while let Ok((node, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                let (mut from_node, mut to_node) = node.into_split();
+                let (mut from_server, mut to_server) =
+                    TcpStream::connect(server).await?.into_split();
+                tokio::spawn(async move { tokio::io::copy(&mut from_server, &mut to_node).await });
+                // The handshake and the statement are one message each.
+                let mut message = [0; 4096];
+                while let length @ 1.. = from_node.read(&mut message).await? {
+                    sleep(ATTEMPT * 11 / 20).await;
+                    to_server.write_all(&message[..length]).await?;
+                }
+                std::io::Result::Ok(())
             });
         }
     });
