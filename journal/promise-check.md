@@ -183,6 +183,9 @@ For runs 28 and 29 the search ran in other threads, which made it slower. In run
 connections after all nodes were killed, and the stage was stopped. In the second try, just after that same fault, tails were
 up to 6 s late and a node was sealed as `Isolated`. With the search back in its own thread, that fault and its two neighbours
 held twice over. So the proxy is the likely cause, but **no whole run has been made with it as it now is**.
+The proxies now record their own stalls, and the table of faults shows the longest as `proxy lag`. At `d01da9af` the outages held on
+seven cores, with at most 0.12 s. On two cores, beside six busy loops, the peers' proxy stalled for up to 1.9 s, and for 0.9 s or more in
+the 3 s before each of three needless `Isolated` seals that were looked at. So a fault whose `proxy lag` nears a second says nothing of the server's times.
 
 **Tails that outlast their tokens** ended 1.4 to 3.4 s late, against the check's 1 s, and none got a later record. We blamed
 the busy machine, since at `b56282b` none was late on quiet cores. Run 35 showed a fault in the server instead: finding 21.

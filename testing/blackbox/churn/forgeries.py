@@ -13,8 +13,11 @@ from rig.record import middle
 
 
 def last_read_of_a_fork(h):
+    """Of a family without a trim of unknown outcome, which might really have removed a record."""
     forks = {e["op"]["records"][0] for e in h.step if e["op"]["do"] == "fork"}
-    return [e["got"] for e in h.step if forks.intersection(e["got"].get("records", [])[1:])][-1]
+    in_doubt = {e["family"] for e in h.step if e["op"]["do"] == "trim" and e["got"]["result"] == "unknown"}
+    reads = [e["got"] for e in h.step if e["family"] not in in_doubt]
+    return [got for got in reads if forks.intersection(got.get("records", [])[1:])][-1]
 
 
 def lose_an_inherited_record(h):

@@ -13,6 +13,8 @@ NO_EFFECT = ("refused", "not_next", "producer_gap", "stale_producer")
 class History:
     """A record, with the last replay of each stream as the order that all else must agree with."""
 
+    proxy_stall = ()  # A quiet machine may have none.
+
     def __init__(self, record):
         self.__dict__.update(record)
         self.truth = {final["stream"]: final for final in self.final}

@@ -160,10 +160,11 @@ def describe(h):
         print(f"{kind}s: {dict(Counter(event['result'] for event in getattr(h, kind)))}")
     print(f"{len(h.number)} records in {len(h.truth)} streams; {len(h.tail)} deliveries to tails\n")
     waits, delays = list(append_waits(h)), list(tail_delays(h))
-    print("fault            nodes           from  longest wait  slowest tail  load average  client lag")
+    print("fault            nodes           from  longest wait  slowest tail  load average  client lag  proxy lag")
     for f, until in zip(h.fault, [f["t0"] for f in h.fault[1:]] + [h.machine[-1]["t1"]]):
         span = f | {"t1": until}
         wait = max((w for w, a in waits if overlaps(span, a["t0"] + w, a["t0"] + w)), default=0)
         delay = max((d for d, a, _ in delays if overlaps(span, a["t1"], a["t1"])), default=0)
         load, lag = (max(m[key] for m in h.machine if overlaps(span, m["t1"], m["t1"])) for key in ("load", "lag"))
-        print(f"{f['name']:16} {f['nodes']!s:12} {f['t0']:7.1f} {wait:11.2f} s {delay:11.2f} s {load:13.0f} {lag:9.2f} s")
+        stall = max((s["lag"] for s in h.proxy_stall if overlaps(span, s["t0"], s["t1"])), default=0)
+        print(f"{f['name']:16} {f['nodes']!s:12} {f['t0']:7.1f} {wait:11.2f} s {delay:11.2f} s {load:13.0f} {lag:9.2f} s {stall:8.2f} s")

@@ -57,7 +57,8 @@ class Cluster:
         self.routes = {name: (next(self.free), target) for name, target in self.targets().items()}
         # A process for each kind, so that large objects or a burst of peers' connections cannot delay the database.
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-        self.links = [subprocess.Popen([sys.executable, HERE / "links.py", kind], **pipes) for kind in ("sql", "store", "peers")]
+        line = [sys.executable, "-Bm", "rig.links"]
+        self.links = [subprocess.Popen([*line, kind, self.out], cwd=HERE.parent, **pipes) for kind in ("sql", "store", "peers")]
         self.services += self.links
         self.order(open=self.routes)
         await self.prepare()

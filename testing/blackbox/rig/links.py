@@ -1,5 +1,5 @@
 """TCP proxies that can be cut, as a process that takes JSON orders on its standard input.
-It opens the links whose names begin with its argument.
+It opens the links whose names begin with its first argument, and records its own stalls in the folder that is its second.
 
 A cut link holds its bytes and delivers them when it is mended, so writes also arrive very late.
 Cutting `store0` holds both directions, `store0>` only what is sent to it, and `store0<` only its answers.
@@ -19,8 +19,12 @@ import struct
 import sys
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from time import monotonic as now
 
+from rig.record import Recorder
+
+TICK = 0.05
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
 state, busy_until = {"cut": [], "pids": [], "bytes_per_s": {}, "buckets": {}, "silent": [], "refusing": []}, {}
 
@@ -101,8 +105,18 @@ async def carry(name, port, target, reader, writer):
     await asyncio.gather(forward(there, reader, far_writer, name), pump(back, far_reader, writer))
 
 
-async def main(kind):
+async def record_stalls(recorder, kind):
+    """To the nodes, a proxy that is short of CPU is a partition that the check did not order."""
+    while True:
+        t0 = now()
+        await asyncio.sleep(TICK)
+        if (lag := now() - t0 - TICK) > TICK:
+            recorder.note("proxy_stall", t0=t0, links=kind, lag=lag)
+
+
+async def main(kind, out):
     servers = {}
+    _recording = asyncio.create_task(record_stalls(Recorder(Path(out) / f"links-{kind}.jsonl"), kind))
     while line := await asyncio.to_thread(sys.stdin.readline):
         order = json.loads(line)
         state.update(order)
@@ -116,4 +130,4 @@ async def main(kind):
 
 
 if __name__ == "__main__":
-    asyncio.run(main(sys.argv[1]))
+    asyncio.run(main(*sys.argv[1:]))
