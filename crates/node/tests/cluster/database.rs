@@ -175,6 +175,7 @@ async fn a_failover_takes_under_ten_seconds_while_the_database_stalls_again_and_
         }
     };
     tokio::select! {
+        biased;
         () = fail_over(&rig, nodes) => {}
         () = stalls => {}
     }
