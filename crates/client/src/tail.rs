@@ -76,9 +76,12 @@ impl TailCursor {
         });
         let delivered = if replaced { Err(Refusal::NotFound.into()) } else { delivered };
         self.ended = delivered.as_ref().map_or(true, Chunk::is_final);
+        let is_first = self.id.is_none();
         if let Ok(chunk) = &delivered {
-            self.follow.from = Start::At(chunk.end());
-            if self.id.replace(chunk.info.id).is_some() && chunk.spans.is_empty() && !self.ended {
+            self.id = Some(chunk.info.id);
+            let end = Start::At(chunk.end());
+            let has_moved = std::mem::replace(&mut self.follow.from, end) != end;
+            if !(is_first || has_moved || self.ended) {
                 return None;
             }
         }

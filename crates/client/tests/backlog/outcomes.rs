@@ -184,3 +184,19 @@ async fn a_start_that_comes_after_the_first_delivery_is_asked_for_again_as_of_th
     let began = HeaderValue::from_static(TAIL_BEGAN);
     assert_eq!(*node.named_times.borrow_and_update(), [None, Some(began)]);
 }
+
+#[tokio::test]
+async fn a_replay_ends_though_a_trim_has_removed_all_of_its_records() {
+    let node = Node::start().await;
+    let mut frames = Vec::new();
+    for first in [Seq(0), Seq(3)] {
+        let info = Info { first, next: Seq(3), ..empty_stream() };
+        let chunk = Ok(Chunk { info, start: first, spans: Vec::new() });
+        batch::frame(&Delivery { index: 0, chunk }, &mut frames);
+    }
+    node.tail_frames.send_replace(Some(frames));
+
+    let stream = node.client(Config::default()).await.stream("a").unwrap();
+    let chunks = timeout(Duration::from_secs(20), stream.replay(Start::Last(3)).count());
+    assert_eq!(chunks.await, Ok(2));
+}
