@@ -6,6 +6,7 @@ import subprocess
 import sys
 import textwrap
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 from unittest import IsolatedAsyncioTestCase, TestCase
 
 import httpx
@@ -292,6 +293,15 @@ class Plain(TestCase):
         fresh().close_stream("leaving/a")
         self.assertEqual(values(fresh().tail("leaving/a")), [1])
         self.assertTrue(list(fresh().feed("leaving/", live=False))[-1].closed)
+
+    def test_a_tail_that_resumes_gives_no_record_from_before_its_time(self):
+        read = {"id": self.client.create("early").id, "first": 0, "next": 0, "closed": False}
+        read |= {"records": [], "timestamps_ms": []}
+        self.client.producer().append_all("early", [1])
+        self.client.close_stream("early")
+        self.network.plan.append(answer(200, {"stream": "early", "read": read}))
+        since = datetime(2999, 1, 1, tzinfo=UTC)
+        self.assertEqual(values(self.client.tail("early", since=since)), [])
 
     def test_a_feed_repeats_nothing_of_a_name_that_has_been_used_twice(self):
         fields = {"stream": "twice", "next": 1, "closed": False}

@@ -44,9 +44,17 @@ class Cursor {
   /** The item that reads on from here. */
   position: { stream: string } & Start;
   #streamId: string | undefined;
+  readonly #sinceMs: number;
 
   constructor(stream: string, { from, last, since }: Start) {
     this.position = { stream, from, last, since };
+    this.#sinceMs = since ? new Date(since).getTime() : 0;
+  }
+
+  /** A page's records, but for those before `since`: a request that resumes names only a number. */
+  records<T>(page: Page): StreamRecord<T>[] {
+    const records = decodeRecords<T>(this.position.stream, page);
+    return records.filter(({ timestampMs }) => timestampMs >= this.#sinceMs);
   }
 
   /** Moves past a page. Returns the error that ends the stream instead, if there is one. */
@@ -72,7 +80,7 @@ export async function* read<T>(
     const item = { read: cursor.position };
     const page = cursor.advance(await sendItem<Page>(cluster, item, "none", options.signal));
     if (page instanceof FreshetError) throw page;
-    yield* decodeRecords<T>(stream, page);
+    yield* cursor.records<T>(page);
     if (page.up_to_date) return;
   }
 }
@@ -115,7 +123,7 @@ export async function* tail<T>(
     const failure = result instanceof FreshetError ? result : undefined;
     if (failure && !onEnd) throw failure;
     hasGivenRecords ||= !failure && read!.next > read!.first;
-    if (!failure) yield* decodeRecords<T>(stream, read!);
+    if (!failure) yield* cursor.records<T>(read!);
     if (failure || read!.closed) {
       cursors.delete(stream);
       onEnd?.(stream, failure);

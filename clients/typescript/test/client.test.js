@@ -250,6 +250,15 @@ const cases = {
     assert.deepEqual(await values(tail), [0, 1, 2]);
   },
 
+  async "a tail that resumes gives no record from before its time"({ client, plan }) {
+    const { id } = await client.create("early");
+    await client.producer().append("early", 1);
+    await client.close("early");
+    const read = { id, first: 0, next: 0, records: [], timestamps_ms: [], closed: false };
+    plan.push(async () => new Response(`${JSON.stringify({ stream: "early", read })}\n`));
+    assert.deepEqual(await values(client.tail("early", { since: new Date(4e12) })), []);
+  },
+
   async "a waiting tail ends with its signal"({ client }) {
     await client.create("quiet");
     const signal = AbortSignal.timeout(300);

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use freshet_core::batch::{Delivery, Follow, MAX_ITEMS};
 use freshet_core::stream::{Chunk, Refusal, Start};
-use freshet_core::{StreamId, StreamName};
+use freshet_core::{StreamId, StreamName, Timestamp};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use tokio::sync::Barrier;
@@ -31,6 +31,7 @@ pub fn start(
 ) -> BoxStream<'static, TailEvent> {
     let cursor = |(name, from)| TailCursor {
         follow: Follow { name, from },
+        since: if let Start::Time(since) = from { since } else { Timestamp(0) },
         id: None,
         heard: false,
         ended: false,
@@ -55,6 +56,8 @@ pub fn start(
 #[derive(Clone)]
 struct TailCursor {
     follow: Follow,
+    /// The time at which the caller asked to begin, or 0. A request that resumes names only a number.
+    since: Timestamp,
     id: Option<StreamId>,
     /// Whether the current response has had a delivery for the stream.
     heard: bool,
@@ -74,10 +77,11 @@ impl TailCursor {
             Ok(chunk) => chunk.info.id != id,
             Err(error) => matches!(error, Error::Refused(Refusal::BeyondTail { .. })),
         });
-        let delivered = if replaced { Err(Refusal::NotFound.into()) } else { delivered };
+        let mut delivered = if replaced { Err(Refusal::NotFound.into()) } else { delivered };
         self.ended = delivered.as_ref().map_or(true, Chunk::is_final);
         let is_first = self.id.is_none();
-        if let Ok(chunk) = &delivered {
+        if let Ok(chunk) = &mut delivered {
+            chunk.skip_before(self.since);
             self.id = Some(chunk.info.id);
             let end = Start::At(chunk.end());
             let has_moved = std::mem::replace(&mut self.follow.from, end) != end;

@@ -1,6 +1,7 @@
 """Reads and tails, which resume at each stream's position after a failure."""
 
 import json
+from bisect import bisect_left
 from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Mapping
 from contextlib import aclosing
 from dataclasses import dataclass
@@ -58,6 +59,8 @@ class _Cursor:
             raise TypeError(f"give from_seq, last or since, not {unknown.pop()}")
         self._stream = stream
         self._stream_id: str | None = None
+        # A request that resumes names only a number, which may be that of an earlier record.
+        self._since_ms = int(start["since"].timestamp() * 1000) if start.get("since") else 0
         # The item that reads on from here.
         self.position: dict[str, Any] = {
             "stream": stream,
@@ -74,7 +77,9 @@ class _Cursor:
             return Delivery(self._stream, [], is_last=True, error=page)
         self._stream_id = page["id"]
         self.position = {"stream": self._stream, "from": page["next"]}
-        return Delivery(self._stream, decode_records(self._stream, page), is_last=page["closed"])
+        early = bisect_left(page["timestamps_ms"], self._since_ms)
+        records = decode_records(self._stream, page)[early:]
+        return Delivery(self._stream, records, is_last=page["closed"])
 
     def _is_of_another_stream(self, page: Result) -> bool:
         if isinstance(page, FreshetError):

@@ -200,3 +200,18 @@ async fn a_replay_ends_though_a_trim_has_removed_all_of_its_records() {
     let chunks = timeout(Duration::from_secs(20), stream.replay(Start::Last(3)).count());
     assert_eq!(chunks.await, Ok(2));
 }
+
+#[tokio::test]
+async fn a_tail_gives_no_record_from_before_its_time() {
+    let node = Node::start().await;
+    let bodies = Bodies::one(b"1").unwrap();
+    let span = |at| Span { first: Seq(at), timestamp: Timestamp(at), bodies: bodies.clone() };
+    let chunk = Ok(Chunk { info: empty_stream(), start: Seq(0), spans: vec![span(0), span(1)] });
+    let mut frames = Vec::new();
+    batch::frame(&Delivery { index: 0, chunk }, &mut frames);
+    node.tail_frames.send_replace(Some(frames));
+
+    let stream = node.client(Config::default()).await.stream("a").unwrap();
+    let chunk = stream.tail(Start::Time(Timestamp(1))).next().await.unwrap().unwrap();
+    assert_eq!((chunk.start, chunk.spans), (Seq(1), vec![span(1)]));
+}

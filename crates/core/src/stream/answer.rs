@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fork::{Fork, ForkReply};
 use super::{ContentType, Info};
-use crate::{LogicalTime, Record, Seq, Span, StreamEpoch};
+use crate::{LogicalTime, Record, Seq, Span, StreamEpoch, Timestamp};
 
 /// The result of an [`Op`](super::Op).
 pub type Outcome = Result<Answer, Refusal>;
@@ -59,6 +59,12 @@ pub struct Chunk {
 }
 
 impl Chunk {
+    /// Drops the records that were stored before `time`. They come first, since timestamps never go back.
+    pub fn skip_before(&mut self, time: Timestamp) {
+        let early = self.spans.partition_point(|span| span.timestamp < time);
+        self.start = self.spans.drain(..early).next_back().map_or(self.start, |span| span.end());
+    }
+
     /// Where the next read should begin.
     pub fn end(&self) -> Seq {
         self.spans.last().map_or(self.start, Span::end)

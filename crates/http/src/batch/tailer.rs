@@ -91,7 +91,7 @@ impl StreamTailer {
         let host = group.node.host().clone();
         // The request may have waited long for its tenant's limits, so its arrival sets no deadline.
         let streams = group.node.streams(group.context.requester().tenant);
-        let tail = streams.tail(follow.name.clone(), follow.from);
+        let tail = streams.tail(follow.name.clone(), follow.from).skipping_early_records();
         let mut tailer = Self { index, follow, tail, permits: 1, room: None, group };
         host.spawn(ThreadPool::Requests, async move {
             let chunk = tailer.locate_and_read().await;

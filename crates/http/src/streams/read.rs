@@ -80,7 +80,7 @@ impl ReadRequest {
             }
         };
         // A live read has one tail throughout, so that a start such as `now` is resolved only once.
-        let tail = streams.tail(name, self.query.from);
+        let tail = streams.tail(name, self.query.from).skipping_early_records();
         let ReadQuery { format, cursor, .. } = self.query;
         match mode {
             LiveMode::LongPoll => self.respond_to_poll(tail, access, node.host(), context).await,

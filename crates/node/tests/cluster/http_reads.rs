@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_admission::{MemoryPermit, Tenant};
-use freshet_core::stream::{Append, ContentType, Op};
+use freshet_core::stream::{Append, ContentType, Op, Start};
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_node::Node;
 use futures::future::join;
@@ -301,6 +301,22 @@ async fn a_start_that_is_counted_late_skips_nothing_that_was_appended_after_the_
         has_records(read)
     };
     soon(until_each(&mut lines, &away[..1], is_first)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_from_a_time_to_come_gives_no_record_from_before_it() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let names = [name(0)];
+    for_each(node, &names, "create", json!({ "records": [0] })).await;
+    let mut tail =
+        node.tail(name(0), Start::Time(node.host().wall() + 10 * SECOND)).skipping_early_records();
+    assert!(tail.next().await.unwrap().spans.is_empty());
+    for_each(node, &names, "append", json!({ "records": [1] })).await;
+    rig.host.sleep(20 * SECOND).await;
+    for_each(node, &names, "append", json!({ "records": [2] })).await;
+    let chunk = soon(tail.next()).await.unwrap();
+    assert_eq!(chunk.start..chunk.end(), Seq(2)..Seq(3));
 }
 
 /// Trims a stream of three records while a live read of it waits for memory, after `appended` more.

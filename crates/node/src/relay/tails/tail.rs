@@ -34,6 +34,8 @@ pub struct Tail {
     index: usize,
     /// Where the next chunk begins.
     from: Start,
+    /// The time before which records are skipped, or 0.
+    since: Timestamp,
     /// While `from` is a time: how many records before that time the tail begins.
     records_before_time: u64,
     /// The records from the start that were there when the tail began, unless the reader gave its start
@@ -65,12 +67,22 @@ impl Tail {
             hash,
             buffer,
             from,
+            since: Timestamp(0),
             records_before_time: 0,
             backlog: Seq(0)..Seq(0),
             info: None,
             is_caught_up: false,
             pending_read: None,
         }
+    }
+
+    /// Makes a tail that begins at a time also skip the records that are yet to be stored before that time.
+    /// Its first records may then not follow on from its first, empty chunk.
+    pub fn skipping_early_records(mut self) -> Self {
+        if let Start::Time(since) = self.from {
+            self.since = since;
+        }
+        self
     }
 
     /// The next chunk. The first call answers at once, like a read. Later calls wait for more records
@@ -239,7 +251,8 @@ impl Tail {
     async fn chunk_or_pause(&self, outcome: Outcome) -> Result<Option<Chunk>, Refusal> {
         let Subscriptions { context, calls, isolation, .. } = &*self.subscriptions;
         match outcome {
-            Ok(Answer::Read(chunk)) => {
+            Ok(Answer::Read(mut chunk)) => {
+                chunk.skip_before(self.since);
                 if matches!(chunk.info.settings.expiry, Expiry::Idle { .. }) {
                     self.buffer.set_has_ttl();
                     // An interruption that has overtaken this answer did not know of the TTL.
@@ -293,6 +306,7 @@ impl Tail {
                 }
             }
         }
+        chunk.skip_before(self.since);
         Some(chunk)
     }
 }
