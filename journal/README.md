@@ -258,6 +258,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 128: a Python worker that had left its loop kept its streams](bug-128-kept-worker.md)
 - [Bug 145: `freshet read --last` hung if a trim removed its records](bug-145-replay-after-a-trim.md)
 - [Bug 130: a live read from a time to come gave earlier records](bug-130-since-in-the-future.md)
+- [Bug 144: a fork of a deleted source failed with `exists`](bug-144-fork-of-a-deleted-source.md)
 - [Bug 46: A producer's retry brought back an erased stream](bug-46-retry-undid-an-erasure.md)
 - [Bug 47: A chat lost turns, and a feed repeated a reused name](bug-47-chat-history-and-feed-repeats.md)
 - [Bug 49: Clients stayed with a node that was cut off](bug-49-clients-stayed-with-a-cut-node.md)

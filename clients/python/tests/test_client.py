@@ -65,6 +65,8 @@ class Plain(TestCase):
         client.delete(name)
         client.delete(name)
         self.assertEqual(values(client.read("life/fork")), records[:2])
+        with fails_with("gone"):
+            client.fork("life/late", source=name)
 
     def test_bytes_and_large_records_come_back_as_they_went_in(self):
         large = bytes(range(256)) * (32 << 10)

@@ -250,6 +250,8 @@ function rejection({ status, headers }: Response, text: string): FreshetError {
   const message = `status ${status}: ${text.trim()}`;
   const last_deletion = headers.get(LAST_DELETION_HEADER);
   if (last_deletion) return new FreshetError({ code: "deleted_since", message, last_deletion });
+  if (headers.get("freshet-refusal-reason") === "gone")
+    return new FreshetError({ code: "gone", message });
   const refusal =
     headers.get("freshet-outcome") === "refused" ? REFUSALS_BY_STATUS[status] : undefined;
   const code = refusal ?? CODES_BY_STATUS[status] ?? (status >= 500 ? "unknown" : "invalid");

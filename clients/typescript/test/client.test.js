@@ -55,6 +55,7 @@ const cases = {
     await client.delete(name);
     await client.delete(name);
     assert.deepEqual(await values(client.read("life/fork")), records.slice(0, 2));
+    await assert.rejects(client.fork("life/late", { source: name }), { code: "gone" });
   },
 
   async "bytes and large records come back as they went in"({ client }) {

@@ -229,4 +229,6 @@ def _rejection(response: httpx.Response) -> FreshetError:
     code = _CODES_BY_STATUS.get(status, "unknown" if status >= 500 else "invalid")
     if response.headers.get("freshet-outcome") == "refused":
         code = _REFUSALS_BY_STATUS.get(status, code)
+    if response.headers.get("freshet-refusal-reason") == "gone":
+        code = "gone"
     return FreshetError(code, f"status {status}: {response.text.strip()}")

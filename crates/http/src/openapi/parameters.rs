@@ -83,8 +83,8 @@ const RESPONSE_HEADERS: &[Definition] = &[
     ("Freshet-Outcome", OneOf(&["refused", "unknown"]), "Whether anything may have changed."),
     (
         "Freshet-Refusal-Reason",
-        OneOf(&["cpu", "memory", "log", "link", "limit"]),
-        "What the node is short of.",
+        OneOf(&["cpu", "memory", "log", "link", "limit", "gone"]),
+        "What the node is short of. With a 409: the stream or its source is deleted, and has forks.",
     ),
     ("ETag", Text, "Weak if the response may be compressed."),
     ("Location", Text, "The stream's URL."),

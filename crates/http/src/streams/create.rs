@@ -78,7 +78,9 @@ impl CreateRequest {
                 .number(FRESHET_RECORD_COUNT, info.next.0)),
             Ok(Answer::Found(info)) => Ok(describe(StatusCode::OK, &info)),
             Ok(_) => Err(ApiError::unexpected_answer()),
-            Err(gone @ Refusal::Gone) => Err(ApiError::conflict(gone)),
+            // The protocol wants a 409, as for a stream that exists.
+            Err(gone @ Refusal::Gone) => Ok(ResponseBuilder::from(ApiError::conflict(gone))
+                .static_header(FRESHET_REFUSAL_REASON, "gone")),
             Err(refusal) => Err(refusal.into()),
         }
     }
