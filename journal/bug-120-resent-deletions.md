@@ -17,3 +17,5 @@ Browsers and curl then send the request again, unknown to their caller. So it wa
 Those requests get no `X-Forwarded-Proto`, so where HAProxy ends TLS, a create's `Location` begins with `http`.
 
 **What no server can prevent.** A browser that sends the protocol's own POST without producer headers, or its DELETE, twice has made two requests that look like any other two.
+
+**The tester's cases** now store the append once and keep the later stream, in three runs each with curl and with Chromium.

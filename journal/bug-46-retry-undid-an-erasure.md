@@ -35,6 +35,10 @@ stand-in store, on a busy machine, in three alternating runs:
 
 Throughput was not measured. The published figures for producers that create streams are from before this.
 
+The look-up costs a producer without `create` the same item and call. So records that each go to an idle stream take twice the items, also against a tenant's limit.
+With a debug build on a very busy machine, one TypeScript append took 212, 217 and 196 ms before, and 206, 217 and 231 ms after. One append to each of 10,000 streams took
+797, 900 and 567 ms before, and 1,033, 767 and 917 ms after. The nodes' CPU was not measured, and no published figure has been taken again.
+
 **Attempts to break it.** The case that is left was reproduced with real nodes. Looking the stream up before a retry would only narrow it, and needs the right to read.
 A token that may only append still creates streams, and appends to one that has other settings. With a TTL or a retention it gets `forbidden`, as [bug 76](bug-76-expiry-needs-a-right.md) wants.
 The bare create also came through refused, lost and cut calls, in TypeScript and Python. Both checks are now tests.
