@@ -141,8 +141,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ### The WAL and its recovery
 
-- [Bug 7](bug-07-long-gaps.md): a writer stays within 64 slots of a heartbeat or a progress report, so a recovery finds any gap without a listing. If those are lost too, the shards are served until the audit (open).
-- [Bug 25](bug-25-lost-end-of-a-wal.md): progress reports witness what is acknowledged while the database is silent. The very last objects have no witness (open).
+- [Bug 7](bug-07-long-gaps.md): a writer stays within 64 slots of a heartbeat or a progress report, so a recovery finds any gap without a listing. If those and the receipts are lost too, the shards are served until the audit (open).
+- [Bug 25](bug-25-lost-end-of-a-wal.md): an acknowledgement waits for a WAL receipt, so a lost end shows. If the receipts are lost too, nothing can tell (open).
 - [Bug 54](bug-54-failover-after-an-outage.md): a recovery commits the dead node's uncommitted checkpoints instead of replaying their batches.
 - [Bug 73](bug-73-last-log-bucket.md): a WAL's end is fixed only after the last bucket has had a second to answer.
 - [Bug 15](bug-15-emptied-log-buckets.md): a node looks for its cookies before it adopts, and a recovery reads emptied buckets too.
@@ -156,7 +156,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ### Backups, restores and rebuilds
 
-- [Bug 5](bug-05-stale-roots.md): markers are read until no shard has been handed over meanwhile, and a receipt shows that one is lost. The loss of both goes unnoticed by a backup (open).
+- [Bug 5](bug-05-stale-roots.md): markers are read until no shard has been handed over meanwhile. A receipt, and each WAL receipt, shows that one is lost. The loss of them all goes unnoticed by a backup (open).
 - [Bug 6](bug-06-shared-log-folder.md): each life of a cluster has its own folder in the log buckets.
 - [Bug 16](bug-16-slow-prune.md): a prune deletes only what the cluster has dropped, so its DELETEs may land at any time.
 - [Bug 17](bug-17-reused-object-keys.md): two histories of one cluster share no object keys.

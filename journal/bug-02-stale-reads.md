@@ -25,5 +25,9 @@ a second after a restart of the database, reads take as long as appends. The sch
 another database. Only a proof from the store for every read could tell it, and reads would then end whenever the store is down.
 That is `a_node_that_is_cut_from_the_store_gives_no_stale_read_after_another_database_took_over`, which is expected to fail.
 
+No fix is possible. Take two histories of a node that reaches its database, and neither the store nor a peer. In one, the store is down, and reads of records in memory must go on for as long as that lasts. In the
+other, a rebuild has taken the bucket, and its cluster has acknowledged a record, so the read must fail. The node gets the same answers in both. A lease from the store would end the reads of the first history,
+and would rest on the node's clock. Nor can the rebuild wait for that node or tell its database: it must succeed when both are lost, and cannot tell lost from cut off.
+
 **Attempts to break it.** The test on PostgreSQL fails when `make_durable` is taken out of the query. A review found only the case above. The database's contract
 tests now also compare the incarnation, and the simulation excuses less, so both are stricter.

@@ -32,8 +32,23 @@ doubles every manifest, and every reader of markers would have had to list both.
 **The cost.** A small PUT for each marker, and one more listing for each sweep, and for each reading of the roots by a backup or rebuild. In an adoption the PUT
 runs beside the check of the claim, and adds no round trip.
 
-**What is open.** A marker that is lost together with its receipt, while an older one still names the shard, is noticed only by `verify`. A third object would only move the limit.
-`a_backup_notices_the_loss_of_a_marker_together_with_its_receipt` shows it, and is expected to fail.
+## Adoptions in the WAL's receipts
+
+That left a marker that is lost together with its receipt. `verify` noticed it, because the database says who wrote last. A backup and a rebuild had no reason to look at that node's WAL,
+and its entries do not say under which adoption they were written.
+
+Now each [WAL receipt](bug-25-lost-end-of-a-wal.md#wal-receipts) names the adoptions in its writer's latest marker, in about five bytes each. So nothing is acknowledged without a
+statement of its own. A backup or rebuild reads the last receipt of every WAL, and demands roots that are at least that late. The last receipt outlives its batch, so it also shows that
+a node's own older marker lacks a trimmed part of the WAL.
+
+**The tests** are `a_backup_notices_the_loss_of_a_marker_together_with_its_receipt`, `the_loss_of_a_marker_and_its_receipt_is_noticed_after_the_wal_has_been_trimmed` and
+`a_backup_notices_a_lost_marker_and_receipt_by_the_log_buckets`.
+
+**The cost.** A listing of `acks/`, a GET for each writer and one more reading of the roots, for each backup and rebuild.
+
+**What is open.** The loss of a marker, its receipt and all of its node's WAL receipts: `a_backup_notices_the_loss_of_a_marker_together_with_all_receipts`. If the node's WAL and runs are lost too,
+the bucket is exactly as it was before the adoption, and a backup, which must do without the database, cannot tell. If they are left, it could in principle. But they look like what a finished node
+leaves until the next sweep, which must stop no backup. Log buckets that no root names are not searched.
 
 **Attempts to break it.** The three original scripts find no harm. A bucket and backups that `070fa5e` had written, so without receipts, were backed up,
 rebuilt, pruned and restored with every record.

@@ -21,10 +21,16 @@ gets as far as the audit.
 **The cost.** A failover makes two more round trips to the store, with 8 GETs, and reads 32 more slots. While the database is silent, a writer
 makes four more PUTs a second, and its appends need the main store even if its WAL is in log buckets.
 
-**Open.** The database does not flush heartbeats. If it loses the last ones as their writer dies, and a long gap covers all that is within
+**Receipts.** Since [bug 25](bug-25-lost-end-of-a-wal.md#wal-receipts), the first lost batch has a receipt, so a gap of any length shows without a heartbeat, a report or a listing. So does
+a log bucket that loses its end while another is down. The tests are `receipts_alone_show_any_loss_before_the_shards_are_served` and
+`a_bucket_that_loses_its_end_while_another_is_down_stops_the_shards_until_that_is_back`.
+
+**Open.** The receipts can be lost with their batches, and the database does not flush heartbeats. If it loses the last ones as their writer dies, and a long gap covers all that is within
 reach of an older one, only the listing and the audit find it, as before. The shards are served until then, and appends of that time get lost records' numbers.
 All that a recovery can read by key is then as if the WAL had ended. Only a listing differs, and a failover that waits for one misses its 10 s wherever listings are slow
 (`a_recovery_does_not_wait_for_a_listing_of_the_log`). The test is `no_lost_records_number_is_used_again_before_the_audit`.
+No further witness helps against a store that forgets all that it was sent for a while, since it forgets that too. Against one that only loses objects, a report under a fixed key, whose absence
+made the recovery wait for the listing, would. It was not built.
 
 **Attempts to break it.** A copy of a live bucket broke it: see [bug 80](bug-80-copied-progress-reports.md). Late and torn reports were only reasoned about:
 it takes two keys that are stale or silent to hide what the writer relies on, and then the listing and the audit remain.

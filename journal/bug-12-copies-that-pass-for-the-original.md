@@ -21,8 +21,15 @@ cookie, so there is no new object to clean up. It waits for the answer for 2 s b
 **Cost.** A database that comes up at a new address while all nodes are stopped needs one command. A join takes one more connection and GET,
 or 2 s if the older nodes are silent. The pairing has version 2.
 
-**What is left.** A copy at the original's very address, or a copy of the bucket with no running node to ask: see [the promises](../docs/promises.md#copies).
-`a_copy_of_the_database_at_the_originals_address_does_not_get_the_bucket` is expected to fail.
+**The lineage.** That left a copy at the original's very address. So the pairing, in version 3, also records what a restart and a failover keep, and a dump or a copied file does not: PostgreSQL's
+system identifier with the OIDs of the database and of a table, or the time at which a SQLite file was created. Another lineage is treated like another address. It does not count for a SQLite file with its bucket
+beside it, since that folder may be moved as a whole. The test is `a_copy_of_the_database_at_the_originals_address_does_not_get_the_bucket`. The cost is one command after a dump is restored in place, or after `pg_upgrade`.
+
+**What is left, and why it must be.** A copy of the server's files at the original's address: `a_copy_of_the_servers_files_at_the_originals_address_does_not_get_the_bucket`. With all nodes stopped, promote a standby and
+give it the primary's address. In one history the primary is dead, and nodes must follow that failover by themselves. In the other it lives on, and this is a drill that must harm nothing. The starting node sees the same database and the same bucket.
+
+Likewise a copy of the bucket under the original's name, with no running node to ask. If nothing has been written since the copy, it answers every request as the original would, and a restart on the original must succeed.
+If something has, the heartbeats and the manifests show it, but for [the last moment](../docs/promises.md#copies).
 
 **Attempts to break it.** On real processes, a synchronous standby was promoted under running nodes, with all nodes stopped, and behind an address that stayed the same.
 None needed a command, and a node that knew only the new host started. At an address that no node had used, the node refused until `adopt-database` had run, and then had

@@ -15,9 +15,31 @@ straight to its owner has no relay, so the reports are needed anyway.
 
 **The cost** is that of bug 7.
 
-**Open.** Objects that are newer than the last heartbeat or report have no witness, if all later ones are lost too. That is 0.1 s as a
-rule, and half a second as an outage begins. To close it, each acknowledgement would have to wait for a second write.
+## WAL receipts
 
-**Attempts to break it.** The loss of one object, acknowledged just before its writer died, goes unnoticed as described. Bucket and database are then
-exactly as if the append had never been sent, so no recovery can tell. The test is `the_loss_of_an_object_that_was_acknowledged_as_its_writer_died_is_noticed`.
-Three log buckets make that second write.
+That left the objects that were newer than the last heartbeat or report: 0.1 s as a rule, and half a second as an outage begins. A backup or a rebuild, which
+has no heartbeats, missed a lost end of any length.
+
+**The fix.** A batch is acknowledged only once a [receipt](../docs/formats.md#wal-receipts) in `acks/` says that it has landed. In the main store that PUT runs beside the GETs of
+[bug 26](bug-26-appends-to-a-swapped-bucket.md). Any of eight receipts will do for a batch, so a slow one delays nobody, and a recovery needs no listing: it fences the eight keys at the end that it has
+found, beside its other fences. Reading them would not do, since a writer that has paused could store its receipt afterwards. A backup and a rebuild list the receipts.
+
+A heartbeat for each batch would have cost no money. But it would have been 5,000 writes a second for a hundred writers, unflushed, and of no use to a backup or a rebuild.
+
+**The tests** are `the_loss_of_an_object_that_was_acknowledged_as_its_writer_died_is_noticed`, `a_backup_and_a_rebuild_stop_at_a_lost_end_before_any_recovery` and
+`a_writer_that_wakes_up_does_not_acknowledge_an_object_that_was_lost_meanwhile`. The tests of the other witnesses now delete the receipts, so that they have the same evidence as before.
+
+**The cost.** Up to one small PUT for each WAL object, in each of the WAL's buckets, which nearly doubles a busy writer's bill. `--log-puts-per-s` counts the WAL objects, and so bounds the
+receipts too. In log buckets an append takes one more round trip. Each recovery leaves eight empty objects. A batch that lands as its writer is fenced is no longer acknowledged by that writer, so its relay
+looks for it in the WAL. [Bug 26](bug-26-appends-to-a-swapped-bucket.md#reading-back) has the measurements of both changes.
+
+## What is open
+
+An object that is lost together with its receipts, before a heartbeat or a report has told of it: `the_loss_of_the_last_object_together_with_all_of_its_witnesses_is_noticed`.
+
+No fix is possible if the store forgets all of a writer's last requests. Take two histories, both with the database silent. In one, the writer dies before it has got an append. In the
+other, it acknowledges that append, as it must without the database, and dies, and the store then forgets whatever it was sent for it. The client was the writer's own, so no other node has heard of it.
+Bucket, database and survivors are the same in both. The first must be served within 10 s, and the second must be reported.
+
+That proof does not cover a store that loses objects, and never forgets a deletion. There a witness could be an object that is written ahead and *deleted* before the acknowledgement. It was not built:
+the loss of one such object would stop sound shards, and a store with versions keeps a deletion as one more write.

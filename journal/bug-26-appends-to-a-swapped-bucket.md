@@ -18,8 +18,7 @@ PUT may arrive before the swap, and the PUT after it. `If-Match` on a placeholde
 **Tests.** `not_even_the_first_append_to_a_swapped_bucket_is_acknowledged`, `no_append_is_acknowledged_from_log_buckets_that_were_swapped` and
 `one_look_that_misses_the_claim_is_enough_though_the_right_bucket_comes_back`.
 
-**What is left.** An address that leads elsewhere for the PUT and is right again for the GET, or that leads to two buckets at once, as a changed DNS record can while
-old connections last. The first GET that goes astray stops the node. `no_append_is_acknowledged_from_a_bucket_that_was_swapped_for_its_put_alone` is expected to fail.
+That left an address that leads elsewhere for the PUT and is right again for the GET. See [reading back](#reading-back).
 
 **Attempts to break it.** A tester swapped the store's address under load 24 times, for the main store and for one and three log buckets, and no acknowledged append was lost.
 Nor was any of 16,800 under throttling, bit flips, torn or hung PUTs and an outage. A node that could not read its claim was sealed, with a wait of 6.4 s.
@@ -55,3 +54,33 @@ so over a hundred busy writers need a lower `--log-puts-per-s`. While the claim 
 - A test of `cluster resume` appended to an emptied log bucket. It now reaches the same state by deleting the cookie afterwards, and is
   `a_resume_keeps_all_that_is_left_in_a_bucket_without_its_cookie`.
 - The model of three buckets no longer counts an object that all three have taken without their cookies, as the code no longer does.
+
+## Reading back
+
+What was written is now read back too, by its last byte. If that comes after the look for the claim, one swap cannot pass, however brief: a swap that covers the write and
+the read-back covers the look between them. That is the order for checkpoints, compactions, recoveries and log buckets. A recovery also looks again for the fences of
+[the receipts](bug-25-lost-end-of-a-wal.md#wal-receipts), in case its reads went astray. A node that misses an object stops, and a log bucket that misses one does not count.
+A compaction is only abandoned. At first it stopped its node too, and the simulation showed that the next owner of a shard may rightly have swept the object.
+
+For a WAL in the main store that order was built and measured, and is not used. With a third round trip, the p99 in `congestion.rs` was 333 ms, over its limit of 311, and 15 of 162 seeds of `--suite peak`
+failed, against 3 before. So there the two GETs go at once.
+
+**The tests** are `no_append_is_acknowledged_from_a_bucket_that_was_swapped_for_its_put_alone`, its twins for a checkpoint and for a log bucket, and
+`an_empty_log_does_not_count_if_the_bucket_is_swapped_for_its_reads_and_fences_alone`.
+
+**The cost,** with that of the receipts. Of the first 230 seeds of `--suite peak`, 8 fail, against 4 before, most with the symptoms of bug 71. On its slow store the median went from about 185 to 225 ms. Each WAL object and upload takes one more GET. A checkpoint, a compaction and a failover take one more round trip, and so does an append in log buckets.
+
+**The tests that changed.** The floor of a bare PUT in `congestion.rs` makes the receipts and read-backs instant, as it did the claim's GETs. Two tests that held up or forbade every GET of a
+folder now allow the read-back. One that held up a WAL object's answer holds up its receipt's, which is now the last step. The stand-in store counts read-backs apart from a recovery's reads.
+
+## What is open
+
+An address that leads to two buckets at once: `no_append_is_acknowledged_while_the_address_leads_to_two_buckets_at_once`. The first look for the claim that goes astray stops the node, and if
+the receipt is in the right bucket, the loss is reported.
+
+PUTs and GETs cannot close that. Each names one key, so if all requests for a slot's key go to the other bucket, and the rest to the right one, every answer is as in a sound store. One history must
+acknowledge the append, and the other must not. Only a listing shows two keys in one answer, and listings may take seconds, where a tail is promised its record within two. In a bucket with a copy of
+the claim, not even a listing would differ.
+
+Two cases are open without such a proof. One is a swap that covers a WAL object's PUT and its read-back, and ends before the claim's GET arrives, although that was sent first. Closing it takes the third round trip.
+The other is a marker and its receipt, which are not read back. If both go astray, a backup or rebuild fails until that node's next marker.

@@ -10,6 +10,9 @@ says that the cluster has been created. Without either, the two cases stay the s
 Tests: `no_cluster_is_created_on_a_volume_that_fstab_lists_and_that_is_not_mounted` and `a_node_whose_cluster_must_exist_creates_none`.
 What is left is `a_node_whose_database_and_bucket_have_both_vanished_creates_no_cluster`, which is expected to fail.
 
+No fix is possible for that. In one history nothing has ever run, and `freshet serve` must create a cluster with no set-up. In the other the volume is missing, and it must refuse. The flags, the files and the mounts
+are the same in both. Only a note that an earlier run had left elsewhere on the machine could differ. But nodes keep no disk state, and a new container would not have the note.
+
 **A restarted original.** `adopt-copy` knew the original database only by its claim, which a restart ends. With every node stopped, it paired the
 original with the copy of the bucket. It now also refuses a database at one of the [recorded addresses](bug-12-copies-that-pass-for-the-original.md).
 

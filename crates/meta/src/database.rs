@@ -9,7 +9,7 @@ use bytes::Bytes;
 use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 
 use crate::rows::*;
-use crate::{Answered, Pairing};
+use crate::{Answered, DatabaseLineage, Pairing};
 
 /// A metadata database.
 ///
@@ -84,6 +84,9 @@ pub trait Database: Send + Sync + 'static {
 
     /// Replaces the node's heartbeat, unless its epoch is finished. The write need not be durable.
     async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()>;
+
+    /// The database's lineage, if it can tell.
+    async fn lineage(&self) -> Answered<Option<DatabaseLineage>>;
 
     /// The time of day by the database's clock, rounded down. It needs no schema.
     async fn time(&self) -> Answered<Timestamp>;

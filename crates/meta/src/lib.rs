@@ -18,7 +18,7 @@ pub use database::Database;
 pub use error::{Answered, OpenError, Unavailable};
 pub use memory::{MemoryBackup, MemoryDatabase};
 pub use open::{open, open_existing, sqlite_path};
-pub use pairing::{BucketClaim, Incarnation, Pairing};
+pub use pairing::{BucketClaim, DatabaseLineage, Incarnation, Pairing};
 pub use postgres::Postgres;
 pub use rows::*;
 pub use sqlite::Sqlite;

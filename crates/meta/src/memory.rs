@@ -10,11 +10,12 @@ use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 use parking_lot::Mutex;
 
 use crate::rows::*;
-use crate::{Answered, Database, Incarnation, Pairing};
+use crate::{Answered, Database, DatabaseLineage, Incarnation, Pairing};
 
 /// A deterministic [`Database`]. Every call takes effect when it is first polled, and none fails.
 pub struct MemoryDatabase {
     clock: Box<dyn Fn() -> Duration + Send + Sync>,
+    lineage: Mutex<Option<DatabaseLineage>>,
     state: Mutex<MemoryRows>,
 }
 
@@ -48,7 +49,7 @@ struct StoredEpoch {
 impl MemoryDatabase {
     /// `clock` gives the time since the Unix epoch. Heartbeats age by it.
     pub fn new(clock: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
-        Self { clock: Box::new(clock), state: Mutex::default() }
+        Self { clock: Box::new(clock), lineage: Mutex::default(), state: Mutex::default() }
     }
 
     pub fn backup(&self) -> MemoryBackup {
@@ -64,6 +65,11 @@ impl MemoryDatabase {
     /// same incarnation, so two that may use one bucket need this too.
     pub fn restart_as(&self, incarnation: Incarnation) {
         self.state.lock().incarnation = incarnation;
+    }
+
+    /// Gives the database a lineage, which no backup has and no restore changes.
+    pub fn set_lineage(&self, lineage: Option<DatabaseLineage>) {
+        *self.lineage.lock() = lineage;
     }
 
     fn write(
@@ -262,6 +268,10 @@ impl Database for MemoryDatabase {
             (epoch.heartbeat_at, epoch.report) = (now, report);
         }
         Ok(())
+    }
+
+    async fn lineage(&self) -> Answered<Option<DatabaseLineage>> {
+        Ok(*self.lineage.lock())
     }
 
     async fn time(&self) -> Answered<Timestamp> {

@@ -16,6 +16,11 @@ const MAX_ADDRESSES: usize = 64;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
 
+/// The identity of a database that outlasts its restarts and failovers, and that a restored dump or a
+/// copied SQLite file does not have. A copy of a PostgreSQL server's files has it, as a standby does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseLineage(pub u64);
+
 /// A grant of the bucket to one incarnation of the database.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BucketClaim {
@@ -42,17 +47,36 @@ pub struct Pairing {
     /// `None` in a cluster that was created with version 1 of this type.
     pub life: Option<ClusterLife>,
     /// The addresses at which nodes have reached the database, oldest first. A copy of the database
-    /// differs from a restarted one only in this. It is empty until a node has recorded its own.
+    /// differs from a restarted one only in this and its lineage. It is empty until a node has recorded
+    /// its own.
     pub database_addresses: Vec<String>,
+    /// The database's lineage when it made its claim, if that is known.
+    pub lineage: Option<DatabaseLineage>,
 }
 
 impl Versioned for Pairing {
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        let 1 = version else { return Err(DecodeError::Version(version)) };
-        let (claim, bucket_name, peer_secret) = codec::decode(bytes)?;
-        Ok(Self { claim, bucket_name, peer_secret, ..Self::default() })
+        match version {
+            1 => {
+                let (claim, bucket_name, peer_secret) = codec::decode(bytes)?;
+                Ok(Self { claim, bucket_name, peer_secret, ..Self::default() })
+            }
+            2 => {
+                let (claim, bucket_name, peer_secret, life, database_addresses) =
+                    codec::decode(bytes)?;
+                Ok(Self {
+                    claim,
+                    bucket_name,
+                    peer_secret,
+                    life,
+                    database_addresses,
+                    lineage: None,
+                })
+            }
+            _ => Err(DecodeError::Version(version)),
+        }
     }
 }
 
@@ -64,6 +88,13 @@ impl Pairing {
     /// Whether any of these is a recorded address of the database.
     pub fn is_at_any(&self, addresses: &[String]) -> bool {
         addresses.iter().any(|address| self.database_addresses.contains(address))
+    }
+
+    /// Whether a database of this `lineage` is a copy of the one that made the claim. That does not count
+    /// if the bucket is named from a SQLite file's folder, since it is then copied along with the file.
+    pub fn is_copied_to(&self, lineage: Option<DatabaseLineage>) -> bool {
+        !self.bucket_name.starts_with('.')
+            && self.lineage.zip(lineage).is_some_and(|(recorded, given)| recorded != given)
     }
 
     /// Records these addresses of the database, and returns whether any was new.

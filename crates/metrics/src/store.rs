@@ -12,8 +12,9 @@ use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_i
 
 use crate::common::{LATENCY_BUCKETS, VALID_METRIC};
 
-const FOLDERS: [&str; 8] = [
+const FOLDERS: [&str; 9] = [
     keys::LOG,
+    keys::WAL_RECEIPTS,
     keys::COOKIES,
     keys::RUNS,
     keys::STREAMS,

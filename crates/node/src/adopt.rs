@@ -6,7 +6,7 @@ use std::sync::Arc;
 use freshet_host::Host;
 use freshet_meta::{Database, Wanted};
 use freshet_storage::Store;
-use freshet_storage::wal::{ProgressReport, StoreOpener};
+use freshet_storage::wal::{ProgressReport, StoreOpener, delete_receipts};
 
 use crate::config::NodeConfig;
 use crate::context::NodeContext;
@@ -59,9 +59,10 @@ async fn refuse_original_address(context: &NodeContext) {
 
 async fn adopt_copies(context: &NodeContext) {
     context.claims.claim_bucket(Claimant::AdoptCopy).await;
-    // A bucket is not copied at one moment, so its reports may tell of batches that its WALs lack.
-    // The heartbeats can still be believed, since the database is copied first.
+    // A bucket is not copied at one moment, so its reports and receipts may tell of batches that its
+    // WALs lack. The heartbeats can still be believed, since the database is copied first.
     ProgressReport::delete_all(&context.bucket).await;
+    delete_receipts(&context.bucket).await;
     // The nodes in the copied map are the original's. Sealing them keeps clients away from them.
     for row in context.metadata.snapshot(&Wanted::Epochs).await.epochs {
         context.metadata.seal_with_retries(row.node).await;

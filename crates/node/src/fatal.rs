@@ -43,6 +43,11 @@ pub enum Mismatch {
     )]
     WrongBucket(String),
     #[error(
+        "the store has taken {0}, and does not have it: its address has led to another bucket, or it \
+         loses objects. Nothing that needs the object has been acknowledged or committed"
+    )]
+    Astray(String),
+    #[error(
         "this is not the bucket of the database's cluster, but looks like a copy of it: the \
          database goes with {recorded}, and this is {given}. Check --sql and --store. If both are \
          copies, run `freshet adopt-copy` with them first. If it is the very same bucket at a new \
@@ -61,6 +66,12 @@ pub enum Mismatch {
          the other's place, stop every node and run `freshet adopt-database`"
     )]
     OtherDatabase { given: String, recorded: String },
+    #[error(
+        "this looks like a copy of the bucket's database: it has that one's address, but has been \
+         restored, copied or upgraded since. Nothing has been changed. Check --sql and --store. If \
+         this database is to take the other's place, stop every node and run `freshet adopt-database`"
+    )]
+    OtherLineage,
     #[error(
         "neither the database nor the bucket holds a cluster; check --sql and --store, and that their volume is mounted"
     )]

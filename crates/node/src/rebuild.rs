@@ -17,11 +17,11 @@ use freshet_meta::{BucketClaim, Database, Incarnation, Pairing, Rebuilt, TableRo
 use freshet_storage::keys::{self, WalKeys};
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{LostWalEnd, RunReader};
-use freshet_storage::markers::{MarkerBody, ProgressMarker, Root, Roots};
+use freshet_storage::markers::{Adoptions, MarkerBody, ProgressMarker, Root, Roots};
 use freshet_storage::time_setting;
 use freshet_storage::wal::{
     BatchRange, GapReport, LogStores, RecoveryBudget, SealedLog, StoreOpener, WalRecovery, audit,
-    reported_end,
+    receipted_end, reported_end,
 };
 use freshet_storage::{ObjectIdAllocator, ReadError, RetryingStore, Store, claim};
 use futures::{StreamExt, TryStreamExt};
@@ -117,6 +117,9 @@ pub async fn rebuild(
     let life = life_under_name(&host, &roots, &config.bucket_name, consent)?;
     let log_stores = LogStores::new(&bucket, open_log_store);
     log_stores.set_folder(keys::log_bucket_folder(seed, &config.bucket_name, life));
+    if let Some(range) = Adoptions::find_stale_root(&bucket, &log_stores, &roots).await {
+        return Err(RebuildError::NoRoot(range));
+    }
     let replayer = Arc::new(Replayer { bucket, log_stores, budget, config, consent });
     let mut recoveries = futures::stream::iter(by_node.into_values())
         .map(|roots| host.spawn(ThreadPool::Compute, replayer.clone().recover(roots)))
@@ -151,6 +154,7 @@ pub async fn rebuild(
             bucket_name: replayer.config.bucket_name.clone(),
             // Nodes may reach the database another way, as through a pooler. The first records its own.
             database_addresses: Vec::new(),
+            lineage: None,
             peer_secret: std::array::from_fn(|_| host.random()),
             life,
         },
@@ -287,7 +291,9 @@ impl Replayer {
         let shards = Vec::from_iter(roots.iter().map(free_shard));
         let lease = ObjectIdAllocator::on_behalf_of(node, bucket.host().random()).lease();
         let log = WalKeys { node, window };
-        let reported = reported_end(bucket, node).await.max(trim);
+        // The root may be an older marker than its node's last, with all that follows it trimmed.
+        let receipted = receipted_end(&buckets, node).await;
+        let reported = reported_end(bucket, node).await.max(receipted).max(trim);
         let sealed = SealedLog { log, trim, reported, report_age: Duration::ZERO };
         let mut recovery = WalRecovery::open(&buckets, budget, sealed).await;
         while let Some(range) = recovery.next_range(config.largest_checkpoint_bytes()).await? {

@@ -12,8 +12,10 @@ use freshet_storage::ObjectIdLease;
 use freshet_storage::keys::WalKeys;
 use freshet_storage::lsm::LostWalEnd;
 use freshet_storage::lsm::checkpoint::Checkpoint;
-use freshet_storage::wal::{BatchRange, GapReport, SealedLog, WalBuckets, WalRecovery};
-use futures::future::join;
+use freshet_storage::wal::{
+    BatchRange, GapReport, SealedLog, WalBuckets, WalRecovery, confirm_end,
+};
+use futures::future::{OptionFuture, join};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
@@ -69,9 +71,7 @@ impl WalReplay {
         context: &Arc<NodeContext>,
         scope: ReplayScope,
     ) -> Result<(Vec<TableRow>, BatchNo), WalGap> {
-        let replay = checkpoint_in_ranges(context, self, scope.clone());
-        match context.bucket_check.check_fencing(self.sealed.log.node, &self.buckets, replay).await
-        {
+        match self.read_in_right_bucket(context, &scope).await {
             Ok((tables, Ok(end))) => Ok((tables, end)),
             Ok((tables, Err(gap))) if self.known_end.is_some_and(|end| end <= gap.from) => {
                 Ok((tables, gap.from))
@@ -90,6 +90,25 @@ impl WalReplay {
                 let node = self.sealed.log.node;
                 tracing::error!(%node, %error, "leaving a sealed node's log to a node that can read it");
                 std::future::pending().await
+            }
+        }
+    }
+
+    /// Replays the WAL, and again if its end was found in another bucket than the cluster's.
+    async fn read_in_right_bucket(
+        &self,
+        context: &Arc<NodeContext>,
+        scope: &ReplayScope,
+    ) -> Result<(Vec<TableRow>, Result<BatchNo, WalGap>), DecodeError> {
+        let node = self.sealed.log.node;
+        loop {
+            let replay = checkpoint_in_ranges(context, self, scope.clone());
+            let (tables, end) =
+                context.bucket_check.check_fencing(node, &self.buckets, replay).await?;
+            let confirm = end.as_ref().ok().map(|&end| confirm_end(&self.buckets, node, end));
+            let read_back = context.bucket_check.read_back(&self.lease);
+            if join(OptionFuture::from(confirm), read_back).await.0 != Some(false) {
+                return Ok((tables, end));
             }
         }
     }
@@ -122,7 +141,10 @@ impl WalReplay {
             sizes: context.config.sizes(),
             from: gap,
         };
-        let runs = context.bucket_check.check_during(lost.write_runs(&shards, &all_tables)).await;
+        let runs = context
+            .bucket_check
+            .check_uploading(&self.lease, lost.write_runs(&shards, &all_tables))
+            .await;
         tables.extend(context.fatal.unwrap_or_stop(runs).await);
         (tables, gap)
     }

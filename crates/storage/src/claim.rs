@@ -36,7 +36,7 @@ pub async fn is_in(bucket: &RetryingStore, claim: BucketClaim) -> bool {
 
 /// Like [`is_in`], with a single GET that waits behind nothing. `None` if that fails or is garbled.
 pub async fn is_in_at_once(bucket: &RetryingStore, claim: BucketClaim) -> Option<bool> {
-    match bucket.get_unpaced(keys::claim(claim.generation)).await {
+    match bucket.get_unpaced(&keys::claim(claim.generation), None).await {
         Ok(object) => Some(BucketClaim::from_bytes(&frame::read(&object)?).ok()? == claim),
         Err(StoreError::NotFound) => Some(false),
         Err(_) => None,

@@ -20,7 +20,7 @@ use futures::future::{OptionFuture, join, join_all, join5};
 use crate::keys::{self, WalKeys};
 use crate::lsm::{Manifest, RunReader, Scan};
 use crate::markers::{MarkerReceipt, ProgressMarker, Roots};
-use crate::wal::LogFolder;
+use crate::wal::{LogFolder, parse_receipt};
 use crate::{ListedObject, ListingPages, Put, ReadError, RetryingStore, StorePriority, timing};
 
 /// The most stream objects that a sweep holds. Each page costs a scan of its shard's directories.
@@ -34,6 +34,7 @@ const SLOTS_PER_PAGE: usize = 10_000;
 pub struct InventoryPages {
     bucket: RetryingStore,
     slots: ListingPages,
+    wal_receipts: ListingPages,
     runs: ListingPages,
     runs_per_page: usize,
     log_folders: Vec<LogFolder>,
@@ -46,32 +47,35 @@ impl InventoryPages {
         let bucket = bucket.with_priority(StorePriority::GarbageCollection);
         let slots = bucket.all_pages(keys::LOG);
         let runs = bucket.all_pages(keys::RUNS);
-        Self { bucket, slots, runs, runs_per_page, log_folders, has_skipped: false }
+        let wal_receipts = bucket.all_pages(keys::WAL_RECEIPTS);
+        Self { bucket, slots, wal_receipts, runs, runs_per_page, log_folders, has_skipped: false }
     }
 
     /// Leaves out the main store.
     pub fn only_log_buckets(mut self) -> Self {
         self.slots.end();
+        self.wal_receipts.end();
         self.runs.end();
         self
     }
 
     pub async fn next(&mut self) -> Option<Inventory> {
-        let has_slots = !self.slots.has_ended();
+        let has_slots = !self.slots.has_ended() || !self.wal_receipts.has_ended();
         if !has_slots && self.runs.has_ended() {
             return self.next_log_bucket().await;
         }
         let markers = OptionFuture::from(has_slots.then(|| ProgressMarker::list(&self.bucket)));
-        let slots = self.slots.next(SLOTS_PER_PAGE);
+        let slots = join(self.slots.next(SLOTS_PER_PAGE), self.wal_receipts.next(SLOTS_PER_PAGE));
         let reports = OptionFuture::from(has_slots.then(|| self.bucket.list_all(keys::PROGRESS)));
         let receipts = OptionFuture::from(has_slots.then(|| MarkerReceipt::list(&self.bucket)));
-        let (markers, receipts, reports, slots, runs) =
+        let (markers, receipts, reports, (slots, wal_receipts), runs) =
             join5(markers, receipts, reports, slots, self.runs.next(self.runs_per_page)).await;
         Some(Inventory {
             markers: markers.unwrap_or_default(),
             receipts: receipts.unwrap_or_default(),
             reports: reports.unwrap_or_default(),
             slots,
+            wal_receipts,
             runs,
             log_folder: None,
         })
@@ -82,15 +86,17 @@ impl InventoryPages {
         loop {
             let folder = self.log_folders.pop()?;
             let store = folder.store.with_priority(StorePriority::GarbageCollection);
-            let slots = store.list_all_unless_deleted(keys::LOG);
+            let list = |folder| store.list_all_unless_deleted(folder);
+            let slots = join(list(keys::LOG), list(keys::WAL_RECEIPTS));
             let slots = store.host().timeout(timing::LOG_BUCKET_SWEEP_TIMEOUT, slots);
             match join(ProgressMarker::list(&self.bucket), slots).await {
-                (markers, Some(slots)) => {
+                (markers, Some((slots, wal_receipts))) => {
                     return Some(Inventory {
                         markers,
                         receipts: Vec::new(),
                         reports: Vec::new(),
                         slots,
+                        wal_receipts,
                         runs: Vec::new(),
                         log_folder: Some(folder),
                     });
@@ -110,6 +116,7 @@ pub struct Inventory {
     receipts: Vec<MarkerReceipt>,
     reports: Vec<ListedObject>,
     slots: Vec<ListedObject>,
+    wal_receipts: Vec<ListedObject>,
     runs: Vec<ListedObject>,
     /// Where the slots are, if not in the main store.
     pub log_folder: Option<LogFolder>,
@@ -135,7 +142,8 @@ impl Inventory {
 
     /// Whether the snapshot alone shows that the page has no orphan, so that no root need be read.
     pub fn is_all_in_use(&self, snapshot: &MetadataSnapshot) -> bool {
-        let has_only_runs = self.markers.is_empty() && self.slots.is_empty();
+        let has_only_runs =
+            self.markers.is_empty() && self.slots.is_empty() && self.wal_receipts.is_empty();
         has_only_runs && self.unreferenced_runs(snapshot).next().is_none()
     }
 
@@ -172,6 +180,7 @@ impl Inventory {
         let possible_roots = self.possible_roots(map, roots);
         let kept_logs = &map.kept_logs() | &possible_roots;
         self.find_orphaned_slots(snapshot, &kept_logs, roots, &mut orphans);
+        orphans.delete.extend(self.orphaned_wal_receipts(snapshot, map, &kept_logs, roots));
         if self.log_folder.is_some() {
             return orphans;
         }
@@ -254,6 +263,28 @@ impl Inventory {
         };
         let without_shards = || self.markers.iter().any(shows_row).then_some(row.trim);
         roots.trim_point_of(row.node).or_else(without_shards).unwrap_or_default()
+    }
+
+    /// The receipts of the batches that no recovery or rebuild would read. A WAL's last stays until its
+    /// shards have later roots, since it shows the loss of a marker. Fences stay for ever.
+    fn orphaned_wal_receipts(
+        &self,
+        snapshot: &MetadataSnapshot,
+        map: &ClusterMap,
+        kept_logs: &BTreeSet<NodeEpoch>,
+        roots: &Roots,
+    ) -> impl Iterator<Item = String> {
+        let are_roots_latest = roots.are_up_to(map);
+        let is_orphan = move |(node, batch): (NodeEpoch, BatchNo)| {
+            let needed_from = match snapshot.epoch(node) {
+                Some(live) => Some(live.trim.min(self.marked_trim_point(live, roots))),
+                None => roots.need_wal_from(node),
+            };
+            !kept_logs.contains(&node)
+                && needed_from.map_or(are_roots_latest, |from| batch + 1 < from)
+        };
+        let receipts = self.wal_receipts.iter();
+        receipts.filter(move |it| parse_receipt(it).is_some_and(is_orphan)).map(|it| it.key.clone())
     }
 
     fn find_orphaned_slots(

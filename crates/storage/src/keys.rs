@@ -1,6 +1,7 @@
 //! The layout of the bucket. Numbers that are listed in order are padded.
 //!
 //! ```text
+//! acks/{node epoch}/{batch}                           receipts of WAL batches, and fences
 //! claims/{generation}                                 whose bucket this is
 //! log/{node epoch}-{window}/{slot}                    write-ahead objects and fences
 //! progress/{node epoch}-{turn}                        progress reports
@@ -12,7 +13,7 @@
 //! receipts/{the same}                                 their receipts
 //! ```
 //!
-//! A log bucket has only `log/`, `cookies/` and `epochs/`, below [a folder](log_bucket_folder) of the cluster's own.
+//! A log bucket has only `log/`, `acks/`, `cookies/` and `epochs/`, below [a folder](log_bucket_folder) of the cluster's own.
 //!
 //! A place for backups has `runs/` and `streams/` too, and these:
 //!
@@ -41,6 +42,8 @@ pub const SEALS: &str = "seals/";
 pub const STREAMS: &str = "streams/";
 pub const MARKERS: &str = "marks/";
 pub const RECEIPTS: &str = "receipts/";
+/// It sorts before [`LOG`], so a copy in the order of the keys has no receipt without its batch.
+pub const WAL_RECEIPTS: &str = "acks/";
 pub const BACKUPS: &str = "backups/";
 pub(crate) const BACKUP_SOURCE: &str = "backup-source";
 pub(crate) const BACKUP_CLAIM: &str = "backup-claim";
@@ -119,6 +122,20 @@ impl WalKeys {
 /// What the keys of this node epoch's log begin with.
 pub fn log_prefix(node: NodeEpoch) -> String {
     format!("{LOG}{node}-")
+}
+
+/// The folder of this node epoch's [receipts](crate::wal::WalReceipts).
+pub(crate) fn wal_receipts(node: NodeEpoch) -> String {
+    format!("{WAL_RECEIPTS}{node}/")
+}
+
+pub fn wal_receipt(node: NodeEpoch, batch: BatchNo) -> String {
+    format!("{}{:012}", wal_receipts(node), batch.0)
+}
+
+pub(crate) fn parse_wal_receipt(key: &str) -> Option<(NodeEpoch, BatchNo)> {
+    let (node, batch) = key.strip_prefix(WAL_RECEIPTS)?.split_once('/')?;
+    Some((NodeEpoch(node.parse().ok()?), BatchNo(batch.parse().ok()?)))
 }
 
 pub(crate) fn progress_report(node: NodeEpoch, turn: u64) -> String {

@@ -23,6 +23,8 @@ struct AllocatorState {
 pub struct ObjectIdLease {
     object_ids: Arc<ObjectIdAllocator>,
     start: u64,
+    /// The key and the size of each object that has been uploaded, and not read back.
+    unconfirmed: Mutex<Vec<(String, u64)>>,
 }
 
 impl ObjectIdAllocator {
@@ -48,7 +50,7 @@ impl ObjectIdAllocator {
         let start = state.next;
         state.next += 1;
         state.leases.insert(start);
-        Arc::new(ObjectIdLease { object_ids: self.clone(), start })
+        Arc::new(ObjectIdLease { object_ids: self.clone(), start, unconfirmed: Mutex::default() })
     }
 
     /// A serial above that of every object allocated so far.
@@ -64,6 +66,19 @@ impl ObjectIdAllocator {
 }
 
 impl ObjectIdLease {
+    /// The node epoch that the objects are named after.
+    pub fn node(&self) -> NodeEpoch {
+        self.object_ids.node
+    }
+
+    pub(crate) fn note_stored(&self, key: String, bytes: u64) {
+        self.unconfirmed.lock().push((key, bytes));
+    }
+
+    pub(crate) fn take_unconfirmed(&self) -> Vec<(String, u64)> {
+        std::mem::take(&mut self.unconfirmed.lock())
+    }
+
     pub(crate) fn allocate(&self) -> ObjectId {
         let mut state = self.object_ids.state.lock();
         state.next += 1;

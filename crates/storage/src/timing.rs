@@ -29,6 +29,9 @@ pub const READ_MEMORY_WAIT: Duration = Patience::Waits.longest_wait();
 /// The pause before a throttled WAL object is sent again. The few PUTs that the store allows are
 /// better spent on later objects, which carry its batch too. One has usually landed by then.
 pub const THROTTLED_WAL_PAUSE: Duration = Duration::from_millis(800);
+/// How long a request that acknowledgements wait for, and that bypasses congestion control, is given
+/// before one with retries is added. A busy writer does not wait so long: a later one serves as well.
+pub const UNPACED_HEDGE_AFTER: Duration = Duration::from_millis(300);
 
 // WAL recovery
 

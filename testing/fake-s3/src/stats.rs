@@ -11,6 +11,9 @@ pub struct Stats {
     /// The PUTs that were refused for going beyond a write rate. The others were allowed.
     pub put_throttled: u64,
     pub get: u64,
+    /// The GETs in `log/` that do not begin at the first byte, which are the writers' read-backs.
+    #[serde(default)]
+    pub wal_read_backs: u64,
     pub head: u64,
     pub list: u64,
     pub delete: u64,
@@ -42,11 +45,15 @@ pub(super) fn top_prefix(key: &str) -> &str {
 }
 
 impl Stats {
-    /// The PUTs and GETs of the WALs: in the first log bucket if that is in use, or else here.
+    /// The PUTs and GETs of the WALs: in the first log bucket if that is in use, or else here, without
+    /// the read-backs.
     pub fn wal_puts_and_gets(&self) -> (u64, u64) {
         match self.log_buckets.first().filter(|bucket| bucket.put > 0) {
             Some(bucket) => (bucket.put, bucket.get),
-            None => self.prefixes.get("log/").map_or((0, 0), |log| (log.put, log.get)),
+            None => self
+                .prefixes
+                .get("log/")
+                .map_or((0, 0), |log| (log.put, log.get - self.wal_read_backs)),
         }
     }
 
@@ -63,7 +70,8 @@ impl Stats {
         self.prefix(key).put_throttled += 1;
     }
 
-    pub(super) fn count_get(&mut self, key: &str) {
+    pub(super) fn count_get(&mut self, key: &str, first_byte: u64) {
+        self.wal_read_backs += u64::from(first_byte > 0 && top_prefix(key) == "log/");
         self.get += 1;
         self.prefix(key).get += 1;
     }

@@ -8,8 +8,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 use freshet_meta::{
-    Answered, CatchUp, Commit, Database, EpochRow, HeartbeatRow, MapSnapshot, MetadataSnapshot,
-    Pairing, Rebuilt, TableRow, Unavailable, Wanted, WriteOutcome,
+    Answered, CatchUp, Commit, Database, DatabaseLineage, EpochRow, HeartbeatRow, MapSnapshot,
+    MetadataSnapshot, Pairing, Rebuilt, TableRow, Unavailable, Wanted, WriteOutcome,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -133,6 +133,10 @@ impl Database for WatchedDatabase {
 
     async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
         self.watch("write_heartbeat", self.database.write_heartbeat(node, report)).await
+    }
+
+    async fn lineage(&self) -> Answered<Option<DatabaseLineage>> {
+        self.watch("lineage", self.database.lineage()).await
     }
 
     async fn time(&self) -> Answered<Timestamp> {

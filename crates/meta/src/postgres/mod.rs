@@ -23,7 +23,7 @@ use self::server::Server;
 use self::session::PostgresSession;
 use crate::columns::{self, count};
 use crate::rows::*;
-use crate::{Answered, Database, Incarnation, OpenError, Pairing, Unavailable};
+use crate::{Answered, Database, DatabaseLineage, Incarnation, OpenError, Pairing, Unavailable};
 
 /// The version of the tables and of the functions.
 const SCHEMA_VERSION: u32 = 7;
@@ -226,6 +226,24 @@ impl Database for Postgres {
     async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
         let sql = call("beat", &[&node, &report]);
         self.control.write(&sql).await.map(drop)
+    }
+
+    /// A dump is restored into another server, another database, or at least a new table.
+    async fn lineage(&self) -> Answered<Option<DatabaseLineage>> {
+        let sql = "select has_function_privilege('pg_control_system()', 'execute')";
+        let rows = self.bulk.read(sql, &[]).await?;
+        let server = match get(rows.first().ok_or_else(malformed)?, 0)? {
+            true => "(pg_control_system()).system_identifier",
+            false => "0",
+        };
+        let sql = format!(
+            "select hashtextextended(concat_ws('/', {server}, oid, 'freshet.cluster'::regclass::oid), 0)
+            from pg_database where datname = current_database()"
+        );
+        let rows = self.bulk.read(&sql, &[]).await?;
+        Ok(Some(DatabaseLineage(
+            get::<i64>(rows.first().ok_or_else(malformed)?, 0)?.cast_unsigned(),
+        )))
     }
 
     async fn time(&self) -> Answered<Timestamp> {

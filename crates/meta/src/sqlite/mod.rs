@@ -14,11 +14,11 @@ use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 use rusqlite::Connection;
 
 use self::rows::{add_tables, append, bytes, change, epochs, log_end, now_us, position};
-use self::rows::{file_id, fingerprint, generation, incarnation, select, tables};
+use self::rows::{created_ns, file_id, fingerprint, generation, incarnation, select, tables};
 use self::session::{SqliteSession, TransactionKind};
 use crate::columns::{self, count};
 use crate::rows::*;
-use crate::{Answered, Database, OpenError, Pairing};
+use crate::{Answered, Database, DatabaseLineage, OpenError, Pairing};
 
 /// A [`Database`] in a SQLite file. It needs a tokio runtime.
 pub struct Sqlite {
@@ -29,6 +29,7 @@ pub struct Sqlite {
     /// For reads that may be large.
     bulk: SqliteSession,
     file_id: u64,
+    lineage: Option<DatabaseLineage>,
 }
 
 impl Sqlite {
@@ -40,7 +41,9 @@ impl Sqlite {
                 || SqliteSession::open(&path).map_err(|error| OpenError::Sqlite(error.to_string()));
             let (writer, urgent, bulk) = (session()?, session()?, session()?);
             let file_id = file_id(&path).map_err(|error| OpenError::Sqlite(error.to_string()))?;
-            Ok(Self { writer, urgent, bulk, file_id })
+            let lineage =
+                std::fs::metadata(&path).ok().as_ref().and_then(created_ns).map(DatabaseLineage);
+            Ok(Self { writer, urgent, bulk, file_id, lineage })
         });
         opened.await.map_err(|error| OpenError::Sqlite(error.to_string()))?
     }
@@ -255,6 +258,10 @@ impl Database for Sqlite {
         let heartbeat = "update epochs set beat_at_us = ?, report = ? where node = ?";
         let work = move |sql: &_| change(sql, heartbeat, (now_us(), &report[..], count(node.0)));
         self.writer.run(TransactionKind::Unsynced, work).await.map(drop)
+    }
+
+    async fn lineage(&self) -> Answered<Option<DatabaseLineage>> {
+        Ok(self.lineage)
     }
 
     async fn time(&self) -> Answered<Timestamp> {

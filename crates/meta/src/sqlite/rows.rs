@@ -32,10 +32,13 @@ pub fn change(sql: &Connection, statement: &str, arguments: impl Params) -> Resu
 pub fn file_id(path: &Path) -> io::Result<u64> {
     let file = fs::metadata(path)?;
     // Inode numbers are reused, so the creation time counts too, where the file system keeps one.
-    let created =
-        file.created().ok().and_then(|created| created.duration_since(SystemTime::UNIX_EPOCH).ok());
-    let parts = [file.dev(), file.ino(), created.unwrap_or_default().as_nanos() as u64];
+    let parts = [file.dev(), file.ino(), created_ns(&file).unwrap_or_default()];
     Ok(xxh3_64(parts.map(u64::to_le_bytes).as_flattened()))
+}
+
+/// When the file was created. Unlike its device and inode numbers, that outlasts any mount.
+pub fn created_ns(file: &fs::Metadata) -> Option<u64> {
+    Some(file.created().ok()?.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_nanos() as u64)
 }
 
 /// The database's incarnation. A copy has a different file ID, and restoring a backup into an open

@@ -3,21 +3,25 @@
 //!
 //! A missing object means something only in the right bucket: an empty WAL may have no records, or
 //! be on a volume that is no longer mounted. The right bucket is the one with the database's claim.
+//!
+//! No single request shows both the claim and another object. So an upload is followed by a look for the
+//! claim, and *then* by a look for what was written. A swap that covers the upload and the second look
+//! covers the first too, however brief it is.
 
 use std::pin::pin;
 use std::sync::Arc;
 
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::Host;
+use freshet_meta::Wanted;
+use freshet_storage::timing::UNPACED_HEDGE_AFTER;
 use freshet_storage::wal::{WalBucket, WalBuckets};
-use freshet_storage::{RetryingStore, claim, keys};
+use freshet_storage::{ObjectIdLease, RetryingStore, claim, keys};
 use futures::future::{join, join_all, select};
 
 use super::claims::BucketClaims;
 use crate::fatal::{Fatal, FatalSignal, Mismatch};
-use crate::timing::control::{
-    BUCKET_CHECK_HEDGE_AFTER, BUCKET_CHECK_INTERVAL, CONDITION_CHECK_INTERVAL,
-};
+use crate::timing::control::{BUCKET_CHECK_INTERVAL, CONDITION_CHECK_INTERVAL};
 
 pub(crate) struct BucketCheck {
     pub host: Host,
@@ -33,8 +37,14 @@ impl BucketCheck {
         self.fatal.unwrap_or_stop(self.claims.check_is_in_bucket(claim).await).await;
     }
 
-    /// Like [`check`](Self::check), for a caller that must not queue behind other requests.
-    pub async fn check_at_once(&self) {
+    /// Checks the bucket, and returns whether it has all `bytes` of an object. Acknowledgements wait for
+    /// this, so the two looks queue behind nothing, and go at once. One after the other, they would make
+    /// busy clusters fail (`journal/bug-26-appends-to-a-swapped-bucket.md`).
+    pub async fn has_at_once(&self, key: &str, bytes: u64) -> bool {
+        join(self.check_at_once(), self.bucket.has_whole_at_once(key, bytes)).await.1
+    }
+
+    async fn check_at_once(&self) {
         let claim = self.claims.claim();
         let quick = async {
             match claim::is_in_at_once(&self.bucket, claim).await {
@@ -46,7 +56,7 @@ impl BucketCheck {
             }
         };
         let hedge = async {
-            self.host.sleep(BUCKET_CHECK_HEDGE_AFTER).await;
+            self.host.sleep(UNPACED_HEDGE_AFTER).await;
             self.check().await;
         };
         select(pin!(quick), pin!(hedge)).await;
@@ -59,6 +69,35 @@ impl BucketCheck {
         let (outcome, ()) = join(requests, self.check()).await;
         self.check().await;
         outcome
+    }
+
+    /// Like [`check_during`](Self::check_during), for requests that upload objects under `lease`.
+    pub async fn check_uploading<T>(
+        &self,
+        lease: &ObjectIdLease,
+        requests: impl Future<Output = T>,
+    ) -> T {
+        let outcome = self.check_during(requests).await;
+        self.read_back(lease).await;
+        outcome
+    }
+
+    /// Stops the node unless the objects that were uploaded under `lease` are in the bucket. A
+    /// [`check`](Self::check) must have come between the uploads and this call.
+    pub async fn read_back(&self, lease: &ObjectIdLease) {
+        if let Some(key) = self.bucket.find_missing_upload(lease).await {
+            self.stop_unless_finished(lease.node(), key).await;
+        }
+    }
+
+    /// Stops the node for an object of `node` that the store has taken, and lacks. But if that epoch is
+    /// finished, a sweep has deleted the object, and nothing can be committed for it.
+    pub async fn stop_unless_finished(&self, node: NodeEpoch, key: String) {
+        self.claims.check_not_deposed().await;
+        let (snapshot, _) = self.claims.trusted_snapshot(&Wanted::Objects(node, Vec::new())).await;
+        if snapshot.epoch(node).is_some() {
+            self.fatal.stop_node(Mismatch::Astray(key)).await
+        }
     }
 
     /// Like [`check_during`](Self::check_during), for requests that fence the WAL of `node`. It also

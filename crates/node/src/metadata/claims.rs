@@ -13,8 +13,8 @@
 //! next claim before it acts. So one of the two sees the other, as in Dekker's algorithm.
 //!
 //! That keeps every record, but lets an up-to-date copy of the database take over from a cluster that
-//! is silent. So the database also records its own addresses, and a new incarnation at another address
-//! gets the bucket only from running nodes, or by an operator's command.
+//! is silent. So the database also records its own addresses and its lineage, and a new incarnation with
+//! others gets the bucket only from running nodes, or by an operator's command.
 
 use std::sync::Arc;
 
@@ -239,19 +239,26 @@ impl BucketClaims {
         }
         self.rollback_check.list_and_check().await;
         if claimant == Claimant::Starting {
-            self.check_address(snapshot).await?;
+            self.check_is_original(snapshot).await?;
         }
         Ok(())
     }
 
-    /// Fails for a new incarnation of the database at an address that no node has used, unless the
-    /// running nodes claim the bucket for it, and so show it to be theirs.
-    async fn check_address(&self, snapshot: &MetadataSnapshot) -> Result<(), Mismatch> {
+    /// Fails for a new incarnation of the database at an address that no node has used, or of another
+    /// lineage, unless the running nodes claim the bucket for it, and so show it to be theirs.
+    async fn check_is_original(&self, snapshot: &MetadataSnapshot) -> Result<(), Mismatch> {
         let recorded = &snapshot.pairing.database_addresses;
-        let is_known = recorded.is_empty() || snapshot.pairing.is_at_any(&self.database_addresses);
-        if is_known || snapshot.has_claim() {
+        if recorded.is_empty() || snapshot.has_claim() {
             return Ok(());
         }
+        let mismatch = if !snapshot.pairing.is_at_any(&self.database_addresses) {
+            let given = self.database_addresses.join(", ");
+            Mismatch::OtherDatabase { given, recorded: recorded.join(", ") }
+        } else if snapshot.pairing.is_copied_to(self.metadata.lineage().await) {
+            Mismatch::OtherLineage
+        } else {
+            return Ok(());
+        };
         let deadline = self.host.now() + UNKNOWN_ADDRESS_WAIT;
         while self.host.now() < deadline {
             self.host.sleep(CLAIM_POLL_INTERVAL).await;
@@ -259,17 +266,26 @@ impl BucketClaims {
                 return Ok(());
             }
         }
-        let given = self.database_addresses.join(", ");
-        Err(Mismatch::OtherDatabase { given, recorded: recorded.join(", ") })
+        Err(mismatch)
     }
 
-    /// Adds this node's addresses of the database to those that the database has recorded.
+    /// Adds this node's addresses of the database to those that the database has recorded, and the
+    /// lineage if a rebuild or an earlier release has left that out.
     pub async fn record_addresses(&self) {
         let mut pairing = self.pairing();
-        while pairing.add_addresses(&self.database_addresses) {
+        let lineage = match pairing.lineage {
+            None => self.metadata.lineage().await,
+            known => known,
+        };
+        let complete = |pairing: &mut Pairing| {
+            let lacks_lineage = pairing.lineage.is_none() && lineage.is_some();
+            pairing.lineage = pairing.lineage.or(lineage);
+            pairing.add_addresses(&self.database_addresses) || lacks_lineage
+        };
+        while complete(&mut pairing) {
             // The copy in memory may lack the addresses of other nodes.
             pairing = self.trusted_snapshot(NO_ROWS).await.0.pairing;
-            if pairing.add_addresses(&self.database_addresses) {
+            if complete(&mut pairing) {
                 self.metadata.pair(pairing.claim.generation, &pairing).await;
                 pairing = self.trusted_snapshot(NO_ROWS).await.0.pairing;
             }
@@ -346,6 +362,7 @@ impl BucketClaims {
                 claim,
                 bucket_name: self.bucket_name.clone(),
                 database_addresses: Vec::new(),
+                lineage: None,
                 peer_secret,
                 life,
             }
@@ -354,6 +371,8 @@ impl BucketClaims {
             pairing.database_addresses.clear();
         }
         pairing.add_addresses(&self.database_addresses);
+        // The pairing is written only to the snapshot's incarnation, so this is the lineage of that.
+        pairing.lineage = self.metadata.lineage().await;
         self.metadata.pair(snapshot.generation(), &pairing).await;
         if self.metadata.snapshot(NO_ROWS).await.pairing != pairing {
             return None;

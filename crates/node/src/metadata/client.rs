@@ -12,8 +12,8 @@ use freshet_core::codec::Versioned;
 use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 use freshet_host::{Event, Host, Instant, ThreadPool};
 use freshet_meta::{
-    Answered, Commit, Database, EpochRow, HeartbeatRow, MapSnapshot, MetadataSnapshot, Pairing,
-    TableRow, Wanted, WriteOutcome,
+    Answered, Commit, Database, DatabaseLineage, EpochRow, HeartbeatRow, MapSnapshot,
+    MetadataSnapshot, Pairing, TableRow, Wanted, WriteOutcome,
 };
 use parking_lot::Mutex;
 
@@ -99,6 +99,10 @@ impl MetadataClient {
     /// Records a new claim on the bucket, if the database's claim is still of generation `after`.
     pub async fn pair(&self, after: Generation, pairing: &Pairing) {
         retry_until_answered(&self.host, || self.database.pair(after, pairing)).await;
+    }
+
+    pub async fn lineage(&self) -> Option<DatabaseLineage> {
+        retry_until_answered(&self.host, || self.database.lineage()).await
     }
 
     /// Begins a node epoch. Its number is the position of its `Join` in the command log.

@@ -77,7 +77,7 @@ impl Owner {
         let server = StreamServer::new(&context, epoch, &wal, &shards, &barrier);
         let lister = Lister::new(&context, &wal, &shards, &barrier, &server.waiting_memory);
         let feeds = FeedServer::new(&context, epoch, &wal, &shards, &barrier, &server);
-        let markers = Markers::new(&context, &committer, &shards, log_buckets);
+        let markers = Markers::new(&context, &committer, &shards, log_buckets, &wal.receipt_body);
         let gc = GarbageCollector::new(&context, &wal.buckets, &committer, &shards, &markers);
         let checkpointer = Checkpointer::new(&context, &wal, &committer, &shards, &server, &gc);
         let compactor = Compactor::new(&context, &committer, &shards, &server, &gc);

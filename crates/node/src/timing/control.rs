@@ -74,9 +74,6 @@ pub const UNKNOWN_ADDRESS_WAIT: Duration = CLAIM_CONTEST_PERIOD.saturating_mul(2
 /// How long a joining node waits for a running one to find its marker in the bucket. After that it
 /// serves, since the others may be failing, and goes on asking.
 pub const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long the check that acknowledgements wait for gives its first GET, before it adds one with
-/// retries. A busy writer does not wait so long: a later check covers the same batches.
-pub const BUCKET_CHECK_HEDGE_AFTER: Duration = Duration::from_millis(300);
 /// How often a node that is writing its WAL looks for its log buckets' cookies and, while the database
 /// is silent, for a sign that it has been replaced.
 pub const BUCKET_CHECK_INTERVAL: Duration = Duration::from_secs(1);

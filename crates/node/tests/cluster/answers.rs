@@ -122,7 +122,7 @@ async fn a_batch_from_before_a_request_confirms_nothing_however_late_it_is_heard
     let (old, faults) = rig.start_faulty().await;
     create(&old, &name(0)).await;
     let _cut = ["sql", "get seals/"].map(|calls| faults.hold(calls));
-    let landing = faults.hold_answers("put log/");
+    let landing = faults.hold_answers("put acks/");
     let deletion = old.call(name(0), Op::Delete);
     landing.caught(1).await;
 

@@ -23,7 +23,7 @@ const RECORD_BYTES_PER_S: f64 = APPENDS_PER_S as f64 * RECORD_BYTES as f64;
 /// The requests that an append waits for, each of which takes 30 to 150 ms.
 #[derive(Clone, Copy, PartialEq)]
 enum Floor {
-    /// The GETs are made instant, since their scatter could hide a loss of carry.
+    /// The requests after it are made instant, since their scatter could hide a loss of carry.
     Put,
     PutAndGet,
 }
@@ -62,7 +62,7 @@ impl Cluster {
         let mut rig = Rig::new();
         rig.config = NodeConfig::default();
         let store = ShortStore::install(&mut rig);
-        *store.has_instant_claims.lock() = floor == Floor::Put;
+        *store.has_instant_checks.lock() = floor == Floor::Put;
         let nodes = rig.start(3).await;
         join_all((0..STREAMS).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
         let cluster = Self { rig, store, nodes, floor };

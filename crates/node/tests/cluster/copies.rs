@@ -458,13 +458,37 @@ async fn a_node_whose_cluster_must_exist_creates_none() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 12")]
 async fn a_copy_of_the_database_at_the_originals_address_does_not_get_the_bucket() {
     let mut rig = Rig::new();
     rig.reach_database_at("localhost");
     drop(rig.start(1).await);
     let started = rig.start_with_database_of(&rig.copy().await).await;
     assert!(started.is_err(), "bug 12: the copy has the bucket");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dump_that_is_restored_at_the_originals_address_gets_the_bucket_by_a_command() {
+    let mut rig = Rig::new();
+    rig.reach_database_at("localhost");
+    drop(rig.start(1).await);
+    let (copy, before) = (rig.copy().await, rig.keys(keys::CLAIMS).await);
+    assert_eq!(refusal(rig.start_with_database_of(&copy).await), Mismatch::OtherLineage);
+    assert_eq!(rig.keys(keys::CLAIMS).await, before);
+
+    rig.adopt(&copy, Adoption::Database).await.unwrap();
+    copy.restart_database();
+    rig.start_with_database_of(&copy).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 12")]
+async fn a_copy_of_the_servers_files_at_the_originals_address_does_not_get_the_bucket() {
+    let mut rig = Rig::new();
+    rig.reach_database_at("localhost");
+    drop(rig.start(1).await);
+    let copy = rig.copy().await;
+    copy.database.set_lineage(rig.database.lineage().await.unwrap());
+    assert!(rig.start_with_database_of(&copy).await.is_err(), "bug 12: the copy has the bucket");
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 use freshet_host::{Host, RealMachine, watch};
 use freshet_meta::{
-    Answered, CatchUp, Commit, Database, EpochRow, HeartbeatRow, MapSnapshot, MemoryDatabase,
-    MetadataSnapshot, Pairing, Rebuilt, TableRow, Wanted, WriteOutcome,
+    Answered, CatchUp, Commit, Database, DatabaseLineage, EpochRow, HeartbeatRow, MapSnapshot,
+    MemoryDatabase, MetadataSnapshot, Pairing, Rebuilt, TableRow, Wanted, WriteOutcome,
 };
 use freshet_storage::{ListedObject, Put, Store, StoreError};
 
@@ -21,6 +21,7 @@ use crate::rig::{soon, wait_for};
 
 pub struct Faults {
     store: parking_lot::Mutex<Arc<dyn Store>>,
+    diversion: parking_lot::Mutex<Option<(&'static str, Arc<dyn Store>)>>,
     database: Arc<MemoryDatabase>,
     state: watch::Sender<State>,
     heartbeat_connection: tokio::sync::Mutex<()>,
@@ -59,6 +60,7 @@ impl Faults {
     pub fn new(store: Arc<dyn Store>, database: Arc<MemoryDatabase>) -> Arc<Self> {
         Arc::new(Self {
             store: store.into(),
+            diversion: None.into(),
             database,
             state: watch::Sender::default(),
             heartbeat_connection: tokio::sync::Mutex::default(),
@@ -84,6 +86,16 @@ impl Faults {
     /// Sends the calls that have yet to take effect to another store.
     pub fn swap_store(&self, store: Arc<dyn Store>) {
         *self.store.lock() = store;
+    }
+
+    /// Sends the PUTs and GETs of the keys with this prefix to another store.
+    pub fn divert(&self, prefix: &'static str, store: Arc<dyn Store>) {
+        *self.diversion.lock() = Some((prefix, store));
+    }
+
+    fn store_of(&self, key: &str) -> Arc<dyn Store> {
+        let diversion = self.diversion.lock().clone().filter(|(prefix, _)| key.starts_with(prefix));
+        diversion.map_or_else(|| self.store(), |(_, store)| store)
     }
 
     fn store(&self) -> Arc<dyn Store> {
@@ -164,7 +176,8 @@ impl Drop for Hold {
 impl Store for Faults {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
         let mode = if self.state.borrow().unconditional { Put::Overwrite } else { mode };
-        self.pass(&format!("put {key}"), async { self.store().put(key, body, mode).await }).await
+        self.pass(&format!("put {key}"), async { self.store_of(key).put(key, body, mode).await })
+            .await
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
@@ -177,7 +190,7 @@ impl Store for Faults {
         if let Some(latency) = latency {
             Host::new(RealMachine::on_current_runtime()).sleep(latency).await;
         }
-        self.pass(&format!("get {key}"), async { self.store().get(key, range).await }).await
+        self.pass(&format!("get {key}"), async { self.store_of(key).get(key, range).await }).await
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
@@ -268,6 +281,10 @@ impl Database for Faults {
 
     async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
         self.pass("sql heartbeat", self.database.write_heartbeat(node, report)).await
+    }
+
+    async fn lineage(&self) -> Answered<Option<DatabaseLineage>> {
+        self.pass("sql lineage", self.database.lineage()).await
     }
 
     async fn time(&self) -> Answered<Timestamp> {

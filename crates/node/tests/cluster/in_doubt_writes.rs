@@ -251,7 +251,7 @@ async fn an_ordered_read_whose_run_is_collected_is_not_repeated_behind_a_later_c
     let (node, faults) = rig.start_faulty().await;
     node.call(name(0), Op::Inspect).await.unwrap();
     let runs = rig.keys("runs/").await;
-    let stalled = faults.hold("get runs/");
+    let stalled = faults.hold(format!("get {}", runs[0]).leak());
     let ordered_calls = node.ordered_calls();
     let read = ordered_calls.call(name(0), Op::read(Start::Oldest));
     stalled.caught(1).await;

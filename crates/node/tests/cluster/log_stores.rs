@@ -68,10 +68,14 @@ impl LogStores {
 
     /// Deletes the bucket's cookies, and leaves its WAL objects.
     pub async fn lose_cookies(&self, bucket: &str) {
+        self.lose_all(bucket, COOKIES).await;
+    }
+
+    pub async fn lose_all(&self, bucket: &str, prefix: &str) {
         let folders = self.folders.lock().clone();
         for (_, folder) in folders.iter().filter(|(url, _)| url.starts_with(bucket)) {
-            let cookies = folder.list(COOKIES, COOKIES.."~").await.unwrap();
-            folder.delete(&Vec::from_iter(cookies.into_iter().map(|it| it.key))).await.unwrap();
+            let listed = folder.list(prefix, prefix.."~").await.unwrap();
+            folder.delete(&Vec::from_iter(listed.into_iter().map(|it| it.key))).await.unwrap();
         }
     }
 

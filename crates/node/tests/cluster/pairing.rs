@@ -281,9 +281,57 @@ async fn one_look_that_misses_the_claim_is_enough_though_the_right_bucket_comes_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 26")]
 async fn no_append_is_acknowledged_from_a_bucket_that_was_swapped_for_its_put_alone() {
     let answer = append_during_a_brief_swap(|faults| faults.hold_answers("put log/")).await;
+    assert!(answer.is_err(), "bug 26: {answer:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_checkpoint_is_not_committed_if_the_bucket_is_swapped_for_its_put_alone() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    let (upload, answer) = (faults.hold("put runs/"), faults.hold_answers("put runs/"));
+    let name = write_a_record(&node).await;
+    upload.caught(1).await;
+    rig.host.sleep(Duration::from_millis(10)).await;
+
+    faults.swap_store(empty_store());
+    drop(upload);
+    answer.caught(1).await;
+    faults.swap_store(rig.store.clone());
+    drop(answer);
+    assert!(matches!(soon(node.stopped()).await, Fatal::Mismatch(Mismatch::Astray(_))));
+    assert_eq!(read_all(&rig.start(1).await[0], &name).await.unwrap(), ["paid"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_log_does_not_count_if_the_bucket_is_swapped_for_its_reads_and_fences_alone() {
+    let rig = without_checkpoints();
+    let (sealer, faults) = rig.start_faulty().await;
+    let (owner, owner_faults) = rig.start_faulty().await;
+    let _silence = owner_faults.hold("sql heartbeat");
+    let name = write_a_record(&owner).await;
+
+    let (reads, fences) = (faults.hold("get log/"), faults.hold_answers("put acks/"));
+    drop(owner);
+    reads.caught(1).await;
+    faults.swap_store(empty_store());
+    drop(reads);
+    fences.caught(1).await;
+    rig.host.sleep(Duration::from_millis(1)).await;
+    faults.swap_store(rig.store.clone());
+    drop(fences);
+    assert_eq!(read_all(&sealer, &name).await.unwrap(), ["paid"]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 26")]
+async fn no_append_is_acknowledged_while_the_address_leads_to_two_buckets_at_once() {
+    let rig = without_checkpoints();
+    let (node, faults) = rig.start_faulty().await;
+    let name = write_a_record(&node).await;
+    faults.divert("log/", empty_store());
+    let answer = node.call(name, stamped(1, "astray")).await;
     assert!(answer.is_err(), "bug 26: {answer:?}");
 }
 

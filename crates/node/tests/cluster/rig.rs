@@ -13,7 +13,7 @@ use freshet_core::codec::Versioned;
 use freshet_core::stream::{Ack, Answer, Append, Create, Op, ProducerId, Refusal, Stamp, Start};
 use freshet_core::{Bodies, LogPosition, NodeEpoch, StreamName, Timestamp};
 use freshet_host::{Connection, Host, Network, RealMachine, watch};
-use freshet_meta::{Database, Incarnation, MemoryDatabase};
+use freshet_meta::{Database, DatabaseLineage, Incarnation, MemoryDatabase};
 use freshet_node::{
     Environment, Fatal, Mismatch, Node, NodeConfig, Requester, Tuning, Verification, verify,
 };
@@ -224,6 +224,7 @@ fn new_database(host: &Host) -> Arc<MemoryDatabase> {
         host.wall().since(Timestamp(0)) - Duration::from_millis(host.now().0.as_millis() as u64);
     let database = MemoryDatabase::new(move || origin + clock.now().0);
     database.restart_as(Incarnation(host.random() / 2));
+    database.set_lineage(Some(DatabaseLineage(host.random())));
     Arc::new(database)
 }
 

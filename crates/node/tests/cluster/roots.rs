@@ -144,7 +144,6 @@ async fn a_receipt_that_lands_after_its_marker_was_swept_stops_no_backup() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 5")]
 async fn a_backup_notices_the_loss_of_a_marker_together_with_its_receipt() {
     let rig = Rig::new();
     drop(rig.start(1).await);
@@ -159,6 +158,49 @@ async fn a_backup_notices_the_loss_of_a_marker_together_with_its_receipt() {
     rig.store.delete(&lost).await.unwrap();
 
     assert!(!rig.verify().await.clean);
+    let backup = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
+    assert!(backup.ok().is_none_or(|backup| backup.streams == 1), "bug 5");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_a_marker_and_its_receipt_is_noticed_after_the_wal_has_been_trimmed() {
+    for is_own_marker_left in [false, true] {
+        let rig = Rig::new();
+        let mut node = rig.start(1).await.remove(0);
+        let earlier = marker_of(&rig, &node).await;
+        let body = rig.store.get(&earlier, None).await.unwrap();
+        if !is_own_marker_left {
+            drop(node);
+            node = rig.start(1).await.remove(0);
+        }
+        for stream in 0..20 {
+            create(&node, &name(stream)).await;
+        }
+        let wal = format!("log/{}-32/", node.epoch().unwrap());
+        rig.until("a trimmed log", async || rig.keys(&wal).await.is_empty()).await;
+        drop(node);
+        let lost = [rig.keys("marks/").await, rig.keys("receipts/").await].concat();
+        rig.store.delete(&lost).await.unwrap();
+        rig.store.put(&earlier, vec![body], Put::IfAbsent).await.unwrap();
+
+        assert!(Vault::of(&rig).try_take(EarlierCopies::Trust).await.is_err());
+        let rebuilt = try_rebuild(&rig, REPLACE).await;
+        assert!(matches!(rebuilt, Err(RebuildError::NoRoot(_) | RebuildError::Gap(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 5")]
+async fn a_backup_notices_the_loss_of_a_marker_together_with_all_receipts() {
+    let rig = Rig::new();
+    drop(rig.start(1).await);
+    let new_owner = rig.start(1).await.remove(0);
+    create(&new_owner, &name(0)).await;
+    let mut lost = [rig.keys("receipts/").await, rig.keys("acks/").await].concat();
+    lost.push(marker_of(&rig, &new_owner).await);
+    drop(new_owner);
+    rig.store.delete(&lost).await.unwrap();
+
     let backup = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
     assert!(backup.ok().is_none_or(|backup| backup.streams == 1), "bug 5");
 }

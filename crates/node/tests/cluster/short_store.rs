@@ -17,8 +17,8 @@ pub struct ShortStore {
     host: Host,
     pub limits: Arc<Mutex<Limits>>,
     pub traffic: Arc<Mutex<Traffic>>,
-    /// Whether the GETs of claims take no time, so that an append waits for its PUT alone.
-    pub has_instant_claims: Mutex<bool>,
+    /// Whether the requests that follow a WAL's PUT take no time, so that an append waits for that alone.
+    pub has_instant_checks: Mutex<bool>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -39,13 +39,13 @@ pub struct Traffic {
 
 impl ShortStore {
     pub fn install(rig: &mut Rig) -> Arc<Self> {
-        let (limits, traffic, has_instant_claims) = Default::default();
+        let (limits, traffic, has_instant_checks) = Default::default();
         let store = Arc::new(Self {
             objects: rig.store.clone(),
             host: rig.host.clone(),
             limits,
             traffic,
-            has_instant_claims,
+            has_instant_checks,
         });
         rig.store = store.clone();
         store
@@ -89,6 +89,9 @@ impl Store for ShortStore {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
         let bytes = body.iter().map(Bytes::len).sum();
         let is_admitted = !key.starts_with(keys::LOG) || self.admits_log_put(bytes);
+        if key.starts_with(keys::WAL_RECEIPTS) && *self.has_instant_checks.lock() {
+            return self.objects.put(key, body, mode).await;
+        }
         self.serve(bytes).await;
         match is_admitted {
             false => Err(StoreError::Throttled("slow down".to_owned())),
@@ -99,7 +102,8 @@ impl Store for ShortStore {
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
         let found = self.objects.get(key, range).await;
-        if !(key.starts_with(keys::CLAIMS) && *self.has_instant_claims.lock()) {
+        let is_check = key.starts_with(keys::CLAIMS) || key.starts_with(keys::LOG);
+        if !(is_check && *self.has_instant_checks.lock()) {
             self.serve(found.as_ref().map_or(0, Bytes::len)).await;
         }
         found

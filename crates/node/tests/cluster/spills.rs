@@ -60,7 +60,9 @@ async fn retention_deletes_whole_stream_objects_and_rewrites_none() {
         rig.host.sleep(Duration::from_millis(300)).await;
     }
     assert!(faults.calls("put streams/").len() > 2 * rig.keys("streams/").await.len());
-    assert_eq!(faults.calls("get streams/"), [""; 0]);
+    let mut read_back = faults.calls("put streams/");
+    read_back.iter_mut().for_each(|call| call.replace_range(..3, "get"));
+    assert_eq!(faults.calls("get streams/"), read_back);
     let kept = read_all(&node, &name(0)).await.unwrap();
     assert!(kept.len() > 50);
     assert_eq!(kept, Vec::from_iter((300 - kept.len()..300).map(record)));

@@ -14,6 +14,7 @@ use crate::faults::Faults;
 use crate::log_stores::{LogStores, ZONES};
 use crate::rebuild::lose_and_rebuild;
 use crate::rig::{Rig, SKIPPED, append, create, history, name, name_at, read_all, soon, stamped};
+use freshet_storage::backup::{BackupError, EarlierCopies};
 
 const FAST: Duration = Duration::from_millis(5);
 
@@ -99,8 +100,17 @@ async fn nothing_is_lost_when_a_node_dies_with_a_bucket_that_had_one_of_two_copi
     }
 }
 
-/// Kills a node whose last append only "a" and "b" took, and has "a" lose that append's object.
+/// Like [`leave_one_copy_and_the_receipts`], but the receipts are lost too.
 async fn leave_one_copy_of_the_last_object(rig: &Rig) -> StreamName {
+    let name = leave_one_copy_and_the_receipts(rig).await;
+    for zone in ZONES {
+        rig.log_stores.lose_all(zone, "acks/").await;
+    }
+    name
+}
+
+/// Kills a node whose last append only "a" and "b" took, and has "a" lose that append's object.
+async fn leave_one_copy_and_the_receipts(rig: &Rig) -> StreamName {
     let (node, faults) = rig.start_faulty().await;
     let name = stream_at(&node).await;
     let _silence = faults.hold("sql heartbeat");
@@ -112,6 +122,51 @@ async fn leave_one_copy_of_the_last_object(rig: &Rig) -> StreamName {
     rig.log_stores.lose_last("a", 2).await;
     rig.log_stores.bring_up("c", FAST);
     name
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_loses_its_end_while_another_is_down_stops_the_shards_until_that_is_back() {
+    let rig = rig_with(&ZONES);
+    let name = leave_one_copy_and_the_receipts(&rig).await;
+    rig.log_stores.take_down("b");
+    let new_owner = rig.try_start().await.unwrap();
+    let read = read_all(&new_owner, &name).await;
+    assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
+
+    rig.log_stores.bring_up("b", FAST);
+    rig.until("the replay", async || read_all(&new_owner, &name).await.is_ok()).await;
+    assert_eq!(read_all(&new_owner, &name).await.unwrap(), ["first", "second", "third"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_notices_a_lost_marker_and_receipt_by_the_log_buckets() {
+    let rig = rig_with(&ZONES);
+    drop(rig.start(1).await);
+    let earlier = [rig.keys("marks/").await, rig.keys("receipts/").await].concat();
+    stream_at(&rig.start(1).await[0]).await;
+    let mut lost = [rig.keys("marks/").await, rig.keys("receipts/").await].concat();
+    lost.retain(|key| !earlier.contains(key));
+    rig.store.delete(&lost).await.unwrap();
+    let backup = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
+    assert!(matches!(backup, Err(BackupError::NoRoot(_))), "{backup:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_append_is_acknowledged_from_a_log_bucket_that_was_swapped_for_its_put_alone() {
+    let rig = rig_with(&ZONES[..1]);
+    let node = rig.start(1).await.remove(0);
+    let name = stream_at(&node).await;
+    rig.host.sleep(Duration::from_secs(3)).await;
+    let swap_back = rig.log_stores.swap(&ZONES[..1]);
+    let mend = async {
+        while rig.log_stores.slots("a").await.is_empty() {
+            rig.host.sleep(Duration::from_millis(1)).await;
+        }
+        swap_back();
+    };
+    tokio::join!(append(&node, &name, 1, "second"), mend);
+    drop(node);
+    assert_eq!(read_all(&rig.start(1).await[0], &name).await.unwrap(), ["first", "second"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -43,6 +43,12 @@ impl DeadLog {
     }
 
     async fn with_progress_reports(records: usize, heartbeats: bool) -> Self {
+        let log = Self::with_receipts(records, heartbeats).await;
+        log.rig.store.delete(&log.rig.keys(keys::WAL_RECEIPTS).await).await.unwrap();
+        log
+    }
+
+    async fn with_receipts(records: usize, heartbeats: bool) -> Self {
         let mut rig = Rig::new();
         rig.config.checkpoint_every = Duration::from_secs(3600);
         rig.config.sweep_every = Duration::from_secs(30);
@@ -453,6 +459,7 @@ async fn the_loss_of_all_that_was_written_during_an_outage_of_the_database_is_no
         rig.host.sleep(Duration::from_secs(1)).await;
         drop(node);
         rig.store.delete(&rig.keys("log/").await).await.unwrap();
+        rig.store.delete(&rig.keys(keys::WAL_RECEIPTS).await).await.unwrap();
 
         if is_database_lost {
             rig.database.restore(MemoryBackup::default());
@@ -466,7 +473,6 @@ async fn the_loss_of_all_that_was_written_during_an_outage_of_the_database_is_no
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 25")]
 async fn the_loss_of_an_object_that_was_acknowledged_as_its_writer_died_is_noticed() {
     let mut rig = Rig::new();
     rig.config.checkpoint_every = Duration::from_secs(3600);
@@ -478,6 +484,63 @@ async fn the_loss_of_an_object_that_was_acknowledged_as_its_writer_died_is_notic
     rig.store.delete(&rig.keys("log/").await[1..]).await.unwrap();
 
     let read = read_all(&rig.try_start().await.unwrap(), &name(0)).await;
+    assert_ne!(read, Ok(Vec::new()), "bug 25: the record is gone without a sign");
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipts_alone_show_any_loss_before_the_shards_are_served() {
+    for lost in [6..76, 6..131, 130..131] {
+        let log = DeadLog::with_receipts(130, false).await;
+        log.rig.store.delete(&log.rig.keys(keys::PROGRESS).await).await.unwrap();
+        log.lose(lost.clone()).await;
+        let faults = log.faults();
+        let _listings = faults.hold("list log/");
+        let new_owner = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
+        let stored = new_owner.call(name(0), stamped(5, "new")).await;
+        assert!(matches!(stored, Err(Refusal::Damaged(_))), "{stored:?}");
+
+        log.restore(lost).await;
+        assert_eq!(log.read_once_served(&new_owner).await, bodies(130));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_and_a_rebuild_stop_at_a_lost_end_before_any_recovery() {
+    let log = DeadLog::with_receipts(6, true).await;
+    log.lose(6..7).await;
+    log.assert_backup_is_refused().await;
+    let refusal = log.rebuild_with_loss().await;
+    assert!(matches!(refusal, RebuildError::Gap(_)), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_wakes_up_does_not_acknowledge_an_object_that_was_lost_meanwhile() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let _cut_off = (faults.hold("sql"), faults.hold("get seals/"), rig.intercept(&node, "hidden"));
+    let pause = faults.hold_answers("put log/");
+    let fail_over = async {
+        pause.caught(1).await;
+        let _hedges = faults.hold("put log/");
+        rig.store.delete(&rig.keys("log/").await[1..]).await.unwrap();
+        rig.seal(node.epoch().unwrap()).await;
+        let new_owner = rig.try_start().await.unwrap();
+        assert_eq!(read_all(&new_owner, &name(0)).await, Ok(Vec::new()));
+        drop(pause);
+        (new_owner, _hedges)
+    };
+    let (answer, _running) = tokio::join!(node.call(name(0), stamped(0, "paid")), fail_over);
+    assert!(answer.is_err(), "{answer:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 25")]
+async fn the_loss_of_the_last_object_together_with_all_of_its_witnesses_is_noticed() {
+    let log = DeadLog::of(1, false).await;
+    log.lose(1..2).await;
+    let read = read_all(&log.rig.try_start().await.unwrap(), &name(0)).await;
     assert_ne!(read, Ok(Vec::new()), "bug 25: the record is gone without a sign");
 }
 

@@ -14,7 +14,7 @@ use freshet_core::cluster::{Ownership, Shard};
 use freshet_core::stream::Entry;
 use freshet_core::{BatchNo, HashRange, HashSeed, LogicalTime, NodeEpoch};
 use freshet_host::ThreadPool;
-use futures::future::{join, try_join_all};
+use futures::future::{join, join3, try_join_all};
 
 use super::copier::run_objects;
 use super::error::BackupError;
@@ -24,7 +24,9 @@ use crate::keys::WalKeys;
 use crate::lsm::TableSizes;
 use crate::lsm::checkpoint::Checkpoint;
 use crate::markers::{MarkedShard, Root, Roots};
-use crate::wal::{BatchRange, LiveWalReader, LogStores, RecoveryBudget, reported_end, written_end};
+use crate::wal::{
+    BatchRange, LiveWalReader, LogStores, RecoveryBudget, receipted_end, reported_end, written_end,
+};
 use crate::{ObjectIdAllocator, RetryingStore, timing};
 
 /// The memory for reading WALs.
@@ -53,7 +55,7 @@ pub(super) struct ShardCut {
 struct WalEnd {
     /// No batch from here on had been acknowledged.
     written: BatchNo,
-    /// All batches before this one had been, by the reports in the bucket.
+    /// All batches before this one had been, by the receipts and reports in the bucket.
     reported: BatchNo,
 }
 
@@ -128,7 +130,10 @@ impl ShardCutter {
     async fn list_wal(&self, root: &Root) -> Result<(NodeEpoch, WalEnd), BackupError> {
         let buckets = self.log_stores.buckets(&root.body.log_buckets);
         let written = written_end(&buckets, wal_of(root), root.body.trim);
-        let (written, reported) = join(written, reported_end(&self.source, root.node)).await;
+        let receipted = receipted_end(&buckets, root.node);
+        let (written, receipted, reported) =
+            join3(written, receipted, reported_end(&self.source, root.node)).await;
+        let reported = reported.max(receipted);
         let written = written.ok_or(BackupError::LogBucketsLost(root.node))?.max(reported);
         Ok((root.node, WalEnd { written, reported }))
     }

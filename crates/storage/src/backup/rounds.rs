@@ -22,7 +22,7 @@ use super::progress::BackupProgress;
 use super::prune::PruneNote;
 use super::shard::{EarlierCopies, ShardContents, ShardCopier};
 use super::store::{Backup, BackupStore, SourceIdentity};
-use crate::markers::{MarkedShard, MarkerBody, ProgressMarker};
+use crate::markers::{Adoptions, MarkedShard, MarkerBody, ProgressMarker};
 use crate::wal::{BatchRange, GapReport, LogStores, StoreOpener};
 use crate::{Put, ReadError, RetryingStore, claim, keys, timing};
 
@@ -61,12 +61,16 @@ pub async fn take(
     earlier_copies: EarlierCopies,
     progress: BackupProgress,
 ) -> Result<Backup, BackupError> {
-    let MarkerBody { seed, life, .. } = *read_roots(&source).await?.latest_body();
+    let roots = read_roots(&source).await?;
+    let MarkerBody { seed, life, .. } = *roots.latest_body();
     if let Some(report) = GapReport::read_audited(&source).await.pop() {
         return Err(BackupError::AuditedGap(report.reason));
     }
     let log_stores = LogStores::new(&source, open_log_store);
     log_stores.set_folder(keys::log_bucket_folder(seed, &bucket_name, life));
+    if let Some(range) = Adoptions::find_stale_root(&source, &log_stores, &roots).await {
+        return Err(BackupError::NoRoot(range));
+    }
     let first_claim = claim::read(&source, Generation(1)).await.and_then(|found| found.claim);
     store.reserve_for(&SourceIdentity { bucket_name, first_claim }).await?;
     store.follow_claims(&source).await?;

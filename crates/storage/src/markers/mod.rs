@@ -10,11 +10,14 @@
 //!   Those markers are the [`Roots`], and garbage collection spares all that they need.
 //!
 //! A marker's [`MarkerReceipt`] shows that the marker is lost, where an older one would pass for the latest.
+//! So do the [`Adoptions`] that its node names with each acknowledgement.
 
+mod adoptions;
 mod marker;
 mod receipt;
 mod roots;
 
+pub use adoptions::Adoptions;
 pub use marker::{MarkedShard, MarkerBody, ProgressMarker};
 pub use receipt::MarkerReceipt;
 pub use roots::{Root, Roots};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_core::cluster::ClusterMap;
-use freshet_core::{BatchNo, HashRange, NodeEpoch, ObjectId, StreamEpoch};
+use freshet_core::{BatchNo, HashRange, NameHash, NodeEpoch, ObjectId, StreamEpoch};
 use futures::future::join_all;
 
 use super::marker::{MarkedShard, MarkerBody, ProgressMarker};
@@ -121,6 +121,11 @@ impl Roots {
     /// In the order of their ranges.
     pub fn all(&self) -> &[Root] {
         &self.roots
+    }
+
+    pub(super) fn of_hash(&self, hash: NameHash) -> Option<&Root> {
+        let index = self.roots.partition_point(|root| root.range.last < hash);
+        self.roots.get(index).filter(|root| root.range.contains(hash))
     }
 
     /// The marker of the latest adoption, which says which cluster this is. There must be a root.

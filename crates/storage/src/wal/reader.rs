@@ -113,6 +113,13 @@ impl WalReader {
         self.stated_end
     }
 
+    /// Records that the writer has stated `durable` as its durable prefix.
+    pub fn note_stated(&mut self, durable: BatchNo) {
+        self.end = self.end.max(durable);
+        self.stated_end = self.stated_end.max(durable);
+        self.skip_covered();
+    }
+
     /// The store's refusal to give an object that may hold the next batch or a later one.
     pub fn first_denial(&self) -> Option<&Unreadable> {
         self.denials.values().next()
@@ -356,8 +363,7 @@ impl WalReader {
             }
             Some(Contents::Foreign(version)) => self.foreign_version = Some(version),
             Some(Contents::Batches { durable, batches }) => {
-                self.end = self.end.max(durable);
-                self.stated_end = self.stated_end.max(durable);
+                self.note_stated(durable);
                 for (number, frame) in batches.into_iter().filter(|(n, _)| *n >= self.next) {
                     let batch = self.batches.entry(number).or_insert(BufferedBatch::Damaged);
                     if let (BufferedBatch::Damaged | BufferedBatch::Evicted(_), Some(frame)) =
@@ -372,6 +378,11 @@ impl WalReader {
                 }
             }
         }
+        self.skip_covered();
+    }
+
+    /// Moves the end past the batches that some object covers.
+    fn skip_covered(&mut self) {
         while self.batches.contains_key(&self.end) {
             self.end = self.end + 1;
         }

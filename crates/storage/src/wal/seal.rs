@@ -6,8 +6,11 @@
 //! to read that bucket, and not for another. Both ends lie past all that was acknowledged, but only the
 //! one that is committed may be shown.
 //!
-//! Damage must never pass for the end of the log. The writer stays within [reach](WalKeys::reach) of a
-//! durable prefix that it has reported, and every slot up to there is read. So a run of lost objects is
+//! Damage must never pass for the end of the log. A batch that was acknowledged has a
+//! [receipt](super::WalReceipts), so the log ends only at a batch that has none.
+//!
+//! Receipts can be lost with their batches. So the writer also stays within [reach](WalKeys::reach) of a
+//! durable prefix that it has reported, and every slot up to there is read. A run of lost objects is
 //! noticed if it begins before that prefix, or if any object survives it. In case the report is lost
 //! too, a listing looks further. If that is slow, it is left to the [audit](super::audit()).
 
@@ -24,6 +27,7 @@ use super::WalBuckets;
 use super::audit::last_written;
 use super::budget::RecoveryBudget;
 use super::reader::{PARALLEL_READS, WalReader};
+use super::receipt::fence_receipts;
 use super::visit::Visit;
 use crate::StorePriority;
 use crate::keys::WalKeys;
@@ -68,6 +72,9 @@ pub struct WalRecovery {
     /// The last batch whose absence was checked by a second look.
     rechecked: Option<BatchNo>,
     listing: SurvivorListing,
+    /// The last batch whose receipts have been fenced, or are being.
+    receipts_fenced_at: Option<BatchNo>,
+    receipt_fences: Option<Task<Option<BatchNo>>>,
 }
 
 /// The search for objects beyond the fences, which begins with the first of them.
@@ -89,6 +96,8 @@ impl WalRecovery {
             reader,
             rechecked: None,
             listing: SurvivorListing::NotBegun,
+            receipts_fenced_at: None,
+            receipt_fences: None,
         }
     }
 
@@ -148,6 +157,7 @@ impl WalRecovery {
             || self.fence().await
             || self.reader.wait_for_straggler().await
             || self.recheck().await
+            || self.consult_receipts().await
             || self.consult_listing().await
     }
 
@@ -207,6 +217,7 @@ impl WalRecovery {
         self.unvisited = self.unvisited.max(window_end).max(end + READ_AHEAD);
         if matches!(self.listing, SurvivorListing::NotBegun) {
             self.listing = self.begin_listing();
+            self.begin_receipt_fences();
         }
         self.reader.begin_visits(visits);
     }
@@ -230,6 +241,28 @@ impl WalRecovery {
         let carriers = slots(next..self.reader.end().min(next + u64::from(self.sealed.log.window)));
         let free = carriers.filter(|&slot| !self.reader.is_occupied(slot));
         self.reader.visit(free.map(|slot| (slot, Visit::Search)).collect()).await
+    }
+
+    fn begin_receipt_fences(&mut self) {
+        let end = self.reader.end();
+        if self.receipts_fenced_at.replace(end) != Some(end) {
+            let buckets = self.reader.buckets();
+            let fences = fence_receipts(buckets.clone(), self.sealed.log.node, end);
+            self.receipt_fences = Some(buckets.host().spawn(ThreadPool::Compute, fences));
+        }
+    }
+
+    /// Moves the end past any receipt of the batch there. That is done with the first fences, and again
+    /// only if the end has moved and the log seems whole.
+    async fn consult_receipts(&mut self) -> bool {
+        if self.reader.next() >= self.reader.end() {
+            self.begin_receipt_fences();
+        }
+        let Some(fences) = self.receipt_fences.take() else { return false };
+        let Some(receipted) = fences.await else { return false };
+        self.reader.note_stated(receipted);
+        self.rechecked = None;
+        true
     }
 
     fn begin_listing(&self) -> SurvivorListing {

@@ -21,14 +21,15 @@ pub enum Landing {
 /// What one bucket has answered.
 enum WriteStep {
     Written(WalBucket, Landing),
-    /// The bucket, which has taken the object, has been asked for its cookie.
+    /// The bucket, which has taken the object, has been asked for its cookie, and then for the object.
     Checked {
         is_intact: bool,
     },
 }
 
-/// Writes the object to all buckets. It has landed once a majority has taken it and is intact
-/// afterwards. Even an object that all have taken needs that: their addresses may lead elsewhere.
+/// Writes the object to all buckets. It has landed once a majority has taken it, is intact afterwards,
+/// and then still has it. Even an object that all have taken needs that: their addresses may have led
+/// elsewhere. For the main store, the caller makes those checks.
 pub async fn write_slot(buckets: &WalBuckets, log: WalKeys, object: &SlotObject) -> Landing {
     if buckets.recorded().is_empty() {
         return write_to_majority(buckets, log, object).await;
@@ -50,6 +51,7 @@ async fn write_to_majority(buckets: &WalBuckets, log: WalKeys, object: &SlotObje
         .boxed()
     };
     let mut steps = FuturesUnordered::from_iter(buckets.remaining().map(write));
+    let is_main = buckets.recorded().is_empty();
     let mut intact = 0;
     while intact < buckets.majority() {
         match steps.next().await {
@@ -57,7 +59,12 @@ async fn write_to_majority(buckets: &WalBuckets, log: WalKeys, object: &SlotObje
             Some(WriteStep::Written(_, Landing::Fenced)) => return Landing::Fenced,
             Some(WriteStep::Written(_, Landing::Spoiled)) => {}
             Some(WriteStep::Written(bucket, Landing::Landed)) => {
-                let check = async move { bucket.is_intact().await };
+                let (key, bytes) = (log.slot(object.slot), object.bytes() as u64);
+                let check = async move {
+                    is_main
+                        || bucket.is_intact().await
+                            && bucket.store.has_whole_at_once(&key, bytes).await
+                };
                 steps.push(check.map(|is_intact| WriteStep::Checked { is_intact }).boxed());
             }
             Some(WriteStep::Checked { is_intact }) => intact += usize::from(is_intact),

@@ -166,6 +166,7 @@ pub async fn a_pairing_is_replaced_only_in_turn_and_for_this_incarnation(rig: &R
         peer_secret: [1, 2, 3, u64::MAX],
         life: None,
         database_addresses: vec!["db:5432/freshet".to_owned()],
+        lineage: None,
     };
     let pair = async |after, pairing: Pairing| -> Result<_> {
         db.pair(Generation(after), &pairing).await?;

@@ -249,6 +249,25 @@ async fn a_database_that_is_made_from_a_template_is_another_incarnation() -> Res
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lineage_outlasts_a_restart_and_is_not_copied() -> Result<()> {
+    let (mut server, _db, _logs) = start().await?;
+    let address = server.address();
+    let lineage_of = async |name| -> Result<_> {
+        let db = freshet_meta::open(&format!("postgres://freshet@{address}/{name}")).await?;
+        db.identify(bytes("cluster")).await?;
+        Ok(db.lineage().await?)
+    };
+    server.query("create database original").await?;
+    let lineage = lineage_of("original").await?;
+    server.kill().await?;
+    server.restart().await?;
+    server.query("create database copy template original").await?;
+    assert_eq!(lineage_of("original").await?, lineage);
+    assert_ne!(lineage_of("copy").await?, lineage);
+    Ok(())
+}
+
 #[tokio::test]
 async fn no_statement_is_compiled_however_costly_the_planner_thinks_it() -> Result<()> {
     let (server, _db, _logs) = start().await?;

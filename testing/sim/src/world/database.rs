@@ -7,8 +7,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 use freshet_meta::{
-    Answered, CatchUp, Commit, Database, EpochRow, HeartbeatRow, MapSnapshot, MemoryDatabase,
-    MetadataSnapshot, Pairing, Rebuilt, TableRow, Unavailable, Wanted, WriteOutcome,
+    Answered, CatchUp, Commit, Database, DatabaseLineage, EpochRow, HeartbeatRow, MapSnapshot,
+    MemoryDatabase, MetadataSnapshot, Pairing, Rebuilt, TableRow, Unavailable, Wanted,
+    WriteOutcome,
 };
 
 use super::audit::Audit;
@@ -127,6 +128,10 @@ impl Database for Sql {
 
     async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
         self.call(async move |memory| memory.write_heartbeat(node, report).await).await
+    }
+
+    async fn lineage(&self) -> Answered<Option<DatabaseLineage>> {
+        self.call(async move |memory| memory.lineage().await).await
     }
 
     async fn time(&self) -> Answered<Timestamp> {

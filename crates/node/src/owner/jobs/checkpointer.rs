@@ -14,10 +14,10 @@ use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, LogPosition};
 use freshet_host::{Event, Instant};
 use freshet_meta::{Commit, TableRow};
-use freshet_storage::ObjectIdLease;
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{Run, WrittenTable};
 use freshet_storage::wal::UncommittedCheckpoint;
+use freshet_storage::{ObjectIdLease, keys};
 use parking_lot::Mutex;
 
 use super::gc::GarbageCollector;
@@ -147,7 +147,7 @@ impl Checkpointer {
             end: input.end,
         };
         let written = checkpoint.write(&context.bucket, &lease, &input.batches);
-        let written = context.bucket_check.check_during(written).await;
+        let written = context.bucket_check.check_uploading(&lease, written).await;
         let tables = written.expect("a shard is released only with all of its entries");
         WrittenCheckpoint { input, tables, keeps_room: false, lease }
     }
@@ -226,6 +226,9 @@ impl Checkpointer {
 
         context.host.note(Event::Checkpointed);
         self.gc.add_keys((old_trim_point.0..trim_point.0).map(|slot| wal.keys.slot(BatchNo(slot))));
+        // The last batch's receipt stays, since it shows the loss of a marker.
+        let receipts = old_trim_point.0.saturating_sub(1)..trim_point.0.saturating_sub(1);
+        self.gc.add_keys(receipts.map(|batch| keys::wal_receipt(wal.keys.node, BatchNo(batch))));
         position
     }
 }

@@ -204,10 +204,14 @@ impl CompactionJob<'_> {
             current.recent_reads.warm(&context.run_reader, &manifest).await;
         }
         context.bucket_check.check().await;
-        if !self.commit(&inputs, output.clone(), command).await {
+        // An object may be missing without a swap: a shard's next owner sweeps those of the last.
+        let missing = context.bucket.find_missing_upload(&lease).await;
+        if missing.is_some() || !self.commit(&inputs, output.clone(), command).await {
             context.host.note(Event::CompactionAbandoned);
             self.gc.add_keys(created);
-            return Err(ReadError::Unavailable("the shard has split or moved".to_owned()));
+            let reason = missing.map(|key| format!("{key} has been uploaded, and is missing"));
+            let reason = reason.unwrap_or_else(|| "the shard has split or moved".to_owned());
+            return Err(ReadError::Unavailable(reason));
         }
         context.host.note(Event::Compacted);
         self.gc.add_keys(retired);

@@ -128,7 +128,9 @@ impl GarbageCollector {
             if self.context.claims.is_still_held(&snapshot).await {
                 keys.extend(free.into_iter().map(keys::run_object));
                 let is_in_log_bucket = |key: &String| {
-                    key.starts_with(keys::LOG) && !self.wal_buckets.recorded().is_empty()
+                    let is_of_wal =
+                        key.starts_with(keys::LOG) || key.starts_with(keys::WAL_RECEIPTS);
+                    is_of_wal && !self.wal_buckets.recorded().is_empty()
                 };
                 let (slots, others): (_, Vec<_>) = keys.into_iter().partition(is_in_log_bucket);
                 join(self.wal_buckets.delete(slots), self.context.bucket.delete(&others)).await;

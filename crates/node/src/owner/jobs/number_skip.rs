@@ -34,7 +34,10 @@ pub(super) async fn skip_numbers(context: &Arc<NodeContext>, committer: &Committ
                 sizes: context.config.sizes(),
                 from: BatchNo(0),
             };
-            let runs = context.bucket_check.check_during(lost.write_runs(&shards, &tables)).await;
+            let runs = context
+                .bucket_check
+                .check_uploading(&lease, lost.write_runs(&shards, &tables))
+                .await;
             context.fatal.unwrap_or_stop(runs).await
         }
     };

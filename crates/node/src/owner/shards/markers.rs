@@ -2,9 +2,10 @@
 
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use freshet_core::cluster::LogBuckets;
 use freshet_meta::{MetadataSnapshot, Pairing};
-use freshet_storage::markers::{MarkerBody, MarkerReceipt, ProgressMarker};
+use freshet_storage::markers::{Adoptions, MarkerBody, MarkerReceipt, ProgressMarker};
 use futures::future::join;
 use parking_lot::Mutex;
 
@@ -18,6 +19,8 @@ pub(crate) struct Markers {
     committer: Arc<Committer>,
     shards: Arc<OwnedShards>,
     log_buckets: LogBuckets,
+    /// Where the WAL's writer finds the adoptions in the latest marker.
+    wal_receipt_body: Arc<Mutex<Bytes>>,
     /// The latest marker whose saving has begun.
     begun: Mutex<ProgressMarker>,
     /// The latest marker that is known to be in the bucket.
@@ -27,6 +30,7 @@ pub(crate) struct Markers {
 struct SavedMarker {
     marker: ProgressMarker,
     floor: u64,
+    adoptions: Bytes,
     /// The set of shards that the marker shows.
     set: Weak<ShardSet>,
 }
@@ -37,12 +41,14 @@ impl Markers {
         committer: &Arc<Committer>,
         shards: &Arc<OwnedShards>,
         log_buckets: &LogBuckets,
+        wal_receipt_body: &Arc<Mutex<Bytes>>,
     ) -> Arc<Self> {
         Arc::new(Self {
             context: context.clone(),
             committer: committer.clone(),
             shards: shards.clone(),
             log_buckets: log_buckets.clone(),
+            wal_receipt_body: wal_receipt_body.clone(),
             begun: Mutex::default(),
             latest: Mutex::default(),
         })
@@ -76,7 +82,8 @@ impl Markers {
             }
             let body = self.body(floor, &set);
             if marker.save(bucket, &body).await {
-                break (SavedMarker { marker, floor, set: Arc::downgrade(&set) }, body);
+                let adoptions = Adoptions::encode(&body.shards);
+                break (SavedMarker { marker, floor, adoptions, set: Arc::downgrade(&set) }, body);
             }
             torn.push(marker);
         };
@@ -96,7 +103,10 @@ impl Markers {
         let mut latest = self.latest.lock();
         superseded.extend(match &*latest {
             Some(other) if other.marker.covers(&marker) => Some(marker),
-            _ => latest.replace(saved).map(|earlier| earlier.marker),
+            _ => {
+                *self.wal_receipt_body.lock() = saved.adoptions.clone();
+                latest.replace(saved).map(|earlier| earlier.marker)
+            }
         });
         if !superseded.is_empty() {
             let bucket = self.context.bucket.clone();

@@ -6,12 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_admission::{MemoryPool, Tenant};
 use freshet_core::cluster::LogBuckets;
 use freshet_core::stream::{Entry, Outcome};
 use freshet_core::{BatchNo, NodeEpoch, Timestamp};
 use freshet_host::{Host, Instant, watch};
 use freshet_storage::keys::WalKeys;
+use freshet_storage::markers::Adoptions;
 use freshet_storage::timing::slow_transfer;
 use freshet_storage::wal::WalBuckets;
 use parking_lot::{Mutex, MutexGuard};
@@ -59,6 +61,8 @@ pub(crate) struct WalBuffer {
     /// Where this epoch's WAL objects are in the bucket.
     pub keys: WalKeys,
     pub buckets: WalBuckets,
+    /// The body of the next receipts: the [`Adoptions`] in this epoch's latest marker.
+    pub receipt_body: Arc<Mutex<Bytes>>,
     unsent: Mutex<UnsentBatches>,
     /// Each tenant's bytes of entries that no checkpoint holds. Its limit is the WAL's hard limit.
     memory: Arc<MemoryPool>,
@@ -134,6 +138,7 @@ impl WalBuffer {
             host: context.host.clone(),
             keys: WalKeys { node: epoch, window: context.config.tuning.window },
             buckets: context.log_stores.buckets(log_buckets),
+            receipt_body: Arc::new(Adoptions::encode(&[]).into()),
             unsent: Mutex::default(),
             memory: MemoryPool::new(hard_limit),
             costs: MemoryPool::new(hard_limit),

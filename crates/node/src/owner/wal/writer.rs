@@ -1,7 +1,8 @@
 //! The task that cuts batches, writes them to the bucket, and acknowledges them once they are
 //! durable.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -9,10 +10,12 @@ use std::time::Duration;
 use freshet_core::BatchNo;
 use freshet_core::stream::Entry;
 use freshet_core::timing::WAL_STUCK_TIMEOUT;
-use freshet_host::{Event, Instant};
+use freshet_host::{Event, Instant, ThreadPool};
 use freshet_storage::LogCapacity;
-use freshet_storage::timing::slow_transfer;
-use freshet_storage::wal::{Landing, SlotObject, WalWindow, encode_batch, write_slot};
+use freshet_storage::timing::{UNPACED_HEDGE_AFTER, slow_transfer};
+use freshet_storage::wal::{
+    Landing, SlotObject, WalReceipts, WalWindow, encode_batch, write_receipt, write_slot,
+};
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
@@ -48,6 +51,8 @@ pub(crate) async fn run_writer(
         window: WalWindow::new(wal.keys, context.config.tuning.carry_bytes),
         in_flight: VecDeque::new(),
         landed: VecDeque::new(),
+        confirmed: BTreeSet::new(),
+        receipts: WalReceipts::default(),
         schedule: CutSchedule {
             next_cut: now,
             interval: Duration::ZERO,
@@ -62,14 +67,17 @@ pub(crate) async fn run_writer(
 }
 
 struct WalWriter<'a, F> {
-    context: &'a NodeContext,
+    context: &'a Arc<NodeContext>,
     wal: &'a WalBuffer,
     on_durable: F,
     window: WalWindow,
     /// The batches that are cut and have not landed, oldest first, each with the time of its cut.
     in_flight: VecDeque<(Instant, WalBatch)>,
-    /// The batches before those, which have landed and wait to be [confirmed](confirm).
+    /// The batches before those, which have landed and wait to be [confirmed](confirm), and for a receipt.
     landed: VecDeque<(Instant, WalBatch)>,
+    /// The batches that a confirmed object covers, from the durable prefix on.
+    confirmed: BTreeSet<BatchNo>,
+    receipts: WalReceipts,
     /// Gives the earliest time at which the next batch may be cut.
     schedule: CutSchedule,
     /// How many batches have been cut since one was last due with nothing in it.
@@ -100,6 +108,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let host = &self.context.host;
         let mut puts = FuturesUnordered::new();
         let mut checks = FuturesUnordered::new();
+        let mut receipts = FuturesUnordered::new();
         loop {
             let conditions = self.observe(puts.is_empty());
             let now = conditions.now;
@@ -124,15 +133,24 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             let timer = OptionFuture::from(wake_at.map(|wake_at| host.sleep(wake_at - now)));
             tokio::select! {
                 biased;
-                Some(end) = checks.next() => self.advance_durable_prefix(end),
+                Some(confirmed) = checks.next() => {
+                    let Some(batches) = confirmed else { return };
+                    self.note_confirmed(batches);
+                }
+                Some(stored) = receipts.next() => {
+                    let Some(batch) = stored else { return };
+                    self.receipts.note_stored(batch);
+                    self.advance_durable_prefix();
+                }
                 Some((landing, object)) = puts.next() => {
                     self.carry_budget.note_ended(host.now(), &object, landing);
                     match landing {
                         Some(Landing::Fenced) => return,
                         Some(Landing::Spoiled) | None => {}
                         Some(Landing::Landed) => {
-                            let end = self.note_landed(&object);
-                            checks.extend(end.map(|end| confirm(self.context, self.wal, end)));
+                            let due = WalReceipts::due(self.note_landed(&object));
+                            receipts.extend(due.map(|it| put_receipt(self.context, self.wal, it)));
+                            checks.push(confirm(self.context, self.wal, object));
                         }
                     }
                 }
@@ -250,8 +268,8 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         WAL_MAX_INTERVAL / self.context.config.log_puts_per_s.max(1)
     }
 
-    /// Notes that `object` is in the bucket. Returns the end of the landed batches, if that has moved.
-    fn note_landed(&mut self, object: &SlotObject) -> Option<BatchNo> {
+    /// Notes that `object` is in the bucket. Returns the batches that join the landed prefix.
+    fn note_landed(&mut self, object: &SlotObject) -> Range<BatchNo> {
         let host = &self.context.host;
         let before = self.window.durable();
         self.window.landed(object);
@@ -263,12 +281,24 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             }
             self.landed.push_back((cut_at, batch));
         }
-        (end > before).then_some(end)
+        before..end
     }
 
-    /// Acknowledges the batches before `end`, unless a quicker check has overtaken theirs.
-    fn advance_durable_prefix(&mut self, end: BatchNo) {
-        self.wal.set_durable(end.max(self.wal.durable()));
+    fn note_confirmed(&mut self, batches: Vec<BatchNo>) {
+        self.confirmed.extend(batches.into_iter().filter(|&batch| batch >= self.wal.durable()));
+        self.advance_durable_prefix();
+    }
+
+    /// Acknowledges the batches that are confirmed and have a receipt.
+    fn advance_durable_prefix(&mut self) {
+        let mut end = self.wal.durable();
+        while end < self.receipts.end() && self.confirmed.remove(&end) {
+            end = end + 1;
+        }
+        if end == self.wal.durable() {
+            return;
+        }
+        self.wal.set_durable(end);
         self.wal.is_acknowledging.send_modify(|it| *it = true);
         while let Some((_, mut batch)) = self.landed.pop_front_if(|(_, it)| it.number < end) {
             self.wal.turns_in_vain.store(0, Relaxed);
@@ -284,15 +314,50 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
     }
 }
 
-/// Gives back `end` once the batches before it, which have landed, may be acknowledged.
+/// Gives back the batches of a landed object once it is known to be in the cluster's bucket, or no longer
+/// matters. `None` if the epoch is over.
 ///
-/// A PUT's answer does not tell which bucket took it, so the main store must show its claim afterwards.
-/// A log bucket has shown its cookie already, as a part of the landing.
-async fn confirm(context: &NodeContext, wal: &WalBuffer, end: BatchNo) -> BatchNo {
-    if wal.buckets.recorded().is_empty() {
-        context.bucket_check.check_at_once().await;
+/// A PUT's answer does not tell which bucket took it, so the main store must show its claim afterwards,
+/// and the object too. A log bucket has done the like already, as a part of the landing.
+async fn confirm(
+    context: &Arc<NodeContext>,
+    wal: &WalBuffer,
+    object: SlotObject,
+) -> Option<Vec<BatchNo>> {
+    let is_superfluous = || wal.durable() > object.slot;
+    if !wal.buckets.recorded().is_empty() || is_superfluous() {
+        return Some(object.covers);
     }
-    end
+    let key = wal.keys.slot(object.slot);
+    let check = {
+        let context = context.clone();
+        let key = key.clone();
+        let bytes = object.bytes() as u64;
+        async move { context.bucket_check.has_at_once(&key, bytes).await }
+    };
+    // A superfluous object may have been collected meanwhile.
+    if context.host.spawn(ThreadPool::Store, check).await || is_superfluous() {
+        return Some(object.covers);
+    }
+    // Its receipt may be in the right bucket, and would have the recovery report a loss.
+    write_slot(&wal.buckets, wal.keys, &object).await;
+    context.bucket_check.stop_unless_finished(wal.keys.node, key).await;
+    None
+}
+
+/// Gives back `batch` once it has its receipt, or needs none any more. `None` if it can get none.
+async fn put_receipt(context: &NodeContext, wal: &WalBuffer, batch: BatchNo) -> Option<BatchNo> {
+    let body = wal.receipt_body.lock().clone();
+    let superfluous = async {
+        while wal.durable() <= batch {
+            context.host.sleep(UNPACED_HEDGE_AFTER).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        is_stored = write_receipt(&wal.buckets, wal.keys.node, batch, body) => is_stored.then_some(batch),
+        () = superfluous => Some(batch),
+    }
 }
 
 /// Writes the object to its slot. Gives up, with `None`, if later objects have made all of its

@@ -2,12 +2,14 @@
 //! hedged if somebody waits for it.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::Timestamp;
-use freshet_host::{Event, ThreadPool};
+use freshet_host::Event;
+use futures::future::select;
 
 use super::congestion::StoreRequest;
 use super::unreadable::get_if_present;
@@ -41,9 +43,38 @@ impl RetryingStore {
 
     /// Makes one attempt to read a small object, outside congestion control. So it waits behind no
     /// other request, and its speed does not pass for that of a class with large ones.
-    pub(crate) async fn get_unpaced(&self, key: String) -> Result<Bytes, StoreError> {
-        let store = self.store.clone();
-        self.host.spawn(ThreadPool::Store, async move { store.get(&key, None).await }).await
+    pub(crate) async fn get_unpaced(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Bytes, StoreError> {
+        self.store.get(key, range).await
+    }
+
+    /// Whether the bucket has all `bytes` of an object, by a read of the last. A denial says nothing
+    /// against it.
+    pub(crate) async fn has_whole(&self, key: &str, bytes: u64) -> bool {
+        let last = Some(bytes.saturating_sub(1)..bytes);
+        let found = self.get_or_diagnose(key, last, StoreRequest::Get(1), Duration::MAX).await;
+        found.map_or(true, |found| found.is_some_and(|last| !last.is_empty()))
+    }
+
+    /// Like [`Self::has_whole`], for a caller that must not queue behind other requests.
+    pub async fn has_whole_at_once(&self, key: &str, bytes: u64) -> bool {
+        let quick = async {
+            match self.get_unpaced(key, Some(bytes - 1..bytes)).await {
+                Ok(last) => !last.is_empty(),
+                Err(StoreError::NotFound) => false,
+                Err(_) => self.has_whole(key, bytes).await,
+            }
+        };
+        let hedge = async {
+            // No later request stands in for this one, so it is hedged as soon as any GET is.
+            let delay = self.health.lock().hedge_after;
+            self.host.sleep(delay).await;
+            self.has_whole(key, bytes).await
+        };
+        select(pin!(quick), pin!(hedge)).await.factor_first().0
     }
 
     /// Reads a whole object, or at most its first `limit` bytes. `bytes` is a guess at its size.

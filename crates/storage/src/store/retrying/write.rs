@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_core::{NodeEpoch, ObjectId, Timestamp};
 use freshet_host::ThreadPool;
+use futures::{StreamExt, stream};
 use tokio::sync::oneshot;
 
 use super::congestion::StoreRequest;
@@ -30,6 +31,11 @@ impl RetryingStore {
         self.retry_forever(key, put_of(body), call).await
     }
 
+    /// Makes one attempt to write a small object if its key is free, outside congestion control.
+    pub(crate) async fn put_unpaced(&self, key: &str, body: Bytes) -> Result<(), StoreError> {
+        self.store.put(key, vec![body], Put::IfAbsent).await
+    }
+
     /// Stores `body` as a new object, and returns its ID. Each attempt has an ID of its own, so an
     /// abandoned attempt cannot land later, whole or torn, on top of the successful one.
     pub(crate) async fn upload(
@@ -48,6 +54,8 @@ impl RetryingStore {
         };
         let stored = self.retry_forever("a new object", put_of(body), call).await;
 
+        lease.note_stored(key_of(stored), body.iter().map(|part| part.len() as u64).sum());
+
         // An attempt that lands after this deletion is left to the next garbage collection sweep.
         let unused = Vec::from_iter(tried.into_iter().filter(|&it| it != stored).map(key_of));
         if !unused.is_empty() {
@@ -55,6 +63,16 @@ impl RetryingStore {
             self.host.detach(async move { this.delete(&unused).await });
         }
         stored
+    }
+
+    /// Reads back the objects that have been uploaded under `lease`. Returns the key of one that is missing.
+    pub async fn find_missing_upload(&self, lease: &ObjectIdLease) -> Option<String> {
+        const AT_ONCE: usize = 64;
+        let look =
+            async |(key, bytes): (String, u64)| (!self.has_whole(&key, bytes).await).then_some(key);
+        let looks = Vec::from_iter(lease.take_unconfirmed().into_iter().map(look));
+        let missing: Vec<_> = stream::iter(looks).buffer_unordered(AT_ONCE).collect().await;
+        missing.into_iter().flatten().next()
     }
 
     /// Creates a [cookie](freshet_core::cluster::LogBucket::cookie), and returns its number. Each

@@ -41,7 +41,7 @@ impl Store for CountingStore {
             let records = record_bytes(&body);
             usage.run_record_bytes += records as f64;
             usage.directory_bytes += (body.len() - records) as f64;
-        } else if !key.starts_with(keys::LOG) {
+        } else if !key.starts_with(keys::LOG) && !key.starts_with(keys::WAL_RECEIPTS) {
             usage.others.put += 1.0;
         }
         let mut objects = self.objects.lock();

@@ -10,7 +10,7 @@ use crate::bench::store_meter::{PROBE_PREFIX, Requests};
 const GB: f64 = 1e9;
 const GB_PER_MONTH: f64 = 30_000.0;
 const DOLLARS_PER_GB_MONTH: f64 = 0.023;
-const LOG_PREFIX: &str = "log/";
+const LOG_PREFIXES: [&str; 2] = ["log/", "acks/"];
 
 impl Rig {
     /// Notes what the store did between two readings, in which `record_bytes` were written.
@@ -35,8 +35,8 @@ impl Rig {
             });
             folders.insert(prefix.clone(), figures);
             written_gb += folder_gb;
-            if prefix == LOG_PREFIX {
-                log_gb = folder_gb;
+            if LOG_PREFIXES.contains(&prefix.as_str()) {
+                log_gb += folder_gb;
             } else {
                 (per_gb.put, per_gb.get) = (per_gb.put + put, per_gb.get + get);
             }
