@@ -59,8 +59,8 @@ so over a hundred busy writers need a lower `--log-puts-per-s`. While the claim 
 
 What was written is now read back too, by its last byte. If that comes after the look for the claim, one swap cannot pass, however brief: a swap that covers the write and
 the read-back covers the look between them. That is the order for checkpoints, compactions, recoveries and log buckets. A recovery also looks again for the fences of
-[the receipts](bug-25-lost-end-of-a-wal.md#wal-receipts), in case its reads went astray. A node that misses an object stops, and a log bucket that misses one does not count.
-A compaction is only abandoned. At first it stopped its node too, and the simulation showed that the next owner of a shard may rightly have swept the object.
+[the receipts](bug-25-lost-end-of-a-wal.md#wal-receipts), in case its reads went astray. What does not read back is written again, and a log bucket that misses an object does not count.
+At first the node stopped. The simulation showed that the object may just be lost, or rightly swept by a shard's next owner.
 
 For a WAL in the main store that order was built and measured, and is not used. With a third round trip, the p99 in `congestion.rs` was 333 ms, over its limit of 311, and 15 of 162 seeds of `--suite peak`
 failed, against 3 before. So there the two GETs go at once.
@@ -70,7 +70,7 @@ failed, against 3 before. So there the two GETs go at once.
 
 **The cost,** with that of the receipts. Of the first 230 seeds of `--suite peak`, 8 fail, against 4 before, most with the symptoms of bug 71. On its slow store the median went from about 185 to 225 ms. Each WAL object and upload takes one more GET. A checkpoint, a compaction and a failover take one more round trip, and so does an append in log buckets.
 
-**The tests that changed.** The floor of a bare PUT in `congestion.rs` makes the receipts and read-backs instant, as it did the claim's GETs. Two tests that held up or forbade every GET of a
+**The tests that changed.** The test of the swap for a PUT alone demanded an error. It now demands that the acknowledged record is in the right bucket. The floor of a bare PUT in `congestion.rs` makes the receipts and read-backs instant, as it did the claim's GETs. Two tests that held up or forbade every GET of a
 folder now allow the read-back. One that held up a WAL object's answer holds up its receipt's, which is now the last step. The stand-in store counts read-backs apart from a recovery's reads.
 
 ## What is open

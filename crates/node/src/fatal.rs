@@ -43,11 +43,6 @@ pub enum Mismatch {
     )]
     WrongBucket(String),
     #[error(
-        "the store has taken {0}, and does not have it: its address has led to another bucket, or it \
-         loses objects. Nothing that needs the object has been acknowledged or committed"
-    )]
-    Astray(String),
-    #[error(
         "this is not the bucket of the database's cluster, but looks like a copy of it: the \
          database goes with {recorded}, and this is {given}. Check --sql and --store. If both are \
          copies, run `freshet adopt-copy` with them first. If it is the very same bucket at a new \

@@ -94,7 +94,7 @@ impl WalReplay {
         }
     }
 
-    /// Replays the WAL, and again if its end was found in another bucket than the cluster's.
+    /// Replays the WAL, and again if its end or its checkpoints are not in the cluster's bucket.
     async fn read_in_right_bucket(
         &self,
         context: &Arc<NodeContext>,
@@ -106,8 +106,8 @@ impl WalReplay {
             let (tables, end) =
                 context.bucket_check.check_fencing(node, &self.buckets, replay).await?;
             let confirm = end.as_ref().ok().map(|&end| confirm_end(&self.buckets, node, end));
-            let read_back = context.bucket_check.read_back(&self.lease);
-            if join(OptionFuture::from(confirm), read_back).await.0 != Some(false) {
+            let read_back = context.bucket_check.has_uploads(&self.lease);
+            if let (Some(true) | None, true) = join(OptionFuture::from(confirm), read_back).await {
                 return Ok((tables, end));
             }
         }
@@ -143,7 +143,7 @@ impl WalReplay {
         };
         let runs = context
             .bucket_check
-            .check_uploading(&self.lease, lost.write_runs(&shards, &all_tables))
+            .check_uploading(&self.lease, || lost.write_runs(&shards, &all_tables))
             .await;
         tables.extend(context.fatal.unwrap_or_stop(runs).await);
         (tables, gap)

@@ -66,11 +66,6 @@ impl ObjectIdAllocator {
 }
 
 impl ObjectIdLease {
-    /// The node epoch that the objects are named after.
-    pub fn node(&self) -> NodeEpoch {
-        self.object_ids.node
-    }
-
     pub(crate) fn note_stored(&self, key: String, bytes: u64) {
         self.unconfirmed.lock().push((key, bytes));
     }

@@ -13,7 +13,6 @@ use std::sync::Arc;
 
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::Host;
-use freshet_meta::Wanted;
 use freshet_storage::timing::UNPACED_HEDGE_AFTER;
 use freshet_storage::wal::{WalBucket, WalBuckets};
 use freshet_storage::{ObjectIdLease, RetryingStore, claim, keys};
@@ -71,33 +70,26 @@ impl BucketCheck {
         outcome
     }
 
-    /// Like [`check_during`](Self::check_during), for requests that upload objects under `lease`.
-    pub async fn check_uploading<T>(
+    /// Like [`check_during`](Self::check_during), for requests that upload objects under `lease`. They are
+    /// repeated until all of their objects read back.
+    pub async fn check_uploading<F: Future>(
         &self,
         lease: &ObjectIdLease,
-        requests: impl Future<Output = T>,
-    ) -> T {
-        let outcome = self.check_during(requests).await;
-        self.read_back(lease).await;
-        outcome
-    }
-
-    /// Stops the node unless the objects that were uploaded under `lease` are in the bucket. A
-    /// [`check`](Self::check) must have come between the uploads and this call.
-    pub async fn read_back(&self, lease: &ObjectIdLease) {
-        if let Some(key) = self.bucket.find_missing_upload(lease).await {
-            self.stop_unless_finished(lease.node(), key).await;
+        requests: impl Fn() -> F,
+    ) -> F::Output {
+        loop {
+            let outcome = self.check_during(requests()).await;
+            if self.has_uploads(lease).await {
+                return outcome;
+            }
         }
     }
 
-    /// Stops the node for an object of `node` that the store has taken, and lacks. But if that epoch is
-    /// finished, a sweep has deleted the object, and nothing can be committed for it.
-    pub async fn stop_unless_finished(&self, node: NodeEpoch, key: String) {
-        self.claims.check_not_deposed().await;
-        let (snapshot, _) = self.claims.trusted_snapshot(&Wanted::Objects(node, Vec::new())).await;
-        if snapshot.epoch(node).is_some() {
-            self.fatal.stop_node(Mismatch::Astray(key)).await
-        }
+    /// Whether the objects that were uploaded under `lease` are in the bucket. A [`check`](Self::check)
+    /// must have come between the uploads and this call.
+    pub async fn has_uploads(&self, lease: &ObjectIdLease) -> bool {
+        let missing = self.bucket.find_missing_upload(lease).await;
+        missing.inspect(|key| tracing::warn!(key, "an upload does not read back")).is_none()
     }
 
     /// Like [`check_during`](Self::check_during), for requests that fence the WAL of `node`. It also

@@ -259,7 +259,9 @@ async fn not_even_the_first_append_to_a_swapped_bucket_is_acknowledged() {
 }
 
 /// Appends a record while the bucket is swapped, and swaps it back as the node gets to `swap_back`.
-async fn append_during_a_brief_swap(swap_back: impl Fn(&Faults) -> Hold) -> Outcome {
+async fn append_during_a_brief_swap(
+    swap_back: impl Fn(&Faults) -> Hold,
+) -> (Rig, StreamName, Outcome) {
     let rig = without_checkpoints();
     let (node, faults) = rig.start_faulty().await;
     let name = write_a_record(&node).await;
@@ -271,19 +273,22 @@ async fn append_during_a_brief_swap(swap_back: impl Fn(&Faults) -> Hold) -> Outc
         faults.swap_store(rig.store.clone());
         drop(hold);
     };
-    tokio::join!(node.call(name, stamped(1, "astray")), mend).0
+    let answer = tokio::join!(node.call(name.clone(), stamped(1, "astray")), mend).0;
+    (rig, name, answer)
 }
 
 #[tokio::test(start_paused = true)]
 async fn one_look_that_misses_the_claim_is_enough_though_the_right_bucket_comes_back() {
-    let answer = append_during_a_brief_swap(|it| it.hold_answers("get claims/000000000001")).await;
+    let (.., answer) =
+        append_during_a_brief_swap(|it| it.hold_answers("get claims/000000000001")).await;
     assert!(answer.is_err(), "{answer:?}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn no_append_is_acknowledged_from_a_bucket_that_was_swapped_for_its_put_alone() {
-    let answer = append_during_a_brief_swap(|faults| faults.hold_answers("put log/")).await;
-    assert!(answer.is_err(), "bug 26: {answer:?}");
+    let (rig, name, answer) = append_during_a_brief_swap(|it| it.hold_answers("put log/")).await;
+    assert!(answer.is_ok(), "it is written again: {answer:?}");
+    assert_eq!(read_all(&rig.start(1).await[0], &name).await.unwrap(), ["paid", "astray"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -300,7 +305,8 @@ async fn a_checkpoint_is_not_committed_if_the_bucket_is_swapped_for_its_put_alon
     answer.caught(1).await;
     faults.swap_store(rig.store.clone());
     drop(answer);
-    assert!(matches!(soon(node.stopped()).await, Fatal::Mismatch(Mismatch::Astray(_))));
+    rig.until_trimmed().await;
+    drop(node);
     assert_eq!(read_all(&rig.start(1).await[0], &name).await.unwrap(), ["paid"]);
 }
 

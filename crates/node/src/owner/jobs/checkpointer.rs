@@ -146,8 +146,8 @@ impl Checkpointer {
             shards: &shards,
             end: input.end,
         };
-        let written = checkpoint.write(&context.bucket, &lease, &input.batches);
-        let written = context.bucket_check.check_uploading(&lease, written).await;
+        let write = || checkpoint.write(&context.bucket, &lease, &input.batches);
+        let written = context.bucket_check.check_uploading(&lease, write).await;
         let tables = written.expect("a shard is released only with all of its entries");
         WrittenCheckpoint { input, tables, keeps_room: false, lease }
     }

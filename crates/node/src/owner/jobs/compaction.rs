@@ -204,14 +204,13 @@ impl CompactionJob<'_> {
             current.recent_reads.warm(&context.run_reader, &manifest).await;
         }
         context.bucket_check.check().await;
-        // An object may be missing without a swap: a shard's next owner sweeps those of the last.
-        let missing = context.bucket.find_missing_upload(&lease).await;
-        if missing.is_some() || !self.commit(&inputs, output.clone(), command).await {
+        // The next owner of a shard sweeps the objects of the last, so a move can fail either step.
+        let has_uploads = context.bucket_check.has_uploads(&lease).await;
+        if !has_uploads || !self.commit(&inputs, output.clone(), command).await {
             context.host.note(Event::CompactionAbandoned);
             self.gc.add_keys(created);
-            let reason = missing.map(|key| format!("{key} has been uploaded, and is missing"));
-            let reason = reason.unwrap_or_else(|| "the shard has split or moved".to_owned());
-            return Err(ReadError::Unavailable(reason));
+            let reason = "the shard has split or moved, or an upload is missing";
+            return Err(ReadError::Unavailable(reason.to_owned()));
         }
         context.host.note(Event::Compacted);
         self.gc.add_keys(retired);

@@ -36,7 +36,7 @@ pub(super) async fn skip_numbers(context: &Arc<NodeContext>, committer: &Committ
             };
             let runs = context
                 .bucket_check
-                .check_uploading(&lease, lost.write_runs(&shards, &tables))
+                .check_uploading(&lease, || lost.write_runs(&shards, &tables))
                 .await;
             context.fatal.unwrap_or_stop(runs).await
         }

@@ -318,7 +318,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
 /// matters. `None` if the epoch is over.
 ///
 /// A PUT's answer does not tell which bucket took it, so the main store must show its claim afterwards,
-/// and the object too. A log bucket has done the like already, as a part of the landing.
+/// and the object too, or it is written again. A log bucket has done the like already, as a part of the landing.
 async fn confirm(
     context: &Arc<NodeContext>,
     wal: &WalBuffer,
@@ -328,21 +328,22 @@ async fn confirm(
     if !wal.buckets.recorded().is_empty() || is_superfluous() {
         return Some(object.covers);
     }
-    let key = wal.keys.slot(object.slot);
-    let check = {
-        let context = context.clone();
-        let key = key.clone();
-        let bytes = object.bytes() as u64;
-        async move { context.bucket_check.has_at_once(&key, bytes).await }
-    };
-    // A superfluous object may have been collected meanwhile.
-    if context.host.spawn(ThreadPool::Store, check).await || is_superfluous() {
-        return Some(object.covers);
+    loop {
+        let check = {
+            let context = context.clone();
+            let key = wal.keys.slot(object.slot);
+            let bytes = object.bytes() as u64;
+            async move { context.bucket_check.has_at_once(&key, bytes).await }
+        };
+        // A superfluous object may have been collected meanwhile.
+        if context.host.spawn(ThreadPool::Store, check).await || is_superfluous() {
+            return Some(object.covers);
+        }
+        tracing::warn!(key = wal.keys.slot(object.slot), "a WAL object does not read back");
+        if write_slot(&wal.buckets, wal.keys, &object).await != Landing::Landed {
+            return None;
+        }
     }
-    // Its receipt may be in the right bucket, and would have the recovery report a loss.
-    write_slot(&wal.buckets, wal.keys, &object).await;
-    context.bucket_check.stop_unless_finished(wal.keys.node, key).await;
-    None
 }
 
 /// Gives back `batch` once it has its receipt, or needs none any more. `None` if it can get none.
