@@ -59,7 +59,7 @@ impl RetryingStore {
         found.map_or(true, |found| found.is_some_and(|last| !last.is_empty()))
     }
 
-    /// Like [`Self::has_whole`], for a caller that must not queue behind other requests.
+    /// Whether the bucket has all `bytes` of an object, for a caller that must not queue behind others.
     pub async fn has_whole_at_once(&self, key: &str, bytes: u64) -> bool {
         let quick = async {
             match self.get_unpaced(key, Some(bytes - 1..bytes)).await {
