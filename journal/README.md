@@ -272,6 +272,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 88: a name that was used again ended a tail of many streams](bug-88-tail-crashed-on-a-reused-name.md)
 - [Bug 98: a reload dropped the first half of an answer](bug-98-resumed-continuation.md)
 - [Bug 99: workers with slow readers never got through a backlog](bug-99-slow-readers-evicted-each-other.md)
+- [Bug 148](bug-148-stale-copy-of-an-answer.md): a page's copy of an answer adds tools' results, and takes nothing away.
+- [Bug 149](bug-149-closed-worker-went-on.md): `aclose()` ends an asyncio worker's loop.
 
 ### Handoffs and load
 
@@ -282,6 +284,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 61](bug-61-busy-failover.md), open: a failover's backlog delays healthy streams and their tails.
 - [Bug 62](bug-62-retry-storms.md), open: retries keep an overload alive.
 - [Bug 129](bug-129-slow-database.md), partly open: no failover happened while the database was slow.
+- [Bug 138](bug-138-large-packets.md): probes are padded, so that a path which drops large packets fails them.
+- [Bug 146](bug-146-unwatched-tail-link.md): a tail link is pinged, and given up when it is silent.
 - [Bug 70](bug-70-mass-suite.md), open: the simulation fails with 30 nodes, and at peak with three log buckets.
 - [Bug 71](bug-71-loosened-tests.md), partly open: tests that were loosened after they failed.
 

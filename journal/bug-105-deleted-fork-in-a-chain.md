@@ -38,3 +38,5 @@ The tests are `a_purge_removes_what_lies_between_the_records_that_forks_of_a_del
 
 **The slow purge** broke no promise, since a purge has no time limit. It dropped a deleted fork's references one after another, with a write to the WAL for each.
 It now checks a page of 64 at once. The tester's case with 3,000 forks then took 15 s, in one run of a development build on a busy machine.
+
+**Attempts to break the latest fix.** In a tester's five random trees with trims, deletions, erasures and kills, the bucket held exactly the records that a model needs after each of 15 purges.

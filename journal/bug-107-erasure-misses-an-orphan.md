@@ -28,3 +28,6 @@ A reference that keeps less than its fork inherited is marked as incomplete. Oth
 
 **Its cost.** A new command, and new versions of the map and the peer protocol. Each repair reads the directories of all shards once, which was not measured on a large cluster. All erasures wait
 for it, and so for any shard whose heads cannot be read. Every erasure of a name makes one more call, and each page of a prefix one more listing.
+
+**Attempts to break it.** After lost WALs, with a kill just after the resume, a tester's erasures missed none of 615 live streams. They also worked after salvages, with names of 500 bytes and a reused name. With forks of earlier builds they missed 19 of 150 and 14 of 154.
+Erasures waited for 6 to 15 s after a restore or an upgrade, on a busy machine.

@@ -36,3 +36,5 @@ waited for 3 s. Calls are still held, and tails moved, until the old reports hav
 
 In two runs of the tester's scenario on a busy machine, no append failed after 3 to 4 s any more. They wait behind the pushes for up to 10 s, as before this bug's fix, and one in each
 run failed at about its deadline.
+
+**Attempts to break the latest fix.** With short pauses of a relay on a link of 1 MB/s, a tester's two runs kept their link and no append failed, where `d01da9af` failed three. Appends still wait for up to 10 s behind the pushes, and in a third run one failed after 8.8 s.

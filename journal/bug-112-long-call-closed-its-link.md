@@ -29,3 +29,5 @@ On real processes, the tester's tail was at most 0.4 s late.
 
 **Its cost.** A new signal in the peer protocol, and a probe and a second connection during a jam. A stream that has tails on both links is pushed twice. If the tail link was used, all of the relay's tails at that
 owner read again when it ends, 3 s after the jam.
+
+**Attempts to break the latest fix.** Through a jam of 50 s, a tester's old and new tails got every record in order and on time. But a tail link could die unnoticed, which is [bug 146](bug-146-unwatched-tail-link.md).

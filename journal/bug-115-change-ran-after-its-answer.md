@@ -36,3 +36,6 @@ On an isolated node, the changes that were sent before it noticed get their 503 
 
 **Limits.** As with any lease, the owner's uptime must run, at nine tenths of the relay's rate or more. A paused process and a suspended machine are covered. A virtual machine that is frozen
 together with its clock, and not sealed for it, extends the deadlines by as long. P1 to P5 do not depend on this. A client that gets no answer at all knows nothing: its request may still be on its way.
+
+**Attempts to break it.** A tester's scenario with a paused relay, which broke the first fix, lost nothing in two runs. Under 41 faults (links held, slowed and reset, pauses, SIGTERM), about 29,000 appends, creations, forks and deletions
+had 294 `unknown` answers, and none took effect after a later change. The same checker found 9 that did in one run at `d01da9af`. The tester judged the replaced test as strict as before. Clocks of different rates were not tried.

@@ -10,3 +10,5 @@ again in a later stream of the name, and the check took the time from the earlie
 **The test** is `a_record_does_not_age_from_its_acknowledgement_in_an_earlier_stream_of_the_name`. The seed fails without the fix, and passes with it on the same node.
 
 **The cost.** None.
+
+**Attempts to break it.** A tester saw the seed fail before the fix and pass after it, and judged the check as strict as before: it drops only answers that cannot be about the record.

@@ -12,3 +12,5 @@ was created while it was held up. At its end, a run leaves a note alone that a l
 **The test** is `a_run_that_is_held_up_at_any_call_deletes_nothing_that_a_later_run_has_restored`. No test covers the survey of a first run, the note or the skip.
 
 **The cost.** An overwrite makes one more call for each stream, and another for each that it replaces. A stream that is unavailable throughout the survey is reported as skipped.
+
+**Attempts to break it.** A tester's scenarios with a stalled connection and a suspended run lose nothing now. Five overwrites of 250 streams, with nodes killed, paused or stopped and with overlapping runs, all ended equal to the backup.

@@ -12,3 +12,5 @@
 **The test** is `the_overwrite_that_a_restore_advises_keeps_later_appends_whatever_the_tokens_rights`, which fails without the fix.
 
 **The cost.** A token that may not read cannot go on with an `--overwrite` that was interrupted. A later run takes one more call.
+
+**Attempts to break it.** A tester lost nothing with a token that may only append, or one that may not read. An admin's run followed by another token's replaced all 19 streams, as the manual now says.

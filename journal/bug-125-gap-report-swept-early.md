@@ -13,3 +13,5 @@ A rebuild then succeeded without `--accept-loss`, and skipped nothing, so the lo
 `a_gap_report_that_has_outlasted_a_slow_skip_does_not_wait_for_the_next_period`.
 
 **Its cost.** Backups fail for as long as the report stays. While a shard's adoption is stuck after such a resume, a sweep begins every 10 s.
+
+**Attempts to break it.** A tester held the uploads of runs or markers for 40 s after a resume. A rebuild then demanded `--accept-loss` and skipped the numbers, where `d01da9af` gave them out again in 40 of 40 streams.

@@ -9,3 +9,5 @@
 **The test** is `forks_that_were_deleted_just_before_a_crash_stop_only_one_overwrite`.
 
 **The cost.** The first run still fails that stream, and leaves it as it is. Each refusal costs a call for each fork, in the background.
+
+**Attempts to break it.** A tester reran the scenario with a kill just after a fork's deletion, and both streams were restored.

@@ -16,3 +16,5 @@ A batch that is rejected with 403 or 413 is sent again an item at a time, and on
 **The cost.** One more op in binary batches. A stream of several appends has its largest record sent twice. A token without rights now fails each stream by name, and exits with 1.
 
 **What no check can foresee.** A disk that fills, or a token that expires, after the first append leaves the stream short until the command is run again. So do nodes whose limits differ.
+
+**Attempts to break it.** A tester's case with a lowered record size passes, and tokens without the right to delete or to trim left a stream untouched. Long-polls and a feed saw each replacement as a deletion. A full disk was not tried.

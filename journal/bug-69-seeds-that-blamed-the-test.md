@@ -26,3 +26,5 @@ Forks that an earlier release made still name only their sources. `a_fork_has_th
 judge the numbers. The first change to the feed's reader was not. It stopped the dawdling, so that no slow reader had to catch up any more. That was put back.
 
 **Attempts to break it.** A tester accepted the change to the simulation's `feeds.rs` and `demands.rs`. The workload is the same, and the cluster still has 600 s: only the reader's own sleeps are added.
+
+**Attempts to break the latest fix.** A tester's long-poll of a cold fork with 63 ancestors took 0.33 s, against 3.0 s at `d01da9af`. Reads matched a model in five random trees of 260 streams, four of them begun by older builds. Reading past a lost ancestor gave bug 147.

@@ -64,3 +64,5 @@ On real processes, beside five slow relays, the healthy one got 225 appends thro
 
 **Its cost.** The 9 MiB come from the fixed part of the memory. A link that has not been measured counts as fast, so a slow one can hold the reserve once. Slow links still take turns at the
 rest of the room, and those that wait too long get 429, or `unknown` at their deadline. That is the price of a bound: each needs room for its whole message. More `--memory` gives more room.
+
+**Attempts to break the latest fix.** Beside six relays that sent 8 MB appends at 2 MB/s, a tester's healthy relay stored 86 appends at a median of 0.05 s and at most 3.9 s, against 9 at a median of 3.9 s before. With the slow relays paused and reset it stored 41 of 41.

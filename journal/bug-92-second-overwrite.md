@@ -51,3 +51,5 @@ The test is `no_run_without_overwrite_makes_a_restore_forget_what_it_has_restore
 
 Found in a review of that fix. A run without `--overwrite` and with a wider prefix deleted the narrower note, and its own does not count for a narrower prefix. So the `--overwrite` that the first run
 had advised was a new restore. A run that skips streams now keeps the narrower notes. The test is `a_wider_run_without_overwrite_makes_no_restore_forget_what_it_has_restored`.
+
+**Attempts to break the latest fix.** A tester's 25 random sequences, with 64 plain runs in between (wider, narrower, from later backups) and a stream that was created again, lost no append. The tester judged the test that replaced the expected failure to be stricter.

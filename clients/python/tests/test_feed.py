@@ -95,6 +95,14 @@ class Asyncio(IsolatedAsyncioTestCase):
             break
         await asyncio.to_thread(until, lambda: any(b'"leave"' in it for it in network.requests))
 
+    async def test_closing_a_worker_ends_its_loop(self):
+        client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint()))
+        for stream in ("closed/a", "closed/b"):
+            await client.producer(create=True).append_all(stream, [1])
+        changes = client.work("closed/", group="groups/closed")
+        async with asyncio.timeout(30):
+            self.assertEqual([await changes.aclose() async for _ in changes], [None])
+
 
 class Plain(TestCase):
     def test_a_slow_change_renews_its_lease_and_a_failed_one_comes_again(self):

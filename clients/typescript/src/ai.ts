@@ -34,6 +34,23 @@ export type ChatRecord =
  */
 type PostedMessage<Message> = Message & { amends?: Message };
 
+/** How far a tool's call has got. All of its outcomes count alike. */
+function progressOf(state: string): number {
+  const steps = ["input-streaming", "input-available", "approval-requested", "approval-responded"];
+  return steps.includes(state) ? steps.indexOf(state) : steps.length;
+}
+
+/** Takes from a page's copy of an answer only the calls that have got further, since it may be behind. */
+function withToolResults<Message extends UIMessage>(stored: Message, copy: Message): Message {
+  const calls = copy.parts.filter(isToolUIPart);
+  const parts = stored.parts.map((part) => {
+    if (!isToolUIPart(part)) return part;
+    const call = calls.find(({ toolCallId }) => toolCallId === part.toolCallId);
+    return call && progressOf(call.state) > progressOf(part.state) ? call : part;
+  });
+  return { ...stored, parts };
+}
+
 /** How long a reader waits for an answer's next chunk, by default, before it gives up on its writer. */
 const DEFAULT_STALL_MS = 300_000;
 /** How many of a chat's last records are read at first, in search of its last message. */
@@ -135,7 +152,7 @@ export class FreshetChatTransport<
     this.#turnsLeftOut.delete(chatId);
     for (const [turn, { message, amends, chunks, done }] of turns) {
       const amended = messages.findIndex(({ id }) => id === amends?.id);
-      if (amended >= 0) messages[amended] = amends!;
+      if (amended >= 0) messages[amended] = withToolResults(messages[amended]!, amends!);
       put(message);
       if (turn === lastTurn && !done) {
         this.#turnsLeftOut.set(chatId, turn);

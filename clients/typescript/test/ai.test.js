@@ -187,6 +187,20 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     assert.deepEqual(json(await open("amended")), json(chat));
   });
 
+  await t.test("a page that is behind takes nothing from a stored answer", async () => {
+    async function* askTool() {
+      yield { type: "tool-input-available", toolCallId: "t", toolName: "where", input: {} };
+    }
+    answers.push(askTool(), say("b"), say("c"));
+    const chat = await open("behind");
+    await chat.sendMessage({ text: "A" });
+    const behind = await open("behind");
+    await chat.addToolOutput({ tool: "where", toolCallId: "t", output: "Oslo" });
+    await chat.sendMessage({ text: "B" });
+    await behind.sendMessage({ text: "C" });
+    assert.equal((await open("behind")).messages[1].parts[0].output, "Oslo");
+  });
+
   await t.test("a resumed answer keeps the text of a call that was not valid", async () => {
     async function* askBadly() {
       yield {

@@ -153,7 +153,10 @@ const cases = {
     await client.create("halted");
     plan.push(faults.none, async () => new Response("no", { status: 403 }));
     async function* slowly() {
-      for (let number = 0; ; number++) yield await sleep(number < 2 ? 50 : 500, number);
+      yield 0;
+      // The next record must not share the first one's call, however long the look-up takes.
+      await until(() => plan.length < 2);
+      for (let number = 1; ; number++) yield await sleep(number < 2 ? 50 : 500, number);
     }
     await assert.rejects(client.producer().appendAll("halted", slowly()), { code: "forbidden" });
     assert.deepEqual(await values(client.read("halted")), [0]);

@@ -21,7 +21,7 @@
 //! backups/{time}                                      the list: one object for each backup
 //! backup-claim                                        the cluster's last claim that a backup has seen
 //! backup-cuts/{nonce}                                 a backup has read roots, and is not listed yet
-//! backup-holds/{time}-{restore}                       a restore needs this backup
+//! backup-holds/{time}-{restore}-{prefix}              a restore needs this backup
 //! backup-pending                                      the last backup that was about to enter it
 //! backup-pruning                                      the last prune that has begun
 //! backup-source                                       the cluster that the backups are of
@@ -190,8 +190,9 @@ pub(crate) fn backup(time: Timestamp) -> String {
     format!("{BACKUPS}{:015}", time.0)
 }
 
-pub(crate) fn backup_hold(time: Timestamp, restore_id: u64) -> String {
-    format!("{BACKUP_HOLDS}{:015}-{restore_id:016x}", time.0)
+pub(crate) fn backup_hold(time: Timestamp, restore_id: u64, prefix: &str) -> String {
+    let prefix = xxhash_rust::xxh3::xxh3_64(prefix.as_bytes());
+    format!("{BACKUP_HOLDS}{:015}-{restore_id:016x}-{prefix:016x}", time.0)
 }
 
 /// The key of a backup whose time is a millisecond before that of the backup at `key`.

@@ -43,10 +43,12 @@ class AsyncWork:
         self._new_worker = new_worker
         self._worker: GroupWorker | None = None
         self._held: AsyncGenerator[Change, None] | None = None
+        self._in_loops = weakref.WeakSet[AsyncGenerator[Change, None]]()
 
     def __aiter__(self) -> AsyncIterator[Change]:
         changes = self._held or self._join()
         self._held = None
+        self._in_loops.add(changes)
         return changes
 
     async def __anext__(self) -> Change:
@@ -54,8 +56,9 @@ class AsyncWork:
         return await anext(self._held)
 
     async def aclose(self) -> None:
-        if self._held:
-            await self._held.aclose()
+        for changes in filter(None, [self._held, *self._in_loops]):
+            await changes.aclose()
+        # The generator of a loop that has been left may not have been finalised yet.
         if self._worker:
             await self._worker.leave()
 

@@ -2,7 +2,7 @@
 
 mod unfinished;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
 use clap::Args;
@@ -83,8 +83,12 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     let new_prefix = new_prefix.unwrap_or_else(|| prefix.clone());
     let new_id = overwrite.then(|| host.random());
     let mut note = UnfinishedRestore::begin(&client, &new_prefix, backup.time, new_id).await?;
-    let hold = BackupHold::new(backup.clone(), note.restore_id.unwrap_or_default(), host.wall());
-    if overwrite && let Err(error) = hold.take(&backups).await? {
+    let restore_id = note.restore_id.unwrap_or_default();
+    let hold = |prefix: &str| BackupHold::new(backup.clone(), restore_id, prefix, host.wall());
+    // This run also finishes those of narrower prefixes.
+    let prefixes = BTreeSet::from_iter(note.prefixes().chain([new_prefix.as_str()]));
+    let holds = Vec::from_iter(prefixes.into_iter().map(hold));
+    if overwrite && let Err(error) = hold(&new_prefix).take(&backups).await? {
         eprintln!("Run no prune until this has finished, since it cannot hold its backup: {error}");
     }
     let mut restore = StreamRestore {
@@ -118,7 +122,7 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     }
     if !tally.has_failures() {
         note.finish(&client, tally.has_skipped()).await;
-        if overwrite {
+        for hold in holds.into_iter().filter(|_| overwrite) {
             hold.release(&backups).await;
         }
     }

@@ -129,6 +129,10 @@ impl UnfinishedRestore {
         Ok(restore)
     }
 
+    pub fn prefixes(&self) -> impl Iterator<Item = &str> {
+        self.notes.iter().map(|note| note.prefix.as_str())
+    }
+
     pub fn names(&self) -> impl Iterator<Item = &StreamName> {
         self.notes.iter().map(|note| &note.name)
     }

@@ -35,7 +35,7 @@ impl Purpose {
             // It has the version of a link.
             Self::TailLink => Self::Link.magic().to_le_bytes(),
             Self::Witness => *b"fwitnes1",
-            Self::Probe => *b"fprobe_3",
+            Self::Probe => *b"fprobe_4",
         })
     }
 }

@@ -47,6 +47,9 @@ struct Wire {
     links: AtomicUsize,
     /// The links up to this number carry nothing any more, and neither end is told.
     silent_links: AtomicUsize,
+    /// The same two for tail links.
+    tail_links: AtomicUsize,
+    silent_tail_links: AtomicUsize,
     /// The links up to this number carry nothing to the owner any more, but still carry its bytes.
     one_way_links: AtomicUsize,
     /// The links up to this number carry only about 2 MB/s.
@@ -61,6 +64,8 @@ struct Wire {
     is_cut: AtomicBool,
     /// Whether the connections other than links carry nothing.
     are_probes_lost: AtomicBool,
+    /// Whether a connection falls silent at its first read that no packet of 1,500 bytes could hold.
+    drops_large_packets: AtomicBool,
     /// The bytes that have been carried, both ways.
     bytes: AtomicUsize,
 }
@@ -127,19 +132,22 @@ impl Wire {
         far.write_u64(magic).await.unwrap();
         let is_link = magic.to_be_bytes().starts_with(b"fresh");
         let number = if is_link { self.links.fetch_add(1, Relaxed) + 1 } else { usize::MAX };
+        let is_tail_link = magic.to_le_bytes().starts_with(b"fresh");
+        let tail_number = is_tail_link.then(|| self.tail_links.fetch_add(1, Relaxed) + 1);
         let (from_relay, to_relay) = split(near);
         let (from_owner, to_owner) = split(far);
+        let numbers = (number, tail_number);
         tokio::select! {
             biased;
-            () = self.forward(&host, number, Direction::ToOwner, from_relay, to_owner) => {}
-            () = self.forward(&host, number, Direction::ToRelay, from_owner, to_relay) => {}
+            () = self.forward(&host, numbers, Direction::ToOwner, from_relay, to_owner) => {}
+            () = self.forward(&host, numbers, Direction::ToRelay, from_owner, to_relay) => {}
         }
     }
 
     async fn forward(
         &self,
         host: &Host,
-        number: usize,
+        (number, tail_number): (usize, Option<usize>),
         direction: Direction,
         mut from: impl AsyncRead + Unpin,
         mut to: impl AsyncWrite + Unpin,
@@ -150,9 +158,11 @@ impl Wire {
             let max_count = rate.map_or(bytes.len(), |rate| rate / 20);
             let count = from.read(&mut bytes[..max_count]).await.unwrap_or(0);
             let is_silent = number <= self.silent_links.load(Relaxed)
+                || tail_number.is_some_and(|it| it <= self.silent_tail_links.load(Relaxed))
                 || (direction == Direction::ToOwner && number <= self.one_way_links.load(Relaxed));
             let is_lost_probe = number == usize::MAX && self.are_probes_lost.load(Relaxed);
-            if is_silent || is_lost_probe || self.is_cut.load(Relaxed) {
+            let is_too_large = count > 1500 && self.drops_large_packets.load(Relaxed);
+            if is_silent || is_lost_probe || is_too_large || self.is_cut.load(Relaxed) {
                 return std::future::pending().await;
             }
             let is_stalled = || {
@@ -548,6 +558,23 @@ async fn a_new_tail_is_in_time_although_a_long_call_fills_its_link() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_tail_is_in_time_although_the_link_that_it_took_in_a_jam_falls_silent() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 8192).await;
+    let names = create_many(&pair.owner, 1).await;
+    pair.wire.first_link_rate.store(200_000, Relaxed);
+    let op = Op::Append(Append { bodies: largest_record(), ..Append::default() });
+    let _large = pair.relay.call(names[0].clone(), op);
+    let mut tail = pair.relay.tail(name(0), Start::Oldest);
+    tail.next().await.unwrap();
+
+    pair.wire.silent_tail_links.store(pair.wire.tail_links.load(Relaxed), Relaxed);
+    append(&pair.owner, &name(0), 0, "x").await;
+    let chunk = rig.host.timeout(Duration::from_secs(2), tail.next()).await;
+    chunk.expect("the record is late").unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_call_that_has_expired_does_not_keep_its_link_from_later_ones() {
     let mut rig = Rig::new();
     let pair = Pair::start(&mut rig, 8192).await;
@@ -704,6 +731,27 @@ async fn a_cut_off_node_does_not_blame_overload_for_the_calls_that_it_had_deferr
     pair.wire.is_cut.store(true, Relaxed);
     let outcome = rig.host.timeout(Duration::from_secs(4), append()).await;
     assert_eq!(outcome, Some(Err(Refusal::Unavailable)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_only_small_packets_reach_loses_its_shards() {
+    let mut rig = Rig::new();
+    let nodes = rig.start(3).await;
+    let stream = name_at(&nodes[2]);
+    create(&nodes[0], &stream).await;
+    let wire = Arc::<Wire>::default();
+    let middle = rig.intercept(&nodes[2], "owner");
+    let carrying = wire.clone().carry_all(rig.host.clone(), middle, "owner".to_owned());
+    let _network = rig.host.spawn(ThreadPool::Requests, carrying);
+    // Only the nodes that join now reach that owner over the wire.
+    rig.config.weight = 0;
+    let relays = rig.start(4).await;
+    let relay = &relays[0];
+    append(relay, &stream, 0, "small").await;
+
+    wire.drops_large_packets.store(true, Relaxed);
+    let body = "x".repeat(2000);
+    join_all(relays.iter().map(|relay| append(relay, &stream, 1, &body))).await;
 }
 
 #[tokio::test(start_paused = true)]

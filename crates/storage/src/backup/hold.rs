@@ -15,22 +15,23 @@ use crate::{Put, StoreError, keys};
 /// How often a hold is tried. It is not retried for ever, since a restore may have only the right to read.
 const HOLD_ATTEMPTS: usize = 3;
 
-/// One restore's hold on a backup.
+/// One restore's hold on a backup, for the streams under one prefix.
 #[derive(Serialize, Deserialize)]
 pub struct BackupHold {
     backup: Backup,
     restore_id: u64,
+    prefix: String,
     since: Timestamp,
 }
 
 impl Versioned for BackupHold {
     /// Raise it with that of [`Backup`].
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
 }
 
 impl BackupHold {
-    pub fn new(backup: Backup, restore_id: u64, since: Timestamp) -> Self {
-        Self { backup, restore_id, since }
+    pub fn new(backup: Backup, restore_id: u64, prefix: &str, since: Timestamp) -> Self {
+        Self { backup, restore_id, prefix: prefix.to_owned(), since }
     }
 
     /// Stores the hold. Fails if the backup has been pruned. The inner error says why the store has not
@@ -57,7 +58,7 @@ impl BackupHold {
     }
 
     fn key(&self) -> String {
-        keys::backup_hold(self.backup.time, self.restore_id)
+        keys::backup_hold(self.backup.time, self.restore_id, &self.prefix)
     }
 }
 

@@ -235,6 +235,7 @@ async fn a_prune_spares_the_backup_of_an_overwrite_until_that_has_finished() {
     let backups = folder.path().to_str().unwrap();
     shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
     succeeded(shell.feed("append orders/1 --create", "1\n").await);
+    succeeded(shell.feed("append orders/2 --create", "1\n").await);
     assert!(cluster.back_up(backups).await.unwrap().status.success());
     let first = shell.json("backup list").await["time"].as_str().unwrap().to_owned();
     let overwrite = format!("restore --prefix orders/ --overwrite --at {first}");
@@ -244,6 +245,9 @@ async fn a_prune_spares_the_backup_of_an_overwrite_until_that_has_finished() {
     shell.text("rm orders/1").await;
     shell.refuses(&overwrite, 1, "some streams failed").await;
     shell.text("erase orders/1").await;
+    // A narrower one goes on under the same ID, and its end is not that of the wider one.
+    let narrower = format!("restore --prefix orders/2 --overwrite --at {first}");
+    assert!(shell.feed(&narrower, "").await.status.success());
     assert!(cluster.back_up(backups).await.unwrap().status.success());
     assert_eq!(shell.json("backup prune --keep 1").await["backups"], 0);
 

@@ -166,8 +166,29 @@ impl PeerConnection {
         let connected = self.table.dialer.connect(self.node, Purpose::TailLink).await;
         let Ok(Some(connection)) = connected else { return };
         let remote = Arc::<RemoteLink>::default();
-        remote.ping();
-        self.carry_messages(connection, &remote, on_up).await;
+        tokio::select! {
+            biased;
+            _ = self.carry_messages(connection, &remote, on_up) => {}
+            () = self.ping_until_dead(&remote) => {}
+        }
+    }
+
+    /// Pings a tail link, and returns once it is silent although its peer is well. Its tails can repeat
+    /// their reads, so it is given up as soon as tails would leave a link.
+    async fn ping_until_dead(&self, remote: &RemoteLink) {
+        let mut ping = remote.ping();
+        loop {
+            self.context.host.sleep(PEER_TICK).await;
+            let quiet_ticks = remote.ticks_since_bytes.fetch_add(1, Relaxed);
+            let is_well = quiet_ticks > 0 && self.table.prober.probe(self.node).is_well();
+            if is_well && quiet_ticks >= MOVE_TAILS_AFTER_TICKS {
+                return;
+            } else if remote.pongs.load(Relaxed) >= ping {
+                ping = remote.ping();
+            } else {
+                remote.send_buffer.signal(FlowSignal::KeepAlive);
+            }
+        }
     }
 
     /// Sends and receives a link's messages until that fails. `on_up` gets the link once it can be used.
