@@ -170,7 +170,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 92](bug-92-second-overwrite.md): each `--overwrite` has an ID, so that its second run keeps what the first has restored. It also keeps a stream that was created again meanwhile.
 - [Bug 122](bug-122-late-overwrite.md): an overwrite replaces only the stream that it has looked up.
 - [Bug 133](bug-133-stale-fork-stopped-an-overwrite.md): a refused overwrite has the stream's fork references checked.
-- [Bugs 134 and 142](bug-134-overwrite-without-a-copy.md): an overwrite deletes and creates in one op, and first probes for what would be rejected.
+- [Bug 134](bug-134-overwrite-without-a-copy.md) and [bug 142](bug-142-tenants-created-again.md): an overwrite deletes and creates in one op, and first probes for what would be rejected.
+- [Bug 143](bug-143-locked-statement.md): a command gives up on a statement that waits for a lock.
 - [Bug 140](bug-140-prune-during-an-overwrite.md), partly open: an overwrite holds its backup against prunes.
 - [Bug 141](bug-141-streams-named-like-a-note.md): a stream is not taken for a restore's note by its name alone.
 - [Bug 124](bug-124-overwrite-with-another-token.md): that also holds if the runs' tokens have different rights.
@@ -273,7 +274,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 98: a reload dropped the first half of an answer](bug-98-resumed-continuation.md)
 - [Bug 99: workers with slow readers never got through a backlog](bug-99-slow-readers-evicted-each-other.md)
 - [Bug 148](bug-148-stale-copy-of-an-answer.md): a page's copy of an answer adds tools' results, and takes nothing away.
-- [Bug 149](bug-149-closed-worker-went-on.md): `aclose()` ends an asyncio worker's loop.
+- [Bug 149](bug-149-closed-worker-went-on.md): `aclose()` ends an asyncio worker's loop. Short loops over one worker barely advance (open).
 
 ### Handoffs and load
 

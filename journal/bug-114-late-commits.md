@@ -16,3 +16,5 @@ in TypeScript and Python.
 **Its cost.** A restarted worker takes one more commit, so up to a second, to give up or take a share that is due to change. A late join still makes the worker repeat its last second.
 A group's records have version 131, and a binary commit has version 3. The earlier ones are still read. A new client needs new nodes. A commit without a counter is believed as before,
 so that older clients work, and a group's stored commits keep their meaning.
+
+**Attempts to break it.** A tester's four workers came and went for 110 s, with lost commits and 156 late copies. No two worked on one stream at once, and none of 3,210 records was missed.

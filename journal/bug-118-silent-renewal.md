@@ -12,3 +12,5 @@ Rust sends the renewal again over a new connection, and takes the first answer.
 
 **Cost.** A few more commits while a group's stream has no owner. A renewal that was given up can arrive after its worker has left. That worker then counts as a member,
 without a share, for one lease.
+
+**Attempts to break it.** A tester's TypeScript and Python workers kept their leases through one or two paused nodes, a paused writer, leases of 2 and 4 s, and a slow store. The change to the Rust client was not put to the test.

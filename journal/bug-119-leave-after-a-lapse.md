@@ -9,3 +9,5 @@
 **Test.** `a_worker_leaves_though_it_has_once_outlasted_its_lease`.
 
 **Cost.** None.
+
+**Attempts to break it.** In a tester's rerun, the other worker had every stream 0.7 s after the leave, in place of 15 s.

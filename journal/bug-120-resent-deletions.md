@@ -19,3 +19,5 @@ Those requests get no `X-Forwarded-Proto`, so where HAProxy ends TLS, a create's
 **What no server can prevent.** A browser that sends the protocol's own POST without producer headers, or its DELETE, twice has made two requests that look like any other two.
 
 **The tester's cases** now store the append once and keep the later stream, in three runs each with curl and with Chromium.
+
+**Attempts to break it.** With a relay killed behind the new `haproxy.cfg`, a tester's curl over HTTP/2 repeated nothing in 9 runs. Chromium's `delete()` spared the new stream in 2 of 2 runs, where the old client and settings removed it in both.

@@ -10,3 +10,5 @@ The tester also saw that a resumed answer lost the text of a call whose input wa
 **Tests.** "A reload keeps a tool's result that came with the next question" and "a resumed answer keeps the text of a call that was not valid".
 
 **Cost.** An answer with a tool's call is posted and stored twice. A route must store the message as it came, with fields that the SDK does not know. Older records are still read.
+
+**Attempts to break it.** A tester found the original case right, and then [bug 148](bug-148-stale-copy-of-an-answer.md).

@@ -10,3 +10,5 @@ Only 7 may mean that something has changed, so a script would try again, and cou
 **Test.** `a_removal_that_has_deleted_some_streams_does_not_exit_as_if_nothing_had_changed`.
 
 **Cost.** None.
+
+**Attempts to break it.** With an owner dead, a tester's `rm -f` exited with 7 after partial deletions of 20 and of 6,000 streams. `erase --prefix` still exits with 6 when its node stops between two pages. That was left: it says that it is unfinished, and "try again" is right for it.

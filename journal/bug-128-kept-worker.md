@@ -10,3 +10,5 @@ It renewed its lease for ever, so the change that had raised went to nobody. A s
 **Tests.** "A worker whose iterator is kept leaves with its loop", in plain Python and with asyncio.
 
 **Cost.** The result has `close` or `aclose`, but is no generator. A second loop repeats about a second of work. A caller of `next` has no loop to leave, and still has to close it.
+
+**Attempts to break it.** A tester's plain workers left their loops again and again, missed nothing and never overlapped. With asyncio the tester found [bug 149](bug-149-closed-worker-went-on.md).

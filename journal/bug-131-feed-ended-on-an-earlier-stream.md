@@ -10,3 +10,5 @@ The node repeated the old stream's deletion and the new stream's changes. The cl
 **Tests.** "A feed that goes back to an earlier stream of a name ends on the live one", in both clients.
 
 **Cost.** The later stream's repeated records are given twice then. A sink that has acted on the deletion needs them.
+
+**Attempts to break it.** In a tester's rerun, 0 of 300 names ended on `deleted`, in place of 13. Feeds and workers also held through cuts, kills and reused names.

@@ -9,5 +9,8 @@
 
 **The test** is `test_closing_a_worker_ends_its_loop`.
 
-**The cost.** None. The tester also found a cost of bug 128's fix: loops that each take a few changes from one `work()` begin at the saved position each time, and so barely advance.
-Python does not tell such a loop from one that has raised. [The manual](../docs/clients.md) now says to keep an iterator for that.
+**The cost.** None.
+
+**What is open.** Bug 128's fix has a second regression. Loops that each take a few changes from one `work()` begin at the saved position each time, and so barely advance.
+Python does not tell such a loop from one that has raised, whose change must come again. That fix stays, since the old bug passed over a change, and this one only repeats some.
+`test_short_loops_over_one_worker_get_through_all_changes` is expected to fail.

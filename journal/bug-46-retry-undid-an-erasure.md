@@ -48,3 +48,6 @@ streams beforehand, so that their faults hit the appends as they did, and "a pro
 
 **More attempts to break it.** A tester had the requests and answers of 1,042 producers with `create` lost, and their copies replayed. None put a record in a later stream.
 62,600 appends to live streams got no false `not_found`. The tester too judged the changed tests as strict as before.
+
+**Attempts to break the latest fix.** A tester replayed 1,076 requests of producers without `create`, closings, trims and deletions after their names were used again, and none touched the later stream. Through kills and pauses, 35,572 appends were stored once and in order.
+The tester judged the changed tests as strict as before, but found that the look-up had given "appendAll stores nothing after a record that has failed" a race. That test now waits for its first call, as the tester advised.

@@ -24,8 +24,3 @@ By reading, a store that is silent ends a command only after requests have timed
 
 **A later attempt by a tester.** On a read-only PostgreSQL, `verify`, `restore`, `adopt-copy` and `rebuild` exited with 1 after about a minute, and `rebuild`
 came through a refusal of 45 s.
-
-## Bug 143: a statement that waits for a lock
-
-Found in a review. With a lock on `freshet.log`, `verify` and `rebuild` were still running after 110 s. Their calls timed out and were tried again, and a call that was given up
-counted as no failure. Now it does. The test is `a_command_gives_up_on_a_statement_that_is_never_answered`. The cost is that a lock of over a minute ends a command.

@@ -11,7 +11,7 @@ import sys
 import threading
 import time
 from contextlib import aclosing, suppress
-from unittest import IsolatedAsyncioTestCase, TestCase
+from unittest import IsolatedAsyncioTestCase, TestCase, expectedFailure
 
 import httpx
 from rig import NODES, URL, FaultyTransport, mint
@@ -129,6 +129,15 @@ class Plain(TestCase):
                     self.assertEqual(change.stream, "kept/a")
                     raise ZeroDivisionError
             until(lambda n=leaves: sum(b'"leave"' in body for body in network.requests) == n)
+
+    @expectedFailure
+    def test_short_loops_over_one_worker_get_through_all_changes(self):
+        client = self.enterContext(Freshet(URL, token=mint()))
+        for number in range(20):
+            client.create(f"short/{number}")
+        changes = client.work("short/", group="groups/short")
+        seen = {it.stream for _ in range(4) for it in itertools.islice(changes, 5)}
+        self.assertEqual(len(seen), 20, "bug 149")
 
     def test_a_renewal_that_is_not_answered_is_followed_by_another_within_the_lease(self):
         silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
