@@ -282,12 +282,12 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 106](bug-106-drains-of-all-nodes.md): the command log decides whether a drain leaves a node with a weight.
 - [Bug 110](bug-110-stale-owner.md): `/owner` reads the command log before it answers.
 - [Bug 116](bug-116-first-node-of-a-restart.md): no new owners are announced while more nodes await recovery than are fit.
-- [Bug 61](bug-61-busy-failover.md), open: a failover's backlog delays healthy streams and their tails.
-- [Bug 62](bug-62-retry-storms.md), open: retries keep an overload alive.
+- [Bug 61](bug-61-busy-failover.md), partly open: a failover's backlog delays healthy streams and their tails.
+- [Bug 62](bug-62-retry-storms.md), partly open: retries keep an overload alive.
 - [Bug 129](bug-129-slow-database.md), partly open: no failover happened while the database was slow.
 - [Bug 138](bug-138-large-packets.md): probes are padded, so that a path which drops large packets fails them.
 - [Bug 146](bug-146-unwatched-tail-link.md): a tail link is pinged, and given up when it is silent.
-- [Bug 70](bug-70-mass-suite.md), open: the simulation fails with 30 nodes, and at peak with three log buckets.
+- [Bug 70](bug-70-mass-suite.md), partly open: the simulation fails with 30 nodes, and at peak with three log buckets.
 - [Bug 71](bug-71-loosened-tests.md), partly open: tests that were loosened after they failed.
 
 ### Tests

@@ -1,19 +1,34 @@
-# Bug 61: a failover's backlog delays healthy streams and their tails (open)
+# Bug 61: a failover's backlog delays healthy streams and their tails (partly open)
 
 Found in the review of `070fa5e` that listed bugs 1 to 78.
 
 **How it shows.** Three nodes of one thread lose one. At 60% of their CPU, long-polls got acknowledged records of healthy owners up to 4.9 s
 late, and at 85% up to 9.7 s. Appends to streams that never moved waited up to 6 s. [P3](../docs/promises.md) allows a tail 2 s.
 
-**Cause.** The calls that were held during the failover, and the clients' retries, all come at once. The survivors' threads are saturated
-until that backlog is gone, and [the scheduler](admission.md) serves a tenant's requests oldest first. Nothing lets a tail or a stream
-that did not move go ahead.
+**Causes.** The calls that were held during the failover were all sent at once, and everything else queued behind them. And once a link was backlogged, its
+pacer halved its window in every slow round. A busy owner's rounds are slow however little it is sent, so the window fell to one call, and healthy streams waited up to 6 s in the relay.
 
-**Test.** `a_failovers_backlog_delays_no_healthy_stream_and_no_reader_of_one_by_two_seconds`, in
-[the simulation](../testing/sim/src/peak/known_issues.rs), is expected to fail. Two survivors have the capacity, at nine tenths of their
-cores. An outage of the database holds the failover up for 12 s. In each of eight seeds, a request for a stream that did not move then waited 4 to 10 s.
-After a prompt failover the simulation's backlog is too small to show the bug reliably: reads waited 0.5 to 2.2 s.
+**Fix.** The held changes of shards that have moved leave through [a delay line](../crates/node/src/relay/calls/catch_up.rs). The first second of them goes at once, and
+the rest at 1.1 times the pace at which they came, or twice that pace while the tenant has no queue for CPU. Later changes to those shards join the line, so their order
+is kept. The delay never grows, and is at most 7 s, so the line refuses nothing. Reads, batch calls and clients that give up pass it. Slow rounds no longer shrink a window below 64 KiB.
 
-**No fix was tried.** An HTTP/2 connection waits for the scheduler before it is parsed, so the node does not yet know which of its
-requests are tails. A fix has to make the backlog wait after parsing, and to release held calls no faster than there is CPU to spare.
-That reorders all of admission, and [the last change of order](admission.md) took many runs at full size to get right.
+**Cost.** The streams that moved are back to their usual latency later: after as long again as the outage on idle nodes with many calls, and ten times as long on saturated ones.
+
+**Tests.** The line and the pacer's floor each have a unit test. In [the simulation](../testing/sim/src/peak/known_issues.rs),
+`a_failovers_backlog_delays_no_healthy_stream_and_no_reader_of_one_by_two_seconds` is still expected to fail. An outage of the database holds a failover up for 12 s. These are the longest waits, for each of 4 to 20 seeds:
+
+| Requests a second for each of three nodes | Without the line | With it |
+|---|---|---|
+| 110, or 60% of their CPU | 1.4 to 2.9 s | 0.7 to 1.5 s; on a later commit, one seed had just over 2 s |
+| 120 | 1.7 to 5.3 s | Under 2 s, but for one seed of 20 with 2.1 s |
+| 150, or 77%, as in the test | 7.8 to 10 s | 2.8 to 6.9 s before the pacer was fixed, and still over 2 s |
+
+The test used to count appends to a stream that had moved, once it had its new owner. Those must follow the stream's held appends, so now only its reads count.
+
+**Still open.** At 150 the simulated survivors are saturated without any backlog. A prompt failover gives waits of 1.1 to 2.6 s, and a line that releases nothing gives 1.3 to 2.7 s.
+
+**Real nodes have not confirmed the fix.** Three, in the `dev` profile, had 19,000 appends a second and a third of the usual streams. Before the fix, a kill after an outage of the
+database kept healthy streams for 3.4 s and tails for 3.7 s. With the line that was 1.8 and 0.8 s, but the nodes were at 50% of their CPU before it, and not at 94%. In another run with the line,
+other programs took half of the nodes' cores, and tails were up to 16 s late.
+
+**What failed.** A line that stands still while the node is busy gave 1.3 to 3.3 s at 150, with strays of 6 s. But its calls then reach their deadlines and are refused, and under a lasting load it never ends.

@@ -1,4 +1,4 @@
-# Bug 62: retries keep an overload alive after its cause has gone (open)
+# Bug 62: retries keep an overload alive after its cause has gone (partly open)
 
 Found in the review of `070fa5e` that listed bugs 1 to 78.
 
@@ -8,14 +8,30 @@ it was 60 s, and the overload lasted for 118 s.
 **Cause.** [A refusal costs CPU](refusals-feed-themselves.md). Once enough clients are retrying, refusing them takes all of it, so the backlog
 grows, and with it the retries.
 
-**Test.** `an_overload_of_clients_that_retry_ends_once_its_cause_has`, in [the simulation](../testing/sim/src/peak/known_issues.rs), is
-expected to fail. Three nodes at 60% of their cores get five times the load for 10 s. Its clients hang up after 3 s, and retry after 1.1 to 2 s
-for ever. In the 15 s after the burst their backlog grows from 14,000 to 19,000, and in a longer run next to nothing was served
-after 45 s. The test beside it has the same burst with clients that wait, and passes: they were back to normal after 20 to 25 s.
+**Fixed in part.**
 
-The peak suite misses this because its clients drop a request after three attempts.
+- **An HTTP/2 backlog that its client has mostly cancelled [is not parsed](../crates/http/src/transport/frame_filter.rs).** The connection gets `GOAWAY`, its open requests go on,
+  and the others had no effect. The test is `a_backlog_of_cancelled_requests_is_not_parsed_and_its_connections_open_ones_go_on`.
+- **A connection that gives up stays one for as long as it cancels.** After a wait of 8 s its cancellations used to be excused, and a minute later its stale requests were served in full.
+  The test is `a_client_that_gives_up_stays_one_for_as_long_as_it_cancels_however_long_it_waits`.
 
-**No fix was tried.** With a burst of 5 s on four nodes, clients that retried within 1 s never recovered, and those that paused for 1 to 4 s did in
-25 s. So a `Retry-After` that grows with the rate of refusals might end it for clients that honour it, but
-[one such attempt](refusals-feed-themselves.md#at-the-target-load) made real clusters worse. Dropping a queue that is older than its
-client's timeout without parsing it, and sending deadlines to owners, are untried.
+**Cost.** Such a client must connect again, and gets no `Retry-After` for the requests that were discarded.
+
+**Still open.** `nearly-full --clients impatient` still did not recover. It was run once before and once after, in the `dev` profile. In the 36 s after the load
+fell to 60%, the nodes accepted 9,600 appends a second before, and 18,900 after. In all they accepted 48% and 85% of what was due. The runs are not alike: the second shared its cores
+with other programs, and was calibrated to 41,000 appends a second in place of 57,000. Both were overloaded before their first fault.
+
+`an_overload_of_clients_that_retry_ends_once_its_cause_has`, in [the simulation](../testing/sim/src/peak/known_issues.rs), is expected to fail. It admits requests as HTTP/1.1 does.
+Three nodes at 60% of their cores get five times the load for 10 s. The clients hang up after 3 s, and retry after 1.1 to 2 s for ever. In the 15 s after the burst their backlog grows
+from 14,000 to 19,000. It also grows if they are taken for clients that wait, as they are on a new connection: they are then served oldest first, just as they give up. The test beside it
+has the same burst with clients that do wait, and passes.
+
+**What failed.** A refusal waited for its turn in the scheduler, with a small weight, so that its client would retry later.
+
+| Its longest wait | The backlog of 14,000 | Why it was not kept |
+|---|---|---|
+| 1.5 s | 9,000 to 16,000 after 40 s | The overload did not end. |
+| Half a second less than the client's | Under 100 after 70 s in three seeds of four, and 2,000 in the other | Clients that stop after three attempts then spread those over 9 s. Of eight bursts in `--suite peak`, seven were not over after 10 s, against none. |
+
+[A `Retry-After` that grows](refusals-feed-themselves.md#at-the-target-load) has made real clusters worse. Still untried: to make refusals wait only once an overload has
+outlasted its new requests, and to remember a tenant's impatience across its connections.

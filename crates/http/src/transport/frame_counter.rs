@@ -13,10 +13,11 @@ use crate::timing::IMPATIENT_FOR;
 
 /// The first bytes that every HTTP/2 client sends.
 pub(super) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
-const HEADER_BYTES: usize = 9;
+pub(super) const HEADER_BYTES: usize = 9;
 const DATA: u8 = 0;
-const HEADERS: u8 = 1;
+pub(super) const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
+pub(super) const CONTINUATION: u8 = 9;
 /// The flag on the last frame of a request.
 const END_STREAM: u8 = 1;
 
@@ -30,11 +31,26 @@ const CANCELLATIONS: i64 = 8;
 /// the limit on open streams.
 const MAX_RAPID_RESETS: i64 = 5_000;
 
-/// How many requests begin in the bytes of one read, and how many end there.
+pub(super) struct FrameHeader {
+    pub payload_bytes: usize,
+    pub kind: u8,
+    flags: u8,
+    pub stream: u32,
+}
+
+impl FrameHeader {
+    pub fn parse([l1, l2, l3, kind, flags, stream @ ..]: [u8; HEADER_BYTES]) -> Self {
+        let payload_bytes = u32::from_be_bytes([0, l1, l2, l3]) as usize;
+        Self { payload_bytes, kind, flags, stream: u32::from_be_bytes(stream) }
+    }
+}
+
+/// How many requests begin in the bytes of one read, how many end there, and how many are cancelled.
 #[derive(Clone, Copy, Default)]
 pub(super) struct RequestCounts {
     pub begun: usize,
     pub ended: usize,
+    pub cancelled: usize,
 }
 
 #[derive(Default)]
@@ -86,9 +102,8 @@ impl FrameCounter {
             self.payload_left = PREFACE.len() - HEADER_BYTES;
             return;
         }
-        let [l1, l2, l3, kind, flags, stream @ ..] = header;
-        let stream = u32::from_be_bytes(stream);
-        self.payload_left = u32::from_be_bytes([0, l1, l2, l3]) as usize;
+        let FrameHeader { payload_bytes, kind, flags, stream } = FrameHeader::parse(header);
+        self.payload_left = payload_bytes;
         match kind {
             HEADERS => {
                 *first_new_stream = stream.min(*first_new_stream);
@@ -102,11 +117,13 @@ impl FrameCounter {
             _ => {}
         }
         counts.begun += usize::from(kind == HEADERS);
+        counts.cancelled += usize::from(kind == RST_STREAM);
         counts.ended += usize::from(matches!(kind, HEADERS | DATA) && flags & END_STREAM != 0);
     }
 
     /// Records how long the connection has waited to be read. A client that cancels only after
-    /// waiting for longer than is promised does not count as one that gives up.
+    /// waiting for longer than is promised does not come to count as one that gives up. One that
+    /// does so already stays one for as long as it cancels.
     pub fn note_wait(&mut self, waited: Duration) {
         self.was_kept_waiting = waited > Patience::Waits.longest_wait();
     }
@@ -120,7 +137,7 @@ impl FrameCounter {
     pub fn patience(&mut self, cancelled_tails: usize, now: impl Fn() -> Instant) -> Patience {
         let excused = cancelled_tails as i64 * REQUESTS_PER_CANCELLATION;
         self.cancellations = (self.cancellations - excused).max(0);
-        if std::mem::take(&mut self.was_kept_waiting) {
+        if std::mem::take(&mut self.was_kept_waiting) && now() >= self.impatient_until {
             self.cancellations = 0;
         }
         if self.cancellations >= CANCELLATIONS * REQUESTS_PER_CANCELLATION {
@@ -163,6 +180,18 @@ mod tests {
         assert_eq!(patience(5, false), Patience::GivesUp);
         assert_eq!(patience(50, false), Patience::Waits);
         assert_eq!(patience(1, true), Patience::Waits);
+    }
+
+    #[test]
+    fn a_client_that_gives_up_stays_one_for_as_long_as_it_cancels_however_long_it_waits() {
+        let mut counter = FrameCounter::default();
+        counter.count(PREFACE);
+        for second in 0..2 * IMPATIENT_FOR.as_secs() {
+            counter.count(&frame(RST_STREAM, 1).repeat(100));
+            counter.note_wait(Duration::from_secs(second));
+            let now = || Instant(Duration::from_secs(second));
+            assert_eq!(counter.patience(0, now), Patience::GivesUp, "after {second} s");
+        }
     }
 
     #[test]

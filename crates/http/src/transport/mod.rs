@@ -12,6 +12,7 @@ mod context;
 mod evictable;
 mod executor;
 mod frame_counter;
+mod frame_filter;
 mod http1;
 mod http2;
 mod listener;

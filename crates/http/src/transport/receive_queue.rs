@@ -13,7 +13,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use freshet_admission::{Backlog, MemoryPermit};
+use freshet_admission::{Backlog, IMPATIENT_MAX_CPU_WAIT, MemoryPermit};
 use freshet_host::Instant;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -32,6 +32,8 @@ const MAX_QUEUED_BYTES: usize = 2 << 20;
 /// While more requests than this lack their bodies, the next piece follows at once. Some clients send
 /// thousands of heads before the first body, and each of those takes memory until its body is parsed.
 const MAX_AWAITED_BODIES: usize = 64;
+/// The fewest cancellations in a queue for which it is worth a new connection not to parse it.
+const MIN_CANCELLED_TO_DISCARD: usize = 128;
 
 #[derive(Default)]
 pub(super) struct ReceiveQueue {
@@ -39,6 +41,8 @@ pub(super) struct ReceiveQueue {
     bytes: usize,
     /// About how many requests the pieces have. One whose head and body are in different pieces counts twice.
     requests: usize,
+    /// How many requests the pieces cancel.
+    cancelled: usize,
     /// The requests whose heads have left the queue, and whose bodies have not.
     awaited_bodies: usize,
     /// The times of arrival of the pieces that share the place of the first of them.
@@ -59,6 +63,13 @@ impl ReceiveQueue {
     pub fn backlog(&self, now: Instant) -> Backlog {
         let oldest = self.pieces.front().map_or(now, |piece| piece.arrived);
         Backlog { since: self.place_of(oldest), requests: self.requests }
+    }
+
+    /// Whether parsing the queue would be wasted: its client cancels most of what it sends, and has
+    /// waited for so long that the requests at the front would be refused.
+    pub fn is_abandoned(&self, now: impl Fn() -> Instant) -> bool {
+        self.cancelled >= MIN_CANCELLED_TO_DISCARD.max(self.requests / 2)
+            && self.pieces.front().is_some_and(|it| now() - it.arrived > IMPATIENT_MAX_CPU_WAIT)
     }
 
     /// The time by which a piece is ranked: its arrival, or the start of its turn.
@@ -84,7 +95,8 @@ impl ReceiveQueue {
             return None;
         };
         self.bytes -= piece.bytes.len();
-        let RequestCounts { begun, ended } = piece.requests;
+        let RequestCounts { begun, ended, cancelled } = piece.requests;
+        self.cancelled -= cancelled;
         self.requests -= begun.max(ended);
         self.awaited_bodies = (self.awaited_bodies + begun).saturating_sub(ended);
         if self.awaited_bodies > MAX_AWAITED_BODIES
@@ -140,6 +152,7 @@ impl ReceiveQueue {
             }
             let requests = counter.count(&bytes);
             self.bytes += bytes.len();
+            self.cancelled += requests.cancelled;
             self.requests += requests.begun.max(requests.ended);
             let _memory = pool.memory().charge(tenant, size_of::<ReceivedPiece>() + bytes.len());
             let arrived = connection.now();
@@ -166,7 +179,7 @@ mod tests {
             queue.pieces.push_back(ReceivedPiece {
                 bytes: Bytes::new(),
                 arrived: at(second),
-                requests: RequestCounts { begun, ended },
+                requests: RequestCounts { begun, ended, cancelled: 0 },
                 _memory: MemoryPool::new(0).charge(Tenant::DEFAULT, 0),
             });
         }

@@ -69,9 +69,13 @@ pub(super) fn admit_and_handle<H: RequestHandler>(
     connection.cpu_debt.fetch_add(cost::PARSE_HEADERS + signature, Relaxed);
     let upload = Upload::new(&head, body);
     let open = connection.open_request(tenant);
+    let declared = preference(&head);
+    if declared == Some(Patience::Waits) {
+        connection.note_patient_client();
+    }
     // Both futures are boxed. Otherwise hyper would move the larger one several times for every
     // request, and keep room for it for as long as a response streams.
-    match RequestContext::admit(open, tenant, preference(&head), reset) {
+    match RequestContext::admit(open, tenant, declared, reset) {
         Ok(context) => H::handle(handler.clone(), context.clone(), auth, head, upload)
             .boxed()
             .map(|response| meter(response, context))

@@ -18,6 +18,7 @@ use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::frame_counter::{FrameCounter, PREFACE};
+use super::frame_filter::FrameFilter;
 use super::priority::MORE_REQUESTS;
 use super::receive_queue::{PIECE_BYTES, ReceiveQueue};
 use super::state::ConnectionState;
@@ -46,6 +47,9 @@ pub(super) struct ThrottledSocket<S> {
     unread: Bytes,
     frames: FrameCounter,
     received: ReceiveQueue,
+    filter: FrameFilter,
+    /// Set once new requests are being discarded. It has what the filter has kept, and is still to be read.
+    filtered: Option<Bytes>,
     /// The connection's wait for CPU or memory, which gives the backlog that it began with.
     waiting: Option<BoxFuture<'static, Backlog>>,
     read_since_write_bytes: usize,
@@ -60,6 +64,8 @@ impl<S> ThrottledSocket<S> {
             unread: Bytes::new(),
             frames: FrameCounter::default(),
             received: ReceiveQueue::default(),
+            filter: FrameFilter::new(),
+            filtered: None,
             waiting: None,
             read_since_write_bytes: 0,
             has_written: false,
@@ -156,16 +162,22 @@ impl<S: AsyncRead + Unpin> ThrottledSocket<S> {
         }
     }
 
+    /// Judges the client by its frames so far, and records that for the requests that are read next.
+    fn judge_patience(&mut self) -> Patience {
+        let cancelled_tails = self.connection.cancelled_tails.swap(0, Relaxed);
+        let patience = self.frames.patience(cancelled_tails, || self.connection.now());
+        self.connection.set_patience(patience);
+        patience
+    }
+
     /// Pays the connection's CPU debt. Returns a wait if the connection may not be read at once.
     fn begin_waiting(
         &mut self,
         context: &mut Context<'_>,
     ) -> Result<Option<BoxFuture<'static, Backlog>>> {
+        let patience = self.judge_patience();
         let connection = &self.connection;
         let tenant = connection.tenant();
-        let cancelled_tails = connection.cancelled_tails.swap(0, Relaxed);
-        let patience = self.frames.patience(cancelled_tails, || connection.now());
-        connection.set_patience(patience);
         // An HTTP/1.1 connection has one request, which waits for its memory by itself.
         let is_multiplexed = self.frames.is_http2();
         let lacks_memory =
@@ -211,6 +223,32 @@ impl<S: AsyncRead + Unpin> ThrottledSocket<S> {
             return Err(error);
         }
         Ok(())
+    }
+
+    /// Begins to [discard](super::frame_filter) new requests, if their client has abandoned most of them.
+    fn discard_if_abandoned(&mut self, context: &mut Context<'_>) {
+        if self.filtered.is_none()
+            && self.received.is_abandoned(|| self.connection.now())
+            && self.judge_patience() == Patience::GivesUp
+            && !self.connection.has_patient_client()
+        {
+            tracing::debug!("draining a connection whose client cancels most of its requests");
+            self.filtered = Some(Bytes::new());
+            self.connection.begin_draining();
+            context.waker().wake_by_ref();
+        }
+    }
+
+    fn poll_read_unfiltered(
+        &mut self,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<Result<()>> {
+        if self.unread.is_empty() {
+            return self.poll_read_socket(context, buffer);
+        }
+        self.read_unread(buffer);
+        Poll::Ready(Ok(()))
     }
 
     /// Reads the oldest piece of the receive queue, and returns false if there is none. The piece is
@@ -289,11 +327,25 @@ impl<S: AsyncRead + Unpin> AsyncRead for ThrottledSocket<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<Result<()>> {
-        if self.unread.is_empty() {
-            return self.poll_read_socket(context, buffer);
+        if !self.frames.is_http2() {
+            return self.poll_read_unfiltered(context, buffer);
         }
-        self.read_unread(buffer);
-        Poll::Ready(Ok(()))
+        self.discard_if_abandoned(context);
+        loop {
+            if let Some(kept) = self.filtered.as_mut().filter(|kept| !kept.is_empty()) {
+                buffer.put_slice(&kept.split_to(kept.len().min(buffer.remaining())));
+                return Poll::Ready(Ok(()));
+            }
+            let before = buffer.filled().len();
+            ready!(self.poll_read_unfiltered(context, buffer))?;
+            let bytes = &buffer.filled()[before..];
+            if self.filtered.is_none() || bytes.is_empty() {
+                self.filter.pass(bytes);
+                return Poll::Ready(Ok(()));
+            }
+            self.filtered = Some(self.filter.filter(bytes));
+            buffer.set_filled(before);
+        }
     }
 }
 

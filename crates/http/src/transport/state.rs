@@ -76,6 +76,8 @@ struct ConnectionInner {
     /// The tenant of the latest request, in whose queues the connection waits to be read.
     tenant: Tenant,
     patience: Patience,
+    /// Whether any request has said that its client waits.
+    has_patient_client: bool,
     /// How long the bytes of the latest read had waited.
     unread_for: Duration,
     /// When the connection was opened, or last had a request with a valid token.
@@ -106,6 +108,7 @@ impl ConnectionState {
             finished_requests: 0,
             tenant,
             patience: Patience::Waits,
+            has_patient_client: false,
             unread_for: Duration::ZERO,
             last_used: admission.host.now(),
             last_paused: Instant::default(),
@@ -153,6 +156,14 @@ impl ConnectionState {
 
     pub fn patience(&self) -> Patience {
         self.state.lock().patience
+    }
+
+    pub fn note_patient_client(&self) {
+        self.state.lock().has_patient_client = true;
+    }
+
+    pub fn has_patient_client(&self) -> bool {
+        self.state.lock().has_patient_client
     }
 
     /// Sets the patience that the requests in the next read will inherit.

@@ -37,6 +37,11 @@ pub(crate) const PACER_SLOW_ROUND: Duration = Duration::from_millis(200);
 /// outlasts the owner's own backpressure, whose end the relay cannot see.
 pub(crate) const PACER_LINGER: Duration = Duration::from_secs(3);
 
+/// How much of an outage's held changes is sent at once when it ends. A shorter outage needs no catch-up.
+pub(crate) const CATCH_UP_FIRST_STEP: Duration = Duration::from_secs(1);
+/// The longest delay of a catch-up. It leaves a change the time to load its stream and to become durable.
+pub(crate) const CATCH_UP_MAX_DELAY: Duration = Duration::from_secs(7);
+
 // Tails, listings and forks.
 
 /// How often a read that must not wait for an owner looks whether its owner is still within reach.
@@ -157,6 +162,7 @@ pub(crate) const LINK_QUANTUM: Duration = Duration::from_millis(100);
 
 const _: () = {
     assert!(MIN_CALL_TIME.as_millis() < CALL_DEADLINE.as_millis());
+    assert!(CATCH_UP_MAX_DELAY.as_millis() + MIN_CALL_TIME.as_millis() < CALL_DEADLINE.as_millis());
     assert!(MAINTENANCE_BUSY_INTERVAL.as_millis() <= MAINTENANCE_IDLE_INTERVAL.as_millis());
     assert!(PACER_ROUND.as_millis() < PACER_SLOW_ROUND.as_millis());
 

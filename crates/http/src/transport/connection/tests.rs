@@ -205,3 +205,34 @@ async fn requests_for_which_there_is_no_memory_wait_in_their_socket() {
         assert!(used_bytes < 25 * BUDGET_BYTES, "{used_bytes} bytes were in use");
     }
 }
+
+/// The connection waits for memory, as it would for CPU, while its client times out.
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_cancelled_requests_is_not_parsed_and_its_connections_open_ones_go_on() {
+    let admission = admission(ClientMemory { requests: 10 * BUDGET_BYTES, ..PLENTY });
+    let (client, server) = duplex(4 << 20);
+    let (connection, _hung_up) = open_connection(&admission).await;
+    tokio::spawn(serve(server, Bulky(ConnectionAuthCache::new(None)), connection));
+    let builder = h2::client::Builder::new().max_concurrent_reset_streams(1 << 20).clone();
+    let (sender, driver) = builder.handshake::<_, &[u8]>(client).await.unwrap();
+    tokio::spawn(driver);
+    let send = async |is_whole| {
+        let request = request("POST", "/").map(drop);
+        sender.clone().ready().await?.send_request(request, is_whole)
+    };
+    let (earlier, mut earlier_body) = send(false).await.unwrap();
+    sleep(SLOW).await;
+
+    let busy = admission.requests.memory().charge(Tenant::DEFAULT, 20 * BUDGET_BYTES);
+    let attempts = join_all((0..200).map(|_| send(true))).await;
+    let (last, _) = send(true).await.unwrap();
+    sleep(3 * SLOW).await;
+    drop(attempts);
+    sleep(SLOW).await;
+    drop(busy);
+
+    let error = last.await.expect_err("the backlog was parsed");
+    assert!(error.is_go_away() && error.reason() == Some(h2::Reason::NO_ERROR), "{error}");
+    earlier_body.send_data(b"rest", true).unwrap();
+    assert_eq!(earlier.await.unwrap().status(), StatusCode::OK);
+}

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use freshet_core::stream::{Answer, Outcome, Refusal};
+use freshet_core::stream::{Answer, Outcome, Refusal, Shortage};
 use freshet_host::{Event, Instant};
 
 use super::hold_signal::HoldReason;
@@ -101,6 +101,11 @@ impl HeldCalls {
                 CallRoute::Stopped(reason) => {
                     pending.complete(host, Err(Refusal::Damaged(reason.clone())));
                     continue;
+                }
+                CallRoute::Open(link, epoch)
+                    if self.calls.pacer.must_catch_up(&pending, link, *epoch, now) =>
+                {
+                    self.calls.pacer.defer(&mut pending, queue.hash, link, Shortage::Cpu);
                 }
                 // The calls before this one may have congested the link.
                 CallRoute::Open(link, epoch)

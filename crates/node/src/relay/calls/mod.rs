@@ -2,8 +2,10 @@
 //!
 //! Every call stays in the [`table`] until it has an outcome. Usually it is sent at once. If its
 //! owner cannot be reached, or its link is lost, it is [`held`]. If its owner is overloaded, it is
-//! [`deferred`]. In every case, changes to one stream are sent in the order of their submission.
+//! [`deferred`], as are the changes of a shard that must [`catch_up`] after an outage. In every case,
+//! changes to one stream are sent in the order of their submission.
 
+mod catch_up;
 mod deferred;
 mod held;
 mod hold_signal;

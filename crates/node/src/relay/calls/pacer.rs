@@ -6,30 +6,35 @@
 //! trip. As in TCP's congestion control, the window halves after a refusal or a slow round, and
 //! otherwise doubles. Deferred calls count against their tenant's memory, so in the end the HTTP
 //! server stops reading that tenant's requests.
+//!
+//! The same rounds move the changes that must [catch up](super::catch_up) after an outage.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use freshet_admission::{MemoryPool, Patience, Tenant};
+use freshet_admission::{Admission, Patience, Scheduler, Tenant};
 use freshet_core::stream::Shortage;
-use freshet_core::{NameHash, NodeEpoch};
+use freshet_core::{NameHash, NodeEpoch, StreamEpoch};
 use freshet_host::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::catch_up::{CatchUpLine, CatchUpPace};
 use super::pending::{Deferral, RelayedCall};
 use super::route::CallRoute;
 use crate::peer::wire::{Call, CallKey};
 use crate::relay::peers::PeerLink;
-use crate::timing::relay::{PACER_LINGER, PACER_PAUSE_AFTER_REFUSAL, PACER_SLOW_ROUND};
+use crate::timing::relay::{
+    CATCH_UP_FIRST_STEP, PACER_LINGER, PACER_PAUSE_AFTER_REFUSAL, PACER_SLOW_ROUND,
+};
 
 const INITIAL_WINDOW_BYTES: usize = 64 << 10;
 
 /// Decides which calls are deferred, and when each is released. The calls stay in the call table.
 pub(super) struct CallPacer {
-    /// The pool that pending calls count against, which shows who the heavy users are.
-    memory: Arc<MemoryPool>,
+    /// Shows whose pending calls take the most memory, and whose requests queue for CPU.
+    admission: Arc<Admission>,
     owners: Mutex<BTreeMap<NodeEpoch, PacedOwner>>,
     /// Whether `owners` has any entry. It lets the usual call skip that lock.
     is_active: AtomicBool,
@@ -39,6 +44,7 @@ pub(super) struct CallPacer {
 struct PacedOwner {
     link: Arc<PeerLink>,
     flows: BTreeMap<(Tenant, Shortage), PacedFlow>,
+    catch_ups: BTreeMap<Tenant, CatchUpLine>,
     /// When the last windows were sent, and the ping behind them, whose answer ends their round.
     round: Option<(Instant, u64)>,
 }
@@ -57,9 +63,9 @@ struct PacedFlow {
 }
 
 impl CallPacer {
-    pub fn new(memory: Arc<MemoryPool>) -> Self {
+    pub fn new(admission: Arc<Admission>) -> Self {
         Self {
-            memory,
+            admission,
             owners: Mutex::default(),
             is_active: AtomicBool::new(false),
             activated: Notify::new(),
@@ -68,9 +74,10 @@ impl CallPacer {
 
     /// Why a new call should not go to its owner at once, if there is a reason.
     pub fn backpressure(&self, route: &CallRoute, pending: &RelayedCall) -> Option<Shortage> {
-        let CallRoute::Open(link, _) = route else { return None };
+        let CallRoute::Open(link, epoch) = route else { return None };
         let class = pending.call.class;
-        if link.is_backlogged() && !class.is_urgent && self.memory.is_heavy_user(class.tenant) {
+        let memory = self.admission.requests.memory();
+        if link.is_backlogged() && !class.is_urgent && memory.is_heavy_user(class.tenant) {
             return Some(Shortage::Link);
         }
         if pending.patience == Patience::GivesUp || !self.is_active.load(Relaxed) {
@@ -79,11 +86,42 @@ impl CallPacer {
         // The call queues behind those that wait for a resource that it needs too. Every call needs
         // the link, and a change needs the WAL. Few need an owner's memory, so none queues for that.
         let owners = self.owners.lock();
-        let flows = &owners.get(&link.peer)?.flows;
+        let PacedOwner { flows, catch_ups, .. } = owners.get(&link.peer)?;
+        if let Some(catch_up) = catch_ups.get(&class.tenant)
+            && pending.place_in_catch_up().is_some_and(|arrived| catch_up.delays(*epoch, arrived))
+        {
+            return Some(Shortage::Cpu);
+        }
         [Shortage::Link, Shortage::Log]
             .into_iter()
             .filter(|&shortage| shortage == Shortage::Link || pending.is_change())
             .find(|&shortage| flows.contains_key(&(class.tenant, shortage)))
+    }
+
+    /// Whether a held call, which could now go to the owner in `epoch`, must be deferred for a catch-up.
+    /// The first call that has been held for long, while its shard moved, begins one.
+    pub fn must_catch_up(
+        &self,
+        pending: &RelayedCall,
+        link: &Arc<PeerLink>,
+        epoch: StreamEpoch,
+        now: Instant,
+    ) -> bool {
+        let Some(arrived) = pending.place_in_catch_up() else { return false };
+        if epoch < pending.call.epoch {
+            return false;
+        }
+        let tenant = pending.call.class.tenant;
+        let mut owners = self.owners.lock();
+        let has_moved = pending.first_epoch.is_some_and(|first| first < epoch);
+        if has_moved && now - arrived > CATCH_UP_FIRST_STEP {
+            let catch_ups = &mut self.pace(&mut owners, link).catch_ups;
+            let catch_up =
+                catch_ups.entry(tenant).or_insert_with(|| CatchUpLine::new(arrived, now));
+            catch_up.epochs.insert(epoch);
+        }
+        let catch_up = owners.get(&link.peer).and_then(|owner| owner.catch_ups.get(&tenant));
+        catch_up.is_some_and(|it| it.delays(epoch, arrived))
     }
 
     /// Defers a call that has not been sent, or that the owner has just refused.
@@ -102,14 +140,33 @@ impl CallPacer {
         class.is_urgent |= was_refused;
 
         let mut owners = self.owners.lock();
-        let new_owner = || PacedOwner { link: link.clone(), flows: BTreeMap::new(), round: None };
-        let flows = &mut owners.entry(link.peer).or_insert_with(new_owner).flows;
+        let PacedOwner { flows, catch_ups, .. } = self.pace(&mut owners, link);
+        if shortage == Shortage::Cpu
+            && let Some(catch_up) = catch_ups.get_mut(&class.tenant)
+        {
+            catch_up.calls.insert(id.serial, (hash, pending.arrived.unwrap_or_default()));
+            return;
+        }
         let flow = flows.entry((class.tenant, shortage)).or_insert_with(PacedFlow::new);
         flow.calls.insert(id.serial, (hash, kind.bytes()));
         flow.was_refused |= was_refused;
+    }
+
+    /// The entry of the link's owner, which is paced from now on.
+    fn pace<'a>(
+        &self,
+        owners: &'a mut BTreeMap<NodeEpoch, PacedOwner>,
+        link: &Arc<PeerLink>,
+    ) -> &'a mut PacedOwner {
         if !self.is_active.swap(true, Relaxed) {
             self.activated.notify_one();
         }
+        owners.entry(link.peer).or_insert_with(|| PacedOwner {
+            link: link.clone(),
+            flows: BTreeMap::new(),
+            catch_ups: BTreeMap::new(),
+            round: None,
+        })
     }
 
     /// Waits until some owner is being paced.
@@ -130,8 +187,10 @@ impl CallPacer {
     pub fn take_windows(&self, now: Instant) -> Vec<CallKey> {
         let mut owners = self.owners.lock();
         let mut released = Vec::new();
-        owners.values_mut().for_each(|owner| owner.take_windows(now, &mut released));
-        owners.retain(|_, owner| !owner.flows.is_empty());
+        for owner in owners.values_mut() {
+            owner.take_windows(now, &self.admission.scheduler, &mut released);
+        }
+        owners.retain(|_, owner| !owner.flows.is_empty() || !owner.catch_ups.is_empty());
         self.is_active.store(!owners.is_empty(), Relaxed);
         released
     }
@@ -139,9 +198,11 @@ impl CallPacer {
 
 impl PacedOwner {
     /// Moves the calls that are due to `released`. If the link is lost, all are: they need another.
-    fn take_windows(&mut self, now: Instant, released: &mut Vec<CallKey>) {
+    fn take_windows(&mut self, now: Instant, scheduler: &Scheduler, released: &mut Vec<CallKey>) {
         if self.link.is_closed() {
             let calls = std::mem::take(&mut self.flows).into_values().flat_map(|flow| flow.calls);
+            released.extend(calls.map(|(serial, (hash, _))| CallKey { hash, serial }));
+            let calls = std::mem::take(&mut self.catch_ups).into_values().flat_map(|it| it.calls);
             return released.extend(calls.map(|(serial, (hash, _))| CallKey { hash, serial }));
         }
         let Some((began, _)) = self.round.take_if(|(_, ping)| self.link.has_answered(*ping)) else {
@@ -152,6 +213,12 @@ impl PacedOwner {
         self.flows.values_mut().for_each(|flow| flow.take_window(now, was_slow, released));
         // New calls join a flow while it exists, so under a steady load it never stays empty.
         self.flows.retain(|_, flow| !flow.calls.is_empty() || now < flow.paced_until);
+        self.catch_ups.retain(|&tenant, catch_up| {
+            let is_busy = was_slow || !scheduler.delay(tenant, Patience::Waits).is_zero();
+            let pace = if is_busy { CatchUpPace::BUSY } else { CatchUpPace::IDLE };
+            catch_up.advance(now, pace, released);
+            !catch_up.calls.is_empty()
+        });
     }
 }
 
@@ -179,13 +246,32 @@ impl PacedFlow {
         if now < self.paused_until {
             return;
         }
-        let limit = if was_slow { self.window_bytes / 2 } else { self.window_bytes * 2 };
+        // A busy owner's rounds are slow however little it is sent, and halving would starve the flow.
+        let most =
+            if was_slow { INITIAL_WINDOW_BYTES.max(self.window_bytes / 2) } else { usize::MAX };
+        let limit = most.min(self.window_bytes * 2);
         self.window_bytes = 0;
         while self.window_bytes < limit.max(1)
             && let Some((serial, (hash, bytes))) = self.calls.pop_first()
         {
             released.push(CallKey { hash, serial });
             self.window_bytes += bytes;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_owner_whose_every_round_is_slow_is_still_sent_whole_windows() {
+        let mut flow = PacedFlow::new();
+        flow.calls.extend((0..10_000).map(|serial| (serial, (NameHash(0), 1 << 10))));
+        for _ in 0..20 {
+            let mut released = Vec::new();
+            flow.take_window(Instant::default(), true, &mut released);
+            assert_eq!(released.len(), INITIAL_WINDOW_BYTES >> 10);
         }
     }
 }

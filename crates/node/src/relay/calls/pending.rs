@@ -22,6 +22,10 @@ pub(crate) struct RelayedCall {
     pub(super) patience: Patience,
     /// Set while the call waits in the [pacer](super::pacer).
     pub(super) deferral: Option<Deferral>,
+    /// When the client's request arrived. `None` if the node makes the call for itself.
+    pub(super) arrived: Option<Instant>,
+    /// The epoch of the call's shard when it was first sent or held. A later one shows that the shard has moved.
+    pub(super) first_epoch: Option<StreamEpoch>,
     pub deadline: Instant,
     pub(super) outcome: oneshot::Sender<Outcome>,
     pub(super) _memory: MemoryPermit,
@@ -56,6 +60,7 @@ impl RelayedCall {
     pub(super) fn send(&mut self, link: &Arc<PeerLink>, epoch: StreamEpoch) {
         if epoch >= self.call.epoch {
             self.call.epoch = epoch;
+            self.first_epoch.get_or_insert(epoch);
             self.sent = Some((link.clone(), LogicalTime { epoch, batch: link.durable_prefix() }));
             link.send_call(&self.call, self.is_change().then_some(self.deadline));
         }
@@ -85,6 +90,14 @@ impl RelayedCall {
     /// if it has an [`OrderGroup`].
     pub(super) fn is_ordered(&self) -> bool {
         self.is_change() || self.group.is_some()
+    }
+
+    /// When the call arrived, if it takes its turn in a [catch-up](super::catch_up). A reader is owed
+    /// its records at once, a client that gives up would not last, and a batch's other streams would
+    /// wait with it.
+    pub(super) fn place_in_catch_up(&self) -> Option<Instant> {
+        let can_wait = self.is_change() && self.patience == Patience::Waits && self.group.is_none();
+        self.arrived.filter(|_| can_wait)
     }
 
     pub(super) fn is_tail(&self) -> bool {

@@ -45,7 +45,7 @@ struct CallStripe {
 impl CallTable {
     pub fn new(context: Arc<NodeContext>, pool: Arc<PeerPool>) -> Self {
         Self {
-            pacer: CallPacer::new(context.admission.requests.memory().clone()),
+            pacer: CallPacer::new(context.admission.clone()),
             context,
             pool,
             hold_signal: Arc::default(),
@@ -83,7 +83,7 @@ impl CallTable {
         last_deletion: Option<LogicalTime>,
         group: Option<OrderGroup>,
     ) -> CallFuture {
-        let Requester { tenant, patience, .. } = requester;
+        let Requester { tenant, patience, arrived, .. } = requester;
         let (outcome, receiver) = oneshot::channel();
         let future: CallFuture = receiver.map(|sent| sent.unwrap_or(Err(Refusal::Unknown)));
         let hash = self.context.hash(&name);
@@ -112,6 +112,8 @@ impl CallTable {
             successors: Successors::None,
             patience,
             deferral: None,
+            arrived,
+            first_epoch: None,
             deadline: requester.deadline(self.context.host.now()),
             outcome,
         };
@@ -156,6 +158,8 @@ impl CallTable {
         }
         queue.calls[index].deferral = None;
         if queue.calls[index].sent.is_none() {
+            let epoch = self.context.map_watcher.peek(|map| map.shard_of(queue.hash).epoch);
+            queue.calls[index].first_epoch.get_or_insert(epoch);
             self.context.host.note(Event::CallHeld);
             self.hold_signal.raise(route.hold_reason());
         }

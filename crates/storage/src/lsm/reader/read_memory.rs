@@ -1,14 +1,15 @@
 //! The memory for the blocks that reads are waiting for.
 //!
 //! Small streams share blocks, so many small reads at once want the same few blocks. Reads that
-//! have to wait are therefore grouped by their first block, and a group takes one turn, in which
-//! each of its blocks is charged and fetched once. The longer the queue, the larger the groups, as
-//! in group commit. `journal/many-cold-reads.md` has the measurements.
+//! have to wait are therefore grouped with their neighbours in a shard, and a group takes one turn,
+//! in which each of its blocks is charged and fetched once. The longer the queue, the larger the groups,
+//! as in group commit. `journal/many-cold-reads.md` has the measurements.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_admission::{FairQueue, Flow};
+use freshet_core::NameHash;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
@@ -32,8 +33,8 @@ struct WaitingGroups {
     serial: u64,
 }
 
-/// The flow and the first block of a group's reads, and a serial number.
-type GroupKey = (Flow, CacheKey, u64);
+/// The flow and the shard of a group's reads, the first block of its first read, and a serial number.
+type GroupKey = ((Flow, NameHash), CacheKey, u64);
 
 type GroupTurn = BoxFuture<'static, Arc<BlockReservation>>;
 
@@ -65,29 +66,38 @@ impl ReadMemory {
         Arc::new(Self { queue, waiting: Mutex::default() })
     }
 
-    /// Waits until there is memory for the blocks, of which there must be at least one.
+    /// Waits until there is memory for the blocks, of which there must be at least one. They are of the
+    /// shard that begins at `shard`.
     pub async fn reserve(
         self: &Arc<Self>,
         flow: Flow,
+        shard: NameHash,
         blocks: &[BlockAddress],
     ) -> Arc<BlockReservation> {
         let bytes = raw_bytes(blocks);
         if self.queue.try_spend(bytes) {
             return Arc::new(BlockReservation { memory: self.clone(), bytes });
         }
-        self.join_group(flow, blocks).await
+        self.join_group((flow, shard), blocks).await
     }
 
-    /// Adds a read to the newest group with the same first block, or else to a new group.
-    fn join_group(self: &Arc<Self>, flow: Flow, blocks: &[BlockAddress]) -> Shared<GroupTurn> {
+    /// Adds a read to a group of its flow and shard whose first block is the nearest to its own, or else
+    /// to a new group. Streams whose first blocks differ still share those of the newer, smaller runs.
+    fn join_group(
+        self: &Arc<Self>,
+        kind: (Flow, NameHash),
+        blocks: &[BlockAddress],
+    ) -> Shared<GroupTurn> {
         let WaitingGroups { groups, serial } = &mut *self.waiting.lock();
-        let first = blocks[0].place();
-        let newest = groups.range_mut((flow, first, 0)..(flow, first, u64::MAX)).next_back();
-        if let Some(turn) = newest.and_then(|(_, group)| group.try_add(blocks)) {
+        *serial += 1;
+        let key = (kind, blocks[0].place(), *serial);
+        let try_join = |(other, group): (&GroupKey, &mut ReadGroup)| {
+            (other.0 == kind).then(|| group.try_add(blocks))?
+        };
+        let joined = groups.range_mut(..key).next_back().and_then(try_join);
+        if let Some(turn) = joined.or_else(|| groups.range_mut(key..).next().and_then(try_join)) {
             return turn;
         }
-        *serial += 1;
-        let key = (flow, first, *serial);
         let bytes = raw_bytes(blocks).saturating_add(GROUP_SPARE_BYTES);
         let turn = OpenGroup { memory: self.clone(), key }.take_turn(bytes).boxed().shared();
         let group = ReadGroup {
@@ -115,7 +125,7 @@ impl ReadGroup {
 impl OpenGroup {
     /// Waits for `bytes` of memory, closes the group, and returns the memory that it does not need.
     async fn take_turn(self, bytes: u32) -> Arc<BlockReservation> {
-        let (flow, ..) = self.key;
+        let ((flow, _), ..) = self.key;
         self.memory.queue.acquire(flow, bytes).await.spend();
         let spare_bytes = self.close().expect("only its turn closes a group").spare_bytes;
         self.memory.queue.release(spare_bytes);
@@ -162,7 +172,9 @@ mod tests {
         };
         let blocks = Vec::from_iter(numbers.iter().map(address));
         let memory = memory.clone();
-        let read = async move { memory.reserve(tenant.into(), &blocks).await }.boxed().shared();
+        let read = async move { memory.reserve(tenant.into(), NameHash(0), &blocks).await }
+            .boxed()
+            .shared();
         read.clone().now_or_never();
         read
     }
@@ -183,6 +195,16 @@ mod tests {
         assert_eq!(blocks_in_use(&memory), 3);
         drop(reservations);
         assert_eq!(blocks_in_use(&memory), 0);
+    }
+
+    #[test]
+    fn reads_of_one_shard_share_a_turn_though_their_first_blocks_differ() {
+        let memory = ReadMemory::new(1);
+        let ahead = read(&memory, Tenant::DEFAULT, &[9]);
+        let reads = [1, 2, 0].map(|first| read(&memory, Tenant::DEFAULT, &[first, 5, 6]));
+        drop(ahead);
+        let _reservations = join_all(reads).now_or_never().unwrap();
+        assert_eq!(blocks_in_use(&memory), 5);
     }
 
     #[test]

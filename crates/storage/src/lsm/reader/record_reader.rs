@@ -101,7 +101,8 @@ impl<'a> RecordReader<'a> {
             return Ok(None);
         }
         let flow = Flow { tenant: self.tenant, class: is_long(extents).into(), weight: 1 };
-        let reservation = run_reader.read_memory.reserve(flow, addresses);
+        let reservation =
+            run_reader.read_memory.reserve(flow, self.manifest.range.start, addresses);
         match run_reader.bucket().host().timeout(timing::READ_MEMORY_WAIT, reservation).await {
             None => Err(ReadError::Unavailable("too many reads are waiting for it".to_owned())),
             reservation => Ok(reservation),
