@@ -153,6 +153,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 80](bug-80-copied-progress-reports.md): `adopt-copy` deletes the progress reports, which can be newer than a copy's WALs.
 - [Bug 93](bug-93-tools-over-a-reported-gap.md): a gap is reported in the bucket too, so that backups and rebuilds stop at it.
 - [Bug 81](bug-81-failover-in-a-flood.md): a failover is slow while appends fill the store's bandwidth (open).
+- [Bug 151](bug-151-compaction-missed-its-own-deletion.md): a compaction took the uploads that it had deleted itself for missing.
 
 ### Backups, restores and rebuilds
 

@@ -31,3 +31,5 @@ and would rest on the node's clock. Nor can the rebuild wait for that node or te
 
 **Attempts to break it.** The test on PostgreSQL fails when `make_durable` is taken out of the query. A review found only the case above. The database's contract
 tests now also compare the incarnation, and the simulation excuses less, so both are stricter.
+
+**A check of the proof.** A tester found the proof sound, but only for a node that reaches no peer either. Nothing was run.

@@ -55,3 +55,5 @@ rebuilt, pruned and restored with every record.
 
 In a second round, on real processes, a tester began with data of `070fa5e`, and took backups through kills, drains, joins and slow deletions. All 18 with every marker
 were whole, and all 16 with a latest marker removed were refused.
+
+**Attempts to break the latest fix.** With a marker and its receipt lost, after a kill and after a clean stop, with and without log buckets, a tester's 4 backups and 4 rebuilds were all refused. Through drains, joins and full stops, none of 28 backups and 4 rebuilds was refused wrongly.

@@ -37,3 +37,5 @@ it takes two keys that are stale or silent to hide what the writer relies on, an
 
 **The changed tests** were checked by a reviewer. `DeadLog::of` deletes the reports, which leaves its tests the same evidence as before. The audit's tests assert the same as before
 on a longer gap. But no test was left with a gap of 40 and no report, so `a_gap_within_the_writers_reach_is_found_without_a_report_or_a_listing` now has that.
+
+**Attempts to break the latest fix.** With 125 objects lost, no heartbeats or reports, and listings of 2 s, a tester saw the receipts alone stop the shards before any append. All 131 records came back with the objects.

@@ -37,3 +37,6 @@ every record. That command refused a stale copy, an empty database, and a curren
 reached the database by another address than the command were refused ([bug 102](bug-102-rebuild-recorded-its-address.md)).
 
 `Rig::intercept` now passes a joining node's question about its marker on to the node. Tests still get every link and probe, and no assertion changed, so they are as strict.
+
+**Attempts to break the latest fix.** A tester's dump and copied SQLite file at the original's address were refused, while an upgrade, `VACUUM FULL`, a promoted standby and a moved folder needed no command.
+But a dump passed for an original that had itself been restored from a dump, on a server from the same image: the identifier and the OIDs are then the same. That is open, and is the case of the expected failure.

@@ -43,3 +43,8 @@ Bucket, database and survivors are the same in both. The first must be served wi
 
 That proof does not cover a store that loses objects, and never forgets a deletion. There a witness could be an object that is written ahead and *deleted* before the acknowledgement. It was not built:
 the loss of one such object would stop sound shards, and a store with versions keeps a deletion as one more write.
+
+**Attempts to break the latest fix.** On real processes, a tester lost the last WAL object just after its acknowledgement and a kill, in the main store and in three log buckets, also at one write a second for each key.
+Backups, recoveries and a rebuild stopped at it, and kills and upgrades raised no false report. A receipt that is torn to no bytes passes for a fence, so its writer joins again: with a fifth of all PUTs torn, 8 times in 50 s against 2.
+The tester found the proof sound only if no other node survives, since a writer could tell a peer before it acknowledges. That has not been tried.
+The changed tests were judged as strict as before, but for a drill that kept its receipts, and now deletes them. No test throttles receipts.

@@ -84,3 +84,7 @@ the claim, not even a listing would differ.
 
 Two cases are open without such a proof. One is a swap that covers a WAL object's PUT and its read-back, and ends before the claim's GET arrives, although that was sent first. Closing it takes the third round trip.
 The other is a marker and its receipt, which are not read back. If both go astray, a backup or rebuild fails until that node's next marker.
+
+**Attempts to break the latest fix.** With 88 PUTs sent to another store under load and kills, a tester lost none of 2,656 appends. But a rebuild did not read its runs back, and lost 109 records to one stray PUT.
+It now replays until they and its fences read back: `a_rebuild_loses_nothing_if_the_bucket_is_swapped_for_its_put_alone` failed before. The tester also found [bug 151](bug-151-compaction-missed-its-own-deletion.md).
+By reading, `backup` and `restore` do not read their uploads back either. And the tester did not accept that two buckets at once cannot be told apart: placeholders could be verified ahead of time, and replaced with `If-Match`. That has not been tried.

@@ -21,7 +21,7 @@ use freshet_storage::markers::{Adoptions, MarkerBody, ProgressMarker, Root, Root
 use freshet_storage::time_setting;
 use freshet_storage::wal::{
     BatchRange, GapReport, LogStores, RecoveryBudget, SealedLog, StoreOpener, WalRecovery, audit,
-    receipted_end, reported_end,
+    confirm_end, receipted_end, reported_end,
 };
 use freshet_storage::{ObjectIdAllocator, ReadError, RetryingStore, Store, claim};
 use futures::{StreamExt, TryStreamExt};
@@ -278,7 +278,16 @@ struct Replayer {
 impl Replayer {
     /// Fences and replays the WAL of one node, given its `roots`. Returns their whole manifests.
     async fn recover(self: Arc<Self>, roots: Vec<Root>) -> Result<Vec<TableRow>, RebuildError> {
-        let Self { bucket, log_stores, budget, config, consent } = &*self;
+        loop {
+            if let Some(tables) = self.try_to_recover(&roots).await? {
+                return Ok(tables);
+            }
+        }
+    }
+
+    /// Gives `None` if a fence or an upload does not read back, as when it has gone to another bucket.
+    async fn try_to_recover(&self, roots: &[Root]) -> Result<Option<Vec<TableRow>>, RebuildError> {
+        let Self { bucket, log_stores, budget, config, consent } = self;
         let node = roots[0].node;
         let MarkerBody { seed, window, trim, .. } = *roots[0].body;
         let log_buckets = roots[0].body.log_buckets.clone();
@@ -317,20 +326,23 @@ impl Replayer {
             tables.extend(written.iter().map(|it| it.table.row(it.table.hashes.start)));
         }
         let (end, gap) = match recovery.outcome() {
+            Ok(end) if !confirm_end(&buckets, node, end).await => return Ok(None),
             Ok(end) => {
                 (end, audit(&buckets, &FinishedLog { node, window, log_buckets, end }).await)
             }
             Err(gap) => (gap.from, Some(gap.reason)),
         };
-        let Some(gap) = gap else { return Ok(tables) };
-        if !consent.accept_loss {
-            return Err(RebuildError::Gap(gap));
+        if let Some(gap) = gap {
+            if !consent.accept_loss {
+                return Err(RebuildError::Gap(gap));
+            }
+            tracing::warn!(%node, gap, "going on without the rest of this log");
+            let run_reader = &RunReader::new(bucket.clone(), config.cache_sizes());
+            let lost =
+                LostWalEnd { run_reader, lease: &lease, seed, sizes: config.sizes(), from: end };
+            tables.extend(lost.write_runs(&shards, &tables).await?);
         }
-        tracing::warn!(%node, gap, "going on without the rest of this log");
-        let run_reader = &RunReader::new(bucket.clone(), config.cache_sizes());
-        let lost = LostWalEnd { run_reader, lease: &lease, seed, sizes: config.sizes(), from: end };
-        tables.extend(lost.write_runs(&shards, &tables).await?);
-        Ok(tables)
+        Ok(bucket.find_missing_upload(&lease).await.is_none().then_some(tables))
     }
 }
 

@@ -70,6 +70,11 @@ impl ObjectIdLease {
         self.unconfirmed.lock().push((key, bytes));
     }
 
+    /// Notes that uploads have been deleted again, so that they are not missed.
+    pub(crate) fn note_deleted(&self, keys: &[String]) {
+        self.unconfirmed.lock().retain(|(key, _)| !keys.contains(key));
+    }
+
     pub(crate) fn take_unconfirmed(&self) -> Vec<(String, u64)> {
         std::mem::take(&mut self.unconfirmed.lock())
     }

@@ -69,7 +69,7 @@ async def meet_a_long_gap(node, with_progress_reports):
         database.execute("begin exclusive")
         records = [first, *await killed_after(node, 100)]
     log = await keys()
-    for key in log[20:-10] + ([] if with_progress_reports else await keys("progress/") + await keys("acks/")):
+    for key in log[20:-10] + await keys("acks/") + ([] if with_progress_reports else await keys("progress/")):
         assert (await call(store, "DELETE", f"/freshet/{key}")).status == 204
     await node.start(*ON_S3, "--checkpoint-every=200ms", "--sweep-every=1s", **aws(store))
     node.claim("it is stopped", await until(lambda: answers(500), 20))

@@ -311,6 +311,24 @@ async fn a_checkpoint_is_not_committed_if_the_bucket_is_swapped_for_its_put_alon
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_rebuild_loses_nothing_if_the_bucket_is_swapped_for_its_put_alone() {
+    let rig = without_checkpoints();
+    let name = write_a_record(&rig.start(1).await[0]).await;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let (upload, answer) = (faults.hold("put runs/"), faults.hold_answers("put runs/"));
+    let swap = async {
+        upload.caught(1).await;
+        faults.swap_store(empty_store());
+        drop(upload);
+        answer.caught(1).await;
+        faults.swap_store(rig.store.clone());
+        drop(answer);
+    };
+    futures::future::join(crate::rebuild::rebuild_through(&rig, &faults), swap).await.0.unwrap();
+    assert_eq!(read_all(&rig.start(1).await[0], &name).await.unwrap(), ["paid"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_empty_log_does_not_count_if_the_bucket_is_swapped_for_its_reads_and_fences_alone() {
     let rig = without_checkpoints();
     let (sealer, faults) = rig.start_faulty().await;

@@ -36,7 +36,7 @@ pub async fn try_rebuild(rig: &Rig, consent: RebuildConsent) -> Result<(), Rebui
 }
 
 /// Runs a rebuild whose calls pass through `faults`.
-async fn rebuild_through(rig: &Rig, faults: &Arc<Faults>) -> Result<(), RebuildError> {
+pub async fn rebuild_through(rig: &Rig, faults: &Arc<Faults>) -> Result<(), RebuildError> {
     rebuild(
         rig.host.clone(),
         faults.clone(),

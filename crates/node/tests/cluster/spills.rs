@@ -94,6 +94,30 @@ async fn a_trim_rewrites_only_the_object_that_it_cuts_and_moves_no_new_record() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_compaction_that_has_uploaded_before_it_meets_a_lost_object_goes_on_around_it() {
+    let rig = rig_with_objects_of(1000);
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    let mut counters = 0..;
+    // Two full objects, and then so many small ones that the next compaction joins them.
+    for (records, width) in [(4, 500_000); 2].into_iter().chain([(1, 10_000); 8]) {
+        for counter in counters.by_ref().take(records) {
+            let noise = (0..width / 16).map(|_| format!("{:016x}", rig.host.random()));
+            append(node, &name(0), counter, &String::from_iter(noise)).await;
+        }
+        delete_a_neighbour(&rig, node).await;
+    }
+    let objects = rig.keys("streams/").await;
+    rig.store.delete(&objects[objects.len() - 4..][..1]).await.unwrap();
+
+    node.call(name(0), Op::Trim { before: Seq(1) }).await.unwrap();
+    let is_reported = || node.map().shard_of(node.seed().hash(&name(0))).damage.is_some();
+    let is_abandoned = || rig.host.count(Event::CompactionAbandoned) > 0;
+    rig.until("a compaction", async || is_abandoned() || is_reported()).await;
+    assert!(!is_abandoned());
+}
+
+#[tokio::test(start_paused = true)]
 async fn records_that_only_forks_keep_leave_the_runs_although_their_stream_has_a_retention() {
     let mut rig = rig_with_objects_of(10_000);
     // Each round is in one checkpoint.

@@ -62,6 +62,7 @@ impl Spill {
     pub async fn run(mut self) -> Result<Spilled, ReadError> {
         let mut spilled = Spilled::default();
         while let Err(error) = self.rewrite(&mut spilled).await {
+            self.objects.lease.note_deleted(&spilled.created);
             self.objects.bucket.delete(&std::mem::take(&mut spilled.created)).await;
             if !error.is_damage() || !self.leave_damaged_objects().await? {
                 return Err(error);
