@@ -23,7 +23,7 @@ is kept. The delay never grows, and is at most 7 s, so the line refuses nothing.
 | 120 | 1.7 to 5.3 s | Under 2 s, but for one seed of 20 with 2.1 s |
 | 150, or 77%, as in the test | 7.8 to 10 s | 2.8 to 6.9 s before the pacer was fixed, and still over 2 s |
 
-The test used to count appends to a stream that had moved, once it had its new owner. Those must follow the stream's held appends, so now only its reads count.
+These figures leave out the appends to streams that had moved, which must follow those streams' held appends. The test counts them, as it always has: a review found that leaving them out made it looser.
 
 **Still open.** At 150 the simulated survivors are saturated without any backlog. A prompt failover gives waits of 1.1 to 2.6 s, and a line that releases nothing gives 1.3 to 2.7 s.
 

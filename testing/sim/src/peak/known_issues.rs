@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use freshet_admission::Patience;
 use freshet_core::NodeEpoch;
-use freshet_core::cluster::ClusterMap;
 use freshet_core::stream::{Append, Op, Start};
 use futures::future::{join, join_all};
 
@@ -71,57 +70,51 @@ async fn start_busy(
     Ok((workload, load))
 }
 
-/// Loses a machine under this load, and fails if that holds up a healthy stream or a reader of any.
-async fn work_off_a_failover(requests_per_s: u64) -> Result<(), String> {
-    let (workload, _) = start_busy(requests_per_s, PATIENT).await?;
-    let cluster = &workload.cluster;
-    let before = cluster.audit.map().clone();
-    // The failover waits for the database, so that it has a backlog to work off.
-    let strike =
-        |fault, seconds| nemesis::strike(cluster, fault, 0, sleep(Duration::from_secs(seconds)));
-    let faults = join(strike(Fault::PowerLoss, 30), strike(Fault::DatabaseOutage, 12));
-    let probes = (0..100).map(async |turn| {
-        sleep(Duration::from_millis(250) * (turn + 1)).await;
-        probe_healthy_stream(&workload, &before).await
-    });
-    let (_, waits) = join(faults, join_all(probes)).await;
-    let longest = waits.into_iter().flatten().max().expect("some streams stay with their owner");
-    if longest > Duration::from_secs(2) {
-        return Err(format!("a read, or an append to a stream that stayed, waited {longest:.1?}"));
-    }
-    Ok(())
-}
-
-/// The load takes three quarters of three cores, and all but saturates two.
 #[test]
 #[should_panic(expected = "bug 61")]
 fn a_failovers_backlog_delays_no_healthy_stream_and_no_reader_of_one_by_two_seconds() {
-    assert_eq!(first_failure(8, &["waited"], |_| work_off_a_failover(150)), None, "bug 61");
+    let failure = first_failure(8, &["waited"], async |_| {
+        // The load takes three quarters of three cores, and nine tenths of two.
+        let (workload, _) = start_busy(150, PATIENT).await?;
+        let cluster = &workload.cluster;
+        // The failover waits for the database, so that it has a backlog to work off.
+        let strike = |fault, seconds| {
+            nemesis::strike(cluster, fault, 0, sleep(Duration::from_secs(seconds)))
+        };
+        let faults = join(strike(Fault::PowerLoss, 30), strike(Fault::DatabaseOutage, 12));
+        let probes = (0..100).map(async |turn| {
+            sleep(Duration::from_millis(250) * (turn + 1)).await;
+            probe_healthy_stream(&workload).await
+        });
+        let (_, waits) = join(faults, join_all(probes)).await;
+        let longest =
+            waits.into_iter().flatten().max().expect("some streams stay with their owner");
+        if longest > Duration::from_secs(2) {
+            return Err(format!("a request for a stream that did not move waited {longest:.1?}"));
+        }
+        Ok(())
+    });
+    assert_eq!(failure, None, "bug 61");
 }
 
 /// Appends to some stream, and reads the record as the next long-poll of a tail would. Returns the longer
-/// of the two waits, if the stream had one running owner throughout. If it had another owner `before`,
-/// only the read counts: the append has to follow those that the failover has held.
-async fn probe_healthy_stream(workload: &Workload, before: &ClusterMap) -> Option<Duration> {
+/// of the two waits, if the stream had one running owner throughout.
+async fn probe_healthy_stream(workload: &Workload) -> Option<Duration> {
     let Workload { cluster, clients, streams, .. } = workload;
     let stream = &streams[dice::below(streams.len())];
     let server = dice::pick(&cluster.servers());
-    let hash = server.node.seed().hash(&stream.name);
     let running_owner = || -> Option<NodeEpoch> {
-        let owner = cluster.audit.map().shard_of(hash).owner();
+        let owner = cluster.audit.map().shard_of(server.node.seed().hash(&stream.name)).owner();
         cluster.servers().iter().find(|it| it.machine != 0 && it.node.epoch() == owner).and(owner)
     };
     let owner = running_owner().filter(|_| server.machine != 0)?;
     let or_create = Some(stream.expiry());
     let append = Op::Append(Append { bodies: clients.bodies(1), or_create, ..Append::default() });
     let mut longest = Duration::ZERO;
-    let has_stayed = before.shard_of(hash).owner() == Some(owner);
-    for (op, counts) in [(append, has_stayed), (Op::read(Start::Last(1)), true)] {
+    for op in [append, Op::read(Start::Last(1))] {
         let begun = executor::now();
         let _ = clients.call(&server, &stream.name, op).await;
-        if counts {
-            longest = longest.max(executor::now() - begun);
-        }
+        longest = longest.max(executor::now() - begun);
     }
     (running_owner() == Some(owner)).then_some(longest)
 }
