@@ -229,10 +229,11 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 10: a batch's read overtook its changes](bug-10-batch-read-out-of-order.md): a read of a stream that the batch changes is ordered as a change is.
 - [Bug 11: a purge confirmed records that were still there](bug-11-purge-confirms-too-much.md): it settles fork references, sweeps retired log buckets, and a directory syncs its deletions.
 - [Bug 105](bug-105-deleted-fork-in-a-chain.md): the reference of a deleted fork is narrowed to what its own forks inherit.
-- [Bug 107](bug-107-erasure-misses-an-orphan.md): lost fork references are added again after an accepted loss, and erasures wait for that.
+- [Bug 107](bug-107-erasure-misses-an-orphan.md), partly open: lost fork references are added again after an accepted loss, and erasures wait for that.
+- [Bug 147](bug-147-fork-past-a-gone-source.md): a fork whose source is gone keeps what it reads from further ancestors.
 - [Bug 132](bug-132-narrowed-for-a-lost-deletion.md): a reference is widened again when its fork's deletion has been lost.
 - [Bug 125](bug-125-gap-report-swept-early.md): a gap report stays until the skip of its resume is in the bucket.
-- [Bug 126](bug-126-salvage-raised-a-fence.md): a salvage that lost a stream's creation told its producers that it had been deleted.
+- [Bug 126](bug-126-salvage-raised-a-fence.md), partly open: a salvage that lost a stream's creation told its producers that it had been deleted.
 - [Bug 64: purges hung, and a WAL stayed in a log bucket](bug-64-purges-hang.md): an idle owner commits its floor, a deleted bucket counts as swept, and log buckets are swept often.
 - [Bug 67: a tail outlived `expires_at`](bug-67-tail-outlives-expiry.md): a quiet tail reads again when that time has come.
 - [Bug 27: a tailed stream expired behind a broken link](bug-27-tailed-stream-behind-a-broken-link.md): the grace of readers lasts for as long as a live node cannot reach the owner.
@@ -258,6 +259,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 131: a feed ended on `deleted` for a stream that existed](bug-131-feed-ended-on-an-earlier-stream.md)
 - [Bug 121: a reload lost a tool's result, and the chat failed from then on](bug-121-lost-tool-result.md)
 - [Bug 128: a Python worker that had left its loop kept its streams](bug-128-kept-worker.md)
+- [Bug 150: a reader that had left kept its stream from expiring](bug-150-leaked-subscriber.md)
 - [Bug 145: `freshet read --last` hung if a trim removed its records](bug-145-replay-after-a-trim.md)
 - [Bug 130: a live read from a time to come gave earlier records](bug-130-since-in-the-future.md)
 - [Bug 144: a fork of a deleted source failed with `exists`](bug-144-fork-of-a-deleted-source.md)

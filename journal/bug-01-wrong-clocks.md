@@ -57,6 +57,9 @@ Intervals, as in Spanner's TrueTime, were not built. With deadlines set by the l
 `crates/node/tests/cluster/clocks.rs`. The simulation allows the time an error of 8 s, which is the longest call to the database, however wrong the nodes' clocks, the database's or the
 store's are: `clocks_that_are_a_day_wrong_expire_nothing_early`, the two tests after it, and `--suite clocks`. A jump of the database's clock could also have [healthy nodes sealed](bug-103-clock-jump-seals-nodes.md).
 
+A reviewer switched off three parts of the fix in turn. Nine of those cluster tests failed when a joining node took the database's time, four when skipped time was counted, and
+`what_a_step_has_skipped_ages_nothing_after_a_rebuild` when a rebuild ignored the bucket's copy of the setting.
+
 Two tests were replaced. One demanded that a node take the time of a database that had gone back, and now demands the right time. The other demanded that a lone node, frozen with its clocks, believe the
 database and the store against its own. It would see the same if those two had jumped ahead, so the frozen node now has a peer. The rig's store now has the paused clock, and not the real one.
 

@@ -29,6 +29,7 @@ were killed, the next purge took 42 and 59 s, against 11 s at 070fa5e (one run e
 Every later backup took the narrowed reference for proof of a deletion, and silently left out B and its new forks. Such forks now cause
 one more round, as in [bug 20](bug-20-orphaned-forks.md), and those that are still visible in it are kept. So each backup makes that round while a
 cluster has one. `a_fork_whose_deletion_was_lost_is_backed_up_though_its_reference_stays_narrowed` failed without this, with two streams of four in the backup.
+Since [bug 132](bug-132-narrowed-for-a-lost-deletion.md) was fixed it passes without that round, so `a_fork_whose_deletion_was_lost_is_backed_up_before_the_repair` was added, which does not.
 
 **Gaps.** At first a reference was one range. If B was trimmed between two forks, so that C inherits 0 and 1, and D 5 and 6, the records 2 to 4 stayed.
 A reference now has gaps. Rows have no version, so one with gaps begins with an empty string, where an old one has its fork's name. Tables and WAL objects have new versions

@@ -31,3 +31,13 @@ for it, and so for any shard whose heads cannot be read. Every erasure of a name
 
 **Attempts to break it.** After lost WALs, with a kill just after the resume, a tester's erasures missed none of 615 live streams. They also worked after salvages, with names of 500 bytes and a reused name. With forks of earlier builds they missed 19 of 150 and 14 of 154.
 Erasures waited for 6 to 15 s after a restore or an upgrade, on a busy machine.
+
+## What is open
+
+The fix's author noticed two gaps, which tests have confirmed. Those are expected to fail. No fix has been tried.
+
+- **A long prefix** misses a stand-in, as above: `an_erasure_of_a_long_prefix_deletes_the_fork_of_a_lost_source`. To search by the first 482 bytes would erase forks of other names too.
+  The stand-in would have to store its source's whole name.
+- **A relay that is paused** between two steps, from before the loss until the repair has ended, acts on what the loss has undone. It creates a fork whose reference is lost, or drops the reference of one whose deletion is:
+  `an_erasure_deletes_a_fork_whose_creation_was_paused_across_a_repair` and `an_erasure_deletes_a_fork_whose_references_check_was_paused_across_a_repair`. A late narrowing takes the same path.
+  Nothing then keeps that fork's inherited records either. A request's steps end with its 10 s, but a check in the background has no such limit. Each step would have to name the last repair that the one before had seen.

@@ -21,3 +21,5 @@ Those requests get no `X-Forwarded-Proto`, so where HAProxy ends TLS, a create's
 **The tester's cases** now store the append once and keep the later stream, in three runs each with curl and with Chromium.
 
 **Attempts to break it.** With a relay killed behind the new `haproxy.cfg`, a tester's curl over HTTP/2 repeated nothing in 9 runs. Chromium's `delete()` spared the new stream in 2 of 2 runs, where the old client and settings removed it in both.
+
+**Without the fix,** a reviewer saw `no_closing_trim_or_deletion_harms_a_later_stream` fail.

@@ -13,6 +13,7 @@ created and deleted just before it, in the same lost row. The surviving rows are
 
 **The test** is `a_salvage_that_loses_a_creation_tells_no_producer_that_its_stream_was_deleted`, which failed without the fix.
 
-**Its cost.** After such a salvage, a late append for an earlier stream of the name is stored if no sound row tells of that stream any more.
-
 **Attempts to break it.** After a salvage had lost the creation of a reused name, a tester's producer stored its next append, and a late one for the earlier stream was refused.
+
+**What is open.** After such a salvage, a late append for an earlier stream of the name is stored if no sound row tells of that stream any more. To refuse it would refuse the surviving stream's
+producers in the other history above. `a_late_append_for_a_stream_that_a_salvage_has_forgotten_reaches_no_later_one` is expected to fail.

@@ -11,8 +11,10 @@ Once A was deleted, D answered 410 for all of them, even for the two that C stil
 Owners narrow nothing meanwhile, since a check that began earlier could undo that. A fork of a fork that is made during a repair has its ancestors' references restored first.
 A source serves the beginning of a read as far as it keeps it, and only the rest is reported as lost.
 
-Records that the source gives up between the lost deletion and the repair are lost to B, and to its later forks. B's deletion had been acknowledged by then.
+Records that the source gives up between the lost deletion and the repair are lost to B, and to its later forks. B's deletion had been acknowledged by then, so the source had to give them up: until the loss is found,
+it sees the same as if B's WAL were sound, and a purge must then remove them. That breaks no promise. The operator has accepted the loss of that WAL, and B's readers are told of the gap.
 
-**The tests** are `a_fork_whose_deletion_was_lost_keeps_what_it_inherits_for_itself_and_for_new_forks` and `a_fork_whose_deletion_was_lost_is_told_of_no_loss_of_records_that_are_kept`.
+**The tests** are `a_fork_whose_deletion_was_lost_keeps_what_it_inherits_for_itself_and_for_new_forks` and `a_fork_whose_deletion_was_lost_is_told_of_no_loss_of_records_that_are_kept`,
+which has such a gap. A reviewer saw the first fail without the widening, and without the restoring for a new fork, and the second without the partial read.
 
 **Its cost.** A repair makes two calls for each ancestor of each affected fork, and so does a new fork during a repair. A purge that has a reference to narrow waits for the repair.

@@ -12,6 +12,7 @@ A batch that is rejected with 403 or 413 is sent again an item at a time, and on
 
 **The tests** are `a_stream_with_a_record_that_is_too_large_by_now_is_left_alone_and_stops_no_other`, `a_stream_that_is_created_whenever_it_is_missing_can_be_overwritten` and
 `replacing_a_stream_needs_the_rights_to_delete_it_and_to_create_it`. No test covers the full disk or the probe for a skip.
+A reviewer saw the second fail with the deletion and the first append as two requests.
 
 **The cost.** One more op in binary batches. A stream of several appends has its largest record sent twice. A token without rights now fails each stream by name, and exits with 1.
 

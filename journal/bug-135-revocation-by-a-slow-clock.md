@@ -6,6 +6,6 @@
 
 **Fix.** A revocation is dated by the cluster's time or the machine's, whichever is later, and never lowers the date.
 
-**Tests.** `a_revocation_covers_the_present_second_though_the_clusters_time_is_behind` and `a_revocation_with_an_earlier_time_brings_no_token_back`.
+**Tests.** `a_revocation_covers_the_present_second_though_the_clusters_time_is_behind` and `a_revocation_with_an_earlier_time_brings_no_token_back`. A reviewer saw both fail without the fix.
 
 **Cost.** After a revocation by a clock that is ahead, new tokens are refused until that time has come, or the subject is forgotten.

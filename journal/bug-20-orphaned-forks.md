@@ -15,3 +15,5 @@ the round. The backup makes one more round, and keeps those that are still there
 one backup its forks.
 
 **Attempts to break it.** The code was read, and the original script finds no harm.
+
+**Since references are [repaired](bug-107-erasure-misses-an-orphan.md),** that test passes without the extra round. `a_backup_from_before_the_repair_has_the_fork` takes its backup sooner, and fails without it.

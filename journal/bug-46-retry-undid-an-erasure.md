@@ -51,3 +51,9 @@ streams beforehand, so that their faults hit the appends as they did, and "a pro
 
 **Attempts to break the latest fix.** A tester replayed 1,076 requests of producers without `create`, closings, trims and deletions after their names were used again, and none touched the later stream. Through kills and pauses, 35,572 appends were stored once and in order.
 The tester judged the changed tests as strict as before, but found that the look-up had given "appendAll stores nothing after a record that has failed" a race. That test now waits for its first call, as the tester advised.
+
+**The command line.** The author of the look-up noticed that `freshet append` looked its stream up anew after each pause in its input, and again for `--close`. So the rest of its input went to a later stream of the name,
+which it then closed. It now looks up once, for one more call, and gives the result to its producer as `ProducerConfig::last_deletion`, and to the closing. It exits with 3 if that stream is gone.
+`an_append_that_waits_for_input_neither_fills_nor_closes_a_later_stream` failed without either half.
+
+**Without the fix,** a reviewer saw `no_append_that_may_be_repeated_puts_a_deleted_record_in_a_later_stream` and `an_append_in_doubt_is_not_retried_on_a_later_stream` fail.

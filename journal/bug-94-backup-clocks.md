@@ -33,6 +33,7 @@ so the change was undone: `a_store_whose_clock_is_slow_backdates_no_backup`.
 It takes two clocks to overrule a third. So a backup now records what its store's clock showed, for one more request and version 4 of its entry. If a later backup finds it dated in the future, and that time of the store's
 is in the past too, it lists the earlier one again under that time. Otherwise it fails as before. The tests are `a_backup_with_a_fast_clock_stops_no_later_one_if_its_store_has_a_clock`,
 `backups_from_the_future_get_their_true_times_and_stay_whole` and `a_machine_with_a_slow_clock_dates_no_earlier_backup_anew`.
+A reviewer saw the first two fail if nothing is dated anew, the third if the store's time is not checked, and the next one without its fix.
 
 A restore also takes no backup for later than the cluster's present time: `a_fast_clock_expires_nothing_in_a_backup_whose_store_has_no_clock`.
 

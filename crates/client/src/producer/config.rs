@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use freshet_core::LogicalTime;
 use freshet_core::stream::{ContentType, Expiry, Retention};
 
 use crate::timing;
@@ -32,6 +33,9 @@ pub struct ProducerConfig {
     /// Once a record has failed, fail every later one until [`crate::Producer::flush`] has reported
     /// it, so that none is stored after a gap.
     pub halt_on_failure: bool,
+    /// What an [`Op::LookUp`](crate::Op::LookUp) has returned, for a producer of that one stream. It then creates
+    /// nothing, and appends to no later stream of the name, however long it has been idle.
+    pub last_deletion: Option<LogicalTime>,
 }
 
 impl ProducerConfig {
@@ -46,6 +50,7 @@ impl ProducerConfig {
             slow_call: timing::DEFAULT_SLOW_CALL,
             buffer_bytes: 64 << 20,
             halt_on_failure: false,
+            last_deletion: None,
         }
     }
 

@@ -112,7 +112,7 @@ impl Dispatcher {
         }
         let stream_queue = self.stream_queues.entry(name.clone()).or_insert_with(|| {
             self.next_epoch += 1;
-            StreamQueue::new(self.next_epoch)
+            StreamQueue::new(self.next_epoch, self.config.last_deletion)
         });
         let was_due = !stream_queue.is_empty() && stream_queue.has_something_to_send();
         stream_queue.push(record);

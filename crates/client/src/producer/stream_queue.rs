@@ -64,11 +64,12 @@ enum AppendState {
 }
 
 impl StreamQueue {
-    pub fn new(epoch: u64) -> Self {
+    /// A queue that is given the `last_deletion` needs no opening.
+    pub fn new(epoch: u64, last_deletion: Option<LogicalTime>) -> Self {
         Self {
             epoch,
-            last_deletion: None,
-            opening: OpeningState::Due,
+            last_deletion,
+            opening: if last_deletion.is_some() { OpeningState::Done } else { OpeningState::Due },
             records: Vec::with_capacity(1),
             appends: VecDeque::with_capacity(1),
             front: 0,
@@ -236,7 +237,7 @@ mod tests {
 
     /// A queue with `N` appends of one record in flight.
     fn flying<const N: usize>() -> (StreamQueue, [Receipt; N]) {
-        let mut queue = StreamQueue { opening: OpeningState::Done, ..StreamQueue::new(0) };
+        let mut queue = StreamQueue { opening: OpeningState::Done, ..StreamQueue::new(0, None) };
         let receipts = std::array::from_fn(|counter| {
             let receipt = push(&mut queue);
             assert_eq!(sent(&mut queue), [counter as u64]);

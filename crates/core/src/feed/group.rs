@@ -96,7 +96,8 @@ impl<Member: DeserializeOwned> EarlierGroupRecord<Member> {
             }
             Self::Snapshot { end, position, workers, last_generation } => {
                 let workers = workers.into_iter().map(|(name, it)| (name, upgrade_member(it)));
-                let group = Group { position, workers: workers.collect(), last_generation };
+                let group =
+                    Group { workers: workers.collect(), ..Group::new(position, last_generation) };
                 GroupRecord::Snapshot { end, group }
             }
         })
@@ -120,6 +121,30 @@ pub struct Group {
     position: FeedPosition,
     workers: BTreeMap<String, GroupMember>,
     last_generation: u64,
+    /// The latest workers that have left and not come back, oldest first.
+    departures: Vec<Departure>,
+}
+
+/// The commit with which a worker left. It is a tombstone, so that no earlier commit makes it a member again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Departure {
+    worker: String,
+    generation: u64,
+    counter: u64,
+}
+
+impl Departure {
+    fn of(leave: &WorkerCommit) -> Option<Self> {
+        let worker = leave.worker.clone();
+        Some(Self { worker, generation: leave.generation?, counter: leave.counter? })
+    }
+
+    /// Whether the worker sent `commit` before it left.
+    fn supersedes(&self, commit: &WorkerCommit) -> bool {
+        self.worker == commit.worker
+            && commit.generation.is_some_and(|generation| generation <= self.generation)
+            && commit.counter.is_some_and(|counter| counter <= self.counter)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,11 +171,17 @@ impl GroupMember {
 impl Group {
     pub const MAX_WORKERS: usize = 256;
     pub const MAX_NAME_BYTES: usize = 128;
+    const MAX_DEPARTURES: usize = 32;
 
     /// A group without workers. `position` must be of all hashes. Generations count from `first_generation`,
     /// which should differ from those of any deleted group of the same name.
     pub fn new(position: FeedPosition, first_generation: u64) -> Self {
-        Self { position, workers: BTreeMap::new(), last_generation: first_generation }
+        Self {
+            position,
+            workers: BTreeMap::new(),
+            last_generation: first_generation,
+            departures: Vec::new(),
+        }
     }
 
     pub fn workers(&self) -> usize {
@@ -173,6 +204,10 @@ impl Group {
     /// Applies a commit whose record has the timestamp `now`. Time decides only who works on a stream.
     /// No change is missed whatever it is, since every position that is saved is a true claim.
     pub fn apply(&mut self, commit: &WorkerCommit, now: Timestamp) {
+        if self.departures.iter().any(|departure| departure.supersedes(commit)) {
+            return;
+        }
+        self.departures.retain(|departure| departure.worker != commit.worker);
         let old = self.workers.remove(&commit.worker);
         self.workers.retain(|_, other| now < other.lease_ends);
         let old_share = old.as_ref().and_then(|old| old.share);
@@ -193,7 +228,12 @@ impl Group {
             self.workers.insert(commit.worker.clone(), member.clone());
             return;
         }
-        if commit.is_leaving || self.workers.len() >= Self::MAX_WORKERS {
+        if commit.is_leaving {
+            self.departures.extend(Departure::of(commit));
+            self.departures.drain(..self.departures.len().saturating_sub(Self::MAX_DEPARTURES));
+            return;
+        }
+        if self.workers.len() >= Self::MAX_WORKERS {
             return;
         }
         // A late copy does not show that its worker is between two changes.
@@ -304,6 +344,22 @@ mod tests {
         assert_ne!(next_commit(&group, "1").generation, unanswered.generation);
         group.apply(&WorkerCommit { is_leaving: true, ..unanswered }, Timestamp(0));
         assert_eq!(group.assignment("1"), None);
+    }
+
+    #[test]
+    fn a_late_commit_brings_back_no_worker_that_has_left() {
+        for is_busy in [true, false] {
+            let mut group = Group::new(FeedPosition::start(), 0);
+            commit(&mut group, 1, false, Timestamp(0));
+            let late = WorkerCommit { is_busy, ..next_commit(&group, "1") };
+            let leave = WorkerCommit { is_leaving: true, counter: Some(2), ..late.clone() };
+            group.apply(&leave, Timestamp(0));
+            group.apply(&late, Timestamp(0));
+            commit(&mut group, 2, false, Timestamp(0));
+            assert_eq!((group.workers(), shares(&group)), (1, vec![HashRange::ALL]));
+            commit(&mut group, 1, false, Timestamp(0));
+            assert_eq!(group.workers(), 2, "it may join again");
+        }
     }
 
     #[test]

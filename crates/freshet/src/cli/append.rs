@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use anyhow::Context;
 use clap::Args;
-use freshet_client::{Error, Producer, ProducerConfig, Receipt, Refusal, Seq, StreamName};
+use freshet_client::{Answer, Append, ConditionalItem, Error, Item, Op, Producer, ProducerConfig};
+use freshet_client::{Receipt, Refusal, Seq, StreamName};
 use indicatif::{HumanCount, ProgressBar};
 use rustix::fs::{FileType, fstat};
 use serde_json::json;
@@ -60,7 +61,14 @@ pub async fn append(
     };
     let content_type = found.about(name)?.settings.content_type;
     let cut = if content_type.is_json() { input::values } else { input::lines };
-    let config = ProducerConfig { halt_on_failure: true, ..ProducerConfig::of(content_type) };
+    // The records and the closing are for this stream, and for no later one of the name.
+    let item = |op| Item { name: name.clone(), op };
+    let last_deletion = match client.batch([item(Op::LookUp)]).await.remove(0).about(name)? {
+        Answer::LookedUp { last_deletion } => Some(last_deletion),
+        other => anyhow::bail!("{name}: a look-up was answered with {other:?}"),
+    };
+    let config =
+        ProducerConfig { halt_on_failure: true, last_deletion, ..ProducerConfig::of(content_type) };
 
     let bar = bar();
     let mut stored = StoredPrefix::default();
@@ -80,10 +88,10 @@ pub async fn append(
     sent.about(&so_far)?;
     reader.await?.context(so_far)?;
     if close {
-        stream
-            .close()
-            .await
-            .about(format_args!("{name}: stored all {records}, but cannot close"))?;
+        let item = item(Op::Append(Append { close: true, ..Append::default() }));
+        let mut closed =
+            client.batch_with_conditions([ConditionalItem { item, last_deletion }]).await;
+        closed.remove(0).about(format_args!("{name}: stored all {records}, but cannot close"))?;
     }
 
     let (first, next) = stored.numbers.map(|numbers| (numbers.start, numbers.end)).unzip();

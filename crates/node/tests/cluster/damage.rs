@@ -562,3 +562,25 @@ async fn a_salvage_that_loses_a_creation_tells_no_producer_that_its_stream_was_d
         }
     }
 }
+
+/// The one row with the first stream's deletion and the second's creation is lost.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 126")]
+async fn a_late_append_for_a_stream_that_a_salvage_has_forgotten_reaches_no_later_one() {
+    let scene = Scene::new(|config| config.tuning.compaction_fan_in = 100).await;
+    let stream = scene.names[0].clone();
+    let append_late = async |scene: &Scene| {
+        let calls = scene.node.streams(freshet_admission::Tenant::DEFAULT).ordered_calls();
+        calls
+            .call_conditional(stream.clone(), stamped(0, "late"), Some(LogicalTime::default()))
+            .await
+    };
+    futures::join!(create(&scene.node, &stream), scene.delete(0), create(&scene.node, &stream));
+    let creation = scene.newest_table().await;
+    scene.add_run(&[0], "own").await;
+    assert!(matches!(append_late(&scene).await, Err(Refusal::DeletedSince { .. })));
+    let scene = scene.damage(&creation, Block::FirstRow).await;
+    scene.accept_loss().await;
+    _ = append_late(&scene).await;
+    assert_eq!(scene.history(0).await, ["own-0"], "bug 126");
+}

@@ -190,6 +190,16 @@ async fn a_read_goes_all_the_way_up_a_chain_on_a_full_node() {
 #[tokio::test(start_paused = true)]
 async fn a_new_tail_of_a_cold_fork_has_its_records_within_two_seconds_after_its_shards_have_moved()
 {
+    assert_cold_fork_is_tailed_within_two_seconds(name).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_tail_of_a_cold_fork_has_its_records_within_two_seconds_though_the_names_are_long() {
+    let long = |number| StreamName::new(&format!("{number:0>512}")).unwrap();
+    assert_cold_fork_is_tailed_within_two_seconds(long).await;
+}
+
+async fn assert_cold_fork_is_tailed_within_two_seconds(name: fn(usize) -> StreamName) {
     const GENERATIONS: usize = 64;
     let rig = Rig::new();
     let old_owner = rig.start(1).await.remove(0);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_core::cluster::{Command, Plan};
 use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal, Settings, Start};
-use freshet_core::{NodeEpoch, StreamName};
+use freshet_core::{NodeEpoch, Seq, StreamName};
 use freshet_host::{Connection, Event, Network};
 use freshet_node::{Node, Tail};
 use futures::future::{self, LocalBoxFuture};
@@ -350,4 +350,32 @@ async fn a_stalled_reader_keeps_its_stream_at_a_node_that_is_cut_from_the_owner_
     let _silence = faults.hold("sql");
     rig.host.timeout(LONG, carry_all_but(&middle, relay.epoch())).await;
     assert!(exists(&owner, &name(0)).await, "bug 27");
+}
+
+/// The owner decides the tail's read again, since the object that it was reading has been deleted.
+#[tokio::test(start_paused = true)]
+async fn a_stream_expires_though_its_reader_left_during_a_read_that_was_retried() {
+    let mut rig = Rig::new();
+    (rig.config.stream_object_bytes, rig.config.reclaim_within) = (0, Duration::from_secs(6));
+    let node = rig.start(1).await.remove(0);
+    let expiry = Expiry::Idle { seconds: LONG.as_secs() };
+    let settings = Settings { expiry, ..Settings::default() };
+    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    append(&node, &name(0), 0, "trimmed").await;
+    drop(node);
+    let (node, faults) = rig.start_faulty().await;
+    rig.until("a stream object", async || rig.keys("streams/").await.len() == 1).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+
+    let read = faults.hold("get streams/");
+    let mut tail = node.tail(name(0), Start::Oldest);
+    assert!(tail.next().now_or_never().is_none());
+    read.caught(1).await;
+    drop(tail);
+    node.call(name(0), Op::Trim { before: Seq(1) }).await.unwrap();
+    rig.until("no stream object", async || rig.keys("streams/").await.is_empty()).await;
+    assert!(exists(&node, &name(0)).await);
+    drop(read);
+    rig.host.sleep(LONG + GRACE).await;
+    assert!(!exists(&node, &name(0)).await);
 }

@@ -1,6 +1,7 @@
 //! A dead node's WAL has lost objects, for a while or for good. Nothing may destroy what is left.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -21,6 +22,7 @@ use tracing_subscriber::layer::{self, Layer, SubscriberExt};
 use crate::backups::Vault;
 use crate::faults::Faults;
 use crate::rebuild::try_rebuild;
+use crate::restored_streams::{restore, select};
 use crate::rig::{Rig, SKIPPED, append, create, history, name, name_at, owns, read_all, stamped};
 
 /// Long enough for several sweeps, and for retries to have backed off as far as they do.
@@ -372,6 +374,18 @@ async fn a_fork_whose_deletion_was_lost_keeps_what_it_inherits_for_itself_and_fo
         assert_eq!(history(&node, &reader).await[..4], bodies(4));
         assert_eq!(rig.verify().await.problems, [""; 0]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_whose_deletion_was_lost_is_backed_up_before_the_repair() {
+    let UndoneDeletion { rig, node, revived, .. } = UndoneDeletion::new(false).await;
+    append(&node, &revived, 0, "after the loss").await;
+    let expected = history(&node, &revived).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    assert!(node.map().ref_repair().is_some());
+    let (_rig, restored) = vault.restore(&backup).await;
+    assert_eq!(history(&restored, &revived).await, expected);
 }
 
 #[tokio::test(start_paused = true)]
@@ -803,4 +817,125 @@ async fn a_recovery_that_was_overtaken_does_not_report_the_deleted_wal_as_lost()
     drop(own_recovery);
     rig.host.sleep(Duration::from_secs(30)).await;
     assert_eq!(errors.load(Relaxed), 0);
+}
+
+/// Runs `request` at `node`, but pauses it after so many `steps`. Meanwhile `doomed` dies, what it has logged
+/// for the request is lost, and the resume's repair ends.
+async fn pause_across_a_repair(
+    rig: &Rig,
+    (node, doomed): (&Node, Node),
+    request: impl Future,
+    steps: usize,
+) {
+    rig.until_trimmed().await;
+    let dead = doomed.epoch().unwrap();
+    let folder = format!("log/{dead}-32/");
+    let kept = rig.keys(&folder).await;
+    let mut request = pin!(request);
+    for _ in 0..steps {
+        assert!(futures::poll!(&mut request).is_pending());
+        rig.host.sleep(Duration::from_millis(250)).await;
+    }
+    let mut lost = rig.keys(&folder).await;
+    lost.retain(|key| !kept.contains(key));
+    rig.store.delete(&lost).await.unwrap();
+    drop(doomed);
+    rig.until("the stop", async || node.map().has_stopped(dead)).await;
+    node.propose(Command::Resume(dead)).await.unwrap();
+    rig.until("the end of the stop", async || !node.map().has_stopped(dead)).await;
+    rig.until("the repair", async || node.map().ref_repair().is_none()).await;
+    request.await;
+}
+
+/// Two nodes, of which the second is to die.
+async fn start_survivor_and_doomed(rig: &mut Rig) -> (Node, Node) {
+    rig.config.checkpoint_every = Duration::from_secs(4);
+    let mut nodes = rig.start(2).await;
+    (nodes.remove(0), nodes.remove(0))
+}
+
+async fn assert_erasure_deletes_fork(node: &Node, source: StreamName, fork: StreamName) {
+    node.streams(Tenant::DEFAULT).erase(source, &|_| true).await.unwrap();
+    assert_eq!(node.call(fork, Op::Inspect).await, Err(Refusal::NotFound), "bug 107");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 107")]
+async fn an_erasure_deletes_a_fork_whose_creation_was_paused_across_a_repair() {
+    let mut rig = Rig::new();
+    let (node, doomed) = start_survivor_and_doomed(&mut rig).await;
+    let (source, fork) = (name_at(&doomed), name_at(&node));
+    create(&node, &source).await;
+    // The second step adds the reference.
+    let creation = node.fork(fork.clone(), Fork::of(source.clone()));
+    pause_across_a_repair(&rig, (&node, doomed), creation, 2).await;
+    assert_erasure_deletes_fork(&node, source, fork).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 107")]
+async fn an_erasure_deletes_a_fork_whose_references_check_was_paused_across_a_repair() {
+    let mut rig = Rig::new();
+    let (node, doomed) = start_survivor_and_doomed(&mut rig).await;
+    let (source, fork) = (name_at(&node), name_at(&doomed));
+    create(&node, &source).await;
+    node.fork(fork.clone(), Fork::of(source.clone())).await.unwrap();
+    // The third step deletes the fork, and the fourth finds that its reference may be dropped.
+    let erasure = node.streams(Tenant::DEFAULT).erase(fork.clone(), &|_| true);
+    pause_across_a_repair(&rig, (&node, doomed), erasure, 4).await;
+    assert_erasure_deletes_fork(&node, source, fork).await;
+}
+
+/// A chain of four, whose last comes back with the loss of its deletion. The third has gone for good by then,
+/// and the second, which is deleted, keeps only two records for another fork. Returns the first and the last.
+async fn revive_fork_of_gone_source(rig: &mut Rig) -> (Node, StreamName, StreamName) {
+    let (node, doomed) = start_survivor_and_doomed(rig).await;
+    let healthy = Vec::from_iter((0..).map(name).filter(|it| owns(&node, it)).take(4));
+    let [root, upper, short, gone] = healthy.try_into().unwrap();
+    let revived = name_at(&doomed);
+    create(&node, &root).await;
+    for (counter, body) in (0..).zip(bodies(4)) {
+        append(&node, &root, counter, &body).await;
+    }
+    for (fork, source) in [(&upper, &root), (&gone, &upper), (&revived, &gone)] {
+        node.fork(fork.clone(), Fork::of(source.clone())).await.unwrap();
+    }
+    node.fork(short, Fork { offset: Some(Seq(2)), ..Fork::of(upper.clone()) }).await.unwrap();
+    for deleted in [&upper, &gone] {
+        node.call(deleted.clone(), Op::Delete).await.unwrap();
+    }
+    let deletion = async {
+        node.call(revived.clone(), Op::Delete).await.unwrap();
+        rig.host.sleep(Duration::from_secs(1)).await;
+    };
+    pause_across_a_repair(rig, (&node, doomed), deletion, 4).await;
+    assert_eq!(node.call(gone, Op::Inspect).await, Err(Refusal::NotFound));
+    assert_eq!(history(&node, &revived).await[..4], bodies(4));
+    (node, root, revived)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_whose_source_is_gone_keeps_what_it_inherits_from_further_up() {
+    let mut rig = Rig::new();
+    rig.config.reclaim_within = Duration::from_secs(120);
+    let (node, root, revived) = revive_fork_of_gone_source(&mut rig).await;
+    node.call(root.clone(), Op::Delete).await.unwrap();
+    rig.host.sleep(rig.config.reclaim_within).await;
+    assert_eq!(history(&node, &revived).await[..4], bodies(4));
+    assert_eq!(rig.verify().await.problems, [""; 0]);
+
+    node.call(revived, Op::Delete).await.unwrap();
+    rig.host.sleep(rig.config.reclaim_within).await;
+    let fork_refs = node.streams(Tenant::DEFAULT).relatives(&root, None).await.unwrap().fork_refs;
+    assert_eq!(fork_refs[0].1.records, Seq(0)..Seq(2), "its records leave with it");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_whose_source_is_gone_is_restored_with_what_it_inherits_from_further_up() {
+    let mut rig = Rig::new();
+    let (node, _, revived) = revive_fork_of_gone_source(&mut rig).await;
+    let vault = Vault::of(&rig);
+    restore(&node, (&vault, &vault.take().await), select("again/", false)).await;
+    let copy = StreamName::new(&revived.as_str().replace("streams/", "again/")).unwrap();
+    assert_eq!(history(&node, &copy).await, history(&node, &revived).await);
 }

@@ -73,7 +73,7 @@ impl BackupReader {
     }
 
     /// The first of these records of a stream, of about `bytes`. Those that a fork inherits are read
-    /// from its source. Fails with [`ReadError::Lost`] if the first ones were given up as lost.
+    /// from the ancestor that stores them. Fails with [`ReadError::Lost`] if the first ones were given up as lost.
     pub async fn read(
         &self,
         SavedStream { name, head }: &SavedStream,
@@ -86,8 +86,12 @@ impl BackupReader {
         let mut lineage = head.lineage().cloned();
         while let Some(link) = lineage.filter(|link| records.start < link.fork_ref.records.end) {
             records.end = records.end.min(link.fork_ref.records.end);
-            name = link.source;
-            stream = link.stream;
+            let Some((ancestor, oldest)) = link.locate(records, Timestamp::default()).pop() else {
+                return Ok(Vec::new());
+            };
+            name = ancestor;
+            stream = oldest.stream;
+            records = oldest.records;
             let hash = self.seed.hash(&name);
             let source = self.run_reader.head(tenant, self.manifest_of(hash), &name, hash).await?;
             // A salvage may have lost the source, or the reference that kept its records.

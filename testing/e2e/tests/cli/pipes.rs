@@ -76,3 +76,26 @@ async fn an_append_does_not_wait_for_the_end_of_its_input_to_store_or_to_fail() 
     failed(finish(append).await, 4, "the first 1 record of the input stored");
     cluster.stop().await.unwrap();
 }
+
+#[tokio::test]
+async fn an_append_that_waits_for_input_neither_fills_nor_closes_a_later_stream() {
+    let (cluster, shell) = start(1).await;
+    for (name, rest) in [("filled", "second\n"), ("closed", "")] {
+        shell.text(&format!("create {name} --type text")).await;
+        let mut append = shell.spawn(&format!("append {name} --create --type text --close"));
+        let mut stdin = append.stdin.take().unwrap();
+        stdin.write_all(b"first\n").await.unwrap();
+        let mut tail = shell.spawn(&format!("tail {name} --from 0"));
+        let mut tailed = BufReader::new(tail.stdout.take().unwrap()).lines();
+        assert_eq!(tailed.next_line().await.unwrap().unwrap(), "first");
+        shell.text(&format!("rm {name}")).await;
+        shell.text(&format!("create {name} --type text")).await;
+
+        stdin.write_all(rest.as_bytes()).await.unwrap();
+        drop(stdin);
+        failed(finish(append).await, 3, "no such stream");
+        succeeded(shell.feed(&format!("append {name}"), "another's\n").await);
+        assert_eq!(shell.text(&format!("read {name}")).await, "another's\n");
+    }
+    cluster.stop().await.unwrap();
+}

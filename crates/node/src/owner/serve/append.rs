@@ -93,6 +93,8 @@ impl Sequencer {
             matches!(kind, CallKind::Do(Op::Create(_) | Op::Import(_) | Op::Replace(_)));
         let cost = kind.record_bytes() + if is_create { CREATE_COST } else { 0 };
         let wants_no_forks = matches!(kind, CallKind::Do(Op::DeleteUnlessForked | Op::Replace(_)));
+        // A tail's read that is decided again must not subscribe again: its reader may have left.
+        let is_subscribe = matches!(kind, CallKind::Subscribe(_));
         let is_inspect = matches!(kind, CallKind::Do(Op::Inspect));
         self.apply_expiry_and_retention(stream, &mut batch, &kind, &context);
 
@@ -163,7 +165,7 @@ impl Sequencer {
             }
             Decision::Read(read, info) => {
                 drop(batch);
-                if responder.is_tail {
+                if is_subscribe {
                     stream.subscribe(&responder.caller);
                 }
                 let retry = read_source_step.map_or(CallKind::Do(Op::Read(read)), CallKind::Fork);

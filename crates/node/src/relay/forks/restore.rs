@@ -1,8 +1,8 @@
 //! Restoring the references that one fork needs, as a [repair](freshet_core::cluster::RefRepair) does for all.
 
 use freshet_core::stream::Refusal;
-use freshet_core::stream::fork::{Ancestor, ForkReply, ForkStep, Lineage, Relatives};
-use freshet_core::{StreamId, StreamName, stand_in};
+use freshet_core::stream::fork::{Ancestor, ForkRef, ForkReply, ForkStep, Lineage, Relatives};
+use freshet_core::{Seq, StreamId, StreamName, stand_in};
 
 use super::ref_checks::drop_ref_if_gone;
 use super::requests::{fork_step, relatives};
@@ -17,18 +17,18 @@ pub(crate) async fn restore_refs(
     mut id: StreamId,
     mut lineage: Lineage,
 ) -> Result<(), Refusal> {
-    loop {
-        restore_ref(calls, requester, id, &lineage).await?;
-        let source = find(calls, requester, &lineage.source, lineage.stream).await?;
+    while let Some((ancestor, fork_ref)) = restore_ref(calls, requester, id, &lineage).await? {
+        let source = find(calls, requester, &ancestor.name, ancestor.id).await?;
         let Some(Relatives { is_soft_deleted, lineage: Some(mut above), .. }) = source else {
-            return Ok(());
+            break;
         };
         if is_soft_deleted {
-            above.fork_ref = above.fork_ref.narrowed_to(lineage.fork_ref.ranges());
+            above.fork_ref = above.fork_ref.narrowed_to(fork_ref.ranges());
         }
-        id = lineage.stream;
+        id = ancestor.id;
         lineage = above;
     }
+    Ok(())
 }
 
 /// Like [`restore_refs`], for the stream with this `name` and `id`, if it is a fork.
@@ -45,34 +45,42 @@ pub(super) async fn restore_refs_of(
 }
 
 /// Has a fork's source add or widen its reference. If the source is gone, its stand-in gets a reference
-/// that keeps no records, and so does the next ancestor. An erasure of any of them then finds the fork.
+/// that keeps no records, and the next ancestor one for what the fork reads from it. An erasure of any of
+/// them then finds the fork. Returns the nearest ancestor that is left, and the reference that it was asked for.
 async fn restore_ref(
     calls: &CallTable,
     requester: Requester,
     id: StreamId,
     lineage: &Lineage,
-) -> Result<(), Refusal> {
+) -> Result<Option<(Ancestor, ForkRef)>, Refusal> {
     let mut fork_ref = lineage.fork_ref.clone();
-    for Ancestor { name, id: source, .. } in Vec::from_iter(lineage.ancestors()) {
+    for ancestor in Vec::from_iter(lineage.ancestors()) {
+        let Ancestor { name, id: source, fork_point } = ancestor.clone();
+        if source != lineage.stream {
+            fork_ref = fork_ref.narrowed_to(std::iter::once(Seq(0)..fork_point));
+        }
         let step = ForkStep::RestoreRef { source, id, fork_ref: fork_ref.clone() };
         let is_source_gone = match fork_step(calls, requester, &name, step).await {
-            Ok(ForkReply::RefIntact) => break,
+            Ok(ForkReply::RefIntact) => return Ok(Some((ancestor, fork_ref))),
             Ok(_) => false,
             Err(Refusal::NotFound) => true,
             Err(refusal) => return Err(refusal),
         };
         // The fork may have been deleted since its head was read, and its source after it.
         let fork = drop_ref_if_gone(calls, requester, &fork_ref.ref_check(&name, id)).await?;
-        if fork == ForkReply::Aborted || !is_source_gone {
+        if !is_source_gone {
+            return Ok(Some((ancestor, fork_ref)));
+        }
+        if fork == ForkReply::Aborted {
             break;
         }
-        fork_ref = fork_ref.narrowed_to(std::iter::empty());
         fork_ref.is_incomplete = true;
         let stand_in = stand_in::name_for(&name, calls.context.identity.seed);
-        let step = ForkStep::RestoreRefInStandIn { source, id, fork_ref: fork_ref.clone() };
+        let empty = fork_ref.narrowed_to(std::iter::empty());
+        let step = ForkStep::RestoreRefInStandIn { source, id, fork_ref: empty };
         while fork_step(calls, requester, &stand_in, step.clone()).await? != ForkReply::RefIntact {}
     }
-    Ok(())
+    Ok(None)
 }
 
 /// The stream with this `name` and `id`, without its forks, unless it is gone.

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use freshet_admission::Tenant;
-use freshet_core::Seq;
 use freshet_core::cluster::Command;
 use freshet_core::erasure::ErasedPage;
 use freshet_core::stream::{Op, Refusal};
+use freshet_core::{Seq, StreamName};
 
 use super::{Block, Scene};
 use crate::backups::Vault;
@@ -73,6 +73,24 @@ async fn a_repair_that_is_cut_short_goes_on_after_a_failover_or_a_rebuild() {
         assert_eq!(scene.erase(0).await.unwrap().deleted, 2);
         assert!(scene.is_erased(1).await);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_from_before_the_repair_has_the_fork() {
+    let Scene { rig, node, names } = Scene::with_damaged_fork_ref().await;
+    drop(node);
+    let (node, faults) = rig.start_faulty().await;
+    let scene = Scene { rig, node, names };
+    let _wal = faults.hold("put log/");
+    scene.node.propose(Command::AcceptLoss(scene.shard().id())).await.unwrap();
+    scene.rig.until("the salvage", async || scene.node.map().ref_repair().is_some()).await;
+    scene.rig.host.sleep(Duration::from_secs(2)).await;
+
+    let vault = Vault::of(&scene.rig);
+    let backup = vault.take().await;
+    assert!(scene.node.map().ref_repair().is_some());
+    let (rig, node) = vault.restore(&backup).await;
+    assert_eq!(Scene { rig, node, names: scene.names }.history(1).await, ["old-0", "own-1"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -171,4 +189,30 @@ async fn a_stand_in_goes_with_its_last_fork() {
     scene.delete(1).await;
     scene.rig.host.sleep(scene.rig.config.reclaim_within).await;
     assert_eq!(stand_ins().await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 107")]
+async fn an_erasure_of_a_long_prefix_deletes_the_fork_of_a_lost_source() {
+    let mut scene = Scene::new(|config| config.tuning.compaction_fan_in = 100).await;
+    let shard = scene.shard();
+    // No hash, with which a long stand-in's name ends, begins with this letter.
+    let mut long = (0..).map(|number| StreamName::new(&format!("{number:g>500}")).unwrap());
+    scene.names[0] = long.find(|it| shard.range.contains(scene.node.seed().hash(it))).unwrap();
+    create(&scene.node, &scene.names[0]).await;
+    scene.add_run(&[0], "old").await;
+    scene.fork(1, 0).await;
+    let fork_ref = scene.add_run(&[1], "own").await;
+    scene.delete(0).await;
+    scene.newest_table().await;
+    let scene = scene.damage(&fork_ref, Block::FirstRow).await;
+    scene.accept_loss().await;
+
+    let streams = scene.node.streams(Tenant::DEFAULT);
+    let plan = async |bytes| {
+        streams.plan_erasure(&scene.names[0].as_str()[..bytes], None).await.unwrap().streams
+    };
+    assert_eq!(plan(482).await.len(), 1);
+    streams.erase_roots(plan(483).await, &|_| true).await.unwrap();
+    assert!(scene.is_erased(1).await, "bug 107");
 }
