@@ -17,6 +17,30 @@ A paused node's were away for 7.6 s at 250 ms, and 3.1 s with the stalls. No hea
 
 **What failed.** Keeping the connection after every call that was given up early broke `a_node_frozen_in_a_commit_stalls_nobody_and_recovers_by_dropping_the_call`.
 
-**What is open.** A failover takes about twenty round trips to the database, so it misses its 10 s from about 400 ms. From 500 ms, a heartbeat and a read of the heartbeats
-no longer fit into the second that each is given on their one connection, and the failover waits until the database is quicker.
+## A review of the fix
+
+Somebody else tried to break it. It could get a healthy node sealed in two ways, and they mended those and a part of what was open.
+
+| Flaw | Fix | Test |
+|---|---|---|
+| With a second taken off its age, a paused node's heartbeat passed for a sign of life when its peers reported it as unreachable. With stalls of 0.45 s and two of three real nodes paused, the third sealed itself as cut off. | A heartbeat keeps its true age beside the allowance, and only that shows a node to be alive. | `the_allowance_for_a_slow_database_does_not_make_paused_nodes_pass_for_a_partition` |
+| At 300 ms, one lost call and a new handshake with TLS take longer than a node might be silent. This was shown on a paused clock only. | A node that answers probes gets the allowance three times. | `a_node_is_not_sealed_while_it_connects_to_a_slow_database_again` |
+| From 500 ms, a heartbeat used up its timeout behind a read of the heartbeats, and no failover happened. | Its timeout begins when that read has ended, and the allowance is at least two round trips. | `a_failover_ends_while_the_database_takes_most_of_a_second` |
+
+Each test fails without its fix. Real nodes sealed nobody for stalls of 0.95 s in every 1.25 s, or of 1.6 s in every 2.1 s, or when one node's connections were reset at 400 ms.
+A killed node's streams were away for 6.4 s at 250 ms, and a paused one's for 4.7 s with the stalls of 0.45 s. Each is one run, on saturated cores.
+
+A kept connection can hide a dead one for one more call, and no longer: it keeps the time of its oldest unanswered statement, and is closed when the next caller gives up. That is by reading.
+
+**The further cost.** For 5 s after a slow heartbeat, a node that is cut from the database, or whose request threads have hung, is sealed at least 2 s later still.
+
+**What failed.** At first a heartbeat was not sent until the read had ended. That delayed healthy nodes' heartbeats in the simulation, whose database takes calls in parallel,
+and so changed its traces. Three of the peak suite's first 42 seeds then missed their limits on latency. Whether by chance was not established.
+The present form changes the traces too. With the fixes of bugs 129, 136, 137 and 139 together, 4 of the first 126 seeds failed, against 2 without them.
+Three of the four left requests unserved 10 s after a crash or a loss of power, and were not traced.
+
+## What is open
+
+A failover takes some thirty round trips to the database, one after the other, so it misses its 10 s from about 400 ms. It took 28 s at 900 ms on a paused clock, and 32 s at 600 ms
+with real nodes. From a second, every heartbeat times out, and the failover waits until the database is quicker. Nobody has tried to do with fewer round trips.
 `a_failover_takes_under_ten_seconds_while_the_database_takes_most_of_a_second` is expected to fail.

@@ -30,7 +30,7 @@ pub fn run(input: &[u8]) -> Option<()> {
         match step {
             ForkStep::Command(command) => map.apply(command),
             ForkStep::Beat(node, age, report) => {
-                drop(survey.insert(node, Heartbeat { age, report }))
+                drop(survey.insert(node, Heartbeat { age, report, ..Heartbeat::default() }))
             }
             ForkStep::Snapshot(snapshot) => map = *snapshot,
             ForkStep::Plan => plan(&mut map, &survey),

@@ -13,7 +13,10 @@ use std::time::Duration;
 
 use super::{ClusterMap, Heartbeat, Heartbeats, NodeReport};
 use crate::NodeEpoch;
-use crate::timing::{self, STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT, WIDESPREAD_TROUBLE_TIMEOUT};
+use crate::timing::{
+    self, SLOW_STORE_STALL_TIMEOUT, STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT,
+    WIDESPREAD_TROUBLE_TIMEOUT,
+};
 
 /// The interval between a node's heartbeats in this cluster.
 pub fn heartbeat_interval(map: &ClusterMap) -> Duration {
@@ -46,6 +49,8 @@ pub struct Observer {
     pub in_contact: Duration,
     /// How long the store has answered the observer's probes while other nodes reported stalls.
     pub store_healthy: Duration,
+    /// The same, if slow answers count too.
+    pub store_answering: Duration,
     /// How long it has taken the observer's large probes promptly, while several WALs lagged.
     pub store_has_bandwidth: Duration,
     /// Peers whose address refuses connections, or is answered by a different node.
@@ -77,7 +82,8 @@ pub fn late_nodes(
     in_contact: Duration,
 ) -> Vec<NodeEpoch> {
     let limit = timing::late_after(map.members.len());
-    let late = heartbeats.iter().filter(|(_, heartbeat)| heartbeat.age.min(in_contact) > limit);
+    let late =
+        heartbeats.iter().filter(|(_, heartbeat)| heartbeat.lateness().min(in_contact) > limit);
     late.map(|(&node, _)| node).filter(|&node| map.is_live(node)).collect()
 }
 
@@ -85,7 +91,9 @@ pub fn late_nodes(
 pub fn count_heartbeating(map: &ClusterMap, heartbeats: &Heartbeats) -> usize {
     let Some(newest) = heartbeats.keys().next_back() else { return 0 };
     let is_heartbeating = |node| {
-        heartbeats.get(&node).is_some_and(|it| it.age < timing::late_after(map.members.len()))
+        heartbeats
+            .get(&node)
+            .is_some_and(|it| it.lateness() < timing::late_after(map.members.len()))
     };
     map.live().filter(|&(node, _)| node > *newest || is_heartbeating(node)).count()
 }
@@ -142,7 +150,7 @@ impl<'a> ClusterHealth<'a> {
     }
 
     fn silence(&self, heartbeat: &Heartbeat) -> Duration {
-        heartbeat.age.min(self.observer.in_contact)
+        heartbeat.lateness().min(self.observer.in_contact)
     }
 
     fn silent_after(&self) -> Duration {
@@ -170,7 +178,9 @@ impl<'a> ClusterHealth<'a> {
         let min_duration =
             if self.is_widespread { WIDESPREAD_TROUBLE_TIMEOUT } else { Duration::ZERO };
         let is_other = node != self.observer.node;
-        if is_other && self.silence(heartbeat) > self.silent_after().max(min_duration) {
+        // The node may have lost its connection, and a new one takes several slow round trips.
+        let silent_after = self.silent_after() + heartbeat.allowance * 2;
+        if is_other && self.silence(heartbeat) > silent_after.max(min_duration) {
             Some(SealCause::Silent)
         } else if is_other && self.is_cut_from_store(node, &heartbeat.report, min_duration) {
             self.map.shards_of(node).next().map(|_| SealCause::Stalled)
@@ -197,7 +207,11 @@ impl<'a> ClusterHealth<'a> {
             self.observer.store_has_bandwidth > STORE_STALL_TIMEOUT
                 || others.all(|(_, heartbeat)| !heartbeat.report.is_lagging())
         };
-        self.observer.store_healthy > grace.max(min_duration)
+        // On a slow store a healthy node is close to a stall, so it takes longer to tell them apart.
+        let works_for_observer = self.observer.store_healthy > grace.max(min_duration)
+            || self.observer.store_answering.min(outage)
+                > SLOW_STORE_STALL_TIMEOUT.max(min_duration);
+        works_for_observer
             && (report.stalled > STORE_STALL_TIMEOUT.max(min_duration)
                 || report.log_lag > WAL_STUCK_TIMEOUT && is_store_prompt())
     }
@@ -213,7 +227,9 @@ pub fn fit_nodes(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeSet<NodeEpoc
     let fit = |node: &NodeEpoch| {
         heartbeats.get(node).is_some_and(|heartbeat| {
             let report = &heartbeat.report;
-            heartbeat.age < late_after && report.settled && report.stalled < STORE_STALL_TIMEOUT
+            heartbeat.lateness() < late_after
+                && report.settled
+                && report.stalled < STORE_STALL_TIMEOUT
         })
     };
     map.live()

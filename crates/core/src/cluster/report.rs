@@ -22,7 +22,7 @@ pub struct NodeReport {
     pub doubted: Vec<NodeEpoch>,
     /// For how long the store has answered none of the node's requests, its probes included.
     pub stalled: Duration,
-    /// How long the node's oldest WAL batch has been waiting to become durable.
+    /// The longest that one of the node's WAL batches has been waiting to land, or to be confirmed.
     pub log_lag: Duration,
     /// Whether the node has a backlog, or had one a moment ago. The balancer spares such nodes.
     pub behind: bool,
@@ -100,7 +100,16 @@ pub struct FailingRequest {
 pub struct Heartbeat {
     /// The time since the report was written, by the database's clock.
     pub age: Duration,
+    /// How much of that a slow database can explain, as far as the reader has seen for itself.
+    pub allowance: Duration,
     pub report: NodeReport,
+}
+
+impl Heartbeat {
+    /// The part of the age that counts against the node. Only the whole age can show that it is alive.
+    pub fn lateness(&self) -> Duration {
+        self.age.saturating_sub(self.allowance)
+    }
 }
 
 /// Every node's latest heartbeat.

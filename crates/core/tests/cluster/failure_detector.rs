@@ -241,6 +241,17 @@ fn living_nodes_are_sealed_no_faster_than_a_third_of_the_cluster_at_a_time() {
 }
 
 #[test]
+fn the_allowance_for_a_slow_database_does_not_make_paused_nodes_pass_for_a_partition() {
+    let mut scene = Scene::of(&[1; 3]);
+    for paused in [2, 3] {
+        scene.cannot_reach(1, paused);
+        scene.node(paused).age = Duration::from_millis(1300);
+        scene.node(paused).allowance = Duration::from_secs(1);
+    }
+    assert_eq!(scene.suspects(), []);
+}
+
+#[test]
 fn a_stuck_log_is_a_cause_only_while_the_others_move() {
     let mut scene = Scene::of(&[1; 4]);
     scene.observer.store_healthy = LONG;

@@ -47,12 +47,13 @@ impl Postgres {
     /// Connects only when it is first asked something.
     pub fn new(url: &str) -> Result<Self, OpenError> {
         let hosts = Arc::new(PostgresHosts::new(Server::parse(url)?));
-        let session = || PostgresSession::new(hosts.clone());
+        let [control, urgent, durable, bulk] = &std::array::from_fn(|_| Arc::default());
+        let session = |own, lenders| PostgresSession::new(hosts.clone(), own, lenders);
         Ok(Self {
-            control: PostgresSession::on_callers_runtime(hosts.clone()),
-            urgent: session(),
-            durable: session(),
-            bulk: session(),
+            control: PostgresSession::on_callers_runtime(hosts.clone(), control),
+            urgent: session(urgent, [bulk, durable, control]),
+            durable: session(durable, [bulk, urgent, control]),
+            bulk: session(bulk, [durable, urgent, control]),
             hosts,
         })
     }

@@ -1,5 +1,9 @@
 //! A connection to the primary that is reopened as needed. One call uses it at a time, and it is
 //! kept only if that call succeeds, or runs out of time for having had to wait for it.
+//!
+//! A server can refuse new connections while it serves the old ones, as at `max_connections`. A session
+//! that cannot reopen its connection then borrows another session's, so that a node which heartbeats can
+//! make every other call too.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -24,7 +28,26 @@ pub struct PostgresSession {
     /// runtime may have no I/O driver, or be too busy to look after a connection that others will
     /// use.
     runtime: Option<Handle>,
+    own: Arc<ConnectionSlot>,
+    /// The other sessions' connections that this one may borrow, the most preferred first.
+    lenders: Vec<Arc<ConnectionSlot>>,
+    /// When the last attempt to open in the background began.
+    reopened_at: parking_lot::Mutex<Option<Instant>>,
+}
+
+/// The place of one of a node's connections.
+#[derive(Default)]
+pub struct ConnectionSlot {
     state: Mutex<SessionState>,
+    /// How the last attempt to open it ended, unless it has since been found closed. This can be read
+    /// while a call holds the state.
+    last_open: parking_lot::Mutex<Option<OpenOutcome>>,
+}
+
+#[derive(Clone, Copy)]
+enum OpenOutcome {
+    Opened { at: Instant },
+    Failed { began: Instant },
 }
 
 #[derive(Default)]
@@ -34,7 +57,7 @@ enum SessionState {
     /// The handshake outlives a caller that gives up, and the next caller carries it on.
     Opening {
         host: usize,
-        deadline: Instant,
+        began: Instant,
         handshake: BoxFuture<'static, Answered<PostgresConnection>>,
     },
     /// A call takes the connection out. If the call fails, the socket is closed.
@@ -83,14 +106,31 @@ impl Drop for FailureReporter<'_> {
 }
 
 impl PostgresSession {
-    pub fn new(hosts: Arc<PostgresHosts>) -> Self {
-        Self { hosts, runtime: Some(Handle::current()), state: Mutex::default() }
+    pub fn new(
+        hosts: Arc<PostgresHosts>,
+        own: &Arc<ConnectionSlot>,
+        lenders: [&Arc<ConnectionSlot>; 3],
+    ) -> Self {
+        let lenders = lenders.into_iter().cloned().collect();
+        Self {
+            hosts,
+            runtime: Some(Handle::current()),
+            own: own.clone(),
+            lenders,
+            reopened_at: None.into(),
+        }
     }
 
     /// A session for callers whose runtime has an I/O driver, and who must not depend on any other
-    /// runtime.
-    pub fn on_callers_runtime(hosts: Arc<PostgresHosts>) -> Self {
-        Self { hosts, runtime: None, state: Mutex::default() }
+    /// runtime. So it borrows no connection.
+    pub fn on_callers_runtime(hosts: Arc<PostgresHosts>, own: &Arc<ConnectionSlot>) -> Self {
+        Self {
+            hosts,
+            runtime: None,
+            own: own.clone(),
+            lenders: Vec::new(),
+            reopened_at: None.into(),
+        }
     }
 
     /// Runs a statement that takes no lock that another waits for.
@@ -118,11 +158,12 @@ impl PostgresSession {
 
     async fn call<T>(&self, ask: impl AsyncFnOnce(&Client) -> Result<T, Error>) -> Answered<T> {
         let called = Instant::now();
-        let mut state = self.state.lock().await;
+        let slot = self.lender().unwrap_or(&self.own);
+        let mut state = slot.state.lock().await;
         let host = self.hosts.primary();
         let mut reporter = FailureReporter { hosts: &self.hosts, host, is_answered: false };
         let exchange = async {
-            let (connection, earlier) = self.take_connection(&mut state, host).await?;
+            let (connection, earlier) = self.take_connection(slot, &mut state, host).await?;
             let unanswered_since = earlier.or(Some(Instant::now()));
             let mut pending = PendingStatement {
                 state: &mut state,
@@ -143,27 +184,67 @@ impl PostgresSession {
         }
     }
 
-    /// Also returns since when the connection has owed an answer.
+    /// Another session's connection, if this one could not be opened and that one has been open since
+    /// before the attempt. A connection that was opened later only shows that an outage has ended.
+    fn lender(&self) -> Option<&ConnectionSlot> {
+        let Some(OpenOutcome::Failed { began }) = *self.own.last_open.lock() else { return None };
+        let is_older = |slot: &&Arc<ConnectionSlot>| matches!(*slot.last_open.lock(), Some(OpenOutcome::Opened { at }) if at < began);
+        let lender = self.lenders.iter().find(is_older)?;
+        self.reopen_in_background();
+        Some(lender)
+    }
+
+    /// Tries to open the session's own connection, unless an earlier attempt may still be under way.
+    fn reopen_in_background(&self) {
+        let Some(runtime) = &self.runtime else { return };
+        let host = self.hosts.primary();
+        let server = self.hosts.server(host);
+        let mut reopened_at = self.reopened_at.lock();
+        if reopened_at.is_some_and(|at| at.elapsed() < server.connect_timeout) {
+            return;
+        }
+        *reopened_at = Some(Instant::now());
+        let own = self.own.clone();
+        runtime.spawn(async move {
+            if let Ok(connection) = PostgresConnection::open(&server).await {
+                *own.state.lock().await =
+                    SessionState::Idle { host, connection, unanswered_since: None };
+                *own.last_open.lock() = Some(OpenOutcome::Opened { at: Instant::now() });
+            }
+        });
+    }
+
+    /// Also returns since when the connection has owed an answer. `state` is that of `slot`.
     async fn take_connection(
         &self,
+        slot: &ConnectionSlot,
         state: &mut SessionState,
         primary: usize,
     ) -> Answered<(PostgresConnection, Option<Instant>)> {
-        *state = match std::mem::take(state) {
+        match std::mem::take(state) {
             SessionState::Idle { host, connection, unanswered_since } if host == primary => {
-                match connection.unless_closed() {
-                    Some(connection) => return Ok((connection, unanswered_since)),
-                    None => self.open(primary),
+                if let Some(connection) = connection.unless_closed() {
+                    return Ok((connection, unanswered_since));
                 }
             }
-            opening @ SessionState::Opening { host, deadline, .. }
-                if host == primary && Instant::now() < deadline =>
-            {
-                opening
+            opening @ SessionState::Opening { host, .. } if host == primary => *state = opening,
+            _ => {}
+        }
+        slot.last_open.lock().take_if(|it| matches!(it, OpenOutcome::Opened { .. }));
+        // A socket belongs to the runtime that opens it, so only its own session may do that.
+        if !std::ptr::eq(slot, &*self.own) {
+            return Err(Unavailable("a borrowed connection has been closed".into()));
+        }
+        match *state {
+            SessionState::Opening { began, .. } => {
+                if began.elapsed() >= self.hosts.server(primary).connect_timeout {
+                    *slot.last_open.lock() = Some(OpenOutcome::Failed { began });
+                    *state = self.open(primary);
+                }
             }
-            _ => self.open(primary),
-        };
-        let SessionState::Opening { handshake, .. } = state else {
+            _ => *state = self.open(primary),
+        }
+        let SessionState::Opening { handshake, began, .. } = state else {
             unreachable!("it was just set")
         };
         let opened = poll_fn(|context| {
@@ -171,14 +252,17 @@ impl PostgresSession {
             handshake.poll_unpin(context)
         });
         let opened = opened.await;
+        *slot.last_open.lock() = Some(match opened {
+            Ok(_) => OpenOutcome::Opened { at: Instant::now() },
+            Err(_) => OpenOutcome::Failed { began: *began },
+        });
         *state = SessionState::Closed;
         Ok((opened?, None))
     }
 
     fn open(&self, host: usize) -> SessionState {
         let server = self.hosts.server(host);
-        let deadline = Instant::now() + server.connect_timeout;
         let handshake = async move { PostgresConnection::open(&server).await }.boxed();
-        SessionState::Opening { host, deadline, handshake }
+        SessionState::Opening { host, began: Instant::now(), handshake }
     }
 }

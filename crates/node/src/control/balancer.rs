@@ -107,10 +107,15 @@ pub(super) struct BalancePause {
     paused_since: Option<Instant>,
     /// When writers were last added.
     last_growth: Option<Instant>,
+    /// How many writers there were before the last failover.
+    former_writers: usize,
 }
 
 impl BalancePause {
-    pub fn observe(&mut self, map: &ClusterMap, now: Instant) {
+    pub fn observe(&mut self, map: &ClusterMap, former_writers: usize, now: Instant) {
+        if map.is_failing_over() {
+            self.former_writers = former_writers;
+        }
         if map.to_recover().any(|node| map.shards_of(node).next().is_some()) {
             self.last_failover = Some(now);
         }
@@ -135,6 +140,9 @@ impl BalancePause {
         let pause =
             if is_spread { GATHER_SHARDS_AFTER_FAILOVER } else { BALANCE_PAUSE_AFTER_FAILOVER };
         let is_failing_over = self.last_failover.is_some_and(|at| now - at < pause);
+        if self.is_regaining_writers(map, heartbeats, writers) {
+            self.lift_for_new_writers(now);
+        }
         if !is_failing_over && self.last_growth.is_some_and(|at| now - at < LONGEST_BALANCE_PAUSE) {
             return;
         }
@@ -144,5 +152,18 @@ impl BalancePause {
         if self.paused_since.is_some_and(|since| now - since < LONGEST_BALANCE_PAUSE) {
             changes.retain(|change| !can_wait(change));
         }
+    }
+
+    /// Whether a failover has left more to the owners than they have room for, which is the loss of a
+    /// third, and other nodes have come since. The first node of a restart is such an owner.
+    fn is_regaining_writers(
+        &self,
+        map: &ClusterMap,
+        heartbeats: &Heartbeats,
+        writers: usize,
+    ) -> bool {
+        let owners = map.owners().len();
+        owners * 3 < self.former_writers * 2
+            && owners < writers::choose(map, &fit_nodes(map, heartbeats), writers).len()
     }
 }

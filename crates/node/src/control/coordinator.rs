@@ -95,7 +95,7 @@ impl Coordinator {
         pause: &mut BalancePause,
     ) -> Option<Command> {
         let now = self.context.host.now();
-        pause.observe(map, now);
+        pause.observe(map, self.expected_nodes.writers(), now);
         if let Some(command) = self.place_after_mass_failure(map) {
             return Some(command);
         }

@@ -2,10 +2,8 @@
 //! itself, and seals the suspects. The rules that name the suspects are in
 //! [`freshet_core::cluster::failure_detector`].
 
-use std::collections::BTreeMap;
 use std::mem::replace;
 use std::sync::Arc;
-use std::time::Duration;
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::failure_detector::{
@@ -36,10 +34,10 @@ pub(super) struct FailureDetector {
     relay: Arc<Relay>,
     heartbeater: Arc<Heartbeater>,
     store_probe: Arc<StoreProbe>,
-    /// The result of the latest read, with the allowance for a slow database.
+    /// The result of the latest read.
     heartbeats: Mutex<Arc<Heartbeats>>,
-    /// When that read began, and the true ages that it gave.
-    last_read: Mutex<(Instant, BTreeMap<NodeEpoch, Duration>)>,
+    /// When that read began.
+    read_at: Mutex<Instant>,
 }
 
 impl FailureDetector {
@@ -50,7 +48,7 @@ impl FailureDetector {
         heartbeater: Arc<Heartbeater>,
         store_probe: Arc<StoreProbe>,
     ) -> Self {
-        let last_read = Mutex::new((context.host.now(), BTreeMap::new()));
+        let read_at = Mutex::new(context.host.now());
         Self {
             context,
             own,
@@ -58,7 +56,7 @@ impl FailureDetector {
             heartbeater,
             store_probe,
             heartbeats: Mutex::default(),
-            last_read,
+            read_at,
         }
     }
 
@@ -117,7 +115,8 @@ impl FailureDetector {
         refusing: &[NodeEpoch],
     ) -> Instant {
         let heartbeats = self.heartbeats();
-        let silence = refusing.iter().filter_map(|node| Some(heartbeats.get(node)?.age)).max();
+        let silence =
+            refusing.iter().filter_map(|node| Some(heartbeats.get(node)?.lateness())).max();
         let dead_after = dead_after_refusals(map, self.relay.peers.refused().len());
         last_read + silence.map(|age| dead_after.saturating_sub(age)).unwrap_or_default()
     }
@@ -157,20 +156,15 @@ impl FailureDetector {
     async fn read_heartbeats(&self) -> Option<Arc<Heartbeats>> {
         let NodeContext { host, metadata, .. } = &*self.context;
         let began = host.now();
-        let heartbeats = metadata.read_heartbeats().await.ok()?;
-        let ages = heartbeats.iter().map(|(&node, heartbeat)| (node, heartbeat.age)).collect();
-        let (earlier_began, earlier_ages) = replace(&mut *self.last_read.lock(), (began, ages));
-        let passed = host.now() - earlier_began;
+        let heartbeats = Arc::new(metadata.read_heartbeats().await.ok()?);
+        let earlier = replace(&mut *self.heartbeats.lock(), heartbeats.clone());
+        let passed = host.now() - replace(&mut *self.read_at.lock(), began);
         let has_jumped = heartbeats.iter().any(|(node, heartbeat)| {
-            earlier_ages
-                .get(node)
-                .is_some_and(|&age| heartbeat.age > age + passed + HARMLESS_AGE_JUMP)
+            earlier.get(node).is_some_and(|it| heartbeat.age > it.age + passed + HARMLESS_AGE_JUMP)
         });
         if has_jumped {
             self.heartbeater.break_contact();
         }
-        let heartbeats = Arc::new(metadata.allow_for_slowness(heartbeats));
-        *self.heartbeats.lock() = heartbeats.clone();
         Some(heartbeats)
     }
 
@@ -192,6 +186,7 @@ impl FailureDetector {
             node: self.own,
             in_contact,
             store_healthy: self.store_probe.healthy_for(now),
+            store_answering: self.store_probe.answering_for(),
             store_has_bandwidth: self.store_probe.has_bandwidth_for(),
             refused: peers.refused(),
             maybe_alive: late.into_iter().filter(|&other| !peers.seems_gone(other)).collect(),
@@ -204,7 +199,7 @@ impl FailureDetector {
     fn is_coordinator_candidate(&self, map: &ClusterMap) -> bool {
         let heartbeats = self.heartbeats();
         let late_after = late_after(map.members.len());
-        let is_late = |node| heartbeats.get(&node).is_some_and(|it| it.age > late_after);
+        let is_late = |node| heartbeats.get(&node).is_some_and(|it| it.lateness() > late_after);
         let heartbeating = map.live().filter(|&(node, _)| node == self.own || !is_late(node));
         heartbeating.take(COORDINATOR_CANDIDATES).any(|(node, _)| node == self.own)
     }

@@ -99,7 +99,7 @@ impl Heartbeater {
     /// The WAL's lag. While the node is busy, the store's answers may be waiting for a thread. So a
     /// busy node reports its WAL as stuck, which gets it sealed, only if the writer has had its turns.
     fn log_lag(&self) -> Duration {
-        let lag = self.owner.wal.lag();
+        let lag = self.owner.wal.step_lag();
         let is_excused =
             self.context.pause_detector.is_busy() && !self.owner.wal.has_waited_in_vain();
         if is_excused { lag.min(WAL_STUCK_TIMEOUT) } else { lag }
@@ -139,7 +139,7 @@ impl Heartbeater {
         let oldest_entry = longest_heartbeat_gap(heartbeat_interval(map));
         let mut contact = self.contact.lock();
         if contact.is_some_and(|it| now - it.last > self.longest_gap(map))
-            || heartbeats.get(&self.owner.epoch).is_none_or(|own| own.age > oldest_entry)
+            || heartbeats.get(&self.owner.epoch).is_none_or(|own| own.lateness() > oldest_entry)
         {
             *contact = None;
         }

@@ -60,11 +60,7 @@ async fn try_to_recover(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(
     }
     let command = Command::Finish {
         node,
-        new_owners: new_owners::choose(
-            context,
-            node,
-            &context.metadata.allow_for_slowness(heartbeats),
-        ),
+        new_owners: new_owners::choose(context, node, &heartbeats),
         outcome: outcome.clone(),
         nonce: context.host.random(),
     };

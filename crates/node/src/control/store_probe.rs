@@ -7,11 +7,13 @@
 //!
 //! If several WALs lag, the store may be short of bandwidth. A few nodes then upload large probes too.
 
+use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::Heartbeats;
-use freshet_core::timing::late_after;
+use freshet_core::timing::{STORE_STALL_TIMEOUT, late_after};
 use freshet_host::Instant;
 use futures::future::join;
 use parking_lot::Mutex;
@@ -31,12 +33,29 @@ pub(super) struct StoreProbe {
     owner: Arc<Owner>,
     /// Since when every probe has succeeded. `None` while the node has no reason to probe.
     healthy_since: Mutex<Option<Instant>>,
+    /// The unbroken series of probes that have succeeded, even if slowly.
+    answered_probes: ProbeSeries,
     /// When the heartbeats were last read, if they showed a node that may be stalled.
     stall_seen_at: Mutex<Option<Instant>>,
     /// The same, if they showed that this node should probe the store's bandwidth.
     lags_seen_at: Mutex<Option<Instant>>,
-    /// When the first and the last of an unbroken series of large probes succeeded.
-    large_probes: Mutex<Option<(Instant, Instant)>>,
+    large_probes: ProbeSeries,
+}
+
+/// The time that an unbroken series of successful probes covers.
+#[derive(Default)]
+struct ProbeSeries(Mutex<Option<(Instant, Instant)>>);
+
+impl ProbeSeries {
+    /// Extends the series by the time of a success, or ends it.
+    fn note(&self, success: Option<Range<Instant>>) {
+        let mut series = self.0.lock();
+        *series = success.map(|it| (series.map_or(it.start, |(first, _)| first), it.end));
+    }
+
+    fn duration(&self) -> Duration {
+        self.0.lock().map_or(Duration::ZERO, |(first, last)| last - first)
+    }
 }
 
 impl StoreProbe {
@@ -47,7 +66,8 @@ impl StoreProbe {
             healthy_since: Mutex::default(),
             stall_seen_at: Mutex::default(),
             lags_seen_at: Mutex::default(),
-            large_probes: Mutex::default(),
+            answered_probes: ProbeSeries::default(),
+            large_probes: ProbeSeries::default(),
         }
     }
 
@@ -62,19 +82,25 @@ impl StoreProbe {
     fn is_bandwidth_prober(&self, heartbeats: &Heartbeats) -> bool {
         let lagging = heartbeats.values().filter(|it| it.report.is_lagging()).count();
         let late_after = late_after(heartbeats.len());
-        let healthy =
-            heartbeats.iter().filter(|(_, it)| it.age < late_after && !it.report.is_lagging());
+        let healthy = heartbeats
+            .iter()
+            .filter(|(_, it)| it.lateness() < late_after && !it.report.is_lagging());
         lagging > 1 && healthy.take(BANDWIDTH_PROBERS).any(|(&node, _)| node == self.owner.epoch)
     }
 
     /// For how long the store has taken every large probe promptly.
     pub fn has_bandwidth_for(&self) -> Duration {
-        self.large_probes.lock().map_or(Duration::ZERO, |(first, last)| last - first)
+        self.large_probes.duration()
     }
 
     /// For how long the store has answered every probe, and kept up with this node's own WAL.
     pub fn healthy_for(&self, now: Instant) -> Duration {
         self.healthy_since.lock().map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// The same, with more time for each probe and for the WAL.
+    pub fn answering_for(&self) -> Duration {
+        self.answered_probes.duration()
     }
 
     pub async fn run_forever(self: Arc<Self>) -> ! {
@@ -88,30 +114,46 @@ impl StoreProbe {
             let must_probe = self.lags_seen_at.lock().is_some_and(is_recent);
             let probe = self.owner.wal.buckets.until_bandwidth_probed();
             let is_prompt = must_probe && host.timeout(STORE_PROBE_TIMEOUT, probe).await.is_some();
-            {
-                let now = host.now();
-                let mut series = self.large_probes.lock();
-                *series = is_prompt.then(|| (series.map_or(now, |(first, _)| first), now));
-            }
+            self.large_probes.note(is_prompt.then(|| host.now()..host.now()));
             host.sleep(BANDWIDTH_PROBE_INTERVAL).await;
         }
     }
 
     async fn probe_forever(&self) -> ! {
-        let NodeContext { host, bucket, .. } = &*self.context;
+        let host = &self.context.host;
         loop {
             let is_recent = |at| host.now() - at < PROBE_STORE_AFTER_PEER_STALL_FOR;
             let must_probe = self.stall_seen_at.lock().is_some_and(is_recent)
                 || self.owner.store_silence() > PROBE_STORE_AFTER_OWN_SILENCE;
-            let probes = join(bucket.probe(), self.owner.wal.buckets.until_probed());
-            let is_healthy = must_probe
-                && host.timeout(STORE_PROBE_TIMEOUT, probes).await == Some((true, ()))
-                && self.owner.wal.lag() < STORE_PROBE_TIMEOUT;
-            {
-                let mut since = self.healthy_since.lock();
-                *since = is_healthy.then(|| since.unwrap_or(host.now()));
+            if must_probe {
+                self.probe().await;
+            } else {
+                self.note_health(false);
+                self.answered_probes.note(None);
             }
             host.sleep(STORE_PROBE_INTERVAL).await;
         }
+    }
+
+    async fn probe(&self) {
+        let NodeContext { host, bucket, .. } = &*self.context;
+        let wal = &self.owner.wal;
+        let sent = host.now();
+        let mut probes = pin!(join(bucket.probe(), wal.buckets.until_probed()));
+        let mut answer = host.timeout(STORE_PROBE_TIMEOUT, &mut probes).await;
+        self.note_health(answer == Some((true, ())) && wal.step_lag() < STORE_PROBE_TIMEOUT);
+        // A node that is probing for its own silence sends another instead, in case this one is lost.
+        if answer.is_none()
+            && self.owner.store_silence() < STORE_PROBE_TIMEOUT + PROBE_STORE_AFTER_OWN_SILENCE
+        {
+            answer = host.timeout(STORE_STALL_TIMEOUT - STORE_PROBE_TIMEOUT, probes).await;
+        }
+        let is_answered = answer == Some((true, ())) && wal.step_lag() < STORE_STALL_TIMEOUT;
+        self.answered_probes.note(is_answered.then(|| sent..host.now()));
+    }
+
+    fn note_health(&self, is_healthy: bool) {
+        let mut since = self.healthy_since.lock();
+        *since = is_healthy.then(|| since.unwrap_or(self.context.host.now()));
     }
 }

@@ -3,6 +3,7 @@
 //! Most calls are sent again, unchanged, until their outcome is known. Those that return
 //! [`Answered`] are tried once, because what they say would be stale by the end of an outage.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use freshet_meta::{
     Answered, Commit, Database, DatabaseLineage, EpochRow, HeartbeatRow, MapSnapshot,
     MetadataSnapshot, Pairing, TableRow, Wanted, WriteOutcome,
 };
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 
 use super::map_watcher::MapWatcher;
@@ -32,13 +34,37 @@ pub(crate) struct MetadataClient {
     fatal: FatalSignal,
     /// When the oldest heartbeat was sent that no answered heartbeat has followed.
     heartbeat_unanswered_since: Mutex<Option<Instant>>,
-    /// Held during a read of the heartbeats. The others wait here, where their timeouts do not run, so that
-    /// a heartbeat has only one ahead of it on their connection.
-    reading_heartbeats: Arc<tokio::sync::Mutex<()>>,
-    /// When a heartbeat was last answered slowly.
-    last_slow_heartbeat: Mutex<Option<Instant>>,
+    heartbeat_queue: Arc<HeartbeatQueue>,
+    /// When a heartbeat was last answered slowly, and how long that took once it had its turn.
+    last_slow_heartbeat: Mutex<Option<(Instant, Duration)>>,
     /// When the oldest commit was sent that no answered durable write has followed.
     commit_unanswered_since: Mutex<Option<Instant>>,
+}
+
+/// Heartbeats and their reads share one connection. A call's timeout begins only once the one
+/// ahead of it has ended.
+#[derive(Default)]
+struct HeartbeatQueue {
+    connection: tokio::sync::Mutex<()>,
+    /// Reads take this first, so that a heartbeat has only one ahead of it.
+    reading: tokio::sync::Mutex<()>,
+}
+
+impl HeartbeatQueue {
+    /// Makes a call once. Also returns how long it took after the call ahead of it had ended.
+    async fn call<T>(
+        &self,
+        host: &Host,
+        call: impl Future<Output = Answered<T>>,
+    ) -> Answered<(T, Duration)> {
+        let mut call = pin!(call);
+        let _turn = match select(pin!(self.connection.lock()), &mut call).await {
+            Either::Left((turn, _)) => turn,
+            Either::Right((answer, _)) => return Ok((answer?, Duration::ZERO)),
+        };
+        let began = host.now();
+        Ok((call_once(host, DATABASE_TIMEOUT, call).await?, host.now() - began))
+    }
 }
 
 impl MetadataClient {
@@ -54,7 +80,7 @@ impl MetadataClient {
             map_watcher,
             fatal,
             heartbeat_unanswered_since: Mutex::default(),
-            reading_heartbeats: Arc::default(),
+            heartbeat_queue: Arc::default(),
             last_slow_heartbeat: Mutex::default(),
             commit_unanswered_since: Mutex::default(),
         }
@@ -201,16 +227,12 @@ impl MetadataClient {
     pub async fn write_heartbeat(&self, node: NodeEpoch, report: &NodeReport) -> Answered<()> {
         let sent = self.host.now();
         self.heartbeat_unanswered_since.lock().get_or_insert(sent);
-        call_once(
-            &self.host,
-            DATABASE_TIMEOUT,
-            self.database.write_heartbeat(node, report.to_bytes()),
-        )
-        .await?;
+        let write = self.database.write_heartbeat(node, report.to_bytes());
+        let ((), round_trip) = self.heartbeat_queue.call(&self.host, write).await?;
         *self.heartbeat_unanswered_since.lock() = None;
         let now = self.host.now();
         if now - sent > SLOW_HEARTBEAT {
-            *self.last_slow_heartbeat.lock() = Some(now);
+            *self.last_slow_heartbeat.lock() = Some((now, round_trip));
         }
         Ok(())
     }
@@ -219,18 +241,10 @@ impl MetadataClient {
     /// lately been slow to answer this node's is probably as slow for the others.
     pub fn heartbeat_allowance(&self) -> Duration {
         let last_slow = *self.last_slow_heartbeat.lock();
-        let is_slow =
-            last_slow.is_some_and(|at| self.host.now() - at < DATABASE_COUNTS_AS_SLOW_FOR);
-        if is_slow { DATABASE_TIMEOUT } else { Duration::ZERO }
-    }
-
-    /// Takes [the allowance](Self::heartbeat_allowance) off each age, for judging the nodes' health.
-    pub fn allow_for_slowness(&self, mut heartbeats: Heartbeats) -> Heartbeats {
-        let allowance = self.heartbeat_allowance();
-        for heartbeat in heartbeats.values_mut() {
-            heartbeat.age = heartbeat.age.saturating_sub(allowance);
-        }
-        heartbeats
+        let recent =
+            last_slow.filter(|&(at, _)| self.host.now() - at < DATABASE_COUNTS_AS_SLOW_FOR);
+        // With a read between them, heartbeats are two round trips apart.
+        recent.map_or(Duration::ZERO, |(_, round_trip)| DATABASE_TIMEOUT.max(round_trip * 2))
     }
 
     /// The time of day by the database's clock, at some moment during the call. It has no timeout.
@@ -243,26 +257,23 @@ impl MetadataClient {
     pub async fn read_heartbeat_rows(&self) -> Answered<Vec<HeartbeatRow>> {
         let host = self.host.clone();
         let database = self.database.clone();
-        let reading = self.reading_heartbeats.clone();
+        let queue = self.heartbeat_queue.clone();
         let query = async move {
-            let _turn = reading.lock().await;
-            call_once(&host, DATABASE_TIMEOUT, database.read_heartbeats()).await
+            let _reading = queue.reading.lock().await;
+            queue.call(&host, database.read_heartbeats()).await.map(|(rows, _)| rows)
         };
         self.host.spawn(ThreadPool::Control, query).await
     }
 
     /// The same, with the reports decoded.
     pub async fn read_heartbeats(&self) -> Answered<Heartbeats> {
-        let heartbeats = self.read_heartbeat_rows().await?.into_iter().map(|row| {
+        let rows = self.read_heartbeat_rows().await?;
+        let allowance = self.heartbeat_allowance();
+        let heartbeats = rows.into_iter().map(|row| {
             // A node that has sent no heartbeat yet has an empty report, which asks for no shards.
             let report = NodeReport::from_bytes(&row.report).unwrap_or_default();
-            (row.node, Heartbeat { age: row.age, report })
+            (row.node, Heartbeat { age: row.age, allowance, report })
         });
         Ok(heartbeats.collect())
-    }
-
-    /// The same, [for judging the nodes' health](Self::allow_for_slowness).
-    pub async fn read_health(&self) -> Answered<Heartbeats> {
-        Ok(self.allow_for_slowness(self.read_heartbeats().await?))
     }
 }

@@ -163,6 +163,40 @@ async fn a_failover_takes_under_ten_seconds_while_the_database_takes_most_of_a_s
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_failover_ends_while_the_database_takes_most_of_a_second() {
+    let rig = Rig::new();
+    let (mut nodes, faults) = start_three(&rig).await;
+    let stream = name_at(&nodes[2]);
+    create(&nodes[0], &stream).await;
+    let epochs = Vec::from_iter(nodes.iter().map(Node::epoch));
+    faults.iter().for_each(|it| it.delay_database(Duration::from_millis(900)));
+    rig.host.sleep(Duration::from_secs(20)).await;
+    nodes.pop();
+    let since = rig.host.now();
+    rig.until("the failover", async || {
+        nodes[0].call(stream.clone(), stamped(0, "a")).await.is_ok()
+    })
+    .await;
+    assert!(rig.host.now() - since < Duration::from_secs(40), "{:?}", rig.host.now() - since);
+    assert_eq!(Vec::from_iter(nodes.iter().map(Node::epoch)), epochs[..2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_is_not_sealed_while_it_connects_to_a_slow_database_again() {
+    let rig = Rig::new();
+    let (nodes, faults) = start_three(&rig).await;
+    let members = nodes[0].map().members.clone();
+    faults.iter().for_each(|it| it.delay_database(Duration::from_millis(300)));
+    rig.host.sleep(Duration::from_secs(10)).await;
+    // A call is lost, and the next handshake takes six round trips.
+    let reconnection = faults[2].hold("sql");
+    rig.host.sleep(Duration::from_millis(2800)).await;
+    drop(reconnection);
+    rig.host.sleep(Duration::from_secs(10)).await;
+    assert_eq!(nodes[0].map().members, members);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_failover_takes_under_ten_seconds_while_the_database_stalls_again_and_again() {
     let rig = Rig::new();
     let (nodes, faults) = start_three(&rig).await;

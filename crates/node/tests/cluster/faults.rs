@@ -38,6 +38,7 @@ struct State {
     holds: Vec<(Stage, &'static str)>,
     unconditional: bool,
     failing_reads: Option<(String, StoreError)>,
+    write_latency: Option<Duration>,
     read_latency: Option<Duration>,
     database_latency: Option<Duration>,
 }
@@ -111,6 +112,10 @@ impl Faults {
         self.state.send_modify(|state| state.failing_reads = None);
     }
 
+    pub fn delay_writes(&self, latency: Duration) {
+        self.state.send_modify(|state| state.write_latency = Some(latency));
+    }
+
     pub fn delay_reads(&self, latency: Duration) {
         self.state.send_modify(|state| state.read_latency = Some(latency));
     }
@@ -176,6 +181,10 @@ impl Drop for Hold {
 impl Store for Faults {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
         let mode = if self.state.borrow().unconditional { Put::Overwrite } else { mode };
+        let latency = self.state.borrow().write_latency;
+        if let Some(latency) = latency {
+            Host::new(RealMachine::on_current_runtime()).sleep(latency).await;
+        }
         self.pass(&format!("put {key}"), async { self.store_of(key).put(key, body, mode).await })
             .await
     }

@@ -147,6 +147,59 @@ async fn a_node_whose_log_alone_is_stuck_loses_its_shards_in_time() {
     append(&others[0], &name, 0, "stored by the next owner").await;
 }
 
+/// How long one of three busy nodes keeps its shards once these `calls` of its hang, after the store
+/// has begun to take so long for each request. No node may be sealed before that, and no other after.
+async fn time_to_seal(latency: Duration, calls: &[&'static str]) -> Duration {
+    let rig = Rig::new();
+    let nodes = [rig.start_faulty().await, rig.start_faulty().await, rig.start_faulty().await];
+    let epochs = nodes.each_ref().map(|(node, _)| node.epoch().unwrap());
+    let live = || epochs.map(|it| nodes[0].0.map().is_live(it));
+    let load = join_all(nodes.iter().map(async |(node, _)| {
+        let name = name_at(node);
+        create(node, &name).await;
+        let mut appends = Vec::new();
+        for counter in 0.. {
+            appends.push(node.call(name.clone(), stamped(counter, "x")));
+            rig.host.sleep(Duration::from_millis(100)).await;
+        }
+    }));
+    let cut = async {
+        for (_, faults) in &nodes {
+            faults.delay_writes(latency);
+            faults.delay_reads(latency);
+        }
+        rig.host.sleep(Duration::from_secs(15)).await;
+        assert_eq!(live(), [true; 3]);
+        let _holds = Vec::from_iter(calls.iter().map(|calls| nodes[2].1.hold(calls)));
+        let since = rig.host.now();
+        rig.until("a seal", async || live() != [true; 3]).await;
+        assert_eq!(live(), [true, true, false]);
+        rig.host.now() - since
+    };
+    tokio::select! {
+        biased;
+        took = cut => took,
+        _ = load => unreachable!(),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_cut_from_a_slow_store_is_sealed() {
+    for (latency, limit) in [(400, 3), (800, 6)] {
+        let took = time_to_seal(Duration::from_millis(latency), &["put", "get", "list", "delete"]);
+        let took = took.await;
+        assert!(took < Duration::from_secs(limit), "{took:?} at {latency} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_reads_of_a_slow_store_hang_is_sealed() {
+    for latency in [400, 800] {
+        let took = time_to_seal(Duration::from_millis(latency), &["get"]).await;
+        assert!(took < Duration::from_secs(8), "{took:?} at {latency} ms");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn two_nodes_whose_logs_are_stuck_lose_their_shards_in_time() {
     for sound in [1, 3] {

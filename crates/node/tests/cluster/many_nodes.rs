@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::{ClusterMap, Job};
-use freshet_core::stream::Op;
+use freshet_core::stream::{Create, Op};
 use freshet_host::Event;
 use freshet_node::{Node, NodeConfig};
 use futures::future::join_all;
 
 use crate::faults::Faults;
-use crate::rig::{Rig, append, create, name, name_at, stamped};
+use crate::rig::{Rig, append, create, name, name_at, owns, stamped};
 
 /// Starts a node whose calls can be held up, and does not wait for balance.
 async fn start_faulty(rig: &Rig) -> (Node, Arc<Faults>) {
@@ -102,6 +102,37 @@ async fn nodes_that_join_during_the_recoveries_of_a_restart_get_their_share() {
     drop(fences);
     rig.until("the recoveries", async || first.map().to_recover().next().is_none()).await;
     assert!(share_of(&first) < 0.5, "it has {} of the hashes", share_of(&first));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_node_of_a_restart_shares_its_shards_although_it_is_behind() {
+    let rig = Rig::new();
+    drop(rig.start(3).await);
+    let (first, faults) = start_faulty(&rig).await;
+    rig.until("the recoveries", async || share_of(&first) > 0.99).await;
+    let join = async {
+        rig.host.sleep(Duration::from_secs(1)).await;
+        let others = [rig.try_start().await.unwrap(), rig.try_start().await.unwrap()];
+        rig.host.sleep(Duration::from_secs(6)).await;
+        let shares = others.each_ref().map(share_of);
+        assert!(shares.iter().all(|&share| share > 0.25), "the others have {shares:?}");
+    };
+    tokio::select! {
+        biased;
+        () = keep_behind(&rig, &first, &faults) => {}
+        () = join => {}
+    }
+}
+
+/// Makes each of the node's batches take a second to become durable.
+async fn keep_behind(rig: &Rig, node: &Node, faults: &Faults) {
+    for new_name in (0..).map(name).filter(|name| owns(node, name)) {
+        let slow = faults.hold("put log/");
+        let answer = node.call(new_name, Op::Create(Create::default()));
+        rig.host.sleep(Duration::from_secs(1)).await;
+        drop(slow);
+        answer.await.unwrap();
+    }
 }
 
 /// How long the only node that comes back, of a cluster of this `size`, takes to serve everything.

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -12,6 +13,8 @@ use futures::future::{join_all, try_join_all};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Mutex;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::rig::{START, bytes, done, join, step};
@@ -19,6 +22,7 @@ use crate::rig::{START, bytes, done, join, step};
 /// What a node gives a heartbeat or a seal, however often they have failed.
 const ATTEMPT: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const STUCK: &str = "from pg_stat_activity where wait_event = 'SyncRep'";
 
 /// A primary and its standby, whose log has one command: the join of `node`.
@@ -149,6 +153,90 @@ async fn a_handshake_that_leaves_its_attempt_too_little_time_is_not_wasted() -> 
     });
     let db = open(&url).await?;
     retry(|| db.write_heartbeat(pair.node, bytes("well"))).await
+}
+
+/// A way to the server on which a test can close each connection, and stop new ones.
+struct Gate {
+    address: SocketAddr,
+    connections: Arc<Mutex<Vec<JoinHandle<()>>>>,
+    is_shut: Arc<AtomicBool>,
+}
+
+impl Gate {
+    /// While it is shut, new connections get no answer if it `hangs`, and are otherwise closed.
+    async fn to(server: SocketAddr, hangs: bool) -> Result<Self> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let address = listener.local_addr()?;
+        let gate = Self { address, connections: Arc::default(), is_shut: Arc::default() };
+        let (connections, is_shut) = (gate.connections.clone(), gate.is_shut.clone());
+        tokio::spawn(async move {
+            let mut unanswered = Vec::new();
+            while let Ok((mut node, _)) = listener.accept().await {
+                if is_shut.load(Relaxed) {
+                    unanswered.extend(hangs.then_some(node));
+                    continue;
+                }
+                connections.lock().await.push(tokio::spawn(async move {
+                    let Ok(mut server) = TcpStream::connect(server).await else { return };
+                    drop(tokio::io::copy_bidirectional(&mut node, &mut server).await);
+                }));
+            }
+        });
+        Ok(gate)
+    }
+}
+
+/// Makes a call in each of the four sessions, the heartbeats' first. No call is given up, since that
+/// would close a connection.
+async fn use_every_session(db: &dyn Database, node: NodeEpoch) -> Result<()> {
+    let calls = async {
+        db.write_heartbeat(node, bytes("well")).await?;
+        while db.catch_up(START).await.is_err() {
+            sleep(RETRY_PAUSE).await;
+        }
+        while db.propose(START, bytes("order")).await.is_err() {
+            sleep(RETRY_PAUSE).await;
+        }
+        while db.metadata_snapshot(&Wanted::Epochs).await.is_err() {
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(())
+    };
+    timeout(PATIENCE, calls).await.context("a call was never answered")?
+}
+
+#[tokio::test]
+async fn a_node_that_heartbeats_can_make_every_call_while_no_connection_can_be_opened() -> Result<()>
+{
+    let pair = Pair::start(false).await?;
+    let check = async |lost: &[usize], hangs| {
+        let gate = Gate::to(pair.primary.address(), hangs).await?;
+        let db = open(&format!("postgres://freshet@{}/postgres", gate.address)).await?;
+        use_every_session(&*db, pair.node).await?;
+        gate.is_shut.store(true, Relaxed);
+        let mut connections = gate.connections.lock().await;
+        for &index in lost {
+            connections[index].abort();
+            drop((&mut connections[index]).await);
+        }
+        let all_reopened = connections.len() + lost.len();
+        drop(connections);
+        use_every_session(&*db, pair.node).await.context(format!("without {lost:?}"))?;
+
+        gate.is_shut.store(false, Relaxed);
+        let reopen = async {
+            while gate.connections.lock().await.len() < all_reopened {
+                use_every_session(&*db, pair.node).await?;
+                sleep(RETRY_PAUSE).await;
+            }
+            anyhow::Ok(())
+        };
+        timeout(PATIENCE, reopen).await.context("it goes on borrowing")?
+    };
+    let cases = [&[1][..], &[2], &[3], &[1, 2, 3]];
+    try_join_all(cases.into_iter().flat_map(|lost| [check(lost, false), check(lost, true)]))
+        .await
+        .map(drop)
 }
 
 #[tokio::test]

@@ -99,7 +99,7 @@ impl Adopter {
         let filters = run_reader.load_recent_filters(&manifests);
         // Reading every node's heartbeat is not worth it for idle shards.
         if manifests.iter().any(|manifest| manifest.is_active(host.wall()))
-            && let Ok(heartbeats) = metadata.read_health().await
+            && let Ok(heartbeats) = metadata.read_heartbeats().await
         {
             self.note_previous_loads(shards, &heartbeats);
         }

@@ -136,7 +136,7 @@ impl Handoff {
             _ => None,
         }));
         if is_draining {
-            let Ok(heartbeats) = context.metadata.read_health().await else { return };
+            let Ok(heartbeats) = context.metadata.read_heartbeats().await else { return };
             new_owners::announce(context, own_epoch, &heartbeats).await;
             new_owners = new_owners::choose(context, own_epoch, &heartbeats);
             new_owners.retain(|to| shards.iter().any(|shard| shard.id() == to.shard));

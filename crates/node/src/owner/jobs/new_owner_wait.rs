@@ -32,7 +32,7 @@ impl NewOwnerWait {
             || context.host.now() - since >= NEW_OWNER_READY_TIMEOUT
             || context
                 .metadata
-                .read_health()
+                .read_heartbeats()
                 .await
                 .is_ok_and(|it| busy.iter().all(|to| is_ready(to, &it)));
         if may_release {

@@ -117,7 +117,7 @@ impl ShardRefuser {
 
     /// `None` if no other node is fit to take the shards.
     async fn other_owners(&self, shards: &[Shard]) -> Option<Vec<NewOwner>> {
-        let heartbeats = self.context.metadata.read_health().await.ok()?;
+        let heartbeats = self.context.metadata.read_heartbeats().await.ok()?;
         let mut chosen = new_owners::choose(&self.context, self.committer.epoch, &heartbeats);
         chosen.retain(|to| shards.iter().any(|shard| shard.id() == to.shard));
         (!chosen.is_empty()).then_some(chosen)

@@ -84,7 +84,9 @@ pub(crate) struct WalBuffer {
     renewals: Mutex<VecDeque<Renewal>>,
     /// When the first batch that is not durable was cut, if it has been.
     pub(super) oldest_in_flight_cut_at: Mutex<Option<Instant>>,
-    /// How often the writer has woken to find that batch overdue, and no answer from the store.
+    /// Since when some batch has been waiting to land, or to be confirmed after that.
+    pub(super) step_waiting_since: Mutex<Option<Instant>>,
+    /// How often the writer has woken to find a batch overdue, and no answer from the store.
     pub(super) turns_in_vain: AtomicUsize,
     /// The writer's schedule, while it is busy enough to cut a batch whenever one is due.
     pub(super) steady_schedule: Mutex<Option<CutSchedule>>,
@@ -150,6 +152,7 @@ impl WalBuffer {
             acknowledged: AtomicU64::new(0),
             renewals: Mutex::default(),
             oldest_in_flight_cut_at: Mutex::default(),
+            step_waiting_since: Mutex::default(),
             turns_in_vain: AtomicUsize::new(0),
             steady_schedule: Mutex::default(),
             is_acknowledging: watch::Sender::default(),
@@ -225,6 +228,12 @@ impl WalBuffer {
     /// How long the oldest batch in flight has been waiting to become durable.
     pub fn lag(&self) -> Duration {
         self.oldest_in_flight_cut_at.lock().map_or(Duration::ZERO, |cut| self.host.now() - cut)
+    }
+
+    /// The longest that a batch has been waiting for its present step: to land, or to be confirmed. So a
+    /// healthy WAL lags by one request to the store, however many an acknowledgement takes.
+    pub fn step_lag(&self) -> Duration {
+        self.step_waiting_since.lock().map_or(Duration::ZERO, |since| self.host.now() - since)
     }
 
     /// Whether the writer has had enough CPU time to show that its lag is the store's doing.

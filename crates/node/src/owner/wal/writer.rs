@@ -74,7 +74,8 @@ struct WalWriter<'a, F> {
     /// The batches that are cut and have not landed, oldest first, each with the time of its cut.
     in_flight: VecDeque<(Instant, WalBatch)>,
     /// The batches before those, which have landed and wait to be [confirmed](confirm), and for a receipt.
-    landed: VecDeque<(Instant, WalBatch)>,
+    /// Each has the times of its cut and of its landing.
+    landed: VecDeque<(Instant, Instant, WalBatch)>,
     /// The batches that a confirmed object covers, from the durable prefix on.
     confirmed: BTreeSet<BatchNo>,
     receipts: WalReceipts,
@@ -247,7 +248,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         }
         self.carry_budget.note_sent(&object);
         self.in_flight.push_back((now, batch));
-        self.wal.oldest_in_flight_cut_at.lock().get_or_insert(now);
+        self.update_lag();
         object
     }
 
@@ -279,8 +280,9 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             if batch.number < object.slot {
                 host.note(Event::BatchCarried);
             }
-            self.landed.push_back((cut_at, batch));
+            self.landed.push_back((cut_at, host.now(), batch));
         }
+        self.update_lag();
         before..end
     }
 
@@ -300,7 +302,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         }
         self.wal.set_durable(end);
         self.wal.is_acknowledging.send_modify(|it| *it = true);
-        while let Some((_, mut batch)) = self.landed.pop_front_if(|(_, it)| it.number < end) {
+        while let Some((.., mut batch)) = self.landed.pop_front_if(|(.., it)| it.number < end) {
             self.wal.turns_in_vain.store(0, Relaxed);
             for (&key, entry) in batch.keys.iter().zip(&batch.entries) {
                 (self.on_durable)(key, entry);
@@ -309,8 +311,15 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             self.wal.push_to_backlog(batch);
         }
         self.wal.is_acknowledging.send_modify(|it| *it = false);
-        let oldest = self.landed.front().or(self.in_flight.front());
-        *self.wal.oldest_in_flight_cut_at.lock() = oldest.map(|(cut, _)| *cut);
+        self.update_lag();
+    }
+
+    fn update_lag(&self) {
+        let in_flight = self.in_flight.front().map(|&(cut_at, _)| cut_at);
+        let landed = self.landed.front();
+        *self.wal.oldest_in_flight_cut_at.lock() = landed.map(|&(cut_at, ..)| cut_at).or(in_flight);
+        let landed_at = landed.map(|&(_, landed_at, _)| landed_at);
+        *self.wal.step_waiting_since.lock() = landed_at.into_iter().chain(in_flight).min();
     }
 }
 
