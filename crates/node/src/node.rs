@@ -10,7 +10,7 @@ use freshet_core::listing::ListPage;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Outcome, Refusal, Start};
 use freshet_core::timing::STORE_STALL_TIMEOUT;
-use freshet_core::{HashSeed, LogPosition, NodeEpoch, StreamName};
+use freshet_core::{HashSeed, LogPosition, NodeEpoch, StreamName, Timestamp};
 use freshet_host::{Host, Network, Task, ThreadPool};
 use freshet_meta::{Database, Unavailable};
 use freshet_storage::Store;
@@ -189,6 +189,11 @@ impl Node {
 
     pub fn host(&self) -> &Host {
         &self.supervisor.context.host
+    }
+
+    /// The latest time of day that any clock which the node can see has shown since this was called.
+    pub async fn latest_time(&self) -> Timestamp {
+        self.supervisor.context.clock.latest_time().await
     }
 
     pub fn epoch(&self) -> Option<NodeEpoch> {

@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, FinishedLog, Ownership, Shard};
+use freshet_core::cluster::{ClusterMap, FinishedLog, Ownership, Shard, TimeSetting};
 use freshet_core::codec::{DecodeError, Versioned};
-use freshet_core::{ClusterLife, HashRange, LogPosition, NodeEpoch};
+use freshet_core::{ClusterLife, HashRange, LogPosition, NodeEpoch, Timestamp};
 use freshet_host::{Host, ThreadPool};
 use freshet_meta::{BucketClaim, Database, Incarnation, Pairing, Rebuilt, TableRow, Wanted};
 use freshet_storage::keys::{self, WalKeys};
@@ -143,10 +143,7 @@ pub async fn rebuild(
     // Only the lost database knew whether a change feed was in use, so assume that one was.
     let now = retry_until_answered(&host, || database.time()).await;
     map.keeps_tombstones_until = now + replayer.config.feed_retention;
-    map.time = time_setting::read(&replayer.bucket).await.unwrap_or_default();
-    // The tables of a restored backup may bear the time of any machine.
-    let written = roots.all().iter().flat_map(|root| &root.shard().tables).map(|it| it.written);
-    map.time.reached = written.filter(|&time| time <= now).fold(map.time.reached, Ord::max);
+    map.time = recover_time(&replayer.bucket, &roots, now).await;
     let rebuilt = Rebuilt {
         identity: ClusterIdentity { seed }.to_bytes(),
         pairing: Pairing {
@@ -166,6 +163,26 @@ pub async fn rebuild(
     check_is_last_rebuild(&replayer.bucket, claim).await?;
     write(&host, &*database, &rebuilt).await?;
     check_is_last_rebuild(&replayer.bucket, claim).await
+}
+
+/// The cluster's last setting of its time. That may have stepped back, so no table says how far it has
+/// got since.
+///
+/// A cluster that has no setting had the true time, and its last table says how late that is at least.
+/// But a backup's tables bear the time of any machine, so this is no later than any clock shows now.
+async fn recover_time(
+    bucket: &RetryingStore,
+    roots: &Roots,
+    database_time: Timestamp,
+) -> TimeSetting {
+    if let Some(setting) = time_setting::read(bucket).await {
+        return setting;
+    }
+    let written = roots.all().iter().flat_map(|root| &root.shard().tables).map(|it| it.written);
+    let last_written = written.max().unwrap_or_default();
+    let clocks =
+        [database_time, bucket.host().machine_wall()].into_iter().chain(bucket.time().await);
+    TimeSetting { reached: clocks.fold(last_written, Ord::min), ..TimeSetting::default() }
 }
 
 /// Fails if a later rebuild has taken the bucket, since nodes then refuse this one's database.

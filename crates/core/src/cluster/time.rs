@@ -3,6 +3,8 @@
 //! The time is handed from node to node as its distance from the database's clock. It runs with
 //! each node's uptime, and steps only by a command.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
@@ -21,6 +23,14 @@ pub struct TimeSetting {
     pub skipped: SkippedTime,
     /// A time that the cluster has reached, or zero if none is known. Heartbeats tell of later ones.
     pub reached: Timestamp,
+}
+
+impl TimeSetting {
+    /// The most by which any clock was ahead of the cluster's time.
+    pub fn largest_lead(&self) -> Duration {
+        let largest = self.other_leads.iter().copied().fold(self.database_lead, i64::max);
+        Duration::from_millis(largest.max(0) as u64)
+    }
 }
 
 impl Versioned for TimeSetting {

@@ -16,7 +16,8 @@ use std::time::Duration;
 
 use freshet_core::cluster::{ClusterMap, Command, TimeSetting};
 use freshet_core::stream::SkippedTime;
-use freshet_core::{LogPosition, NodeEpoch, Timestamp};
+use freshet_core::timing::heartbeat_interval;
+use freshet_core::{LogPosition, NodeEpoch, StreamEpoch, Timestamp};
 use freshet_host::{Host, watch};
 use freshet_meta::Wanted;
 use freshet_storage::{RetryingStore, time_setting};
@@ -83,15 +84,26 @@ impl ClusterClock {
     ///
     /// A node that joins again starts afresh too, since it may have been frozen with all its clocks.
     pub async fn set(&self) -> LocalTime {
+        let mut has_waited = false;
         loop {
             let readings = ClockReadings::take(&self.store, &self.metadata);
             let (readings, (map, reached)) = join(readings, self.read_history()).await;
+            let has_had_owner = map.shards().iter().any(|shard| shard.epoch > StreamEpoch(0));
+            let reached_origin = ClockOrigin::of(reached, self.host());
+            // An earlier release may have left deadlines and no time. Then the earliest clock counts.
             let steady = match reached {
                 _ if map.position == LogPosition(0) => readings.first_time(),
-                // An earlier release may have left no time behind.
-                Timestamp(0) => readings.database,
-                _ => readings.steady_time(&map.time, ClockOrigin::of(reached, self.host())),
+                Timestamp(0) if !has_had_owner => readings.database,
+                _ => readings.steady_time(&map.time, reached_origin),
             };
+            // No running node is that far behind, unless it has yet to notice a jump of all clocks.
+            let seems_stopped = steady.lead(reached_origin) > millis(CLOCK_TOLERANCE);
+            if seems_stopped && has_had_owner && !has_waited && self.is_running(&map, reached).await
+            {
+                self.host().sleep(CLOCK_READ_INTERVAL * 2).await;
+                has_waited = true;
+                continue;
+            }
             let mut time = LocalTime {
                 bounds: steady,
                 origin: steady.nearest(readings.own.earliest),
@@ -116,6 +128,25 @@ impl ClusterClock {
         let times = heartbeats.values().map(|heartbeat| heartbeat.report.time);
         let reached = times.fold(map.time.reached, Timestamp::max);
         (map, reached)
+    }
+
+    /// Whether the next heartbeats of the members tell of a later time than `reached`.
+    async fn is_running(&self, map: &ClusterMap, reached: Timestamp) -> bool {
+        if map.live().next().is_none() {
+            return false;
+        }
+        self.host().sleep(heartbeat_interval(map.members.len()) * 2).await;
+        self.read_history().await.1 > reached
+    }
+
+    /// The latest time that the cluster or any clock shows. A store that does not answer is left out.
+    pub async fn latest_time(&self) -> Timestamp {
+        let host = self.host();
+        let database_lead = self.followed.borrow().database_lead.max(0);
+        let database = host.wall() + Duration::from_millis(database_lead as u64);
+        let latest = database.max(host.machine_wall());
+        let store = host.timeout(CLOCK_TOLERANCE, self.store.time()).await.flatten();
+        latest.max(store.unwrap_or_default())
     }
 
     /// Corrects the time for drift, and reads all clocks whenever one of them or the setting has moved.
@@ -174,7 +205,8 @@ impl ClusterClock {
         let bounds = readings.step_from(steady).unwrap_or(steady);
         let origin = bounds.nearest(time.origin);
         let now = Timestamp((origin + millis(self.host().uptime())).max(0) as u64);
-        let other_leads = readings.other_leads(bounds);
+        let recorded = setting.other_leads.iter().map(|lead| lead - bounds.lead(steady));
+        let other_leads = readings.other_leads(bounds, &Vec::from_iter(recorded));
 
         let mut next = setting.clone();
         if !readings.database.minus(setting.database_lead).is_within(SMALLEST_CLOCK_STEP, bounds) {

@@ -18,6 +18,9 @@ use crate::timing::control::{
     CLOCK_TOLERANCE, LONGEST_DATABASE_TIMEOUT, SMALLEST_CLOCK_STEP, TIMESTAMP_RESOLUTION,
 };
 
+/// The most by which stops can put the cluster's time ahead of a right clock, as that is read.
+const LARGEST_GAIN: Duration = CLOCK_TOLERANCE.saturating_add(STORE_CLOCK_RESOLUTION);
+
 /// Bounds on a clock's origin, in milliseconds. They differ because a reading takes time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct ClockOrigin {
@@ -137,13 +140,17 @@ impl ClockReadings {
         let leads = [0, setting.database_lead].into_iter().chain(setting.other_leads.clone());
         let least = leads
             .flat_map(|lead| self.all().map(move |clock| clock.minus(lead)))
-            .filter(|time| time.lead(reached) >= -millis(CLOCK_TOLERANCE))
+            .filter(|time| time.lead(reached) >= -millis(LARGEST_GAIN))
             .min_by_key(|time| time.latest)
-            .filter(|time| time.lead(reached) >= 0)
             .unwrap_or(reached);
-        // The running nodes have the database's version of it, which is also the more precise.
+        // The running nodes have the database's version of it, which is also the more precise. It is
+        // compared with a clock and not with `reached`, or its errors would add up over restarts.
         let announced = self.database.minus(setting.database_lead);
-        if announced.is_within(CLOCK_TOLERANCE, least) { announced } else { least }
+        match least {
+            _ if announced.is_within(CLOCK_TOLERANCE, least) => announced,
+            _ if least.lead(reached) < 0 => reached,
+            _ => least,
+        }
     }
 
     /// Where `time` must step to: forward if every clock is ahead of it, back if two are behind it.
@@ -159,9 +166,16 @@ impl ClockReadings {
     }
 
     /// The leads over `time` of those clocks besides the database's that disagree with it.
-    pub fn other_leads(&self, time: ClockOrigin) -> Vec<i64> {
+    ///
+    /// A lead stays as `recorded` while it is only a little less, since the time may have gained that.
+    pub fn other_leads(&self, time: ClockOrigin, recorded: &[i64]) -> Vec<i64> {
+        let as_recorded = |lead: i64| {
+            let near = lead..=lead + millis(LARGEST_GAIN);
+            recorded.iter().copied().find(|it| near.contains(it)).unwrap_or(lead)
+        };
         let others = [self.own].into_iter().chain(self.store);
-        others.filter(|it| !it.is_within(CLOCK_TOLERANCE, time)).map(|it| it.lead(time)).collect()
+        let disagreeing = others.filter(|it| !it.is_within(CLOCK_TOLERANCE, time));
+        disagreeing.map(|it| as_recorded(it.lead(time))).collect()
     }
 }
 

@@ -11,7 +11,10 @@ use std::collections::VecDeque;
 
 use freshet_core::batch::{ConditionalItem, Item, MAX_ITEMS};
 use freshet_core::listing::NameRange;
-use freshet_core::stream::{Answer, Change, Context, Expiry, Op, ProducerId, due_retention_trim};
+use freshet_core::stream::{
+    Answer, Change, Context, Expiry, Op, ProducerId, StreamUsage, due_expiry_change,
+    due_retention_trim,
+};
 use freshet_core::{StreamName, Timestamp};
 use freshet_storage::backup::{Backup, BackupError, BackupReader, SavedStream};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -121,7 +124,10 @@ where
 
     /// Restores the streams, and tells `report` of each by its name in the backup.
     pub async fn run(&self, report: impl Fn(&StreamName, StreamOutcome)) -> Result<(), Error> {
-        let taken = self.reader.earliest_time().await.min(self.now);
+        // The cluster's time may have been behind the clocks that dated the backup.
+        let lead = self.backup.time_setting.largest_lead().as_millis() as u64;
+        let taken = Timestamp(self.reader.earliest_time().await.0.saturating_sub(lead));
+        let taken = taken.min(self.now);
         self.for_each_page(async |streams| {
             let mut waiting = VecDeque::new();
             for saved in streams {
@@ -180,15 +186,13 @@ where
         // An expiry or a trim is logged only once somebody looks, so the backup may lack one that was due.
         let head = &saved.head;
         let is_fixed = head.settings().is_some_and(|it| matches!(it.expiry, Expiry::At(_)));
-        let as_of = if is_fixed { self.now } else { taken };
-        if head.deadline().is_some_and(|deadline| deadline <= as_of) && !head.is_tailed() {
+        let skipped = self.backup.time_setting.skipped;
+        let at = |now| Context { now, skipped, ..Context::default() };
+        let as_of = at(if is_fixed { self.now } else { taken });
+        if !head.is_tailed() && due_expiry_change(head, StreamUsage::default(), &as_of).is_some() {
             return Err(StreamOutcome::Expired);
         }
-        let first = match due_retention_trim(
-            head,
-            head.next,
-            &Context { now: taken, ..Context::default() },
-        ) {
+        let first = match due_retention_trim(head, head.next, &at(taken)) {
             Some(Change::Trim { before, .. }) => before.max(head.first),
             _ => head.first,
         };

@@ -3,17 +3,22 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_core::cluster::{Command, TimeSetting};
+use freshet_core::codec::Versioned;
 use freshet_core::stream::{Create, Expiry, Op, Retention, Settings};
-use freshet_core::{StreamName, Timestamp};
+use freshet_core::{LogPosition, StreamName, Timestamp};
 use freshet_host::{Host, Instant, Machine, ThreadPool};
-use freshet_meta::MemoryDatabase;
+use freshet_meta::{Database, MemoryDatabase};
 use freshet_node::Node;
+use freshet_storage::backup::BackupStore;
 use futures::future::BoxFuture;
 
+use crate::backups::Vault;
 use crate::clocked_store::{ClockedStore, Skew};
 use crate::faults::Faults;
 use crate::rebuild::lose_and_rebuild;
-use crate::rig::{Rig, append, name, owns, read_all};
+use crate::restored_streams::{restore, select};
+use crate::rig::{Rig, append, create, name, owns, read_all};
 
 const DAY_MS: i64 = 86_400_000;
 const HALF_A_DAY_S: u64 = 43_200;
@@ -558,6 +563,165 @@ async fn a_rebuild_on_a_database_whose_clock_is_ahead_expires_nothing() {
     database_clock.set(DAY_MS);
     lose_and_rebuild(&rig).await;
     assert_are_kept(&Skewed::by(DAY_MS, &rig).start(&mut rig).await, &names).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_with_right_clocks_expires_nothing_that_was_written_after_a_step_back() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    let first = Skewed::by(0, &rig).start(&mut rig).await;
+    create(&first, &name(40)).await;
+    rig.until_trimmed().await;
+    first.leave().await;
+    database_clock.set(-DAY_MS);
+    let node = Skewed::by(-DAY_MS, &rig).start(&mut rig).await;
+    assert!(is_ahead_by(&rig, &node, -DAY_MS));
+    let names = write_streams(&node).await;
+    drop(node);
+    database_clock.set(0);
+    lose_and_rebuild(&rig).await;
+    assert_are_kept(&Skewed::by(0, &rig).start(&mut rig).await, &names).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_before_any_checkpoint_believes_no_database_that_is_ahead() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let names = write_streams(&Skewed::by(0, &rig).start(&mut rig).await).await;
+    database_clock.set(DAY_MS);
+    lose_and_rebuild(&rig).await;
+    assert_are_kept(&Skewed::by(DAY_MS, &rig).start(&mut rig).await, &names).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_start_after_a_release_that_left_no_time_believes_no_database_that_is_ahead() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    rig.store = Faults::new(rig.store.clone(), rig.database.clone());
+    let node = Skewed::by(0, &rig).start(&mut rig).await;
+    let names = write_streams(&node).await;
+    node.leave().await;
+    drop(node);
+    let forget = Command::SetTime {
+        node: None,
+        setting: TimeSetting { version: 1, ..TimeSetting::default() },
+    };
+    rig.database.propose(LogPosition(0), forget.to_bytes()).await.unwrap();
+
+    database_clock.set(DAY_MS);
+    let node = Skewed::by(0, &rig).start(&mut rig).await;
+    assert_are_kept(&node, &names).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_gains_of_clocks_during_stops_do_not_add_up() {
+    for (gain, behind) in [(4000, 0), (900, 0), (4000, -DAY_MS)] {
+        let (mut rig, database_clock) = rig_with_database_clock();
+        database_clock.set(behind);
+        let mut node = Skewed::by(behind, &rig).start(&mut rig).await;
+        let began = lead(&rig, &node);
+        for restart in 1..=12 {
+            node.leave().await;
+            drop(node);
+            database_clock.set(behind + restart * gain);
+            node = Skewed::by(behind + restart * gain, &rig).start(&mut rig).await;
+            let skipped = node.map().time.skipped.total.as_millis() as i64;
+            let gained = lead(&rig, &node) - began - skipped;
+            // The store's clock shows whole seconds.
+            assert!(gained <= 6000, "{gained} ms after {restart} gains of {gain} ms");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_joins_before_the_others_notice_a_jump_of_every_clock_knows_what_it_skipped() {
+    for pause_ms in [0, 250, 500, 750] {
+        let (mut rig, machine) = rig_with_one_clock();
+        let first = machine.start(&mut rig).await;
+        let names = write_streams(&first).await;
+        rig.host.sleep(Duration::from_millis(pause_ms)).await;
+        machine.wall.set(DAY_MS);
+        rig.host = Host::new(machine.clone());
+        let second = rig.try_start().await.unwrap();
+        first.leave().await;
+        assert_are_kept(&second, &names).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_time_of_a_revocation_is_not_behind_while_any_clock_is_right() {
+    let slow = -20_000;
+    for [own, database, stores] in [[slow, 0, slow], [0, slow, slow], [slow, slow, 0]] {
+        let (mut rig, database_clock) = rig_with_database_clock();
+        let store = ClockedStore::install(&mut rig);
+        Skewed::by(0, &rig).start(&mut rig).await.leave().await;
+        rig.host.sleep(Duration::from_secs(25)).await;
+        database_clock.set(database);
+        store.skew.set(stores);
+        let node = Skewed::by(own, &rig).start(&mut rig).await;
+        assert!(lead(&rig, &node) < -15_000);
+        // Well within a second, since the database's clock is read to a millisecond.
+        rig.host.sleep(Duration::from_millis(1500 - rig.host.machine_wall().0 % 1000)).await;
+        let issued_at = rig.host.machine_wall().0 / 1000;
+        assert_eq!(node.latest_time().await.0 / 1000, issued_at, "{own} {database} {stores}");
+    }
+}
+
+/// Checks that the streams survive a restore of the whole cluster, and one of themselves over `node`'s.
+async fn assert_are_restored(vault: &Vault, node: &Node, names: &[StreamName]) {
+    let backup = vault.take().await;
+    let mut rig = vault.rig.empty_beside();
+    vault.restore_into(&backup, &rig).await.unwrap();
+    assert_are_kept(&Skewed::by(0, &rig).start(&mut rig).await, names).await;
+    restore(node, (vault, &backup), select("again/", false)).await;
+    let renamed = |name: &StreamName| name.as_str().replace("streams/", "again/");
+    let again = Vec::from_iter(names.iter().map(|name| StreamName::new(&renamed(name)).unwrap()));
+    assert_are_kept(node, &again).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_step_has_skipped_ages_nothing_in_a_backup() {
+    let (mut rig, machine) = rig_with_one_clock();
+    machine.wall.set(-DAY_MS);
+    let node = machine.start(&mut rig).await;
+    let names = write_streams(&node).await;
+    machine.wall.set(0);
+    rig.until("the step", async || is_ahead_by(&rig, &node, 0)).await;
+    assert_are_restored(&Vault::of(&rig), &node, &names).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_with_a_right_clock_ages_nothing_in_a_cluster_whose_time_is_behind() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    database_clock.set(-DAY_MS);
+    let machine = Skewed::by(-DAY_MS, &rig);
+    let node = machine.start(&mut rig).await;
+    let names = write_streams(&node).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    assert_are_restored(&vault, &node, &names).await;
+
+    machine.wall.set(0);
+    database_clock.set(0);
+    rig.until("the step", async || is_ahead_by(&rig, &node, 0)).await;
+    restore(&node, (&vault, &backup), select("streams/", true)).await;
+    assert_are_kept(&node, &names).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_and_a_restore_on_a_machine_that_is_ahead_expire_nothing() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let node = Skewed::by(0, &rig).start(&mut rig).await;
+    let names = write_streams(&node).await;
+    let mut vault = Vault::of(&rig);
+    let machine = Skewed::by(DAY_MS, &rig);
+    vault.rig.host = Host::new(machine.clone());
+    vault.backups = BackupStore::new(vault.rig.store.clone(), vault.rig.host.clone());
+    let backup = vault.take().await;
+
+    let mut restored = vault.rig.empty_beside();
+    restored.store = rig.empty_beside().store;
+    vault.restore_into(&backup, &restored).await.unwrap();
+    assert_are_kept(&machine.start(&mut restored).await, &names).await;
 }
 
 /// The new node sees exactly what it would if a day had passed.

@@ -109,6 +109,30 @@ async fn a_slow_record_is_kept_though_its_owner_dies_right_after_acknowledging_i
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "bug 23")]
+async fn a_slow_record_is_kept_though_its_owner_dies_with_no_heartbeat_to_tell_of_it() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, 8).await;
+    let _heartbeats = faults.hold("sql heartbeat");
+    let outage = faults.hold("put log/");
+    let mend = async {
+        rig.host.sleep(Duration::from_secs(6)).await;
+        let _check = faults.hold("get claims/");
+        drop(outage);
+        rig.host.sleep(Duration::from_millis(10)).await;
+        faults.hold("put log/")
+    };
+    let (answer, _renewal) = tokio::join!(node.call(name(0), stamped(0, "slow")), mend);
+    answer.unwrap();
+    let six_seconds_later = rig.host.sleep(Duration::from_secs(6));
+    drop(node);
+
+    let (node, ()) = tokio::join!(rig.try_start(), six_seconds_later);
+    assert_eq!(read_all(&node.unwrap(), &name(0)).await.unwrap(), ["slow"], "bug 23");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 23")]
 async fn a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement() {
     let rig = Rig::new();
     let (owner, owner_faults) = rig.start_faulty().await;

@@ -9,8 +9,8 @@ use super::error::BackupError;
 use super::progress::BackupProgress;
 use super::shard::{EarlierCopies, ShardCopier};
 use super::store::{Backup, BackupStore, is_empty_but_for};
-use crate::RetryingStore;
 use crate::markers::{MarkedShard, MarkerBody, ProgressMarker};
+use crate::{RetryingStore, time_setting};
 
 /// Reads every block of the backup, and checks its checksum.
 pub async fn verify(
@@ -50,6 +50,9 @@ pub async fn fill_bucket(
     }
     begun.save(bucket, &MarkerBody::default()).await;
     copy_all(store, backup, bucket, progress).await?;
+    if backup.time_setting.version > 0 {
+        time_setting::save(bucket, &backup.time_setting).await;
+    }
 
     let restored =
         |shard: &MarkedShard| MarkedShard { adopted_under: Generation(0), ..shard.clone() };

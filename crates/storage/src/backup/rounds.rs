@@ -24,7 +24,7 @@ use super::shard::{EarlierCopies, ShardContents, ShardCopier};
 use super::store::{Backup, BackupStore, SourceIdentity};
 use crate::markers::{Adoptions, MarkedShard, MarkerBody, ProgressMarker};
 use crate::wal::{BatchRange, GapReport, LogStores, StoreOpener};
-use crate::{Put, ReadError, RetryingStore, claim, keys, timing};
+use crate::{Put, ReadError, RetryingStore, claim, keys, time_setting, timing};
 
 /// The cluster to back up.
 pub struct BackupSource {
@@ -271,6 +271,8 @@ impl BackupJob {
             position,
             shards,
             store_time,
+            // It is read after the cuts, so that it has every step that came before them.
+            time_setting: time_setting::read(&self.source).await.unwrap_or_default(),
         })
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use freshet_core::cluster::TimeSetting;
 use freshet_core::codec::{self, DecodeError, Versioned};
 use freshet_core::{Generation, HashSeed, LogPosition, Timestamp};
 use freshet_host::Host;
@@ -34,15 +35,22 @@ pub struct Backup {
     pub(super) shards: Vec<MarkedShard>,
     /// What the clock of the backups' store showed at a moment between `time` and `until`, if it has one.
     pub(super) store_time: Option<Timestamp>,
+    /// How the cluster's time, in which its streams' deadlines are, stood to the clocks.
+    pub time_setting: TimeSetting,
 }
 
 impl Versioned for Backup {
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        // Version 3 lacks the store's time. `None` is one zero.
-        let 3 = version else { return Err(DecodeError::Version(version)) };
-        codec::decode(&[bytes, &[0]].concat())
+        // Version 4 lacks the setting, and version 3 the store's time too. `None` is one zero.
+        let mut missing = match version {
+            3 => vec![0],
+            4 => Vec::new(),
+            _ => return Err(DecodeError::Version(version)),
+        };
+        codec::encode(&TimeSetting::default(), &mut missing);
+        codec::decode(&[bytes, &missing].concat())
     }
 }
 
