@@ -22,18 +22,36 @@ one clock was right before and one is right after, the difference of that pair i
 
 **Why no fixed expiry is early.** The time never passes the earliest clock that has not fallen behind it. So if it began right, and a node sees one right clock, it is never ahead.
 
-A rebuild finds a copy of the setting in the bucket. A backup has none, so a restore counts what steps have skipped.
+A rebuild finds a copy of the setting in the bucket, and a backup carries that copy.
 
-With right clocks nothing steps, and a stop counts in full. Clocks within 5 s of each other count as agreeing, so each restart can bring an error of that size.
+With right clocks nothing steps, and a stop counts in full. Clocks within 5 s of each other count as agreeing, so stops can bring an error of that size in all.
+The store's clock shows whole seconds, which can add one or two, and a slow reading of it adds its own length.
 The drift that a node follows without asking the other clocks is at most 0.1%, and a second in all.
 
-## What cannot be fixed
+## Attempts to break it
 
-- **All clocks jump ahead while no node runs,** or in the second before the running ones notice. With SQLite and a directory, that is one clock. The next node reads the same rows, objects and
+A tester found the first five ways to expire streams early. Each test fails without its fix.
+
+| Fault | Cause | Fix | Test |
+|---|---|---|---|
+| A restore after a step, or of a cluster whose time was behind | A backup had no setting. | It has one. A whole restore puts it in the bucket. `restore --prefix` leaves out what was skipped, and takes the largest lead off the backup's time. | `what_a_step_has_skipped_ages_nothing_in_a_backup`, `a_backup_with_a_right_clock_ages_nothing_in_a_cluster_whose_time_is_behind` |
+| A backup and a restore on a machine that is ahead, with its database | A rebuild took the last table's time as reached, and a backup's tables bear its machine's. | That time counts only as far as all of the rebuild's clocks have come. | `a_backup_and_a_restore_on_a_machine_that_is_ahead_expire_nothing` |
+| A rebuild after a step back | The last table was from before the step, so the true pair seemed to run backwards. | Where there is a setting, no table counts. | `a_rebuild_with_right_clocks_expires_nothing_that_was_written_after_a_step_back` |
+| A database that is ahead after an upgrade, or after a rebuild without any table | With no time known, a node took the database's. | It takes the earliest clock, unless no shard has ever had an owner. | `the_first_start_after_a_release_that_left_no_time_believes_no_database_that_is_ahead`, `a_rebuild_before_any_checkpoint_believes_no_database_that_is_ahead` |
+| Clocks gain 4 s in each of many stops | The 5 s were allowed from the time last reached, which had the earlier gains. | They are allowed from the earliest clock, whose recorded lead does not shrink by a gain. | `small_gains_of_clocks_during_stops_do_not_add_up` |
+| A node joins in the second after a jump of all clocks | It took the jump for a stop. | If the heartbeats go on, it gives the running nodes 2 s to record the step. | `a_node_that_joins_before_the_others_notice_a_jump_of_every_clock_knows_what_it_skipped` |
+
+The same tester found that one slow clock [left revoked tokens valid](bug-135-revocation-by-a-slow-clock.md) again.
+
+## What is left
+
+- **All clocks jump ahead while no node runs,** or the running ones die before they have recorded it. With SQLite and a directory, that is one clock. The next node reads the same rows, objects and
   clocks as if the cluster had been stopped for that long, and then it must expire what is due. `a_jump_of_every_clock_while_no_node_runs_expires_nothing` is expected to fail.
   The same goes for clocks that were all behind, and are corrected during a stop.
+  That shows that no fix is possible only across a reboot, or on another machine. On the same boot the machine's uptime would tell the two apart, and nodes do not record it.
 - **All of a node's clocks jump ahead while it runs.** That looks like a machine that was frozen and has its clock set right. TTLs and retentions can wait, but a fixed expiry is due in one case and not in the other. It expires.
 - **A new cluster** has no past to compare with. It takes the database's time, unless both other clocks contradict it. If that is ahead, fixed expiries are early.
+- **An earlier release** recorded no setting, in its cluster or its backups. Its deadlines count as if the clock that set them was right.
 
 ## What failed
 
@@ -61,12 +79,16 @@ A reviewer switched off three parts of the fix in turn. Nine of those cluster te
 `what_a_step_has_skipped_ages_nothing_after_a_rebuild` when a rebuild ignored the bucket's copy of the setting.
 
 Two tests were replaced. One demanded that a node take the time of a database that had gone back, and now demands the right time. The other demanded that a lone node, frozen with its clocks, believe the
-database and the store against its own. It would see the same if those two had jumped ahead, so the frozen node now has a peer. The rig's store now has the paused clock, and not the real one.
+database and the store against its own. It would see the same if those two had jumped ahead, so the frozen node now has a peer. That is a weaker demand: a lone node that is thawed keeps its old time
+until its own clock is corrected, and expires streams late. `a_lone_node_that_was_frozen_with_its_clocks_expires_nothing_and_follows_the_correction` has that case. The rig's store now has the paused clock, and not the real one.
 
 ## Cost
 
 One query a second for each node. A join makes a PUT and a HEAD in `clock/`, and three queries. So does each node, without two of the queries, in each second in which only the store's clock holds the time back.
-The map has version 11, heartbeats have version 8, and there are two new commands.
+The map has version 11, heartbeats have version 8, and there are two new commands. Backups have version 5.
+A rebuild reads the store's clock. A start after all nodes were killed over 5 s before takes two heartbeats and two queries longer.
 
 Under a wrong clock, streams can expire late. A clock that falls behind during a stop, by less than the stop has lasted, holds the time back by as much until it is corrected.
+After a rebuild or a restore the stop counts from the last setting, and with no time known, any slow clock holds the time back.
+`restore --prefix` can bring back what had expired without being logged, by up to the largest lead before the backup.
 After a forward step, older streams and records last longer by up to the sum of all such steps, and by at most their TTL or retention and 10 s.

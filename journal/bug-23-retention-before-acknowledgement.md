@@ -27,9 +27,14 @@ That costs WAL version 8, in which every write to a stream with a retention name
 **What is left.** The recovery's time is early by up to one heartbeat, 0.1 s, which the sixteenth covers for a retention or TTL of 2 s or more. It is earlier if the owner was cut from the database too.
 A rebuild, a backup and a replay shard by shard have no heartbeat, and renew nothing. Listings and feeds see only what is durable, and go by the timestamp until the renewal is.
 
+A tester showed it: with the database away, an append waited 6 s for the store, its owner was killed, and a retention of 8 s ended 2.5 s after the acknowledgement.
+`a_slow_record_is_kept_though_its_owner_dies_with_no_heartbeat_to_tell_of_it` is expected to fail. A fix seems possible on S3, where the WAL object's `Last-Modified`
+tells to a second when it became durable. It has not been tried.
+
 An acknowledgement can also come long after its record became durable: when a failover delays it, the record may be trimmed already. That was found by a tester, and is
-`a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement`, which is expected to fail. No fix is possible. In one history the owner acknowledges a write and dies, and in another it dies
+`a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement`, which is expected to fail. No fix is possible while the retry is acknowledged. In one history the owner acknowledges a write and dies, and in another it dies
 just before. The WAL and the heartbeats are the same. Once the retention has passed, a read must not get the record in the first. In the second, the producer's retry is acknowledged later still, and a read after that must.
+That does not rule out answering the retry with an unknown outcome, which has not been tried.
 
 **Attempts to break it.** A tester found that the fix [renewed what a fork had inherited](bug-89-fork-renewed-inherited-records.md), and the case above.
 

@@ -38,6 +38,7 @@ A reviewer saw the first two fail if nothing is dated anew, the third if the sto
 A restore also takes no backup for later than the cluster's present time: `a_fast_clock_expires_nothing_in_a_backup_whose_store_has_no_clock`.
 
 **What is open.** A directory has no clock of its own, and a backup only reads the cluster's bucket, to which an idle or stopped cluster writes nothing. So a backup whose clock is a day fast reads and writes
-the same bytes as one that is taken a day later. A restore after that day must leave out what had expired in the second case, and must not in the first. No fix is possible:
+the same bytes as one that is taken a day later. A restore after that day must leave out what had expired in the second case, and must not in the first. No fix is possible if the cluster is in a directory too.
+A tester pointed out that a cluster in S3 gives the backup a second clock, in the `Date` of each answer. Using that has not been tried.
 `a_fast_clock_expires_nothing_in_a_backup_in_a_directory_that_is_restored_later` is expected to fail. A prune of a directory with a fast clock likewise sees what it would later, and deletes too much.
 And when two backups in a directory are out of order, nothing says which clock was wrong, so the second fails.
