@@ -40,6 +40,7 @@ A tester found the first five ways to expire streams early. Each test fails with
 | A database that is ahead after an upgrade, or after a rebuild without any table | With no time known, a node took the database's. | It takes the earliest clock, unless no shard has ever had an owner. | `the_first_start_after_a_release_that_left_no_time_believes_no_database_that_is_ahead`, `a_rebuild_before_any_checkpoint_believes_no_database_that_is_ahead` |
 | Clocks gain 4 s in each of many stops | The 5 s were allowed from the time last reached, which had the earlier gains. | They are allowed from the earliest clock, whose recorded lead does not shrink by a gain. | `small_gains_of_clocks_during_stops_do_not_add_up` |
 | A node joins in the second after a jump of all clocks | It took the jump for a stop. | If the heartbeats go on, it gives the running nodes 2 s to record the step. | `a_node_that_joins_before_the_others_notice_a_jump_of_every_clock_knows_what_it_skipped` |
+| A rebuild after the author of a step died, found in a review of these fixes | Only the author saved the copy. | Each node looks for it before following a setting, for one GET. | `a_rebuild_knows_of_a_step_whose_author_died_before_copying_it_to_the_bucket` |
 
 The same tester found that one slow clock [left revoked tokens valid](bug-135-revocation-by-a-slow-clock.md) again.
 
@@ -50,7 +51,8 @@ The same tester found that one slow clock [left revoked tokens valid](bug-135-re
   The same goes for clocks that were all behind, and are corrected during a stop.
   That shows that no fix is possible only across a reboot, or on another machine. On the same boot the machine's uptime would tell the two apart, and nodes do not record it.
 - **All of a node's clocks jump ahead while it runs.** That looks like a machine that was frozen and has its clock set right. TTLs and retentions can wait, but a fixed expiry is due in one case and not in the other. It expires.
-- **A new cluster** has no past to compare with. It takes the database's time, unless both other clocks contradict it. If that is ahead, fixed expiries are early.
+- **A new cluster** has no past to compare with. It takes the database's time, unless both other clocks contradict it. If that is ahead, fixed expiries are early:
+  `no_fixed_expiry_is_early_in_a_cluster_that_began_with_two_clocks_ahead` is expected to fail. Beginning with the earliest clock would prevent that, but one slow node would then put the whole cluster behind.
 - **An earlier release** recorded no setting, in its cluster or its backups. Its deadlines count as if the clock that set them was right.
 
 ## What failed

@@ -233,6 +233,9 @@ impl ClusterClock {
             if !self.propose(node, &next).await {
                 return false;
             }
+        } else if next.version > self.followed.borrow().version {
+            // Its author may have died before saving it.
+            time_setting::save_if_later(&self.store, &next).await;
         }
 
         let own_lead = readings.own.lead(bounds);

@@ -191,6 +191,22 @@ async fn a_node_that_was_frozen_with_its_clocks_has_the_right_time_when_it_joins
     assert!(is_ahead_by(&rig, &node, 0) && is_ahead_by(&rig, &peer, 0));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_lone_node_that_was_frozen_with_its_clocks_expires_nothing_and_follows_the_correction() {
+    let mut rig = Rig::new();
+    let machine = Skewed::by(0, &rig);
+    let node = machine.start(&mut rig).await;
+    let names = write_streams(&node).await;
+    let frozen = node.epoch();
+    machine.lose_a_day();
+    rig.seal(frozen.unwrap()).await;
+    rig.until("a new epoch", async || node.epoch() > frozen).await;
+    assert_are_kept(&node, &names).await;
+    machine.wall.set(0);
+    rig.until("the right time", async || is_ahead_by(&rig, &node, 0)).await;
+    assert_are_kept(&node, &names).await;
+}
+
 /// Writes streams, and starts a node on `rig` after the database's clock has jumped while none ran.
 async fn restart_after_jump(
     rig: &mut Rig,
@@ -665,6 +681,26 @@ async fn the_time_of_a_revocation_is_not_behind_while_any_clock_is_right() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_knows_of_a_step_whose_author_died_before_copying_it_to_the_bucket() {
+    let (mut rig, machine) = rig_with_one_clock();
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    rig.store = faults.clone();
+    let author = machine.start(&mut rig).await;
+    let names = write_streams(&author).await;
+    let copy = faults.hold("put clock/setting");
+    machine.wall.set(DAY_MS);
+    copy.caught(1).await;
+    drop(author);
+    rig.host.sleep(Duration::from_secs(1)).await;
+    drop(copy);
+    rig.store.delete(&["clock/setting".to_owned()]).await.unwrap();
+
+    assert_are_kept(&machine.start(&mut rig).await, &names).await;
+    lose_and_rebuild(&rig).await;
+    assert_are_kept(&machine.start(&mut rig).await, &names).await;
+}
+
 /// Checks that the streams survive a restore of the whole cluster, and one of themselves over `node`'s.
 async fn assert_are_restored(vault: &Vault, node: &Node, names: &[StreamName]) {
     let backup = vault.take().await;
@@ -732,5 +768,19 @@ async fn a_jump_of_every_clock_while_no_node_runs_expires_nothing() {
     let names = write_streams(&machine.start(&mut rig).await).await;
     machine.wall.set(DAY_MS);
     let read = read_all(&machine.start(&mut rig).await, &names[0]).await;
+    assert!(read.is_ok(), "bug 1: {read:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 1:")]
+async fn no_fixed_expiry_is_early_in_a_cluster_that_began_with_two_clocks_ahead() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    database_clock.set(20_000);
+    let node = Skewed::by(20_000, &rig).start(&mut rig).await;
+    let expiry = Expiry::At(rig.host.machine_wall() + Duration::from_secs(60));
+    let settings = Settings { expiry, ..Settings::default() };
+    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    rig.host.sleep(Duration::from_secs(45)).await;
+    let read = read_all(&node, &name(0)).await;
     assert!(read.is_ok(), "bug 1: {read:?}");
 }
