@@ -26,7 +26,7 @@ pub struct BackupHold {
 
 impl Versioned for BackupHold {
     /// Raise it with that of [`Backup`].
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 }
 
 impl BackupHold {
