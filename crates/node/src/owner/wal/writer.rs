@@ -28,8 +28,8 @@ use crate::context::NodeContext;
 use crate::peer::cut_schedule::CutSchedule;
 use crate::table_hash::StreamKey;
 use crate::timing::owner::{
-    BACKPRESSURE_UPDATE_INTERVAL, USUAL_STORE_BASELINE, WAL_HEDGE_AFTER,
-    WAL_INTERVAL_WITHOUT_CARRY, WAL_MAX_INTERVAL, WAL_TARGET_LAG,
+    BACKPRESSURE_UPDATE_INTERVAL, LONGEST_USUAL_CONFIRMATION, USUAL_STORE_BASELINE,
+    WAL_HEDGE_AFTER, WAL_INTERVAL_WITHOUT_CARRY, WAL_MAX_INTERVAL, WAL_TARGET_LAG,
 };
 
 /// A writer that has cut this many batches without being idle is likely to keep to its schedule, and
@@ -254,6 +254,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
 
     fn schedule_next_cut(&mut self, conditions: &WriterConditions) {
         let interval = self.configured_interval().max(min_interval(&conditions.capacity));
+        let interval = interval.max(self.interval_for_confirmations(conditions));
         self.schedule.interval = interval;
         // Timers fire late. Counting from when this cut was due keeps the rate all the same.
         let earliest = Instant(conditions.now.0.saturating_sub(interval / 4));
@@ -262,6 +263,15 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         self.busy_cuts = self.busy_cuts.saturating_add(1);
         *self.wal.steady_schedule.lock() =
             (self.busy_cuts >= STEADY_AFTER_CUTS).then_some(self.schedule);
+    }
+
+    /// The shortest interval at which the store keeps up with the three requests that confirm each batch.
+    /// They bypass congestion control, so fewer batches are the only way to fewer of them.
+    fn interval_for_confirmations(&self, conditions: &WriterConditions) -> Duration {
+        let Some(&(_, landed_at, _)) = self.landed.front() else { return Duration::ZERO };
+        let usual = scale_to_store(LONGEST_USUAL_CONFIRMATION, &conditions.capacity);
+        let excess = (conditions.now - landed_at).saturating_sub(usual);
+        excess.min(LONGEST_USUAL_CONFIRMATION)
     }
 
     /// The interval between batches that keeps to the configured rate of PUTs.
