@@ -41,6 +41,7 @@ async def hold_to_account(node, sent):
         else:
             node.claim("any other is refused, with Retry-After", signal_of(answer), [429, True, "refused"])
             node.claim("and is not stored", record[:32] not in stored)
+        await asyncio.sleep(0)  # The searches take seconds in all, and other drills are timing their answers.
 
 
 async def without_the_database_appends_go_on_until_429(node):

@@ -28,9 +28,9 @@ async def conduct(drill, out, turns):
             node.claim("the drill runs to its end", traceback.format_exc(limit=-3))
         node.kill()
     if drill in pressure.DRILLS:
-        shutil.rmtree(node.data, ignore_errors=True)
+        await asyncio.to_thread(shutil.rmtree, node.data, ignore_errors=True)
     for ballast in list(node.folder.rglob(".freshet")):  # 64 MiB in each bucket, and in each copy of one.
-        shutil.rmtree(ballast)
+        await asyncio.to_thread(shutil.rmtree, ballast)
 
 
 async def observe(out):
