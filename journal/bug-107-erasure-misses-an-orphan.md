@@ -32,7 +32,22 @@ for it, and so for any shard whose heads cannot be read. Every erasure of a name
 **Attempts to break it.** After lost WALs, with a kill just after the resume, a tester's erasures missed none of 615 live streams. They also worked after salvages, with names of 500 bytes and a reused name. With forks of earlier builds they missed 19 of 150 and 14 of 154.
 Erasures waited for 6 to 15 s after a restore or an upgrade, on a busy machine.
 
-## What is open
+## Forks of earlier releases
+
+A tester showed that the fix did not cover them. Their heads name only their sources. So if a salvage lost B, in a chain of A, B and C, the repair did not get from C to A, and an erasure of A left C.
+
+Now a repair, and so the upgrade, first writes the missing ancestors into such a head, with the new entry `ExtendLineage`. A new fork of such a fork looks them up too. And an erasure tries
+the stand-in of any fork that it does not find, which helps while A still has its reference to B. The tests are `an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_after_the_upgrade`
+and `an_erasure_follows_the_reference_to_a_fork_that_was_lost_before_the_upgrade`. No test covers the new fork's look-up. The tester's case, with an earlier release's binary, now erases C.
+
+That costs the upgrade one write for each fork of a fork, and a call for each of its ancestors. An erasure makes one more call for each reference whose fork is gone.
+
+**What is left** is a B that is lost before C's head is extended, or together with that change. Once a check has dropped A's reference to B, nothing that is stored links C to A. C looks the same
+if B was a fork of another stream, and an erasure of A must then leave it. So no fix is possible from then on, and
+`an_erasure_deletes_a_fork_whose_source_was_lost_before_the_upgrade_and_is_forgotten` is expected to fail. A check could keep the reference while B has a stand-in, which was not built. Without that, an erasure that is
+cut short, or needs several passes for B's forks, can lose the trail too. An erasure of B's name always finds C.
+
+## What else is open
 
 The fix's author noticed two gaps, which tests have confirmed. Those are expected to fail. No fix has been tried.
 

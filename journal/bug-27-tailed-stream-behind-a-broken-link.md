@@ -27,3 +27,19 @@ Now a sealed node with such readers [reports](../crates/node/src/relay/tails/cut
 
 A node that reaches neither the database nor any peer that reaches the owner is like a dead one to that owner, which must let a dead node's streams expire. Its readers are *cut off*: they
 count as present for the promised 10 s, and their tails end. One that has stalled finds that out when it reads again, as it would if the node had died.
+
+## What is left
+
+A tester showed that this hardly helps a client over HTTP. The reports last as long as the node's `Tail`, which is dropped once its error has been written into the
+connection. The test above holds a `Tail` that it never polls, as no HTTP response does. With a TTL of 4 s and room in the socket, the stream expired 16 s after the cut, as it did before.
+With 15 MB unread it expired after 57 s. The client had taken nothing, and found its records and the tail's end when it read again.
+
+`a_stalled_http_client_keeps_its_stream_at_a_node_that_is_cut_from_owner_and_database` shows it, and is expected to fail. A node that has written the end cannot tell a
+client that has read it, and left its connection in a pool, from one that has stalled. The first one's stream must expire, and the other's must not. That is no proof that nothing can be done.
+These were considered, and there was no time to build them:
+
+| Idea | What it lacks |
+|---|---|
+| Count the reader until its connection has another request, or closes | An unused connection is closed after 90 s, so this only postpones the expiry. It also keeps the stream of a client that has left. Over HTTP/2 another request shows nothing. |
+| Close the connection after the end, and count the reader until the client closes too | A proxy closes for a client that has read nothing. Over HTTP/2 it ends the other requests. |
+| End no such tail, and send its reads through the peer that reaches the owner | Nothing that is known, but calls cannot yet take such a route. |

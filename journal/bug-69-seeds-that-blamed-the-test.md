@@ -20,9 +20,9 @@ A fork's head now names its ancestors, with their fork points. The relay reads t
 only if it has at most 16 KiB to give, so a read holds about as much memory as before. A larger one is asked again in its turn, and is loaded by then.
 
 That costs a deep fork up to 8 KiB of head, in a new format. With names of over 90 bytes a head has room for fewer than all ancestors, but for 14 at least, and the last of them names the next ones.
-Forks that an earlier release made still name only their sources. `a_fork_has_the_records_of_all_its_ancestors_whatever_their_names_and_sizes` reads through such heads.
+`a_fork_has_the_records_of_all_its_ancestors_whatever_their_names_and_sizes` reads through such heads. Forks that an earlier release made name only their sources, until [the upgrade's repair](bug-107-erasure-misses-an-orphan.md#forks-of-earlier-releases).
 With 63 ancestors whose names have 512 bytes, the tail is still in time: `a_new_tail_of_a_cold_fork_has_its_records_within_two_seconds_though_the_names_are_long`.
-A chain of an earlier release's forks is still read one ancestor at a time, so it is probably as slow as before, but no test shows that. With such heads written into one WAL, and so recovered together,
+Until then such a chain is read one ancestor at a time, so it is probably as slow as before, but no test shows that. With such heads written into one WAL, and so recovered together,
 the tail was in time. The slow case above had each ancestor in a checkpoint of its own.
 
 **The review of the changed tests.** The matching of deliveries is as strict as before: it drops only a pair whose numbers differ, and other rules

@@ -78,6 +78,8 @@ pub enum Change {
         fork: StreamId,
         fork_ref: Box<ForkRef>,
     },
+    /// Replaces a fork's lineage with one that names more of its distant ancestors.
+    ExtendLineage(Box<Lineage>),
 }
 
 /// An atomic change that may create the stream, append records and close the stream, in that order.
@@ -162,6 +164,7 @@ impl Change {
                 | Self::Tailed { .. }
                 | Self::AddRef { .. }
                 | Self::Skip { .. }
+                | Self::ExtendLineage(_)
         )
     }
 
@@ -179,6 +182,7 @@ impl Entry {
         let write = match &self.change {
             Change::Write(write) => write,
             Change::NarrowRef { fork_ref, .. } => return fixed + fork_ref.bytes(),
+            Change::ExtendLineage(lineage) => return fixed + lineage.distant_bytes(),
             _ => return fixed,
         };
         let producer = write.stamp.as_ref().map_or(0, |stamp| stamp.producer.as_str().len());

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::fork::{Fork, ForkRef, ForkReply, ForkStep, Lineage, Relatives, SourceRange};
+use super::fork::{Ancestor, Fork, ForkRef, ForkReply, ForkStep, Lineage, Relatives, SourceRange};
 use super::rules::{
     check_last_deletion, cleared, decide, deletion, may_have_been_deleted_since_sent, refuse,
 };
@@ -33,6 +33,7 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
         ForkStep::DropRef { id } => drop_ref(head, id, context),
         ForkStep::NarrowRef { id, records } => narrow_ref(head, id, records),
         ForkStep::RestoreRef { id, fork_ref, .. } => restore_ref(head, id, &fork_ref),
+        ForkStep::ExtendLineage { id, distant } => extend_lineage(head, id, distant),
         ForkStep::ReadSource(source_range) => read_source(head, source_range, context),
         ForkStep::RestoreRefInStandIn { source, id, fork_ref } => {
             restore_ref_in_stand_in(head, source, id, &fork_ref, context)
@@ -235,6 +236,16 @@ fn restore_ref_in_stand_in(
         restore_ref(head, id, lost)
     } else {
         Decision::Log(head.id, deletion(head, context), ForkReply::RefIntact.into())
+    }
+}
+
+fn extend_lineage(head: &StreamHead, id: StreamId, distant: Vec<Ancestor>) -> Decision {
+    match head.lineage() {
+        Some(lineage) if head.is(id) && lineage.distant.len() < distant.len() => {
+            let change = Change::ExtendLineage(Box::new(Lineage { distant, ..lineage.clone() }));
+            Decision::Log(id, change, ForkReply::LineageExtended.into())
+        }
+        _ => answer_with(ForkReply::LineageExtended),
     }
 }
 

@@ -7,8 +7,8 @@
 
 use anyhow::{Context, bail, ensure};
 use freshet_client::{
-    Answer, Append, Bodies, Chunk, Client, Create, Error, Item, Op, Refusal, Seq, Start,
-    StreamName, Timestamp,
+    Answer, Append, Bodies, Chunk, Client, Create, Error, Headers, Item, Op, Record, Refusal, Seq,
+    Start, StreamName, Timestamp,
 };
 use freshet_node::{StreamSelection, StreamSurvey};
 use futures::TryStreamExt;
@@ -104,7 +104,7 @@ impl UnfinishedRestore {
         let heading = restore_id.map_or(time.clone(), |id| format!("{time} {id}"));
         let mut restore = Self { notes, heading, surveys, restore_id, cluster_time: None };
         for note in RestoreNote::of(prefix) {
-            match note.write_first(client, &restore.text()).await {
+            match note.write_first(client, &time, &restore.text()).await {
                 Ok(NoteWrite::Stored) => {}
                 Ok(NoteWrite::Unreadable) if new_id.is_some() => bail!(
                     "an earlier run has left the note {0}, which this token may not read, so --overwrite \
@@ -241,7 +241,7 @@ impl RestoreNote {
         let mut from = Start::Oldest;
         loop {
             let chunk = match self.call(client, Op::read(from)).await {
-                Ok(Answer::Read(chunk)) if from == Start::Oldest && !begins_note(&chunk) => {
+                Ok(Answer::Read(chunk)) if from == Start::Oldest && !self.is_note(&chunk, time) => {
                     return Ok(None);
                 }
                 Ok(Answer::Read(chunk)) => chunk,
@@ -278,8 +278,21 @@ impl RestoreNote {
         }
     }
 
+    /// Whether the stream that begins with this chunk is a note, and not a user's. The notes of earlier
+    /// builds have no header, so one of those is known only by the `time` of this run's backup.
+    fn is_note(&self, first_chunk: &Chunk, time: &str) -> bool {
+        first_chunk.records().next().is_some_and(|first| {
+            StreamSelection::is_note(&self.name, &first) || first.body.starts_with(time.as_bytes())
+        })
+    }
+
     /// Like [`Self::write`], but does not cover what an earlier run has noted unless it can be read.
-    async fn write_first(&self, client: &Client, text: &str) -> Result<NoteWrite, Error> {
+    async fn write_first(
+        &self,
+        client: &Client,
+        time: &str,
+        text: &str,
+    ) -> Result<NoteWrite, Error> {
         let next = match self.create(client, text).await {
             Ok(None) => return Ok(NoteWrite::Stored),
             Ok(Some(next)) => next,
@@ -289,7 +302,7 @@ impl RestoreNote {
             Err(error) => return Err(error),
         };
         match self.call(client, Op::read(Start::Oldest)).await {
-            Ok(Answer::Read(chunk)) if !begins_note(&chunk) => Ok(NoteWrite::NameTaken),
+            Ok(Answer::Read(chunk)) if !self.is_note(&chunk, time) => Ok(NoteWrite::NameTaken),
             Ok(_) => self.append(client, text, next).await.map(|()| NoteWrite::Stored),
             Err(Error::Rejected { status: 403, .. }) => Ok(NoteWrite::Unreadable),
             Err(error) => Err(error),
@@ -303,7 +316,7 @@ impl RestoreNote {
 
     /// Creates the note with this text. If it exists, this returns the number of its next record.
     async fn create(&self, client: &Client, text: &str) -> Result<Option<Seq>, Error> {
-        let create = Create { bodies: Bodies::one(text.as_bytes())?, ..Create::default() };
+        let create = Create { bodies: note_record(text)?, ..Create::default() };
         match self.call(client, Op::Create(create)).await? {
             Answer::Found(info) => Ok(Some(info.next)),
             _ => Ok(None),
@@ -311,8 +324,8 @@ impl RestoreNote {
     }
 
     async fn append(&self, client: &Client, text: &str, next: Seq) -> Result<(), Error> {
-        let bodies = Bodies::one(text.as_bytes())?;
-        let append = Append { bodies, if_next: Some(next), ..Append::default() };
+        let append =
+            Append { bodies: note_record(text)?, if_next: Some(next), ..Append::default() };
         self.call(client, Op::Append(append)).await.map(drop)
     }
 
@@ -329,6 +342,7 @@ impl RestoreNote {
     }
 }
 
-fn begins_note(first_chunk: &Chunk) -> bool {
-    first_chunk.bodies().next().is_some_and(StreamSelection::begins_note)
+fn note_record(text: &str) -> Result<Bodies, Error> {
+    let headers = Headers::new([StreamSelection::NOTE_HEADER]).expect("it is short and plain");
+    Ok(Bodies::from_records([Record { headers, body: text.as_bytes() }].into_iter())?)
 }

@@ -101,6 +101,7 @@ fn fork_reply_bytes(reply: &ForkReply) -> usize {
         | ForkReply::RefDropped
         | ForkReply::RefNarrowed
         | ForkReply::RefRestored
-        | ForkReply::RefIntact => 0,
+        | ForkReply::RefIntact
+        | ForkReply::LineageExtended => 0,
     }
 }

@@ -66,8 +66,8 @@ pub(super) struct StreamCopy {
 enum LiveStream {
     /// It is not to be replaced.
     Kept,
-    /// The look-up found none.
-    Absent,
+    /// The look-up found none, or one that is newer than the restore.
+    Newer,
     Found {
         last_deletion: LogicalTime,
     },
@@ -176,7 +176,7 @@ impl StreamCopy {
                 return self.go_to(Write);
             }
             (LookUp, Err(NotFound)) => {
-                self.live = LiveStream::Absent;
+                self.live = LiveStream::Newer;
                 return self.go_to(Write);
             }
             (Write | Replace, Ok(Answer::Appended(ack))) => {
@@ -191,14 +191,17 @@ impl StreamCopy {
             (Write, Ok(Answer::Found(_))) => return self.after_write(),
             (Write, Err(Exists)) => match self.live {
                 LiveStream::Kept => return Some(StreamOutcome::NameTaken),
-                LiveStream::Absent => return Some(StreamOutcome::CreatedSince),
+                LiveStream::Newer => return Some(StreamOutcome::CreatedSince),
                 LiveStream::Found { .. } if surveys.next().is_some() => return self.go_to(Inspect),
                 LiveStream::Found { .. } => return self.go_to(Rehearse),
                 LiveStream::Replaced => "the name is still in use; run this again".into(),
             },
             (Inspect, Ok(Answer::Found(live))) => {
                 if surveys.any(|survey| survey.precedes(live.id)) {
-                    return Some(StreamOutcome::CreatedSince);
+                    // It may be this very copy, begun by another run since the import was refused.
+                    self.live = LiveStream::Newer;
+                    self.written = CopyPosition::at(self.first);
+                    return self.go_to(Write);
                 }
                 return self.go_to(Rehearse);
             }

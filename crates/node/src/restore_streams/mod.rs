@@ -15,7 +15,7 @@ use freshet_core::stream::{
     Answer, Change, Context, Expiry, Op, ProducerId, StreamUsage, due_expiry_change,
     due_retention_trim,
 };
-use freshet_core::{StreamName, Timestamp};
+use freshet_core::{Record, StreamName, Timestamp};
 use freshet_storage::backup::{Backup, BackupError, BackupReader, SavedStream};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -52,13 +52,13 @@ impl StreamSelection {
     /// The end of the name of the stream in which a restore notes that it is unfinished.
     pub const NOTE_SUFFIX: &str = ".unfinished-restore";
 
-    /// Whether a stream whose name ends like a note's is one, and not a user's. A note begins with the
-    /// time of a backup, to the millisecond.
-    pub fn begins_note(first_record: &[u8]) -> bool {
-        let shape = b"0000-00-00T00:00:00.000Z";
-        let text = first_record.strip_prefix(b"skipped ").unwrap_or(first_record);
-        let digits_as_0 = text.iter().map(|&byte| if byte.is_ascii_digit() { b'0' } else { byte });
-        digits_as_0.take(shape.len()).eq(*shape)
+    /// The header of a note's records. Its value is the version of their format.
+    pub const NOTE_HEADER: (&str, &str) = ("freshet-restore-note", "1");
+
+    /// Whether a stream whose name ends like a note's is one, and not a user's.
+    pub fn is_note(name: &StreamName, first_record: &Record) -> bool {
+        name.as_str().starts_with(StreamName::SYSTEM_PREFIX)
+            || first_record.headers.get(Self::NOTE_HEADER.0).is_some()
     }
 
     /// The cluster's own streams are restored only by name. Otherwise restoring all streams would undo
@@ -176,8 +176,8 @@ where
             return false;
         }
         let spans = self.reader.read(saved, records, GROUP_BYTES).await.unwrap_or_default();
-        let first = spans.iter().flat_map(|span| span.bodies.iter()).next();
-        first.is_some_and(StreamSelection::begins_note)
+        let first = spans.iter().flat_map(|span| span.bodies.records()).next();
+        first.is_some_and(|first| StreamSelection::is_note(&saved.name, &first))
     }
 
     /// Begins the copy of a stream from the backup, which was `taken` at that time.

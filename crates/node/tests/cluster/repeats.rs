@@ -80,8 +80,10 @@ async fn an_out_of_order_append_that_is_told_of_a_gap_is_not_stored_by_its_first
     let (tap, large) = (Wiretap::new(&mut rig).await, "x".repeat(6000));
     let mut stray = tap.catch(stamped(1, &large)).await;
     stray.to_owner.write_all(&stray.bytes).await.unwrap();
+    let sent = rig.host.now();
     tap.reconnect(async {
         assert_eq!(stray.outcome.await, Err(Refusal::ProducerGap { expected: 0, received: 1 }));
+        assert!(rig.host.now() - sent < Duration::from_secs(2));
         tap.relay.call(name(0), stamped(0, "first")).await.unwrap();
         assert_eq!(read_all(&tap.relay, &name(0)).await.unwrap(), ["first"]);
     })

@@ -14,6 +14,7 @@ use freshet_host::{Host, RealMachine};
 use freshet_node::{ItemOutcome, Node, StreamOutcome, StreamRestore, StreamSelection};
 use freshet_storage::Put;
 use freshet_storage::backup::{Backup, BackupError, BackupReader, BackupStore, prune};
+use futures::FutureExt;
 use futures::future::join_all;
 
 use crate::backups::Vault;
@@ -220,7 +221,7 @@ async fn a_restore_that_is_killed_again_and_again_stores_each_record_once() {
             calls += 1;
             rig.until_trimmed().await;
         }
-        assert!(calls > 2);
+        assert!(calls > 3);
         assert!(state(node, &renamed(0)).await == state(node, &name(0)).await);
         assert_eq!(node.call(renamed(0), Op::Append(last)).await, Err(Refusal::WriterSeqRegressed));
     }
@@ -397,6 +398,47 @@ async fn a_run_that_is_held_up_at_any_call_deletes_nothing_that_a_later_run_has_
         }
         let records = read_all(&node, &name(0)).await.unwrap();
         assert!(records.len() == 4 && records[3] == "new", "call {held_call}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_finishes_the_copy_that_a_late_replacement_of_a_killed_run_has_begun() {
+    for overtaken_call in 0.. {
+        let rig = Rig::new();
+        let (node, vault, backup) = spoiled_stream(&rig).await;
+        let from = (&vault, &backup);
+        let surveyor = StreamRestore {
+            now: node.host().wall(),
+            backup: &backup,
+            reader: BackupReader::new(&vault.backups, &backup),
+            selection: select("streams/", true),
+            send: |items| send(&node, items).map(Ok::<_, BackupError>),
+        };
+        let surveys = Vec::from_iter(surveyor.survey().await.unwrap());
+        let selection = || StreamSelection { surveys: surveys.clone(), ..select("streams/", true) };
+        let late = Cell::new(Vec::new());
+        let send_until_replacement = async |items: Vec<ConditionalItem>| {
+            if items.iter().any(|it| matches!(it.item.op, Op::Replace(_))) {
+                late.set(items);
+                return Err(BackupError::NoCluster);
+            }
+            Ok(send(&node, items).await)
+        };
+        restore_through(send_until_replacement, &node, from, selection()).await.unwrap_err();
+
+        let calls_made = Cell::new(0);
+        let send_overtaken = async |items: Vec<_>| {
+            if !items.is_empty() && calls_made.replace(calls_made.get() + 1) == overtaken_call {
+                send(&node, late.take()).await;
+            }
+            Ok(send(&node, items).await)
+        };
+        let outcomes = restore_through(send_overtaken, &node, from, selection()).await.unwrap();
+        assert_eq!(outcomes[&name(0)], StreamOutcome::Restored, "call {overtaken_call}");
+        assert_eq!(read_all(&node, &name(0)).await.unwrap().len(), 3);
+        if calls_made.get() <= overtaken_call {
+            break;
+        }
     }
 }
 

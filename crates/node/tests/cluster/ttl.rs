@@ -10,8 +10,10 @@ use freshet_host::{Connection, Event, Network};
 use freshet_node::{Node, Tail};
 use futures::future::{self, LocalBoxFuture};
 use futures::{FutureExt, StreamExt, stream};
+use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 
+use crate::http::{Lines, post};
 use crate::rig::{Rig, append, name, name_at, owns, plan_shard, soon};
 use crate::wiretap::Wiretap;
 
@@ -331,6 +333,26 @@ async fn a_tailed_stream_does_not_expire_however_long_its_relay_cannot_reach_the
 
 #[tokio::test(start_paused = true)]
 async fn a_stalled_reader_keeps_its_stream_at_a_node_that_is_cut_from_the_owner_and_the_database() {
+    assert_stream_outlives_a_cut(async |relay| create_and_tail(relay, &name(0)).await).await;
+}
+
+/// The node has written the tail's end into the connection, and cannot see that it is unread.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 27")]
+async fn a_stalled_http_client_keeps_its_stream_at_a_node_that_is_cut_from_owner_and_database() {
+    assert_stream_outlives_a_cut(async |relay| {
+        drop(create_and_tail(relay, &name(0)).await);
+        let follows = json!([{"stream": name(0).as_str(), "from": 0}]);
+        let mut lines = Lines::new(post(relay, "/v1/tail", follows).await);
+        lines.next().await;
+        lines
+    })
+    .await;
+}
+
+/// Has `stall` create stream 0 and leave a reader of it at a relay, and then cuts that relay from the owner
+/// and the database.
+async fn assert_stream_outlives_a_cut<Reader>(stall: impl AsyncFnOnce(&Node) -> Reader) {
     let mut rig = Rig::new();
     let owner = rig.start(1).await.remove(0);
     let middle = rig.intercept(&owner, "hidden");
@@ -338,7 +360,7 @@ async fn a_stalled_reader_keeps_its_stream_at_a_node_that_is_cut_from_the_owner_
     let start = async {
         let others = rig.start(2).await;
         let (relay, faults) = rig.start_faulty().await;
-        let tail = create_and_tail(&relay, &name(0)).await;
+        let tail = stall(&relay).await;
         (others, relay, faults, tail)
     };
     let (_others, relay, faults, _tail) = tokio::select! {

@@ -31,7 +31,7 @@ pub use gap_report::{GapReport, reported_end};
 pub use live::{LiveWalReader, written_end};
 pub use log_stores::{LogFolder, LogStores, StoreOpener};
 pub use notice::{has_seal_notice, post_seal_notice};
-pub use object::{Contents, SlotObject, encode_batch};
+pub use object::{Contents, SlotObject, decode_batch, encode_batch};
 pub use progress::{ProgressReport, REPORT_KEYS, UncommittedCheckpoint};
 pub use receipt::{WalReceipts, confirm_end, delete_receipts, receipted_end, write_receipt};
 pub(crate) use receipt::{latest_receipts, parse_receipt};

@@ -168,7 +168,7 @@ pub fn encode_batch(entries: &[Entry]) -> Bytes {
 }
 
 /// The entries in the payload of a batch's frame.
-pub(super) fn decode_batch(mut batch: &[u8]) -> Result<Vec<Entry>, DecodeError> {
+pub fn decode_batch(mut batch: &[u8]) -> Result<Vec<Entry>, DecodeError> {
     let raw_bytes = codec::take(&mut batch)?;
     let raw = (raw_bytes <= LARGEST_BATCH_BYTES).then(|| decompress(batch, raw_bytes)).flatten();
     let mut rest = raw.as_deref().ok_or(DecodeError::Malformed)?;

@@ -229,6 +229,26 @@ async fn a_stream_that_is_named_like_a_restores_note_is_restored_like_any_other(
 }
 
 #[tokio::test]
+async fn a_stream_with_the_name_and_the_text_of_a_restores_note_is_restored_like_any_other() {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    let (stream, time) = ("files/a.unfinished-restore", "2020-01-05T13:00:00.000Z\n");
+    succeeded(shell.feed(&format!("append {stream} --create --type text"), time).await);
+    let records = shell.text(&format!("read {stream}")).await;
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+
+    for change in [format!("append {stream}"), format!("rm {stream}")] {
+        succeeded(shell.feed(&change, time).await);
+        let restored = shell.feed("restore --prefix files/ --overwrite", "").await;
+        assert!(restored.status.success(), "{}", String::from_utf8_lossy(&restored.stderr));
+        assert_eq!(shell.text(&format!("read {stream}")).await, records);
+    }
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
 async fn a_prune_spares_the_backup_of_an_overwrite_until_that_has_finished() {
     let (cluster, mut shell) = start(1).await;
     let folder = TempDir::new().unwrap();

@@ -60,9 +60,12 @@ impl SourceRange {
 }
 
 impl Ancestor {
+    const FIXED_BYTES: usize = 40;
+    const MAX_BYTES: usize = Self::FIXED_BYTES + StreamName::MAX_BYTES;
+
     /// About the memory that it takes.
     pub fn bytes(&self) -> usize {
-        40 + self.name.as_str().len()
+        Self::FIXED_BYTES + self.name.as_str().len()
     }
 }
 
@@ -81,12 +84,20 @@ impl Lineage {
 
     /// The distant ancestors of a fork of this fork.
     pub(in crate::stream) fn ancestors_to_pass_on(&self) -> Vec<Ancestor> {
-        let mut bytes = 0;
-        let fits = |ancestor: &Ancestor| {
-            bytes += ancestor.bytes();
-            bytes <= MAX_ANCESTRY_BYTES
-        };
-        self.ancestors().take_while(fits).collect()
+        as_many_as_fit(self.ancestors())
+    }
+
+    /// The last ancestor that it names, if there are further ones and it is sure to have room for the next.
+    /// That is so only for the forks of earlier releases, and for their descendants.
+    pub fn last_before_unnamed(&self) -> Option<Ancestor> {
+        let has_room = self.distant_bytes() + Ancestor::MAX_BYTES <= MAX_ANCESTRY_BYTES;
+        let has_unnamed = self.distant.len() + 1 < self.depth.into();
+        (has_room && has_unnamed).then(|| self.ancestors().last())?
+    }
+
+    /// Adds the ancestors in the lineage of the last one that it names.
+    pub fn extend(&mut self, of_last: &Self) {
+        self.distant = as_many_as_fit(self.distant.drain(..).chain(of_last.ancestors()));
     }
 
     /// Divides inherited `records` among the ancestors that store them, nearest first. The last gets
@@ -104,6 +115,15 @@ impl Lineage {
         }
         located
     }
+}
+
+fn as_many_as_fit(ancestors: impl Iterator<Item = Ancestor>) -> Vec<Ancestor> {
+    let mut bytes = 0;
+    let fits = |ancestor: &Ancestor| {
+        bytes += ancestor.bytes();
+        bytes <= MAX_ANCESTRY_BYTES
+    };
+    ancestors.take_while(fits).collect()
 }
 
 type EncodedLineage = EncodedLink<(StreamId, ForkRef, u8, Seq, u64), Vec<Ancestor>>;

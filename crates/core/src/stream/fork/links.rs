@@ -33,6 +33,7 @@ impl ForkLinks {
     }
 
     pub(in crate::stream) fn absorb(&mut self, newer: Self) {
+        self.lineage = newer.lineage.or(self.lineage.take());
         self.soft_deleted = self.soft_deleted.or(newer.soft_deleted);
         newer.dropped.into_iter().for_each(|fork| self.drop_fork_ref(fork));
         self.fork_refs.extend(newer.fork_refs);

@@ -47,6 +47,8 @@ pub enum ForkStep {
     RestoreRefInStandIn { source: StreamId, id: StreamId, fork_ref: ForkRef },
     /// Asks for the ID of the stream that an erasure of this name must begin with.
     FindRoot,
+    /// Asks the fork with this `id` to name these `distant` ancestors, unless it names as many already.
+    ExtendLineage { id: StreamId, distant: Vec<Ancestor> },
 }
 
 /// The reply to a [`ForkStep`], or to a read of a fork's inherited records.
@@ -83,6 +85,7 @@ pub enum ForkReply {
     RefRestored,
     /// The reference that was to be restored is there.
     RefIntact,
+    LineageExtended,
 }
 
 impl ForkStep {

@@ -72,6 +72,7 @@ impl ResidentStreams {
             | Change::Skip { .. }
             | Change::AddRef { .. }
             | Change::NarrowRef { .. }
+            | Change::ExtendLineage(_)
             | Change::DropRef { .. } => {}
         }
     }

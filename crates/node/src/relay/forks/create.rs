@@ -12,7 +12,7 @@ use freshet_core::stream::{Answer, Create, Info, Op, Outcome, Read, Refusal, Sta
 use freshet_core::{Bodies, LogicalTime, Record, Seq, StreamName};
 
 use super::requests::{fork_step, inspect};
-use super::restore::restore_refs_of;
+use super::restore::{add_unnamed_ancestors, restore_refs_of};
 use crate::admission::Requester;
 use crate::context::NodeContext;
 use crate::peer::wire::CallKind;
@@ -139,7 +139,7 @@ impl ForkCreator {
                 .map_err(|it| if it == Refusal::Unknown { Refusal::Unavailable } else { it })?;
         }
 
-        let lineage = Lineage {
+        let mut lineage = Lineage {
             source: fork.source.clone(),
             stream: source.id,
             offset: fork.offset.unwrap_or(fork_ref.records.end),
@@ -148,6 +148,7 @@ impl ForkCreator {
             depth,
             distant,
         };
+        add_unnamed_ancestors(&self.calls, requester, &mut lineage).await?;
         let bodies = fork.bodies_after(partial_record.as_ref());
         let create = Create { settings, bodies, closed: fork.closed };
         let step = ForkStep::Create { id, lineage, create, at };

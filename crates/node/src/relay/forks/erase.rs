@@ -182,8 +182,8 @@ impl Erasure<'_> {
         Ok(unfinished)
     }
 
-    /// Deletes a stream, and returns its source and up to `limit` of its forks. A root that is not under its
-    /// name may be a stand-in, and is then given that one's name.
+    /// Deletes a stream, and returns its source and up to `limit` of its forks. One that is not under its
+    /// name may have a stand-in, and is then given that one's name.
     async fn delete(
         &self,
         stream: &mut Descendant,
@@ -191,10 +191,10 @@ impl Erasure<'_> {
     ) -> Result<Option<Relatives>, Refusal> {
         let step = ForkStep::Erase { id: stream.id, limit };
         let deleted = self.relatives(&stream.name, step.clone()).await?;
-        if deleted.is_some() || stream.name != stream.root {
+        if deleted.is_some() {
             return Ok(deleted);
         }
-        stream.name = self.stand_in_for(&stream.root);
+        stream.name = self.stand_in_for(&stream.name);
         self.relatives(&stream.name, step).await
     }
 

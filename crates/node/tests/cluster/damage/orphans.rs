@@ -5,13 +5,17 @@ use std::time::Duration;
 use freshet_admission::Tenant;
 use freshet_core::cluster::Command;
 use freshet_core::erasure::ErasedPage;
-use freshet_core::stream::{Op, Refusal};
+use freshet_core::stream::{Change, Entry, Op, Refusal, Write};
 use freshet_core::{Seq, StreamName};
+use freshet_storage::Put;
+use freshet_storage::keys::WalKeys;
+use freshet_storage::lsm::Table;
+use freshet_storage::wal::{Contents, WalWindow, decode_batch, encode_batch};
 
 use super::{Block, Scene};
 use crate::backups::Vault;
 use crate::rebuild::lose_and_rebuild;
-use crate::rig::create;
+use crate::rig::{Rig, create};
 
 impl Scene {
     /// Stream 0 has a record. No compaction falls due.
@@ -30,6 +34,44 @@ impl Scene {
         this.damage(&fork_ref, Block::FirstRow).await
     }
 
+    /// Stream 2 is a fork of 1, which is one of 0. It names only its source, like the forks of earlier
+    /// releases. The table that is returned begins with the reference to it.
+    async fn with_a_chain_of_an_earlier_release() -> (Self, Table) {
+        let this = Self::before_a_fork().await;
+        this.fork(1, 0).await;
+        this.add_run(&[1], "own").await;
+        this.fork(2, 1).await;
+        let Self { rig, node, names } = this;
+        drop(node);
+        forget_distant_ancestors_in_wal(&rig).await;
+        let this = Self { node: rig.start(1).await.remove(0), rig, names };
+        this.rig.until("the recovery", async || !this.is_erased(2).await).await;
+        this.await_checkpoint().await;
+        let fork_ref = this.manifest().await.tables().last().unwrap().clone();
+        (this, fork_ref)
+    }
+
+    /// The fences in a dead node's WAL outlast the test, so it cannot wait for an empty log.
+    async fn await_checkpoint(&self) {
+        self.rig.host.sleep(10 * self.rig.config.checkpoint_every).await;
+    }
+
+    /// Stream 1 is deleted, so a salvage removes it with its only reference.
+    async fn lose_middle_fork(self, fork_ref: &Table) -> Self {
+        self.delete(1).await;
+        self.await_checkpoint().await;
+        let this = self.damage(fork_ref, Block::FirstRow).await;
+        this.accept_loss().await;
+        assert!(this.is_erased(1).await);
+        this
+    }
+
+    /// Trims stream 0, so that it checks its references and drops those of forks that are gone.
+    async fn drop_stale_fork_refs(&self) {
+        self.node.call(self.names[0].clone(), Op::Trim { before: Seq(1) }).await.unwrap();
+        self.rig.host.sleep(2 * self.rig.config.reclaim_within).await;
+    }
+
     async fn erase(&self, stream: usize) -> Result<ErasedPage, Refusal> {
         self.node.streams(Tenant::DEFAULT).erase(self.names[stream].clone(), &|_| true).await
     }
@@ -40,6 +82,29 @@ impl Scene {
 
     async fn until_repaired(&self) {
         self.rig.until("the repair", async || self.node.map().ref_repair().is_none()).await;
+    }
+}
+
+async fn forget_distant_ancestors_in_wal(rig: &Rig) {
+    for key in rig.keys("log/").await {
+        let (log, slot) = WalKeys::parse_slot(&key).unwrap();
+        let object = rig.store.get(&key, None).await.unwrap();
+        let Contents::Batches { mut batches, .. } = Contents::parse(log.node, slot, &object) else {
+            continue;
+        };
+        let mut entries = decode_batch(&batches.pop().unwrap().1.unwrap()).unwrap();
+        for Entry { change, .. } in &mut entries {
+            if let Change::Write(Write { creation: Some(creation), .. }) = change {
+                creation.lineage.iter_mut().for_each(|lineage| lineage.distant.clear());
+            }
+        }
+        let mut window = WalWindow::new(log, 0);
+        while window.durable() < slot {
+            let earlier = window.cut(encode_batch(&[]), false);
+            window.landed(&earlier);
+        }
+        let object = window.cut(encode_batch(&entries), false).to_bytes();
+        rig.store.put(&key, vec![object], Put::Overwrite).await.unwrap();
     }
 }
 
@@ -142,6 +207,39 @@ async fn an_erasure_deletes_a_fork_whose_source_between_them_went_with_the_lost_
     assert!(scene.is_erased(1).await);
     assert_eq!(scene.erase(0).await.unwrap().kept, []);
     assert!(scene.is_erased(0).await && scene.is_erased(2).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_after_the_upgrade() {
+    let (Scene { rig, node, names }, fork_ref) = Scene::with_a_chain_of_an_earlier_release().await;
+    // A rebuild begins the same repair as an upgrade.
+    drop(node);
+    lose_and_rebuild(&rig).await;
+    let scene = Scene { node: rig.start(1).await.remove(0), rig, names };
+    scene.until_repaired().await;
+    let scene = scene.lose_middle_fork(&fork_ref).await;
+    scene.drop_stale_fork_refs().await;
+    assert_eq!(scene.erase(0).await.unwrap().kept, []);
+    assert!(scene.is_erased(0).await && scene.is_erased(2).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_follows_the_reference_to_a_fork_that_was_lost_before_the_upgrade() {
+    let (scene, fork_ref) = Scene::with_a_chain_of_an_earlier_release().await;
+    let scene = scene.lose_middle_fork(&fork_ref).await;
+    assert_eq!(scene.erase(0).await.unwrap().kept, []);
+    assert!(scene.is_erased(0).await && scene.is_erased(2).await);
+}
+
+/// Nothing that is stored links the two streams any more.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 107")]
+async fn an_erasure_deletes_a_fork_whose_source_was_lost_before_the_upgrade_and_is_forgotten() {
+    let (scene, fork_ref) = Scene::with_a_chain_of_an_earlier_release().await;
+    let scene = scene.lose_middle_fork(&fork_ref).await;
+    scene.drop_stale_fork_refs().await;
+    assert_eq!(scene.erase(0).await.unwrap().kept, []);
+    assert!(scene.is_erased(2).await, "bug 107");
 }
 
 /// The source was deleted, so the salvage removes it with its only reference.

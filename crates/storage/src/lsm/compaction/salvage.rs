@@ -128,6 +128,7 @@ fn repair_head(stream: &mut ScannedStream, doubt: LostRowEffects, now: Timestamp
     if head.origin == Origin::Earlier {
         // A time later than the true one would tell the stream's producers that it has been deleted.
         head.origin = Origin::Created { settings: Settings::default(), cleared: doubt.cleared };
+        head.forget_lineage();
         losses.push("lost its settings".to_owned());
     }
     // A fork shows how long its source was, even if the source's last writes are lost.
