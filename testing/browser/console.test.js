@@ -64,7 +64,8 @@ test("the console", async (t) => {
     await until(async () => (await legend("p50")) >= 30 && (await legend("WAL PUT p99")) >= 100);
     // Fifty PUTs a second cost $650 a month, and the standby makes none.
     await until(async () => Math.abs((await legend("The cluster's WALs")) - 3 * 650) < 300);
-    await until(async () => Math.abs((await legend("This node in all")) - 650) < 150);
+    // Their receipts, about 28 a second, and their GETs add $450.
+    await until(async () => Math.abs((await legend("This node in all")) - 1100) < 150);
     await until(async () => (await page.locator("figure path[d*=L]").count()) === 9);
   });
 

@@ -23,7 +23,7 @@ function ownCost(interval) {
       interval.rate("freshet_store_requests_total", { method: [method], ...labels });
     return MONTH_S * sum(Object.entries(prices).map(([method, price]) => perS(method) * price));
   };
-  const wal = { folder: ["log", "cookies"] };
+  const wal = { folder: ["log", "acks", "cookies"] };
   const saving = logBuckets(interval) > 0 ? cost(PRICES, wal) - cost(EXPRESS_PRICES, wal) : 0;
   return cost(PRICES) - saving;
 }
