@@ -154,6 +154,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 93](bug-93-tools-over-a-reported-gap.md): a gap is reported in the bucket too, so that backups and rebuilds stop at it.
 - [Bug 81](bug-81-failover-in-a-flood.md): a failover is slow while appends fill the store's bandwidth (open).
 - [Bug 151](bug-151-compaction-missed-its-own-deletion.md): a compaction took the uploads that it had deleted itself for missing.
+- [Bug 152](bug-152-confirmations-swamped-a-store.md): batches are cut further apart while their receipts and read-backs lag.
 
 ### Backups, restores and rebuilds
 
@@ -291,7 +292,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 138](bug-138-large-packets.md): probes are padded, so that a path which drops large packets fails them.
 - [Bug 146](bug-146-unwatched-tail-link.md): a tail link is pinged, and given up when it is silent.
 - [Bug 70](bug-70-mass-suite.md), partly open: the simulation fails with 30 nodes, and at peak with three log buckets.
-- [Bug 136](bug-136-slow-store.md): a node that is cut from a slow store is sealed.
+- [Bug 136](bug-136-slow-store.md), partly open: a node that is cut from a slow store is sealed.
 - [Bug 137](bug-137-no-new-connection.md): a session that cannot reopen its connection to the database borrows another's.
 - [Bug 139](bug-139-staggered-restart.md): the first node of a restart shares its shards although it is behind.
 - [Bug 71](bug-71-loosened-tests.md), partly open: tests that were loosened after they failed.

@@ -23,5 +23,6 @@ With real nodes on saturated cores, in one run each:
 
 **The cost.** A node whose WAL is stuck after a landing is sealed one request's time later.
 
-**Limits.** A stuck WAL takes 6 s to show, so the third case misses the 10 s that hold on a store of 30 to 150 ms. From a second for each request, nobody is sealed for a stall:
-a healthy node then looks stalled itself. The tester also saw a node whose GETs hung keep its shards for 23 s on saturated cores. The same causes would explain that, but it was not traced.
+**What is open.** A stuck WAL takes 6 s to show, so the third case misses the 10 s that hold on a store of 30 to 150 ms. From a second for each request, nobody is sealed for a stall:
+a healthy node then looks stalled itself. `a_node_that_is_cut_from_a_store_that_takes_over_a_second_is_sealed` is expected to fail.
+The tester also saw a node whose GETs hung keep its shards for 23 s on saturated cores. The same causes would explain that, but it was not traced.

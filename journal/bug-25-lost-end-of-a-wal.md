@@ -48,3 +48,5 @@ the loss of one such object would stop sound shards, and a store with versions k
 Backups, recoveries and a rebuild stopped at it, and kills and upgrades raised no false report. A receipt that is torn to no bytes passes for a fence, so its writer joins again: with a fifth of all PUTs torn, 8 times in 50 s against 2.
 The tester found the proof sound only if no other node survives, since a writer could tell a peer before it acknowledges. That has not been tried.
 The changed tests were judged as strict as before, but for a drill that kept its receipts, and now deletes them. No test throttles receipts.
+
+The console's test expected a busy writer to cost $650 a month. With receipts that is $1,100, and the test now expects that, within the same $150.

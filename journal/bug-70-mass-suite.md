@@ -24,3 +24,7 @@ about eight runs, so a group took 250 KB for six to twelve reads. A shard had se
 took 6.2 to 6.5 s, and two of them had missed the 10 s. Groups of twice the size gained nothing more. `reads_of_one_shard_share_a_turn_though_their_first_blocks_differ` is the unit's test.
 
 **Attempts to break it.** A tester judged the test's 24 seeds, in place of 4, to be no looser.
+
+**On real nodes.** The promise check killed one of three nodes at 76 to 96% of their CPU, with one of three log buckets silent or emptied. At `7009387d`, streams were away for 9.3 to 12.2 s,
+and once for 24 s while other programs took some of the cores. At `d01da9af` that was 5.6 to 9.1 s. Nothing was lost. The cause was not traced. [The receipts](bug-25-lost-end-of-a-wal.md) are the likeliest, and
+it has not been measured since [bug 152](bug-152-confirmations-swamped-a-store.md).

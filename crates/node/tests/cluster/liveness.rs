@@ -192,6 +192,13 @@ async fn a_node_that_is_cut_from_a_slow_store_is_sealed() {
     }
 }
 
+/// This is what is open of bug 136.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "gave up waiting for a seal")]
+async fn a_node_that_is_cut_from_a_store_that_takes_over_a_second_is_sealed() {
+    time_to_seal(Duration::from_millis(1500), &["put", "get", "list", "delete"]).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_whose_reads_of_a_slow_store_hang_is_sealed() {
     for latency in [400, 800] {
