@@ -22,3 +22,21 @@ machine (32 cores of an AMD EPYC), and run alternately, three times each. Each u
 takes as long for a GET as for a PUT. CPU differs by about as much as the runs do, and under the heavy load a node holds an eighth more memory.
 
 Creates, failovers and backups were not compared here. Each bug's entry says what is known of its own cost.
+
+## The later fixes
+
+`d01da9af`, against `64e2e19d`, which has the fixes up to bug 151 and a first form of [bug 152](bug-152-confirmations-swamped-a-store.md)'s. They were run in the same way, on a machine of the same kind.
+
+| Three nodes | | Before | After |
+|---|---|---|---|
+| `bench steady --warm-up 3s --duration 15s -- --threads 2` | Delivery p50, ms | 174, 175, 173 | **203, 202, 205** |
+| | p99, ms | 260, 257, 262 | 273, 270, 274 |
+| | CPU-seconds per million appends | 109, 125, 123 | 120, 125, 139 |
+| | PUTs and GETs a second | 153 and 86 | 235 and 305 |
+| | Requests, a month | $2,073 to $2,080 | **$3,358 to $3,366** |
+| `bench steady --warm-up 4s --duration 10s --log-stores 3` | Delivery p50, ms | 19, 19, 19 | **33, 33, 33** |
+| | p99, ms | 26, 27, 26 | 43, 44, 42 |
+| | CPU-seconds per million appends | 282, 328, 305 | **405, 404, 382** |
+| | Requests to the log buckets, a month | $5,492 to $5,501 | **$10,479 to $10,528** |
+
+The requests are the receipts of [bug 25](bug-25-lost-end-of-a-wal.md) and the read-backs of bug 26. The look-up that [bug 46](bug-46-retry-undid-an-erasure.md) added to Freshet's producers was not measured.

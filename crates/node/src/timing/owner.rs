@@ -14,7 +14,7 @@ pub const USUAL_STORE_BASELINE: Duration = Duration::from_millis(40);
 /// latency of a healthy store's PUTs, so that few batches are hedged.
 pub const WAL_HEDGE_AFTER: Duration = Duration::from_millis(200);
 /// A batch that has landed in a usual store has its receipt and its checks within this time. If it takes
-/// longer, later batches are cut further apart, but by no more than this.
+/// longer, later batches are cut further apart.
 pub const LONGEST_USUAL_CONFIRMATION: Duration = Duration::from_millis(250);
 /// The shortest interval between batches when the store has no room for carry. An append then waits
 /// for the slowest of the PUTs ahead of it, so more PUTs would make it no quicker.

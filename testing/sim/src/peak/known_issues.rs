@@ -5,6 +5,7 @@
 
 use std::num::NonZero;
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use freshet_admission::Patience;
@@ -20,6 +21,8 @@ use crate::plan::{MassFailure, Plan, Trouble};
 use crate::world::dice;
 use crate::world::executor::{self, sleep};
 use crate::{Fault, demands, nemesis, scenario, simulate};
+
+const SEEDS_AT_ONCE: usize = 6;
 
 /// The default of `--writer-load` for one thread, scaled down as the cores are.
 const REAL_WRITER_LOAD: u32 = 200;
@@ -41,8 +44,14 @@ fn first_failure<F: Future<Output = Result<(), String>> + Send + 'static>(
     symptoms: &[&str],
     story: impl Fn(u64) -> F + Copy + Send + 'static,
 ) -> Option<String> {
-    let failure = |seed| Some((seed, simulate(seed, move || story(seed)).0.err()?));
-    let (seed, error) = (0..seeds).find_map(failure)?;
+    let failure = move |seed| Some((seed, simulate(seed, move || story(seed)).0.err()?));
+    let first_among = |seeds: &[u64]| {
+        thread::scope(|scope| {
+            let runs = Vec::from_iter(seeds.iter().map(|&seed| scope.spawn(move || failure(seed))));
+            runs.into_iter().find_map(|run| run.join().expect("a seed's panic is caught"))
+        })
+    };
+    let (seed, error) = Vec::from_iter(0..seeds).chunks(SEEDS_AT_ONCE).find_map(first_among)?;
     assert!(symptoms.iter().any(|it| error.contains(it)), "seed {seed} failed otherwise: {error}");
     Some(format!("seed {seed}: {error}"))
 }

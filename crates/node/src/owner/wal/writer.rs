@@ -271,7 +271,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let Some(&(_, landed_at, _)) = self.landed.front() else { return Duration::ZERO };
         let usual = scale_to_store(LONGEST_USUAL_CONFIRMATION, &conditions.capacity);
         let excess = (conditions.now - landed_at).saturating_sub(usual);
-        excess.min(LONGEST_USUAL_CONFIRMATION)
+        (excess / 2).min(WAL_MAX_INTERVAL)
     }
 
     /// The interval between batches that keeps to the configured rate of PUTs.
