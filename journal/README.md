@@ -291,7 +291,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 129](bug-129-slow-database.md), partly open: no failover happened while the database was slow.
 - [Bug 138](bug-138-large-packets.md): probes are padded, so that a path which drops large packets fails them.
 - [Bug 146](bug-146-unwatched-tail-link.md): a tail link is pinged, and given up when it is silent.
-- [Bug 153](bug-153-one-writer-too-many.md), open: a surge can add one writer too many.
+- [Bug 153](bug-153-one-writer-too-many.md): producers' look-ups counted as appends, so a surge added too many writers.
 - [Bug 70](bug-70-mass-suite.md), partly open: the simulation fails with 30 nodes, and at peak with three log buckets.
 - [Bug 136](bug-136-slow-store.md), partly open: a node that is cut from a slow store is sealed.
 - [Bug 137](bug-137-no-new-connection.md): a session that cannot reopen its connection to the database borrows another's.

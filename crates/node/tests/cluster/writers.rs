@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use freshet_core::Bodies;
 use freshet_core::cluster::Command;
-use freshet_core::stream::{Append, Op};
+use freshet_core::stream::{Append, Create, Op};
 use freshet_host::Event;
 use freshet_node::Node;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 
 use crate::rig::{Rig, create, name};
 
@@ -54,6 +54,22 @@ async fn writers_are_added_as_the_load_triples_and_removed_once_it_has_gone() {
 
     rig.host.sleep(Duration::from_secs(260)).await;
     assert_eq!(count_writers(&nodes[0]), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_call_with_which_a_producer_opens_a_stream_does_not_double_the_writers() {
+    for opening in [Op::LookUp, Op::Create(Create::default())] {
+        let rig = rig();
+        let nodes = rig.start(16).await;
+        join_all((0..STREAMS).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
+        let openings = (0..400 * 20).map(async |nth| {
+            rig.host.sleep(Duration::from_secs(1) * nth / 400).await;
+            nodes[11].call(name(nth as usize % STREAMS), opening.clone()).await.unwrap();
+        });
+        join(join_all(openings), load(&rig, &nodes[11], 400, 20)).await;
+        let writers = count_writers(&nodes[0]);
+        assert!((5..=6).contains(&writers), "{writers} writers with {opening:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,7 +10,7 @@ use freshet_admission::MemoryPool;
 use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::{
     self, Answer, Change, Context, Decision, Entry, Op, Outcome, Refusal, Shortage, SkippedTime,
-    Stamp, TailState,
+    Stamp, StreamHead, TailState,
 };
 use freshet_core::{LogicalTime, StreamId};
 use freshet_host::Event;
@@ -65,7 +65,11 @@ impl Sequencer {
             stream.unsubscribe(&responder.caller, host.wall());
             return None;
         }
-        shard.meter.count_call(kind.record_bytes());
+        if is_opening(&kind, &stream.head) {
+            shard.meter.count_opening();
+        } else {
+            shard.meter.count_call(kind.record_bytes());
+        }
         let mut now = host.wall();
         let mut skipped = SkippedTime::default();
         if stream.head.next_deadline().is_some_and(|deadline| deadline <= now) {
@@ -319,4 +323,11 @@ impl Sequencer {
         let key = self.reorder_deadlines.start(&stream.name, stamp, self.context.host.now());
         stream.reorder_buffer.insert(key, append, &stream.head);
     }
+}
+
+/// Whether the call only finds a stream that exists.
+fn is_opening(kind: &CallKind, head: &StreamHead) -> bool {
+    matches!(kind, CallKind::Do(Op::LookUp | Op::Create(_)))
+        && kind.record_bytes() == 0
+        && head.settings().is_some()
 }

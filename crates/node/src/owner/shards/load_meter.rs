@@ -12,12 +12,16 @@ use crate::timing::owner::{
 
 /// A call counts as one more operation for each this many bytes that it appends, or reads from runs.
 const BYTES_PER_OP: u64 = 4096;
+/// So many openings count as one operation. An opening writes nothing, and it loads a head that the
+/// append behind it would have had to load.
+const OPENINGS_PER_OP: f64 = 4.0;
 /// An average may rise as fast as if it were higher by this much, so that it can rise from zero.
 const RISE_BASE_OPS_PER_S: f64 = 1000.0;
 
 pub(crate) struct LoadMeter {
     /// The operations since the last sample.
     ops: AtomicU64,
+    openings: AtomicU64,
     average: Mutex<MovingAverage>,
 }
 
@@ -46,7 +50,7 @@ impl LoadMeter {
             latest_sample: 0.0,
             rises_from: f64::INFINITY,
         };
-        Self { ops: AtomicU64::new(0), average: Mutex::new(average) }
+        Self { ops: AtomicU64::new(0), openings: AtomicU64::new(0), average: Mutex::new(average) }
     }
 
     /// A meter for one half of this meter's shard. All of the load may be in either half.
@@ -58,6 +62,11 @@ impl LoadMeter {
 
     pub fn count_call(&self, record_bytes: usize) {
         self.ops.fetch_add(1 + record_bytes as u64 / BYTES_PER_OP, Relaxed);
+    }
+
+    /// Counts a call that only finds its stream, as a producer's first one for each does.
+    pub fn count_opening(&self) {
+        self.openings.fetch_add(1, Relaxed);
     }
 
     pub fn count_replay(&self, record_bytes: usize) {
@@ -80,7 +89,9 @@ impl LoadMeter {
         let age = now - average.begun_at + average.inherited_age;
         let elapsed = now - average.sampled_at;
         if elapsed >= SHARD_LOAD_MIN_SAMPLE {
-            let rate = self.ops.swap(0, Relaxed) as f64 / elapsed.as_secs_f64();
+            let openings = self.openings.swap(0, Relaxed) as f64;
+            let ops = self.ops.swap(0, Relaxed) as f64 + openings / OPENINGS_PER_OP;
+            let rate = ops / elapsed.as_secs_f64();
             let weight = elapsed.div_duration_f64(age.min(SHARD_LOAD_AVERAGE_WINDOW)).min(1.0);
             let growth = elapsed.div_duration_f64(SHARD_LOAD_DOUBLING_TIME).exp2();
             let highest = (average.rises_from + RISE_BASE_OPS_PER_S) * growth - RISE_BASE_OPS_PER_S;
