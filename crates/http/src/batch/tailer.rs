@@ -118,7 +118,7 @@ impl StreamTailer {
 
     /// Makes the next read begin where `chunk` ends, after the chunk has been truncated.
     pub fn resume_after(&mut self, chunk: &Chunk) {
-        self.tail.rewind(chunk.end());
+        self.tail.continue_at(chunk.end());
     }
 
     /// Waits for the stream's owner, without a permit, and then reads a chunk. It retries under
@@ -181,7 +181,7 @@ impl StreamTailer {
                 self.permits = if chunk.is_up_to_date() { 0 } else { self.permits.max(1) };
                 return Ok(Some(chunk));
             }
-            self.tail.rewind(chunk.start);
+            self.tail.continue_at(chunk.start);
             drop((chunk, taken));
             awaited_room = Some(context.read_ahead(bytes).await);
         }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use freshet_core::StreamName;
 use freshet_core::stream::{Answer, Chunk, Op, Refusal, Start};
-use freshet_core::{StreamId, StreamName};
 use freshet_host::Host;
 use freshet_node::{Node, Tail};
 use http::StatusCode;
@@ -34,20 +34,15 @@ pub struct ReadRequest {
     /// The value of `If-None-Match`.
     cached: Option<Box<[u8]>>,
     coding: ContentCoding,
-    /// The stream that an `EventSource` was reading before it reconnected.
-    resumes: Option<StreamId>,
+    /// Where an `EventSource` was before it reconnected.
+    resumes: Option<EventId>,
 }
 
 impl ReadRequest {
     pub fn parse(head: &Parts) -> Result<Self, ApiError> {
-        let mut query = ReadQuery::parse(head.uri.query().unwrap_or_default())?;
-        let mut resumes = None;
-        if query.live == Some(LiveMode::Sse)
-            && let Some(EventId { next, stream }) = EventId::of(&head.headers)?
-        {
-            query.from = Start::At(next);
-            resumes = stream;
-        }
+        let query = ReadQuery::parse(head.uri.query().unwrap_or_default())?;
+        let is_sse = query.live == Some(LiveMode::Sse);
+        let resumes = if is_sse { EventId::of(&head.headers)? } else { None };
         let cached = head.headers.get(IF_NONE_MATCH).map(|tags| tags.as_bytes().into());
         Ok(Self { query, cached, coding: ContentCoding::accepted(&head.headers), resumes })
     }
@@ -61,7 +56,7 @@ impl ReadRequest {
         node: &Node,
         context: &Arc<RequestContext>,
     ) -> Result<ResponseBuilder, ApiError> {
-        if self.query.from == Start::Oldest {
+        if self.query.from == Start::Oldest && self.resumes.is_none() {
             context.admit_replay()?;
         }
         if self.query.live.is_some() {
@@ -80,12 +75,16 @@ impl ReadRequest {
             }
         };
         // A live read has one tail throughout, so that a start such as `now` is resolved only once.
-        let tail = streams.tail(name, self.query.from).skipping_early_records();
+        let mut tail = streams.tail(name, self.query.from).skipping_early_records();
+        if let Some(id) = self.resumes {
+            tail.continue_at(id.next);
+        }
         let ReadQuery { format, cursor, .. } = self.query;
         match mode {
             LiveMode::LongPoll => self.respond_to_poll(tail, access, node.host(), context).await,
             LiveMode::Sse => {
-                sse::respond(tail, self.resumes, format, cursor, access, node.host(), context).await
+                let stream = self.resumes.and_then(|id| id.stream);
+                sse::respond(tail, stream, format, cursor, access, node.host(), context).await
             }
         }
     }
@@ -112,7 +111,7 @@ impl ReadRequest {
             if response.is_ok() || !context.wait_for_room().await {
                 break response?;
             }
-            tail.rewind(start);
+            tail.continue_at(start);
         };
         Ok(response.number(STREAM_CURSOR, cursor::after(self.query.cursor, host)))
     }

@@ -9,7 +9,9 @@ use freshet_core::{Bodies, Seq, StreamName};
 use freshet_node::Node;
 use futures::future::join;
 use futures::join;
-use hyper::Request;
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::{Request, Response};
 use serde_json::{Value, json};
 
 use crate::http::{Lines, batch, get, json_of, post, send};
@@ -317,6 +319,24 @@ async fn a_tail_from_a_time_to_come_gives_no_record_from_before_it() {
     for_each(node, &names, "append", json!({ "records": [2] })).await;
     let chunk = soon(tail.next()).await.unwrap();
     assert_eq!(chunk.start..chunk.end(), Seq(2)..Seq(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_event_source_that_reconnects_gets_no_record_from_before_its_time() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let names = [name(0)];
+    for_each(node, &names, "create", json!({ "records": ["early"] })).await;
+    let path = format!("/v1/stream/{}?live=sse&since=2999-01-01T00:00:00Z", name(0));
+    let text = async |response: Response<Incoming>| {
+        String::from_utf8(response.collect().await.unwrap().to_bytes().into()).unwrap()
+    };
+    let first = text(get(node, &path).await).await;
+    let id = first.lines().find_map(|line| line.strip_prefix("id:")).unwrap().trim();
+    for_each(node, &names, "append", json!({ "records": ["early"] })).await;
+    let again = Request::get(path).header("last-event-id", id).body(String::new()).unwrap();
+    let second = text(send(node, again).await).await;
+    assert!(second.contains("upToDate") && !second.contains("early"), "{second}");
 }
 
 /// Trims a stream of three records while a live read of it waits for memory, after `appended` more.

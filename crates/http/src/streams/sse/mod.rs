@@ -52,7 +52,7 @@ pub async fn respond(
             Ok(opening) => break (opening, is_textual(&first, format), ended),
             Err(refusal) => refusal,
         };
-        tail.rewind(first.start);
+        tail.continue_at(first.start);
         drop(first);
         if !context.wait_for_room().await {
             return Err(refusal.into());

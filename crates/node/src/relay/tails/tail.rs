@@ -183,8 +183,8 @@ impl Tail {
         self.is_caught_up = false;
     }
 
-    /// Moves back to a record of the last chunk, so that the next chunk begins there.
-    pub fn rewind(&mut self, to: Seq) {
+    /// Makes the next chunk begin at `to`: a record of the last chunk, or any before the first chunk.
+    pub fn continue_at(&mut self, to: Seq) {
         self.from = Start::At(to);
         self.is_caught_up = false;
     }
