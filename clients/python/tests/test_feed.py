@@ -103,6 +103,26 @@ class Asyncio(IsolatedAsyncioTestCase):
         async with asyncio.timeout(30):
             self.assertEqual([await changes.aclose() async for _ in changes], [None])
 
+    async def test_a_worker_whose_client_is_closed_is_given_no_further_change(self):
+        client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint()))
+        producer = client.producer(create=True)
+        await asyncio.gather(*(producer.append_all(f"shut/{nth}", [1]) for nth in range(200)))
+        changes = client.work("shut/", group="groups/shut")
+        async with asyncio.timeout(30):
+            self.assertEqual([await client.aclose() async for _ in changes], [None])
+
+    async def test_another_task_can_close_a_worker_that_waits(self):
+        client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint()))
+        await client.create("waits/a")
+        changes = client.work("waits/", group="groups/waits")
+        async with asyncio.timeout(30):
+            await anext(changes)
+            waiting = asyncio.ensure_future(anext(changes, None))
+            await asyncio.sleep(0)
+            await changes.aclose()
+            await client.create("waits/b")
+            self.assertIsNone(await waiting)
+
 
 class Plain(TestCase):
     def test_a_slow_change_renews_its_lease_and_a_failed_one_comes_again(self):

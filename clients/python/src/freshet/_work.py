@@ -41,7 +41,7 @@ class AsyncWork:
 
     def __init__(self, new_worker: Callable[[], GroupWorker]) -> None:
         self._new_worker = new_worker
-        self._worker: GroupWorker | None = None
+        self._workers = weakref.WeakSet[GroupWorker]()
         self._held: AsyncGenerator[Change, None] | None = None
         self._in_loops = weakref.WeakSet[AsyncGenerator[Change, None]]()
 
@@ -56,12 +56,14 @@ class AsyncWork:
         return await anext(self._held)
 
     async def aclose(self) -> None:
+        for worker in list(self._workers):
+            await worker.leave()
         for changes in filter(None, [self._held, *self._in_loops]):
-            await changes.aclose()
-        # The generator of a loop that has been left may not have been finalised yet.
-        if self._worker:
-            await self._worker.leave()
+            # One that another task is waiting for ends by itself, since its worker has left.
+            if not changes.ag_running:  # type: ignore[attr-defined]
+                await changes.aclose()
 
     def _join(self) -> AsyncGenerator[Change, None]:
-        self._worker = self._new_worker()
-        return self._worker.changes()
+        worker = self._new_worker()
+        self._workers.add(worker)
+        return worker.changes()

@@ -53,7 +53,7 @@ class GroupWorker:
         background_commits = asyncio.create_task(self._commit_until_left())
         try:
             await self._commit()
-            while True:
+            while not self._left.is_set():
                 if self._position is None:
                     await asyncio.sleep(_timing.COMMIT_EVERY)
                     await self._commit()
@@ -64,11 +64,13 @@ class GroupWorker:
                 events = feed_events(self._cluster, self._prefix, options, RepeatFilter())
                 async with aclosing(events):
                     async for event in events:
+                        if self._left.is_set():
+                            return
                         if isinstance(event, str):
                             self._position = event
                         else:
                             yield event
-                        if self._must_commit and await self._commit() == "reassigned":
+                        if self._must_commit and await self._commit() != "kept":
                             break
         finally:
             await self.leave()
@@ -77,6 +79,7 @@ class GroupWorker:
     async def leave(self) -> None:
         """Saves the position and gives the streams up. If that fails, the lease runs out instead."""
         self._left.set()
+        self._must_commit = True
         async with self._committing:
             if self._generation is None:
                 return
@@ -85,10 +88,10 @@ class GroupWorker:
             with suppress(FreshetError):
                 await self._cluster.call(request)
 
-    async def _commit(self) -> Literal["kept", "reassigned"]:
+    async def _commit(self) -> Literal["kept", "reassigned", "left"]:
         """Joins, or saves the position. After `reassigned`, the feed must begin again."""
         if self._left.is_set():
-            raise RuntimeError("the client is closed")
+            return "left"
         share = await self._cluster.call_with_retries(self._request())
         self._must_commit = False
         if share["generation"] == self._generation and self._position is not None:
