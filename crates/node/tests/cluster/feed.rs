@@ -85,6 +85,20 @@ async fn a_feed_gives_the_records_on_both_sides_of_skipped_numbers_their_own_num
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_feed_passes_skipped_numbers_that_have_a_run_to_themselves() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    append(node, &name(0), 0, "a").await;
+    rig.until_trimmed().await;
+    node.call(name(0), Op::Skip(Seq(1)..Seq(5))).await.unwrap();
+    rig.until_trimmed().await;
+    append(node, &name(0), 1, "b").await;
+    rig.until_trimmed().await;
+    assert_eq!(catch_up(node, FeedStart::Start).await.summary(), summary([(0, "ab")]));
+}
+
 fn summary<const N: usize>(streams: [(usize, &str); N]) -> BTreeMap<StreamName, String> {
     streams.into_iter().map(|(number, text)| (name(number), text.to_owned())).collect()
 }

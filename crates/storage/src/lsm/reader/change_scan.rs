@@ -13,7 +13,7 @@ use freshet_core::{HashRange, HashSeed, NameHash, Seq, Span, StreamName, Timesta
 use futures::future::try_join_all;
 
 use super::changed_blocks::ChangedBlocks;
-use crate::lsm::{Extent, Manifest, Part, RecordReader, Row, RowKey, RunReader};
+use crate::lsm::{Extent, Manifest, Part, RecordReader, Row, RowKey, Run, RunReader};
 use crate::{ReadError, StorePriority};
 
 /// A page reads the records of at most this many streams, all at once.
@@ -69,9 +69,11 @@ impl ChangeQuery<'_> {
         let chosen = Vec::from_iter(portion(&streams, self.bytes.max(1), size).take(most));
         let end = streams.keys().nth(chosen.len()).map(StreamName::to_string).or(end);
 
-        // No older run has a record that is wanted.
+        // No run before the first change has a record that is wanted. A later one without changes may
+        // say which numbers were skipped.
         let mut manifest = self.manifest.clone();
-        manifest.runs.retain(|run| run.tables().iter().any(|table| table.changes.latest >= since));
+        let is_unchanged = |run: &Run| run.tables().iter().all(|it| it.changes.latest < since);
+        manifest.runs = manifest.runs.into_iter().skip_while(is_unchanged).collect();
         let read = |(name, stream)| self.read(run_reader, &manifest, since, name, stream);
         let mut changes = Vec::new();
         for (change, resume_at) in try_join_all(chosen.into_iter().map(read)).await? {
