@@ -277,6 +277,10 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 88: a name that was used again ended a tail of many streams](bug-88-tail-crashed-on-a-reused-name.md)
 - [Bug 98: a reload dropped the first half of an answer](bug-98-resumed-continuation.md)
 - [Bug 99: workers with slow readers never got through a backlog](bug-99-slow-readers-evicted-each-other.md)
+- [Bug 163](bug-163-event-source-forgot-its-time.md): an `EventSource` keeps its `since` when it reconnects.
+- [Bug 164](bug-164-worker-of-a-closed-client.md): an asyncio worker stops when its client is closed.
+- [Bug 165](bug-165-feed-stopped-at-a-skip.md): feeds reported damage at skipped numbers.
+- [Bug 166](bug-166-repeated-tool-call-ids.md): a reload mixed up tool calls that had the same ID.
 - [Bug 148](bug-148-stale-copy-of-an-answer.md): a page's copy of an answer adds tools' results, and takes nothing away.
 - [Bug 149](bug-149-closed-worker-went-on.md): `aclose()` ends an asyncio worker's loop. Short loops over one worker barely advance (open).
 

@@ -45,7 +45,9 @@ function withToolResults<Message extends UIMessage>(stored: Message, copy: Messa
   const calls = copy.parts.filter(isToolUIPart);
   const parts = stored.parts.map((part) => {
     if (!isToolUIPart(part)) return part;
-    const call = calls.find(({ toolCallId }) => toolCallId === part.toolCallId);
+    // Calls of different steps may have the same ID, so each is matched once, in order.
+    const place = calls.findIndex(({ toolCallId }) => toolCallId === part.toolCallId);
+    const [call] = place < 0 ? [] : calls.splice(place, 1);
     return call && progressOf(call.state) > progressOf(part.state) ? call : part;
   });
   return { ...stored, parts };

@@ -201,6 +201,28 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     assert.equal((await open("behind")).messages[1].parts[0].output, "Oslo");
   });
 
+  await t.test("calls of two steps that have the same ID keep their own results", async () => {
+    const toolCallId = "call_0";
+    async function* askTwice() {
+      yield { type: "start-step" };
+      yield { type: "tool-input-available", toolCallId, toolName: "find", input: {} };
+      yield { type: "tool-output-available", toolCallId, output: "paid" };
+      yield { type: "finish-step" };
+      yield { type: "start-step" };
+      yield { type: "tool-input-available", toolCallId, toolName: "refund", input: {} };
+    }
+    answers.push(askTwice(), say("b"));
+    const chat = await open("same-id");
+    await chat.sendMessage({ text: "A" });
+    await chat.addToolOutput({ tool: "refund", toolCallId, output: "yes" });
+    await chat.sendMessage({ text: "B" });
+    const calls = (await open("same-id")).messages[1].parts.filter((part) => part.toolCallId);
+    assert.deepEqual(
+      calls.map(({ type, output }) => `${type} ${output}`),
+      ["tool-find paid", "tool-refund yes"],
+    );
+  });
+
   await t.test("a resumed answer keeps the text of a call that was not valid", async () => {
     async function* askBadly() {
       yield {
