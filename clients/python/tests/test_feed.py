@@ -10,6 +10,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing, suppress
 from unittest import IsolatedAsyncioTestCase, TestCase, expectedFailure
 
@@ -123,8 +124,47 @@ class Asyncio(IsolatedAsyncioTestCase):
             await client.create("waits/b")
             self.assertIsNone(await waiting)
 
+    async def test_a_worker_whose_client_is_closed_as_it_joins_leaves_and_its_loop_ends(self):
+        async def close_meanwhile(forward):
+            closings.append(asyncio.create_task(client.aclose()))
+            await asyncio.sleep(0.1)
+            return await forward()
+
+        closings = []
+        network = FaultyTransport()
+        network.plan.append(close_meanwhile)
+        client = AsyncFreshet(URL, token=mint(), transport=network)
+        self.assertEqual([it async for it in client.work("joins/", group="groups/joins")], [])
+        await closings[0]
+        self.assertIn(b'"leave"', network.requests[-1])
+
+    async def test_a_loop_that_waits_ends_when_another_task_closes_its_client(self):
+        client = AsyncFreshet(URL, token=mint())
+        await client.create("ends/a")
+        changes = client.work("ends/", group="groups/ends")
+        await anext(changes)
+        waiting = asyncio.ensure_future(anext(changes, None))
+        await asyncio.sleep(0)
+        await client.aclose()
+        self.assertIsNone(await waiting)
+
 
 class Plain(TestCase):
+    def test_another_thread_can_close_a_worker_that_waits_or_its_client(self):
+        for closed in ("work", "client"):
+            network = FaultyTransport()
+            client = self.enterContext(Freshet(URL, token=mint(), transport=network))
+            client.create(f"{closed}/a")
+            work = client.work(f"{closed}/", group=f"groups/{closed}")
+            changes = iter(work)
+            next(changes)
+            with ThreadPoolExecutor(1) as other, client:
+                waiting = other.submit(next, changes, None)
+                until(lambda changes=changes: changes.gi_running)
+                (work if closed == "work" else client).close()
+                self.assertTrue(any(b'"leave"' in body for body in network.requests))
+                self.assertIsNone(waiting.result(30))
+
     def test_a_slow_change_renews_its_lease_and_a_failed_one_comes_again(self):
         network = FaultyTransport()
         with suppress(ZeroDivisionError), Freshet(URL, token=mint(), transport=network) as client:

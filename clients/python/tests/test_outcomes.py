@@ -137,6 +137,22 @@ class Plain(TestCase):
             producer.flush()
         producer.flush()
 
+    def test_a_client_that_is_closing_takes_no_record_that_it_would_not_settle(self):
+        async def append_meanwhile(forward):
+            late.append(other.submit(producer.append, "closing", 2))
+            await asyncio.wait([asyncio.wrap_future(late[0])])
+            return await forward()
+
+        late = []
+        other = self.enterContext(ThreadPoolExecutor(1))
+        self.client.create("closing")
+        self.network.plan.append(append_meanwhile)
+        producer = self.client.producer(linger=1)
+        receipt = producer.append("closing", 1)
+        self.client.close()
+        self.assertEqual(receipt.result(0), 0)
+        self.assertRegex(repr(late[0].exception()), "RuntimeError.*the client is closed")
+
     def test_a_proxys_answer_is_never_taken_for_a_nodes(self):
         client = self.connect(patience=0)
         client.create("proxied")
@@ -177,6 +193,33 @@ class Plain(TestCase):
             self.client.producer(create=True).append_all("erased", ["secret"])
         with fails_with("not_found"):
             self.client.info("erased")
+
+    def test_append_all_brings_no_deleted_stream_back_and_goes_on_in_no_later_one(self):
+        def interrupted(producer, stream, successor):
+            yield "old"
+            producer.flush()
+            self.client.delete(stream)
+            if successor == "another's":
+                self.client.create(stream)
+            if successor == "queued before":
+                later.append(producer.append(stream, "new"))
+            yield "old"
+            if successor == "queued behind":
+                later.append(producer.append(stream, "new"))
+
+        for successor in ("none", "another's", "queued before", "queued behind"):
+            stream = f"cleared/{successor}"
+            later = []
+            self.client.create(stream)
+            producer = self.client.producer(create=successor != "another's")
+            with fails_with("not_found"):
+                producer.append_all(stream, interrupted(producer, stream, successor))
+            if successor == "none":
+                with fails_with("not_found"):
+                    self.client.info(stream)
+            else:
+                expected = ["new" for receipt in later if receipt.result() == 0]
+                self.assertEqual(values(self.client.read(stream)), expected)
 
     def copies_of_requests(self, call):
         """Runs `call`, whose first request is held up on its way, and returns all of its requests."""
@@ -353,6 +396,32 @@ class Asyncio(IsolatedAsyncioTestCase):
         receipt = await producer.append("missing", 1)
         waits = asyncio.gather(receipt, producer.flush(), producer.flush(), return_exceptions=True)
         self.assertEqual([error and error.code for error in await waits], ["not_found"] * 3)
+
+    async def test_append_all_brings_no_deleted_stream_back(self):
+        client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint()))
+        producer = client.producer(create=True)
+
+        async def interrupted():
+            yield "old"
+            await producer.flush()
+            await client.delete("cleared/asyncio")
+            yield "old"
+
+        with fails_with("not_found"):
+            await producer.append_all("cleared/asyncio", interrupted())
+        with fails_with("not_found"):
+            await client.info("cleared/asyncio")
+
+    async def test_calls_that_wait_their_turn_at_a_silent_node_end_with_their_patience(self):
+        async def silence(forward):
+            await asyncio.sleep(2)
+            return await rig.lose_request(forward)
+
+        self.network.plan += [silence] * 200
+        calls = [self.client.create("silent") for _ in range(200)]
+        codes = [error.code for error in await asyncio.gather(*calls, return_exceptions=True)]
+        self.assertEqual(codes, ["unknown"] * 64 + ["unavailable"] * 136)
+        self.assertEqual(len(self.network.requests), 64)
 
     async def test_a_tail_or_a_feed_that_only_repeats_itself_ends_within_its_patience(self):
         page = {"id": "1.0", "first": 0, "next": 0, "closed": False}

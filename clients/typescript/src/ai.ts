@@ -29,10 +29,11 @@ export type ChatRecord =
   { message: UIMessage } | { turn: number; chunk: UIMessageChunk } | { turn: number; done: true };
 
 /**
- * A message as the page posts it. A route stores only the last, so that one brings along the answer before
- * it, to which the page may have added the results of its own tools.
+ * A message as the page posts it. A route stores only the last, so that one brings along the tool calls of
+ * earlier answers, to which the page may have added results. Older records have one answer, and no array.
  */
-type PostedMessage<Message> = Message & { amends?: Message };
+type PostedMessage<Message> = Message & { amends?: Amendment | Amendment[] };
+type Amendment = Pick<UIMessage, "id" | "parts">;
 
 /** How far a tool's call has got. All of its outcomes count alike. */
 function progressOf(state: string): number {
@@ -40,8 +41,20 @@ function progressOf(state: string): number {
   return steps.includes(state) ? steps.indexOf(state) : steps.length;
 }
 
+/** For each message, a text that changes whenever one of its calls gets further. */
+function progressById(messages: UIMessage[]): Map<string, string> {
+  const calls = ({ parts }: UIMessage) => parts.filter(isToolUIPart);
+  return new Map(
+    messages.map((it) => [it.id, `${calls(it).map(({ state }) => progressOf(state))}`]),
+  );
+}
+
+function withMessageId(chunk: UIMessageChunk, messageId: string | undefined): UIMessageChunk {
+  return chunk.type === "start" ? { ...chunk, messageId } : chunk;
+}
+
 /** Takes from a page's copy of an answer only the calls that have got further, since it may be behind. */
-function withToolResults<Message extends UIMessage>(stored: Message, copy: Message): Message {
+function withToolResults<Message extends UIMessage>(stored: Message, copy: Amendment): Message {
   const calls = copy.parts.filter(isToolUIPart);
   const parts = stored.parts.map((part) => {
     if (!isToolUIPart(part)) return part;
@@ -70,18 +83,21 @@ export async function storeAnswer(options: {
   answer: AsyncIterable<UIMessageChunk>;
 }): Promise<{ response: Response; stored: Promise<void> }> {
   const { producer, stream, message, answer } = options;
-  const turn = await producer.append(stream, { message });
+  // The turn's number means something else in a later stream of the name.
+  const sequence = {};
+  const turn = await producer.append(stream, { message }, { sequence });
   // Every reader must give the answer the same ID, or it would be shown twice after a reload.
-  const messageId = message.role === "assistant" ? message.id : generateId();
+  // The SDK begins an answer afresh when its ID changes, so the first `start` has the last word.
+  let messageId = message.role === "assistant" ? message.id : generateId();
 
   async function* records(): AsyncGenerator<ChatRecord> {
     try {
       let isFirst = true;
       for await (const chunk of answer) {
         if (isFirst && chunk.type !== "start") yield { turn, chunk: { type: "start", messageId } };
+        if (isFirst && chunk.type === "start") messageId = chunk.messageId || messageId;
         isFirst = false;
-        const needsId = chunk.type === "start" && !chunk.messageId;
-        yield { turn, chunk: needsId ? { ...chunk, messageId } : chunk };
+        yield { turn, chunk: withMessageId(chunk, messageId) };
       }
     } catch (error) {
       // The error itself may hold secrets, so it goes only to the caller.
@@ -91,7 +107,7 @@ export async function storeAnswer(options: {
     }
     yield { turn, done: true };
   }
-  const stored = producer.appendAll(stream, records());
+  const stored = producer.appendAll(stream, records(), { sequence });
   return { response: Response.json({ stream, turn }), stored };
 }
 
@@ -117,6 +133,8 @@ export class FreshetChatTransport<
   readonly #stallMs: number;
   /** For each chat, the turn whose answer `loadMessages` left out. It may have finished since. */
   readonly #turnsLeftOut = new Map<string, number>();
+  /** For each chat, how far its messages' calls are known to have got in the stream, by message ID. */
+  readonly #storedProgress = new Map<string, Map<string, string>>();
 
   constructor({ client, streamOf, stallMs, ...options }: FreshetChatTransportOptions<Message>) {
     super(options);
@@ -129,12 +147,17 @@ export class FreshetChatTransport<
   async loadMessages(chatId: string): Promise<Message[]> {
     const turns = new Map<
       number,
-      { message: Message; amends?: Message; chunks: UIMessageChunk[]; done: boolean }
+      { message: Message; amends: Amendment[]; chunks: UIMessageChunk[]; done: boolean }
     >();
     for (const { seq, value } of await this.#records(chatId)) {
       if ("message" in value) {
-        const { amends, ...message } = value.message as PostedMessage<Message>;
-        turns.set(seq, { message: message as Message, amends, chunks: [], done: false });
+        const { amends = [], ...message } = value.message as PostedMessage<Message>;
+        turns.set(seq, {
+          message: message as Message,
+          amends: [amends].flat(),
+          chunks: [],
+          done: false,
+        });
         continue;
       }
       // A turn is missing if its beginning has been trimmed.
@@ -144,17 +167,20 @@ export class FreshetChatTransport<
     }
 
     const messages: Message[] = [];
-    // An edit, a regeneration or a tool's result repeats an ID, and replaces all from there on.
+    // An edit or a regeneration repeats a question's ID, and replaces all from there on. An answer that
+    // continues replaces only itself, since its page may not know of the later turns.
     const put = (message: Message) => {
       const place = messages.findIndex(({ id }) => id === message.id);
-      if (place >= 0) messages.length = place;
-      messages.push(message);
+      if (place < 0) messages.push(message);
+      else messages.splice(place, message.role === "assistant" ? 1 : Infinity, message);
     };
     const lastTurn = [...turns.keys()].at(-1);
     this.#turnsLeftOut.delete(chatId);
     for (const [turn, { message, amends, chunks, done }] of turns) {
-      const amended = messages.findIndex(({ id }) => id === amends?.id);
-      if (amended >= 0) messages[amended] = withToolResults(messages[amended]!, amends!);
+      for (const copy of amends) {
+        const place = messages.findIndex(({ id }) => id === copy.id);
+        if (place >= 0) messages[place] = withToolResults(messages[place]!, copy);
+      }
       put(message);
       if (turn === lastTurn && !done) {
         this.#turnsLeftOut.set(chatId, turn);
@@ -164,18 +190,23 @@ export class FreshetChatTransport<
       // An answer that was stored without an ID must not pass for a repeat of another such.
       if (answer) put({ ...answer, id: answer.id || `turn-${turn}` });
     }
+    this.#storedProgress.set(chatId, progressById(messages));
     return messages;
   }
 
-  override sendMessages(options: Parameters<ChatTransport<Message>["sendMessages"]>[0]) {
+  override async sendMessages(options: Parameters<ChatTransport<Message>["sendMessages"]>[0]) {
     this.#turnsLeftOut.delete(options.chatId);
     const messages: PostedMessage<Message>[] = [...options.messages];
-    const last = messages.at(-1);
-    const amends = messages.filter(({ role }) => role === "assistant").at(-1);
-    if (last && amends !== last && amends?.parts.some(isToolUIPart)) {
-      messages[messages.length - 1] = { ...last, amends };
-    }
-    return super.sendMessages({ ...options, messages });
+    const progress = progressById(messages);
+    const stored = this.#storedProgress.get(options.chatId);
+    const amends = messages
+      .slice(0, -1)
+      .map(({ id, parts }) => ({ id, parts: parts.filter(isToolUIPart) }))
+      .filter(({ id, parts }) => parts.length > 0 && stored?.get(id) !== progress.get(id));
+    if (amends.length > 0) messages.push({ ...messages.pop()!, amends });
+    const answer = await super.sendMessages({ ...options, messages });
+    this.#storedProgress.set(options.chatId, progress);
+    return answer;
   }
 
   override async reconnectToStream({
@@ -253,9 +284,11 @@ export class FreshetChatTransport<
 
 /** The answer that `chunks` make. One that follows an assistant's message continues that message. */
 async function assemble<Message extends UIMessage>(message: Message, chunks: UIMessageChunk[]) {
+  // An older record's ID may change in mid-answer. Its page went on with the last.
+  const id = chunks.flatMap((chunk) => (chunk.type === "start" && chunk.messageId) || []).at(-1);
   const stream = new ReadableStream<UIMessageChunk>({
     start(output) {
-      chunks.forEach((chunk) => output.enqueue(chunk));
+      chunks.forEach((chunk) => output.enqueue(withMessageId(chunk, id)));
       output.close();
     },
   });

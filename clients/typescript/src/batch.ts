@@ -10,6 +10,7 @@ import {
   isTransient,
   streamDeleted,
 } from "./error.js";
+import type { Backoff } from "./retry.js";
 
 /**
  * What an item does, which decides its fate when an attempt's outcome is unknown. A close, a trim
@@ -53,7 +54,7 @@ export async function sendBatch<Reply>(
   do {
     const body = `[${open.map(({ item, lastDeletion }) => encode(item, lastDeletion)).join(",")}]`;
     const turn = cluster.urlTurn;
-    const outcomes = await attempt<Reply>(cluster, body, open.length, signal);
+    const outcomes = await attempt<Reply>(cluster, backoff, body, open.length, signal);
     needsPause = false;
     open = open.filter((entry, place) => {
       const { item, index, lastDeletion } = entry;
@@ -125,12 +126,16 @@ function encode(item: Item, lastDeletion: string): string {
 
 async function attempt<Reply>(
   cluster: Cluster,
+  backoff: Backoff,
   body: string,
   count: number,
   signal?: AbortSignal,
 ): Promise<(Reply | FreshetError)[]> {
   try {
-    const results = await cluster.call({ method: "POST", path: "/v1/batch", body, signal });
+    const results = await cluster.call(
+      { method: "POST", path: "/v1/batch", body, signal },
+      backoff,
+    );
     if (!Array.isArray(results) || results.length !== count) throw foreignAnswer();
     return results.map((result) => {
       if (result?.error?.code) return new FreshetError(result.error as ErrorFields);

@@ -71,7 +71,7 @@ export class Cluster {
   readonly #options: ClientOptions;
   readonly #urls: string[];
   readonly #budget = new RetryBudget();
-  readonly #waitingCalls: (() => void)[] = [];
+  readonly #waitingCalls = new Set<() => void>();
   #calls = 0;
   #urlTurn = 0;
   #token: Promise<string | undefined> | undefined;
@@ -106,7 +106,7 @@ export class Cluster {
     let inDoubt = false;
     for (;;) {
       try {
-        const reply = await this.call<Reply>(request);
+        const reply = await this.call<Reply>(request, backoff);
         backoff.succeed();
         return reply;
       } catch (error) {
@@ -126,15 +126,40 @@ export class Cluster {
   }
 
   /** Makes a request once, and returns its response's JSON, which is null if there is no body. */
-  async call<Reply>(request: NodeRequest): Promise<Reply> {
+  async call<Reply>(request: NodeRequest, backoff = this.backoff()): Promise<Reply> {
     if (request.urgentMs) return this.#receive(request);
-    if (this.#calls++ >= MAX_CALLS) await new Promise<void>((go) => this.#waitingCalls.push(go));
+    const mustWait = this.#calls === MAX_CALLS;
+    if (mustWait) await this.#waitForTurn(request.signal);
+    else this.#calls++;
     try {
+      if (mustWait && backoff.isStalled) {
+        const message = "the call was not sent, since those before it got no further";
+        throw new FreshetError({ code: "unavailable", message });
+      }
       return await this.#receive(request);
     } finally {
-      this.#calls--;
-      this.#waitingCalls.shift()?.();
+      const [next] = this.#waitingCalls;
+      if (next) next();
+      else this.#calls--;
     }
+  }
+
+  /** Waits until a call that ends hands over its place among those in flight. */
+  #waitForTurn(signal?: AbortSignal): Promise<void> {
+    signal?.throwIfAborted();
+    return new Promise((resolve, reject) => {
+      const abort = () => {
+        this.#waitingCalls.delete(go);
+        reject(signal?.reason);
+      };
+      const go = () => {
+        this.#waitingCalls.delete(go);
+        signal?.removeEventListener("abort", abort);
+        resolve();
+      };
+      this.#waitingCalls.add(go);
+      signal?.addEventListener("abort", abort);
+    });
   }
 
   async #receive<Reply>(request: NodeRequest): Promise<Reply> {

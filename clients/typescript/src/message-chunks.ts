@@ -46,7 +46,8 @@ function* toolChunks(part: ToolUIPart | DynamicToolUIPart): Generator<UIMessageC
     yield { type: "tool-input-available", ...tool, input: part.input };
     return;
   }
-  if (part.state === "output-error" && "rawInput" in part && part.rawInput !== undefined) {
+  // A valid call has a `rawInput` too, once it has been replayed.
+  if (part.state === "output-error" && part.input === undefined && "rawInput" in part) {
     yield { type: "tool-input-error", ...tool, input: part.rawInput, errorText: part.errorText };
     return;
   }

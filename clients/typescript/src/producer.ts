@@ -14,7 +14,13 @@ import {
   type RecordHeaders,
   type StreamSettings,
 } from "./records.js";
-import { type Append, type Appended, type QueuedRecord, StreamQueue } from "./stream-queue.js";
+import {
+  type Append,
+  type Appended,
+  type QueuedRecord,
+  type RecordSequence,
+  StreamQueue,
+} from "./stream-queue.js";
 import { DEFAULT_LINGER_MS, DEFAULT_SLOW_CALL_MS } from "./timing.js";
 
 /** The settings other than `contentType` are for the streams that the producer creates. */
@@ -36,6 +42,8 @@ export interface ProducerOptions extends StreamSettings {
 
 export interface AppendOptions {
   headers?: RecordHeaders;
+  /** @internal Makes the records of several calls one sequence, as those of one `appendAll` are. */
+  sequence?: RecordSequence;
 }
 
 /** The items and the bytes at which a call is full. Several small calls use more of a node's cores. */
@@ -111,13 +119,15 @@ export class Producer<T = unknown> {
 
   /**
    * Appends values as they come, without waiting for each to be durable, and resolves once all are.
-   * It stops at the first failure, so what is stored is always a beginning of the values.
+   * It stops at the first failure, so what is stored is always a beginning of the values. If the
+   * stream is deleted meanwhile, it fails with `not_found`, and neither creates nor fills another.
    */
   async appendAll(
     stream: string,
     values: Iterable<T> | AsyncIterable<T>,
     options: AppendOptions = {},
   ): Promise<void> {
+    options = { sequence: {}, ...options };
     let failure: FreshetError | undefined;
     let allSettled: Promise<unknown> | undefined;
     try {
@@ -155,13 +165,14 @@ export class Producer<T = unknown> {
   #enqueue(
     stream: string,
     value: T,
-    { headers }: AppendOptions,
+    { headers, sequence }: AppendOptions,
     onFailure: (error: FreshetError) => void,
   ): Promise<number> {
     const { json, headersJson, bytes } = encodeRecord(value, this.#isJson, headers);
     const queue = this.#queueOf(stream);
+    let settle!: QueuedRecord["settle"];
     const stored = new Promise<number>((resolve, reject) => {
-      const settle: QueuedRecord["settle"] = (result) => {
+      settle = (result) => {
         this.#freeBytes += bytes + RECORD_OVERHEAD_BYTES;
         this.#unsettled.delete(stored);
         if (typeof result === "number") return resolve(result);
@@ -169,10 +180,10 @@ export class Producer<T = unknown> {
         for (const report of this.#flushes) report.add(result);
         reject(result);
       };
-      queue.push({ json, headersJson, bytes, settle });
     });
     this.#freeBytes -= bytes + RECORD_OVERHEAD_BYTES;
     this.#unsettled.add(stored);
+    queue.push({ json, headersJson, bytes, sequence, settle });
     this.#due.add(queue);
     if (!this.#isLingering) {
       this.#isLingering = true;
@@ -222,7 +233,8 @@ export class Producer<T = unknown> {
     if (queue.beginOpening()) {
       const { stream } = queue;
       const create = { stream, ...encodeSettings(this.#options) };
-      return { queue, item: this.#options.create ? { create } : { look_up: { stream } } };
+      const mayCreate = this.#options.create && !queue.continuesSequence;
+      return { queue, item: mayCreate ? { create } : { look_up: { stream } } };
     }
     const append = queue.nextAppend();
     return append && { queue, append, item: this.#encodeAppend(queue, append) };

@@ -7,6 +7,7 @@ import {
   FIRST_RETRY_PAUSE_MS,
   FREE_RETRY_EVERY_MS,
   LONGEST_RETRY_PAUSE_MS,
+  SHORTEST_STALL_MS,
   sleep,
 } from "./timing.js";
 
@@ -17,10 +18,13 @@ const MAX_TOKENS = 100 * RETRY_TOKENS;
 
 /** A token bucket that all of a client's retries draw from. */
 export class RetryBudget {
+  /** When a call last succeeded. */
+  lastDepositAt = 0;
   #tokens = MAX_TOKENS;
   #nextFreeRetryAt = 0;
 
   deposit(tokens: number): void {
+    this.lastDepositAt = performance.now();
     this.#tokens = Math.min(this.#tokens + tokens, MAX_TOKENS);
   }
 
@@ -39,6 +43,8 @@ export class RetryBudget {
 /** The waits between the attempts of one call. */
 export class Backoff {
   readonly #budget: RetryBudget;
+  readonly #startedAt = performance.now();
+  readonly #patienceMs: number;
   readonly #deadline: number;
   #pauseMs = FIRST_RETRY_PAUSE_MS;
   #hasRetried = false;
@@ -46,7 +52,14 @@ export class Backoff {
 
   constructor(budget: RetryBudget, patienceMs: number) {
     this.#budget = budget;
-    this.#deadline = performance.now() + patienceMs;
+    this.#patienceMs = patienceMs;
+    this.#deadline = this.#startedAt + patienceMs;
+  }
+
+  /** Whether the call has lasted for its patience, and no other has succeeded for as long. */
+  get isStalled(): boolean {
+    const since = Math.max(this.#startedAt, this.#budget.lastDepositAt);
+    return performance.now() - since >= Math.max(this.#patienceMs, SHORTEST_STALL_MS);
   }
 
   /**

@@ -13,7 +13,14 @@ const MAX_APPENDS = 32;
 const APPEND_BYTES = 256 << 10;
 const APPEND_RECORDS = 10_000;
 
+/** Records that are for one stream, and for no later one of its name. */
+export interface RecordSequence {
+  /** The name's last deletion before that stream. The first record learns it from its queue. */
+  lastDeletion?: string;
+}
+
 export interface QueuedRecord extends EncodedRecord {
+  sequence?: RecordSequence;
   /** Takes the record's number, or its failure. */
   settle(result: number | FreshetError): void;
 }
@@ -61,7 +68,18 @@ export class StreamQueue {
     return this.#records.length === 0 && this.#appends.length === 0;
   }
 
+  /** Whether the first record is of a sequence that has its stream already, and so must create none. */
+  get continuesSequence(): boolean {
+    return this.#records[0]?.sequence?.lastDeletion !== undefined;
+  }
+
+  /** Queues a record, or fails it if the opening has found a later stream than its sequence's. */
   push(record: QueuedRecord): void {
+    const { sequence } = record;
+    if (sequence && this.#opening === "done") {
+      sequence.lastDeletion ??= this.lastDeletion;
+      if (sequence.lastDeletion !== this.lastDeletion) return record.settle(streamDeleted());
+    }
     this.#records.push(record);
   }
 
@@ -74,9 +92,20 @@ export class StreamQueue {
 
   /** Takes the result of the creation or look-up. A stream that exists with other settings will do. */
   finishOpening({ last, inDoubt, lastDeletion }: Attempts<unknown>): void {
-    this.#opening = "done";
-    this.lastDeletion = lastDeletion;
-    if (last instanceof FreshetError && last.code !== "exists") this.#failAll(last, inDoubt);
+    if (this.continuesSequence && hasCode(last, "not_found", "gone")) {
+      // The other records may yet create the stream.
+      this.#opening = "due";
+      for (const record of this.#records.splice(0)) {
+        if (record.sequence?.lastDeletion === undefined) this.push(record);
+        else record.settle(last);
+      }
+    } else if (last instanceof FreshetError && last.code !== "exists") {
+      this.#failAll(last, inDoubt);
+    } else {
+      this.#opening = "done";
+      this.lastDeletion = lastDeletion;
+      for (const record of this.#records.splice(0)) this.push(record);
+    }
   }
 
   /** The append that is to be sent now, if any may be. */

@@ -17,6 +17,8 @@ export const FIRST_RETRY_PAUSE_MS = 20;
 export const LONGEST_RETRY_PAUSE_MS = 1000;
 /** How often one retry may go although the retry budget is empty. */
 export const FREE_RETRY_EVERY_MS = 100;
+/** The least time for which a call waits its turn while no other succeeds, whatever its patience. */
+export const SHORTEST_STALL_MS = 1000;
 /** How often a worker saves its position. Its successor repeats about this much of its work. */
 export const COMMIT_EVERY_MS = 1000;
 /** How long a worker that has died keeps its streams by default. It outlasts a failover. */

@@ -6,7 +6,7 @@ import { AbstractChat, validateUIMessages } from "ai";
 import { Freshet } from "freshet-client";
 import { FreshetChatTransport, storeAnswer } from "freshet-client/ai";
 
-import { startCluster, until } from "../../../testing/clients/rig.js";
+import { range, startCluster, until, values } from "../../../testing/clients/rig.js";
 
 class Chat extends AbstractChat {
   constructor({ messages, ...options }) {
@@ -295,6 +295,107 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     const reloaded = await open("startless");
     assert.deepEqual(reloaded.texts, ["A", "a", "B", "b"]);
     assert.equal(reloaded.messages[1].id, chat.messages[1].id);
+  });
+
+  await t.test("the answer of a chat that was cleared is not mixed into the next", async () => {
+    const client = new Freshet({ url: cluster.urls, token: cluster.token() });
+    let mayBegin = false;
+    async function* late() {
+      await until(() => mayBegin);
+      yield* say("secret");
+    }
+    const message = { id: "old", role: "user", parts: [] };
+    const old = await storeAnswer({ producer, stream: "chats/cleared", message, answer: late() });
+    await client.delete("chats/cleared");
+    const next = await askAndStop(await open("cleared"), "Q");
+    mayBegin = true;
+    const failure = await old.stored.catch((error) => error.code);
+    await next.finish();
+    assert.deepEqual(
+      [failure, (await open("cleared")).texts],
+      ["not_found", ["Q", "before after"]],
+    );
+  });
+
+  await t.test("a reload keeps the parts that came before an answer's start", async () => {
+    const chunks = [
+      { type: "data-order", data: 5 },
+      { type: "start", messageId: "the SDK's" },
+      { type: "data-more", data: 6 },
+    ];
+    answers.push(chunks);
+    const chat = await open("early-parts");
+    await chat.sendMessage({ text: "Q" });
+    const json = ({ messages }) => JSON.parse(JSON.stringify(messages));
+    assert.equal(chat.messages[1].parts.length, 2);
+    assert.deepEqual(json(await open("early-parts")), json(chat));
+    const stored = await values(
+      new Freshet({ url: cluster.urls, token: cluster.token() }).read("chats/early-parts"),
+    );
+    assert.equal(new Set(stored.flatMap(({ chunk }) => chunk?.messageId ?? [])).size, 1);
+
+    // An earlier release stored both IDs, and its page went on with the second.
+    await producer.appendAll("chats/two-ids", [
+      { message: chat.messages[0] },
+      ...[{ type: "start", messageId: "ours" }, ...chunks].map((chunk) => ({ turn: 0, chunk })),
+      { turn: 0, done: true },
+    ]);
+    assert.deepEqual(json(await open("two-ids"))[1], { ...json(chat)[1], id: "the SDK's" });
+  });
+
+  const callOfTool = (toolCallId) => ({
+    type: "tool-input-available",
+    toolCallId,
+    toolName: "where",
+    input: { order: 7 },
+  });
+
+  await t.test("a reload keeps a tool's result that was given to an earlier answer", async () => {
+    for (const next of [{ text: "C" }, undefined]) {
+      const id = `earlier-${Boolean(next)}`;
+      answers.push([callOfTool("t")], say("b"), say("c"), say("d"));
+      const chat = await open(id);
+      await chat.sendMessage({ text: "A" });
+      await chat.sendMessage({ text: "B" });
+      await chat.addToolOutput({ tool: "where", toolCallId: "t", output: "Oslo" });
+      await chat.sendMessage(next);
+      await chat.sendMessage({ text: "D" });
+      assert.equal((await open(id)).messages[1].parts[0].output, "Oslo");
+      const client = new Freshet({ url: cluster.urls, token: cluster.token() });
+      const stored = JSON.stringify(await values(client.read(`chats/${id}`)));
+      assert.equal(stored.match(/Oslo/g).length, 1);
+    }
+  });
+
+  await t.test("a page that is behind hides no later turn by continuing an answer", async () => {
+    answers.push([callOfTool("t")], say("b"), say("a"));
+    const chat = await open("stale");
+    await chat.sendMessage({ text: "A" });
+    const behind = await open("stale");
+    await chat.sendMessage({ text: "B" });
+    await behind.addToolOutput({ tool: "where", toolCallId: "t", output: "Oslo" });
+    await behind.sendMessage();
+    assert.deepEqual((await open("stale")).texts, ["A", "a", "B", "b"]);
+  });
+
+  await t.test("a call that has failed keeps its input through two resumptions", async () => {
+    answers.push([
+      callOfTool("t"),
+      { type: "tool-output-error", toolCallId: "t", errorText: "no" },
+    ]);
+    let chat = await open("twice");
+    await chat.sendMessage({ text: "Q" });
+    for (const _ of range(2)) {
+      let hasBegun = false;
+      let mayFinish = false;
+      answers.push(say(() => ((hasBegun = true), until(() => mayFinish && "more"))));
+      const sent = chat.sendMessage();
+      await until(() => hasBegun);
+      chat = await open("twice");
+      mayFinish = true;
+      await Promise.all([sent, chat.resumeStream()]);
+    }
+    assert.deepEqual(chat.messages[1].parts[0].input, { order: 7 });
   });
 
   await t.test("a model's failure reaches the page without its details", async () => {

@@ -162,6 +162,50 @@ const cases = {
     assert.deepEqual(await values(client.read("halted")), [0]);
   },
 
+  async "appendAll brings no deleted stream back, and goes on in no later one"({ client }) {
+    for (const [create, successor] of [
+      [true, "none"],
+      [false, "another's"],
+      [true, "queued before"],
+      [true, "queued behind"],
+    ]) {
+      const stream = `cleared/${successor}`;
+      const producer = client.producer({ create });
+      await client.create(stream);
+      let later;
+      async function* interrupted() {
+        yield "old";
+        await producer.flush();
+        await client.delete(stream);
+        if (successor === "another's") await client.create(stream);
+        if (successor === "queued before") later = producer.append(stream, "new");
+        yield "old";
+        if (successor === "queued behind") later = producer.append(stream, "new");
+      }
+      await assert.rejects(producer.appendAll(stream, interrupted()), { code: "not_found" });
+      await later;
+      const found = await values(client.read(stream)).catch((error) => error.code);
+      assert.deepEqual(found, successor === "none" ? "not_found" : later ? ["new"] : []);
+    }
+  },
+
+  async "calls that wait their turn at a silent node end with their patience"({ connect }) {
+    let sent = 0;
+    const silent = () => sleep(1100, sent++).then(faults.loseRequest);
+    const client = connect({ fetch: silent, patienceMs: 100 });
+    const codes = range(200).map(() => client.create("silent").catch((error) => error.code));
+    const signal = AbortSignal.timeout(1);
+    await assert.rejects(values(client.read("silent", { signal })), { name: "TimeoutError" });
+    const expected = range(200).map((place) => (place < 64 ? "unknown" : "unavailable"));
+    assert.deepEqual([await Promise.all(codes), sent], [expected, 64]);
+  },
+
+  async "calls wait their turn beyond their patience while others succeed"({ connect }) {
+    const slow = () => sleep(100).then(faults.answer([{ found: { next: 0 } }]));
+    const client = connect({ fetch: slow, patienceMs: 0 });
+    await Promise.all(range(64 * 15).map(() => client.info("slow")));
+  },
+
   async "a full buffer holds the writer back"({ client, plan }) {
     const { promise: released, resolve: release } = deferred();
     plan.push((forward) => released.then(forward));

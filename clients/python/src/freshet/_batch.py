@@ -13,6 +13,7 @@ from ._error import (
     parse_error,
     stream_deleted,
 )
+from ._retry import Backoff
 
 # What an item does, which decides what follows an attempt whose outcome is unknown. A close, a trim
 # or a deletion is destructive: it is not sent again, since the name may be a later stream's by then.
@@ -50,7 +51,8 @@ async def send_batch(cluster: Cluster, items: list[Item], effect: Effect) -> lis
     to_send = list(range(len(items)))
     while True:
         turn = cluster.url_turn
-        outcomes = await _attempt(cluster, [_encode(items[it], deletions[it]) for it in to_send])
+        encoded = [_encode(items[it], deletions[it]) for it in to_send]
+        outcomes = await _attempt(cluster, backoff, encoded)
         sent, to_send = to_send, []
         needs_pause = False
         for index, outcome in zip(sent, outcomes):
@@ -116,9 +118,9 @@ def _is_look_up(item: Item) -> bool:
     return not isinstance(item, str) and "look_up" in item
 
 
-async def _attempt(cluster: Cluster, items: list[str]) -> list[Result]:
+async def _attempt(cluster: Cluster, backoff: Backoff, items: list[str]) -> list[Result]:
     try:
-        results = await cluster.call(Request("POST", "/v1/batch", f"[{','.join(items)}]"))
+        results = await cluster.call(Request("POST", "/v1/batch", f"[{','.join(items)}]"), backoff)
     except FreshetError as error:
         return [error] * len(items)
     if not isinstance(results, list) or len(results) != len(items):

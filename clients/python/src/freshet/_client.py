@@ -13,7 +13,7 @@ import httpx
 from . import _tail, _timing
 from ._batch import send_destructive, send_item
 from ._cluster import LAST_DELETION_HEADER, NO_DELETION, Cluster, Request, Token
-from ._dispatcher import Dispatcher, ProducerOptions, RecordSequence
+from ._dispatcher import Dispatcher, ProducerOptions
 from ._error import FreshetError
 from ._feed import Change, ChangeOptions, RepeatFilter, feed_events
 from ._process import ProcessLocal
@@ -28,7 +28,7 @@ from ._records import (
     encode_settings,
     stream_path,
 )
-from ._stream_queue import QueuedRecord
+from ._stream_queue import QueuedRecord, RecordSequence
 from ._tail import Delivery, OnEnd, Start, TailSources
 from ._work import AsyncWork
 from ._worker import GroupWorker
@@ -68,7 +68,8 @@ class AsyncProducer:
     ) -> None:
         """Appends values as they come, and returns once all are durable.
 
-        It stops at the first failure, so what is stored is always a beginning of the values.
+        It stops at the first failure, so what is stored is always a beginning of the values. If the
+        stream is deleted meanwhile, it fails with `not_found`, and neither creates nor fills another.
         """
         sequence = RecordSequence()
         async for value in values if isinstance(values, AsyncIterable) else _iterate(values):

@@ -115,7 +115,7 @@ class Cluster:
         in_doubt = False
         while True:
             try:
-                reply = await self.call(request)
+                reply = await self.call(request, backoff)
             except FreshetError as error:
                 named = request.headers.get(LAST_DELETION_HEADER)
                 if isinstance(error, DeletedSince) and error.last_deletion != named:
@@ -131,9 +131,15 @@ class Cluster:
                 backoff.succeed()
                 return reply
 
-    async def call(self, request: Request) -> Any:
+    async def call(self, request: Request, backoff: Backoff | None = None) -> Any:
         """Makes a request once, and returns its response's JSON. The response to a PUT has none."""
-        async with nullcontext() if request.urgent_timeout else self._connections.get().calls:
+        backoff = backoff or self.backoff()
+        calls = self._connections.get().calls
+        must_wait = calls.locked() and not request.urgent_timeout
+        async with nullcontext() if request.urgent_timeout else calls:
+            if must_wait and backoff.is_stalled:
+                message = "the call was not sent, since those before it got no further"
+                raise FreshetError("unavailable", message)
             body = b"".join([piece async for piece in self.open(request)])
         return None if request.method == "PUT" else parse_json(body)
 

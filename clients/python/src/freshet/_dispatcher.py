@@ -22,7 +22,7 @@ from ._batch import Item, send_batch
 from ._cluster import Cluster
 from ._error import FreshetError
 from ._records import Headers, StreamSettings, check_name, encode_record, encode_settings
-from ._stream_queue import Append, Outcome, QueuedRecord, StreamQueue
+from ._stream_queue import Append, Outcome, QueuedRecord, RecordSequence, StreamQueue
 
 # The items and the bytes at which a call is full. Several small calls use more of a node's cores.
 _CALL_ITEMS = 1024
@@ -65,18 +65,6 @@ class FailureReport:
             error and error.code == "unknown" and self.error.code != "unknown"
         ):
             self.error = error
-
-
-class RecordSequence:
-    """The records of one `append_all`, none of which may be stored after one that has failed."""
-
-    def __init__(self) -> None:
-        self.failure: FreshetError | None = None
-        self.last: QueuedRecord | None = None
-
-    def on_settled(self, outcome: Outcome) -> None:
-        if isinstance(outcome, FreshetError) and self.failure is None:
-            self.failure = outcome
 
 
 class Dispatcher:
@@ -154,6 +142,7 @@ class Dispatcher:
     def enqueue(self, record: QueuedRecord, sequence: RecordSequence | None = None) -> None:
         """Queues a record that has its share of the buffer."""
         if sequence:
+            record.sequence = sequence
             sequence.last = record
             if sequence.failure:
                 self._settle(record, sequence.failure)
@@ -163,8 +152,10 @@ class Dispatcher:
         if queue is None:
             self._last_epoch += 1
             queue = self._queues[record.stream] = StreamQueue(record.stream, self._last_epoch)
-        queue.records.append(record)
         self._unsettled.add(record)
+        for refused, error in queue.push(record):
+            self._settle(refused, error)
+            self._wake_waiters()
         self._due[queue] = None
         if not self._is_lingering:
             self._is_lingering = True
@@ -246,7 +237,7 @@ class Dispatcher:
             if append:
                 item = self._encode_append(queue, append)
             elif queue.begin_opening():
-                item = self._opening(queue.stream)
+                item = self._opening(queue)
             else:
                 continue
             self._due[queue] = None
@@ -254,10 +245,10 @@ class Dispatcher:
             size += len(item if append else queue.stream)
         return items
 
-    def _opening(self, stream: str) -> Item:
-        if self._options.get("create"):
-            return {"create": {"stream": stream, **self._settings}}
-        return {"look_up": {"stream": stream}}
+    def _opening(self, queue: StreamQueue) -> Item:
+        if self._options.get("create") and not queue.continues_sequence:
+            return {"create": {"stream": queue.stream, **self._settings}}
+        return {"look_up": {"stream": queue.stream}}
 
     def _encode_append(self, queue: StreamQueue, append: Append) -> str:
         producer = f'{{"id":"{self._id}","epoch":{queue.epoch},"seq":{append.counter}}}'

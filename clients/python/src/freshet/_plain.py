@@ -17,13 +17,13 @@ import httpx
 from . import _tail, _timing
 from ._client import AsyncFreshet
 from ._cluster import Token
-from ._dispatcher import Dispatcher, ProducerOptions, RecordSequence
+from ._dispatcher import Dispatcher, ProducerOptions
 from ._exit import flush_at_exit
 from ._feed import Change, ChangeOptions, RepeatFilter, feed_events
 from ._loop_thread import LoopThread
 from ._process import ProcessLocal
 from ._records import Headers, ListedStream, Record, StreamInfo, StreamSettings
-from ._stream_queue import QueuedRecord
+from ._stream_queue import QueuedRecord, RecordSequence
 from ._tail import OnEnd, Start, TailSources
 from ._work import Work
 
@@ -71,7 +71,7 @@ class Producer:
     def _enqueue(self, record: QueuedRecord, sequence: RecordSequence | None = None) -> None:
         while not self._dispatcher.try_reserve(record):
             self._thread.run(self._dispatcher.wait_for_room())
-        self._thread.loop.call_soon_threadsafe(self._dispatcher.enqueue, record, sequence)
+        self._thread.call_soon(self._dispatcher.enqueue, record, sequence)
 
 
 class Freshet:
@@ -102,13 +102,12 @@ class Freshet:
 
     def close(self) -> None:
         """Flushes the client's producers, makes its workers leave, and closes its connections."""
-        if not self._threads.is_made() or self._thread.loop.is_closed():
+        if not self._threads.is_made():
             return
-        atexit.unregister(self._close_at_exit)
         try:
-            self._thread.run(self._client.aclose())
+            self._thread.close(self._client.aclose)
         finally:
-            self._thread.stop()
+            atexit.unregister(self._close_at_exit)
 
     def producer(self, **options: Unpack[ProducerOptions]) -> Producer:
         return Producer(self._threads, ProcessLocal(partial(self._dispatcher, options)))
@@ -118,7 +117,7 @@ class Freshet:
         thread = self._thread
 
         def flush() -> None:
-            if not thread.loop.is_closed():
+            if not thread.is_closed:
                 thread.run(dispatcher.flush())
 
         # A child of `multiprocessing` ends without `atexit`, but runs these.
@@ -173,11 +172,8 @@ class Freshet:
         lease: int = _timing.DEFAULT_LEASE,
         **options: Unpack[ChangeOptions],
     ) -> Work:
-        def join() -> Generator[Change, None, None]:
-            member = self._client._worker(prefix, group, worker, lease, options)
-            yield from self._thread.iterate(member.changes())
-
-        return Work(join)
+        join = partial(self._client._worker, prefix, group, worker, lease, options)
+        return Work(self._threads, join)
 
     def close_stream(self, stream: str) -> None:
         self._thread.run(self._client.close_stream(stream))

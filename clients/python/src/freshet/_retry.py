@@ -22,8 +22,11 @@ class RetryBudget:
     def __init__(self) -> None:
         self._tokens = _MAX_TOKENS
         self._next_free_retry_at = 0.0
+        # When a call last succeeded.
+        self.last_deposit_at = 0.0
 
     def deposit(self, tokens: int) -> None:
+        self.last_deposit_at = monotonic()
         self._tokens = min(self._tokens + tokens, _MAX_TOKENS)
 
     def try_withdraw(self) -> bool:
@@ -42,10 +45,18 @@ class Backoff:
 
     def __init__(self, budget: RetryBudget, patience: float) -> None:
         self._budget = budget
-        self._deadline = monotonic() + patience
+        self._started_at = monotonic()
+        self._patience = patience
+        self._deadline = self._started_at + patience
         self._pause = _timing.FIRST_RETRY_PAUSE
         self._has_retried = False
         self._has_corrected = False
+
+    @property
+    def is_stalled(self) -> bool:
+        """Whether the call has lasted for its patience, and no other has succeeded for as long."""
+        since = max(self._started_at, self._budget.last_deposit_at)
+        return monotonic() - since >= max(self._patience, _timing.SHORTEST_STALL)
 
     async def pause(self) -> bool:
         """Waits until the next attempt may go, or returns False if the patience has run out.

@@ -21,6 +21,20 @@ _APPEND_RECORDS = 10_000
 Outcome = int | FreshetError
 
 
+class RecordSequence:
+    """The records of one `append_all`: for one stream, and none after one that has failed."""
+
+    def __init__(self) -> None:
+        self.failure: FreshetError | None = None
+        self.last: QueuedRecord | None = None
+        # The name's last deletion before that stream. The first record learns it from its queue.
+        self.last_deletion: str | None = None
+
+    def on_settled(self, outcome: Outcome) -> None:
+        if isinstance(outcome, FreshetError) and self.failure is None:
+            self.failure = outcome
+
+
 @dataclass(slots=True, eq=False)
 class QueuedRecord:
     stream: str
@@ -29,6 +43,12 @@ class QueuedRecord:
     headers_json: str
     """Its headers likewise, or nothing."""
     on_settled: Callable[[Outcome], None]
+    sequence: RecordSequence | None = None
+
+    @property
+    def continues_sequence(self) -> bool:
+        """Whether the record's sequence has its stream already, so that it must create none."""
+        return self.sequence is not None and self.sequence.last_deletion is not None
 
     @property
     def size(self) -> int:
@@ -69,6 +89,20 @@ class StreamQueue:
     def is_empty(self) -> bool:
         return not self.records and not self._appends
 
+    @property
+    def continues_sequence(self) -> bool:
+        """Whether the first record does, which is the one that the opening is for."""
+        return bool(self.records) and self.records[0].continues_sequence
+
+    def push(self, record: QueuedRecord) -> list[tuple[QueuedRecord, Outcome]]:
+        """Queues a record, or fails it if the opening has found a later stream than its sequence's."""
+        if (sequence := record.sequence) and self._opening == "done":
+            sequence.last_deletion = sequence.last_deletion or self.last_deletion
+            if sequence.last_deletion != self.last_deletion:
+                return [(record, stream_deleted())]
+        self.records.append(record)
+        return []
+
     def begin_opening(self) -> bool:
         """Whether the stream's creation or look-up is to be sent now."""
         is_due = self._opening == "due"
@@ -78,10 +112,19 @@ class StreamQueue:
 
     def finish_opening(self, attempts: Attempts) -> Iterator[tuple[QueuedRecord, Outcome]]:
         """Like `finish`, for the opening. A stream that exists with other settings will do."""
-        self._opening = "done"
-        self.last_deletion = attempts.last_deletion
-        if isinstance(attempts.last, FreshetError) and attempts.last.code != "exists":
-            yield from self._fail_all(attempts.last, attempts.in_doubt)
+        result = attempts.last
+        if not isinstance(result, FreshetError) or result.code == "exists":
+            self._opening = "done"
+            self.last_deletion = attempts.last_deletion
+            for record in self.drain():
+                yield from self.push(record)
+        elif result.code in ("not_found", "gone") and self.continues_sequence:
+            # The other records may yet create the stream.
+            self._opening = "due"
+            for record in self.drain():
+                yield from [(record, result)] if record.continues_sequence else self.push(record)
+        else:
+            yield from self._fail_all(result, attempts.in_doubt)
 
     def next_append(self) -> Append | None:
         """The append that is to be sent now, if any may be."""

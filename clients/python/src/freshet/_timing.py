@@ -17,6 +17,8 @@ FIRST_RETRY_PAUSE = 0.02
 LONGEST_RETRY_PAUSE = 1.0
 # How often one retry may go although the retry budget is empty.
 FREE_RETRY_EVERY = 0.1
+# The least time for which a call waits its turn while no other succeeds, whatever its patience.
+SHORTEST_STALL = 1.0
 # How often a worker saves its position. Its successor repeats about this much of its work.
 COMMIT_EVERY = 1.0
 # How long a worker that has died keeps its streams by default. It outlasts a failover.

@@ -7,16 +7,24 @@ dealt with when the next loop asks for more. So each loop gets a generator that 
 
 import weakref
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Generator, Iterator
+from concurrent.futures import CancelledError
+from contextlib import contextmanager, suppress
 
 from ._feed import Change
+from ._loop_thread import LoopThread
+from ._process import ProcessLocal
 from ._worker import GroupWorker
 
 
 class Work:
     """A worker's changes. Each loop over them joins the group, and leaves it when it ends."""
 
-    def __init__(self, join: Callable[[], Generator[Change, None, None]]) -> None:
-        self._join = join
+    def __init__(
+        self, threads: ProcessLocal[LoopThread], new_worker: Callable[[], GroupWorker]
+    ) -> None:
+        self._threads = threads
+        self._new_worker = new_worker
+        self._workers = ProcessLocal(weakref.WeakSet[GroupWorker])
         # The generator of calls of `next`, until a loop takes it over.
         self._held: Generator[Change, None, None] | None = None
         self._in_loops = weakref.WeakSet[Generator[Change, None, None]]()
@@ -32,8 +40,29 @@ class Work:
         return next(self._held)
 
     def close(self) -> None:
+        for worker in list(self._workers.get()):
+            with self._unless_client_is_closed() as thread:
+                thread.run(worker.leave())
         for changes in filter(None, [self._held, *self._in_loops]):
-            changes.close()
+            # One that another thread is waiting for ends by itself, since its worker has left.
+            with suppress(ValueError):
+                changes.close()
+
+    def _join(self) -> Generator[Change, None, None]:
+        worker = self._new_worker()
+        self._workers.get().add(worker)
+        with self._unless_client_is_closed() as thread:
+            yield from thread.iterate(worker.changes())
+
+    @contextmanager
+    def _unless_client_is_closed(self) -> Iterator[LoopThread]:
+        """Ends a block without an error if the client is closed, which makes the workers leave."""
+        thread = self._threads.get()
+        try:
+            yield thread
+        except (RuntimeError, CancelledError):
+            if not thread.is_closed:
+                raise
 
 
 class AsyncWork:

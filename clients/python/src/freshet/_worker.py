@@ -48,6 +48,8 @@ class GroupWorker:
         self._left = asyncio.Event()
         # Held during a commit in the background, which would join the group again after `leave`.
         self._committing = asyncio.Lock()
+        # The same for `_commit`, whose retries must not hold up the renewals in the background.
+        self._joining = asyncio.Lock()
 
     async def changes(self) -> AsyncGenerator[Change, None]:
         background_commits = asyncio.create_task(self._commit_until_left())
@@ -72,6 +74,10 @@ class GroupWorker:
                             yield event
                         if self._must_commit and await self._commit() != "kept":
                             break
+        except (FreshetError, RuntimeError):
+            # A client that has made its worker leave closes the connections next.
+            if not self._left.is_set():
+                raise
         finally:
             await self.leave()
             background_commits.cancel()
@@ -80,7 +86,7 @@ class GroupWorker:
         """Saves the position and gives the streams up. If that fails, the lease runs out instead."""
         self._left.set()
         self._must_commit = True
-        async with self._committing:
+        async with self._joining, self._committing:
             if self._generation is None:
                 return
             request = self._request(leave=True)
@@ -90,9 +96,10 @@ class GroupWorker:
 
     async def _commit(self) -> Literal["kept", "reassigned", "left"]:
         """Joins, or saves the position. After `reassigned`, the feed must begin again."""
-        if self._left.is_set():
-            return "left"
-        share = await self._cluster.call_with_retries(self._request())
+        async with self._joining:
+            if self._left.is_set():
+                return "left"
+            share = await self._cluster.call_with_retries(self._request())
         self._must_commit = False
         if share["generation"] == self._generation and self._position is not None:
             return "kept"
