@@ -7,6 +7,9 @@
 **The fix.** A call that had to wait fails unsent, with `unavailable`, if neither it nor any other has succeeded for its patience, or for a second if that is less. So a backlog that moves loses no call.
 In TypeScript a `signal` ends the wait too.
 
+Rust had the same wait, beyond 1,024 requests to one node. There an attempt that had to wait fails unsent if the node has stopped answering, and its call is retried as usual.
+A node that goes on refusing slowly still holds that queue up.
+
 **The tests** are "calls that wait their turn at a silent node end with their patience" in each client, which fail without the fix, and "calls wait their turn beyond their patience while others succeed".
 
 **The cost.** None. A call can still outlast its patience by the attempt that it waits for, and by its own last one.

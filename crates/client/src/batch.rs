@@ -12,7 +12,7 @@ use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 
 use freshet_core::batch::{self, ConditionalItem, Item, MAX_ITEMS, MAX_READS, MAX_REQUEST_BYTES};
-use freshet_core::stream::{Answer, Append, Op, Outcome, Refusal};
+use freshet_core::stream::{Answer, Append, Op, Outcome, ProducerId, Refusal};
 use freshet_core::{LogicalTime, StreamName};
 use futures::future::join_all;
 use http::Method;
@@ -71,21 +71,18 @@ pub async fn send_to_owner(
     mut items: &[ConditionalItem],
 ) -> Vec<ItemAttempts> {
     let mut results = Vec::with_capacity(items.len());
+    let mut doubted = DoubtedChanges::default();
     while !items.is_empty() {
         let (request, rest) = items.split_at(items_that_fit(items));
-        results.extend(send_with_retries(cluster, request).await);
+        let mut entries = Vec::from_iter(request.iter().map(BatchEntry::new));
+        entries.iter_mut().for_each(|entry| doubted.stop_overtaking(entry));
+        add_conditions(&mut entries, &look_up_streams(cluster, request).await);
+        send_entries(cluster, &mut entries).await;
+        entries.iter().for_each(|entry| doubted.note(entry));
+        results.extend(entries.into_iter().map(BatchEntry::finish));
         items = rest;
     }
     results
-}
-
-async fn send_with_retries(
-    cluster: &ClusterHandle,
-    items: &[ConditionalItem],
-) -> impl Iterator<Item = ItemAttempts> {
-    let mut entries = Vec::from_iter(items.iter().map(BatchEntry::new));
-    add_conditions(&mut entries, &look_up_streams(cluster, items).await);
-    send_entries(cluster, entries).await
 }
 
 /// Looks up the streams that have a stamped append or a destructive item, unless that has a condition.
@@ -98,8 +95,9 @@ async fn look_up_streams(
     let names = HashSet::<_>::from_iter(changes.map(|it| &it.item.name));
     let look_up = |name: &StreamName| Item { name: name.clone(), op: Op::LookUp }.into();
     let look_ups = Vec::from_iter(names.into_iter().map(look_up));
-    let results = send_entries(cluster, look_ups.iter().map(BatchEntry::new).collect()).await;
-    let deletions = results.map(|attempts| match attempts.last {
+    let mut entries = Vec::from_iter(look_ups.iter().map(BatchEntry::new));
+    send_entries(cluster, &mut entries).await;
+    let deletions = entries.into_iter().map(|entry| match entry.result {
         Ok(Answer::LookedUp { last_deletion }) => Ok(last_deletion),
         Ok(_) | Err(Error::Refused(Refusal::Unknown)) => Err(Refusal::Unavailable.into()),
         Err(error) => Err(error),
@@ -107,10 +105,7 @@ async fn look_up_streams(
     look_ups.iter().map(|it| it.item.name.clone()).zip(deletions).collect()
 }
 
-async fn send_entries(
-    cluster: &ClusterHandle,
-    mut entries: Vec<BatchEntry<'_>>,
-) -> impl Iterator<Item = ItemAttempts> {
+async fn send_entries(cluster: &ClusterHandle, entries: &mut [BatchEntry<'_>]) {
     let mut backoff = cluster.backoff();
     let mut failed = None;
     while entries.iter().any(|entry| entry.open) {
@@ -123,7 +118,7 @@ async fn send_entries(
             Ok(outcomes) => sent.zip(outcomes).for_each(|(entry, outcome)| entry.answer(outcome)),
             Err(failure) => sent.for_each(|entry| entry.fail(&failure)),
         }
-        keep_order(&mut entries);
+        keep_order(entries);
         let open = entries.iter().filter(|entry| entry.open);
         let Some(error) =
             open.clone().filter(|it| !it.is_corrected).find_map(|it| it.result.as_ref().err())
@@ -145,7 +140,6 @@ async fn send_entries(
             break;
         }
     }
-    entries.into_iter().map(BatchEntry::finish)
 }
 
 /// How many of `items` fit in one request.
@@ -268,7 +262,7 @@ fn add_conditions(
 ) {
     let mut conditional = HashSet::new();
     let mut created = HashSet::new();
-    for entry in entries.iter_mut().filter(|entry| !entry.is_pinned) {
+    for entry in entries.iter_mut().filter(|entry| entry.open && !entry.is_pinned) {
         let Item { name, op } = &*entry.item;
         let may_create = matches!(
             op,
@@ -322,8 +316,39 @@ fn is_idempotent(op: &Op) -> bool {
     }
 }
 
-/// Gives up on the items that a retry could put after a later item of their stream. One producer's
-/// appends cannot pass each other, as their counters hold them in order.
+fn producer(op: &Op) -> Option<&ProducerId> {
+    match op {
+        Op::Append(append) => append.stamp.as_ref().map(|stamp| &stamp.producer),
+        _ => None,
+    }
+}
+
+/// The streams that have a change in doubt, each with the producer of those changes, if all have the same.
+/// Such a change may still be on its way, and would then be done after any that is sent now.
+#[derive(Default)]
+struct DoubtedChanges(HashMap<StreamName, Option<ProducerId>>);
+
+impl DoubtedChanges {
+    fn note(&mut self, entry: &BatchEntry) {
+        if entry.in_doubt && entry.result.is_err() {
+            let producer = producer(&entry.item.op).filter(|_| !self.would_overtake(&entry.item));
+            self.0.insert(entry.item.name.clone(), producer.cloned());
+        }
+    }
+
+    /// Gives up on an item that comes after those noted, if it could be done before one of them.
+    fn stop_overtaking(&self, entry: &mut BatchEntry) {
+        entry.open &= !self.would_overtake(&entry.item);
+    }
+
+    fn would_overtake(&self, Item { name, op }: &Item) -> bool {
+        let is_held_in_order = |sole: &Option<_>| sole.is_some() && sole.as_ref() == producer(op);
+        op.is_change() && !self.0.get(name).is_none_or(is_held_in_order)
+    }
+}
+
+/// Gives up on the items that a retry could put after a later item of their stream, or before an earlier
+/// one. One producer's appends cannot pass each other, as their counters hold them in order.
 fn keep_order(entries: &mut [BatchEntry]) {
     if !entries.iter().any(|entry| entry.open) {
         return;
@@ -333,21 +358,23 @@ fn keep_order(entries: &mut [BatchEntry]) {
     let mut later = HashMap::new();
     for entry in entries.iter_mut().rev() {
         let Item { name, op } = &*entry.item;
-        let producer = match op {
-            Op::Append(append) => append.stamp.as_ref().map(|stamp| &stamp.producer),
-            _ => None,
-        };
+        let producer = producer(op);
         let in_order = later.get(name).is_none_or(|&sole| producer.is_some() && sole == producer);
         entry.open &= in_order;
         if entry.in_doubt || entry.result.is_ok() {
             later.insert(name, producer.filter(|_| in_order));
         }
     }
+    let mut doubted = DoubtedChanges::default();
+    for entry in entries {
+        doubted.stop_overtaking(entry);
+        doubted.note(entry);
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use freshet_core::stream::{Create, Expiry, ProducerId, Stamp};
+    use freshet_core::stream::{Create, Expiry, Stamp};
     use freshet_core::{Bodies, Seq};
 
     use freshet_core::stream::Shortage;
@@ -395,6 +422,21 @@ mod tests {
         let deleted = (Item { op: Op::Delete, ..append("a", None) }, Ok(Answer::Deleted));
         let attempt = [refused("a"), refused("b"), deleted, refused("b"), refused("a")];
         assert_eq!(retried(attempt), [false, true, false, true, true]);
+    }
+
+    #[test]
+    fn no_retry_overtakes_a_change_in_doubt() {
+        let doubted = |name, counter| (append(name, counter), Err(Refusal::Unknown));
+        let refused = |item| (item, Err(Refusal::Unavailable));
+        let attempt = [
+            doubted("a", None),
+            doubted("a", Some(0)),
+            refused(Item { op: Op::Inspect, ..append("a", None) }),
+            doubted("b", Some(0)),
+            refused(append("b", Some(1))),
+            refused(append("b", None)),
+        ];
+        assert_eq!(retried(attempt), [false, false, true, true, true, false]);
     }
 
     #[test]

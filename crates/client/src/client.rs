@@ -47,7 +47,8 @@ impl Client {
     /// Does each item and returns their results, in order. One stream's changes are done in order
     /// too, but nothing is atomic: each succeeds or fails alone.
     ///
-    /// An item is retried only if that can neither store it twice nor put it after a later one.
+    /// An item is retried only if that can neither store it twice nor put it out of order. A change
+    /// that could overtake an earlier one which is in doubt is not sent, and fails.
     pub async fn batch(&self, items: impl IntoIterator<Item = Item>) -> Vec<Result<Answer, Error>> {
         self.batch_with_conditions(items.into_iter().map(Into::into)).await
     }

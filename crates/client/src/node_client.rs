@@ -16,14 +16,14 @@ use http::uri::Scheme;
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
 use crate::connection::{Http2Connection, NodeEndpoint, StreamSlot};
 use crate::{Config, Error, Token, timing};
 
-/// The most requests that wait for this node's answer. Further ones wait here, with no timeout
-/// running. A tail counts only until its answer begins.
+/// The most requests that wait for this node's answer. Further ones wait here, for as long as the node
+/// answers. A tail counts only until its answer begins.
 const MAX_UNANSWERED: usize = 1024;
 
 /// The connections to one node, and whether that node is answering.
@@ -139,7 +139,7 @@ impl NodeClient {
                 error: Error::Rejected { status: 400, message: error.to_string() },
                 in_doubt: false,
             })?;
-        let _in_window = self.window.acquire().await.expect("never closed");
+        let _in_window = self.wait_for_turn().await?;
         if let Some(token) = &self.token {
             request.headers_mut().insert(AUTHORIZATION, token.header());
         }
@@ -221,6 +221,20 @@ impl NodeClient {
         self.answering.store(false, Relaxed);
         let error = Error::Unreachable(format!("{}: {why}", self.endpoint.address));
         RequestFailure { error, in_doubt: true }
+    }
+
+    /// Waits for room in the window. If the node fails meanwhile, the request is not sent, so that those in
+    /// the queue do not each wait out a timeout in turn.
+    async fn wait_for_turn(&self) -> Result<SemaphorePermit<'_>, RequestFailure> {
+        if let Ok(turn) = self.window.try_acquire() {
+            return Ok(turn);
+        }
+        let turn = self.window.acquire().await.expect("never closed");
+        if self.is_answering() {
+            return Ok(turn);
+        }
+        let why = format!("{}: it did not answer earlier requests", self.endpoint.address);
+        Err(RequestFailure { error: Error::Unreachable(why), in_doubt: false })
     }
 
     async fn within<T, E: Display>(

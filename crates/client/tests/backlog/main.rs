@@ -128,6 +128,19 @@ async fn a_frozen_node_is_given_up_long_before_a_request_would_time_out() {
 }
 
 #[tokio::test]
+async fn calls_that_wait_their_turn_at_a_silent_node_end_with_their_patience() {
+    const UNANSWERED: usize = 1024;
+    let node = Node::start().await;
+    let client = node.client(Config { patience: Duration::ZERO, ..Config::default() }).await;
+    let stream = client.stream("a").unwrap();
+    node.condition.send_replace(Condition::Frozen);
+    let appends = (0..3 * UNANSWERED).map(|_| stream.append(ContentType::JSON, &["1"]));
+    let results = join_all(appends).await;
+    let unsent = results.iter().filter(|it| matches!(it, Err(Error::Unreachable(_))));
+    assert_eq!(unsent.count(), 2 * UNANSWERED);
+}
+
+#[tokio::test]
 async fn a_renewal_that_is_not_answered_is_followed_by_another_within_the_lease() {
     let mut node = Node::start().await;
     let join = CommitRequest::join(StreamName::new("group").unwrap(), "a".into(), "w".into());

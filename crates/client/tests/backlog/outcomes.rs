@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_client::{
-    Chunk, Config, ContentType, Error, Expiry, Info, Op, ProducerConfig, Refusal, Seq, Start,
-    StreamName,
+    Append, Chunk, Config, ContentType, Error, Expiry, Info, Item, Op, ProducerConfig, Refusal,
+    Seq, Start, StreamName,
 };
 use freshet_core::batch::{self, Delivery};
 use freshet_core::{Bodies, Span, StreamId, Timestamp};
@@ -100,6 +100,27 @@ async fn a_change_in_doubt_stays_unknown_and_is_never_sent_again() {
         };
         assert_eq!((result, is_in_doubt), (Err(Error::UNKNOWN), true));
     }
+}
+
+#[tokio::test]
+async fn no_later_request_of_a_batch_overtakes_a_change_in_doubt() {
+    let mut node = Node::start().await;
+    let client = node.client(Config::default()).await;
+    let append = |name| {
+        let append = Append { bodies: Bodies::one(b"1").unwrap(), ..Append::default() };
+        Item { name: StreamName::new(name).unwrap(), op: Op::Append(append) }
+    };
+    let items = std::iter::repeat_n("a", batch::MAX_ITEMS + 1).chain(["b"]).map(append);
+    let answering = async {
+        node.next_call().await.answer_as_proxy(StatusCode::BAD_GATEWAY);
+        let second = node.next_call().await;
+        assert_eq!(second.appends(), [("b", 0, 1)]);
+        second.acknowledge();
+    };
+    let (results, ()) = tokio::join!(client.batch(items), answering);
+    let [.., in_doubt, behind_it, other] = &results[..] else { panic!("a result for each item") };
+    assert_eq!([in_doubt, behind_it], [&Err(Error::UNKNOWN), &Err(Refusal::Unavailable.into())]);
+    assert!(other.is_ok());
 }
 
 #[tokio::test]
