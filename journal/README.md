@@ -283,11 +283,13 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 166](bug-166-repeated-tool-call-ids.md): a reload mixed up tool calls that had the same ID.
 - [Bug 171](bug-171-sequence-outlived-its-stream.md): `appendAll` undid an erasure, or went on in a later stream.
 - [Bug 172](bug-172-parts-before-the-start.md): a reload dropped the parts that came before an answer's `start`.
+- [Bug 173](bug-173-batch-overtook-a-doubt.md): a Rust batch stored one stream's appends out of order.
 - [Bug 174](bug-174-closing-from-another-thread.md): another thread can close a Python client or worker.
 - [Bug 175](bug-175-result-for-an-earlier-answer.md): a reload lost a tool's result that was given to an earlier answer.
 - [Bug 176](bug-176-queue-outlasted-patience.md): calls that waited their turn outlasted their patience.
 - [Bug 177](bug-177-input-became-a-string.md): a second resumption turned a failed call's input into a string.
 - [Bug 182](bug-182-continuation-hid-later-turns.md): a stale page's continuation hid a chat's later turns.
+- [Bug 183](bug-183-trim-of-a-later-stream.md): `freshet trim --keep` could trim a later stream.
 - [Bug 148](bug-148-stale-copy-of-an-answer.md): a page's copy of an answer adds tools' results, and takes nothing away.
 - [Bug 149](bug-149-closed-worker-went-on.md): `aclose()` ends an asyncio worker's loop. Short loops over one worker barely advance (open).
 

@@ -11,4 +11,5 @@ Only 7 may mean that something has changed, so a script would try again, and cou
 
 **Cost.** None.
 
-**Attempts to break it.** With an owner dead, a tester's `rm -f` exited with 7 after partial deletions of 20 and of 6,000 streams. `erase --prefix` still exits with 6 when its node stops between two pages. That was left: it says that it is unfinished, and "try again" is right for it.
+**Attempts to break it.** With an owner dead, a tester's `rm -f` exited with 7 after partial deletions of 20 and of 6,000 streams. `erase --prefix` still exited with 6 when its node stopped between two pages.
+It now exits with 7 if it has deleted any stream, and still says to run it again. `an_erasure_that_has_deleted_some_streams_does_not_exit_as_if_nothing_had_changed` fails without that.

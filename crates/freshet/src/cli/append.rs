@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use anyhow::Context;
 use clap::Args;
-use freshet_client::{Answer, Append, ConditionalItem, Error, Item, Op, Producer, ProducerConfig};
+use freshet_client::{Append, ConditionalItem, Error, Item, Op, Producer, ProducerConfig};
 use freshet_client::{Receipt, Refusal, Seq, StreamName};
 use indicatif::{HumanCount, ProgressBar};
 use rustix::fs::{FileType, fstat};
@@ -15,7 +15,7 @@ use tokio::sync::mpsc::{self, Receiver, Sender};
 use super::failure::About;
 use super::input;
 use super::output::{count, progress};
-use super::streams::{SettingsFlags, StreamFlags};
+use super::streams::{SettingsFlags, StreamFlags, look_up};
 
 /// How many records are read ahead while the producer's buffer is full.
 const READ_AHEAD: usize = 64;
@@ -62,11 +62,7 @@ pub async fn append(
     let content_type = found.about(name)?.settings.content_type;
     let cut = if content_type.is_json() { input::values } else { input::lines };
     // The records and the closing are for this stream, and for no later one of the name.
-    let item = |op| Item { name: name.clone(), op };
-    let last_deletion = match client.batch([item(Op::LookUp)]).await.remove(0).about(name)? {
-        Answer::LookedUp { last_deletion } => Some(last_deletion),
-        other => anyhow::bail!("{name}: a look-up was answered with {other:?}"),
-    };
+    let last_deletion = Some(look_up(&client, name).await?);
     let config =
         ProducerConfig { halt_on_failure: true, last_deletion, ..ProducerConfig::of(content_type) };
 
@@ -88,7 +84,8 @@ pub async fn append(
     sent.about(&so_far)?;
     reader.await?.context(so_far)?;
     if close {
-        let item = item(Op::Append(Append { close: true, ..Append::default() }));
+        let op = Op::Append(Append { close: true, ..Append::default() });
+        let item = Item { name: name.clone(), op };
         let mut closed =
             client.batch_with_conditions([ConditionalItem { item, last_deletion }]).await;
         closed.remove(0).about(format_args!("{name}: stored all {records}, but cannot close"))?;

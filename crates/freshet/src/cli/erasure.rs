@@ -1,11 +1,12 @@
 //! `freshet forks` and `freshet erase`.
 
+use anyhow::Context;
 use clap::Args;
 use freshet_client::{ErasedPage, Error, ForksPage, Relative, StreamName};
 use serde_json::json;
 
 use super::connection::ConnectionFlags;
-use super::failure::{About, FailureCode};
+use super::failure::{About, CommandFailure, FailureCode};
 use super::output::{OutputFormat, count, progress};
 use super::streams::{StreamFlags, name};
 
@@ -68,9 +69,10 @@ pub async fn erase(EraseFlags { selection, format, connection }: EraseFlags) -> 
     if let Some(prefix) = &selection.prefix {
         let bar = progress("{spinner} {human_pos} streams deleted", None);
         loop {
-            let page = client.erase(prefix, all.next_after).await;
-            let page =
-                page.about(format_args!("erasing {prefix} is unfinished; run this again"))?;
+            let page = client.erase(prefix, all.next_after).await.map_err(CommandFailure::from);
+            let page = page
+                .map_err(|failure| if all.deleted > 0 { failure.after_a_change() } else { failure })
+                .with_context(|| format!("erasing {prefix} is unfinished; run this again"))?;
             bar.inc(page.deleted);
             all.deleted += page.deleted;
             all.kept.extend(page.kept);

@@ -2,12 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
 use freshet_client::{
-    Answer, ContentType, Error, Expiry, Info, Item, Op, Refusal, Retention, Seq, Settings, Stream,
-    StreamName, Timestamp,
+    Answer, Client, ConditionalItem, ContentType, Error, Expiry, Info, Item, Op, Refusal,
+    Retention, Seq, Settings, Stream, StreamName, Timestamp,
 };
+use freshet_core::LogicalTime;
 use serde_json::{Value, json};
 
 use super::connection::ConnectionFlags;
@@ -45,6 +46,15 @@ pub fn name(text: &str) -> anyhow::Result<StreamName> {
         "that is a prefix; `freshet ls {text}` lists the streams under it"
     );
     Ok(StreamName::new(text)?)
+}
+
+/// The name's last deletion before its present stream. A change that carries it reaches no later stream.
+pub async fn look_up(client: &Client, name: &StreamName) -> anyhow::Result<LogicalTime> {
+    let item = Item { name: name.clone(), op: Op::LookUp };
+    match client.batch([item]).await.remove(0).about(name)? {
+        Answer::LookedUp { last_deletion } => Ok(last_deletion),
+        other => bail!("{name}: a look-up was answered with {other:?}"),
+    }
 }
 
 /// What is fixed when a stream is created.
@@ -190,12 +200,19 @@ struct TrimPoint {
 
 pub async fn trim(TrimFlags { cut, stream: flags }: TrimFlags) -> anyhow::Result<()> {
     let name = &flags.name;
-    let stream = flags.open().await?;
+    let client = flags.connection.open().await?;
+    let stream = client.stream(name.as_str())?;
+    // This comes before the count, which would be wrong for a later stream of the name.
+    let last_deletion = Some(look_up(&client, name).await?);
     let before = match cut.keep {
         Some(keep) => stream.info().await.about(name)?.next.0.saturating_sub(keep),
         None => cut.before.context("give --before or --keep")?,
     };
-    let info = stream.trim(Seq(before)).await.about(name)?;
+    let item = Item { name: name.clone(), op: Op::Trim { before: Seq(before) } };
+    let mut trimmed = client.batch_with_conditions([ConditionalItem { item, last_deletion }]).await;
+    let Answer::Found(info) = trimmed.remove(0).about(name)? else {
+        return Err(Error::UNKNOWN).about(name);
+    };
     flags.format.print(describe(name, &info), format_args!("{name} holds {}", extent(&info)))
 }
 

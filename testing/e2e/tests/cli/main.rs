@@ -6,4 +6,5 @@ mod orders;
 mod pipes;
 mod restore;
 mod shell;
+mod steps;
 mod streams;
