@@ -10,3 +10,6 @@ No damage was reported, runs piled up, and deleted records outlived `--reclaim-w
 **The test** is `a_compaction_that_has_uploaded_before_it_meets_a_lost_object_goes_on_around_it`. Without the fix it never ends.
 
 **The cost.** None.
+
+**Backoff.** The tester also saw that an abandoned compaction was retried at once. From the second in a row, its shard now waits 250 ms, and twice as long each time, up to a minute.
+`a_compaction_whose_uploads_do_not_read_back_is_retried_with_backoff` counted 1,735 attempts in 45 s without that.

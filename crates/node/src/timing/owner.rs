@@ -125,6 +125,8 @@ pub const COMPACTOR_MAX_SLEEP: Duration = Duration::from_secs(10);
 /// The longest random delay of a due compaction. A shard gains runs while it waits, so even the
 /// work that a long outage left is spread over no more than this.
 pub const COMPACTION_MAX_STAGGER: Duration = Duration::from_secs(60);
+/// The wait after a shard's second abandoned compaction in a row. It doubles, up to the longest delay above.
+pub const COMPACTION_BACKOFF_STEP: Duration = Duration::from_millis(250);
 /// How soon compaction drops deleted records while the store is too full to take appends.
 pub const RECLAIM_WITHIN_WHEN_FULL: Duration = Duration::from_secs(3);
 /// How often a finished compaction looks for room to queue its expiries and fork reference checks.

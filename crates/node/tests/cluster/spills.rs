@@ -7,6 +7,7 @@ use freshet_core::stream::{Create, Op, Retention, Settings};
 use freshet_core::{Seq, StreamName};
 use freshet_host::Event;
 use freshet_node::Node;
+use freshet_storage::StoreError;
 use futures::future::join_all;
 
 use crate::rig::{Rig, append, create, name, read_all};
@@ -115,6 +116,26 @@ async fn a_compaction_that_has_uploaded_before_it_meets_a_lost_object_goes_on_ar
     let is_abandoned = || rig.host.count(Event::CompactionAbandoned) > 0;
     rig.until("a compaction", async || is_abandoned() || is_reported()).await;
     assert!(!is_abandoned());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_whose_uploads_do_not_read_back_is_retried_with_backoff() {
+    let rig = rig_with_objects_of(10_000);
+    let (node, faults) = rig.start_faulty().await;
+    faults.delay_writes(Duration::from_millis(10));
+    faults.fail_reads("streams/", StoreError::NotFound);
+    create(&node, &name(0)).await;
+    append(&node, &name(0), 0, &"x".repeat(1000)).await;
+    for _ in 0..5 {
+        delete_a_neighbour(&rig, &node).await;
+    }
+    rig.host.sleep(Duration::from_secs(30)).await;
+    let abandoned = rig.host.count(Event::CompactionAbandoned);
+    assert!((2..30).contains(&abandoned), "{abandoned}");
+
+    faults.mend_reads();
+    let compacted = rig.host.count(Event::Compacted);
+    rig.until("a compaction", async || rig.host.count(Event::Compacted) > compacted).await;
 }
 
 #[tokio::test(start_paused = true)]

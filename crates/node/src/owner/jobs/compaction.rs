@@ -42,6 +42,8 @@ pub(super) struct CompactionJob<'a> {
 pub(super) enum CompactionResult {
     /// The compaction met no damage, and says nothing of the rest of the shard.
     Done,
+    /// The compaction has committed nothing, for another reason than damage.
+    Abandoned,
     /// The compaction has shown that no damage is in the way any more.
     Sound,
     /// The compaction met damage. `through` is the rank of the newest run that it could not read.
@@ -73,10 +75,10 @@ impl CompactionJob<'_> {
                 self.context.metadata.propose_and_wait(&Command::Salvaged(shard)).await;
                 (Some(error), newest_input)
             }
-            Err(error) if !self.is_damage(&error) => return CompactionResult::Done,
+            Err(error) if !self.is_damage(&error) => return CompactionResult::Abandoned,
             Err(error) => match self.compact_around_damage().await {
                 Ok(through) => (Some(error), through),
-                Err(further) if !self.is_damage(&further) => return CompactionResult::Done,
+                Err(further) if !self.is_damage(&further) => return CompactionResult::Abandoned,
                 // Damage that cannot be pinned on one run holds up all the inputs.
                 Err(_) => (Some(error), newest_input),
             },

@@ -148,8 +148,9 @@ impl Compactor {
                     let epoch = reservation.epoch;
                     reserved.retain(|other| *other != reservation);
                     stagger.note_compacted(shard, begun, host.now());
+                    stagger.back_off_if(matches!(result, CompactionResult::Abandoned), shard, host);
                     match result {
-                        CompactionResult::Done => {}
+                        CompactionResult::Done | CompactionResult::Abandoned => {}
                         CompactionResult::Sound => shards.damage.lock().retain(|id, _| id != shard),
                         CompactionResult::Damaged { through } => {
                             shards.damage.lock().record(shard, epoch, through, host.now());

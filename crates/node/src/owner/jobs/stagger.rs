@@ -8,7 +8,7 @@ use std::time::Duration;
 use freshet_core::NameHash;
 use freshet_host::{Host, Instant};
 
-use crate::timing::owner::COMPACTION_MAX_STAGGER;
+use crate::timing::owner::{COMPACTION_BACKOFF_STEP, COMPACTION_MAX_STAGGER};
 
 /// A shard that is compacted only to check its forks again first rests for this many times as long
 /// as its last compaction took.
@@ -18,6 +18,8 @@ const REST_BEFORE_FORK_CHECK: u32 = 9;
 pub(super) struct Stagger {
     shards: BTreeMap<NameHash, StaggerState>,
     earliest_fork_checks: BTreeMap<NameHash, Instant>,
+    /// The wait after each shard's next abandoned compaction, if its last was abandoned too.
+    backoffs: BTreeMap<NameHash, Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -53,8 +55,22 @@ impl Stagger {
         self.shards.insert(shard, StaggerState::Resting(now));
     }
 
+    /// Delays the next compaction of a shard whose last ones were abandoned, for longer each time. One
+    /// alone is routine, since a split ends those that are running.
+    pub fn back_off_if(&mut self, was_abandoned: bool, shard: NameHash, host: &Host) {
+        let wait = self.backoffs.remove(&shard).unwrap_or_default();
+        if was_abandoned {
+            let next = (wait * 2).clamp(COMPACTION_BACKOFF_STEP, COMPACTION_MAX_STAGGER);
+            self.backoffs.insert(shard, next);
+            if !wait.is_zero() {
+                self.shards.insert(shard, StaggerState::Due(host.now() + wait));
+            }
+        }
+    }
+
     pub fn retain(&mut self, keep: impl Fn(NameHash) -> bool) {
         self.shards.retain(|&shard, _| keep(shard));
         self.earliest_fork_checks.retain(|&shard, _| keep(shard));
+        self.backoffs.retain(|&shard, _| keep(shard));
     }
 }
