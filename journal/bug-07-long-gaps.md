@@ -25,12 +25,21 @@ makes four more PUTs a second, and its appends need the main store even if its W
 a log bucket that loses its end while another is down. The tests are `receipts_alone_show_any_loss_before_the_shards_are_served` and
 `a_bucket_that_loses_its_end_while_another_is_down_stops_the_shards_until_that_is_back`.
 
-**Open.** The receipts can be lost with their batches, and the database does not flush heartbeats. If it loses the last ones as their writer dies, and a long gap covers all that is within
-reach of an older one, only the listing and the audit find it, as before. The shards are served until then, and appends of that time get lost records' numbers.
-All that a recovery can read by key is then as if the WAL had ended. Only a listing differs, and a failover that waits for one misses its 10 s wherever listings are slow
-(`a_recovery_does_not_wait_for_a_listing_of_the_log`). The test is `no_lost_records_number_is_used_again_before_the_audit`.
-No further witness helps against a store that forgets all that it was sent for a while, since it forgets that too. Against one that only loses objects, a report under a fixed key, whose absence
-made the recovery wait for the listing, would. It was not built.
+**Reports that must exist.** That left a gap whose receipts are lost with it, if the reports are lost too, or if the database loses its last heartbeats, which it does not flush.
+A node now fills its four keys with empty reports as it joins. A recovery that finds fewer than three sound ones waits for its listing, however long that takes. And a writer saves a report
+every 32 batches, at most four a second, even while its heartbeats are answered.
+
+The tests are `no_lost_records_number_is_used_again_before_the_audit` and `a_long_gap_shows_without_a_listing_though_the_database_has_lost_its_last_heartbeats`.
+The cost is four PUTs for each join, and one for every 32 WAL objects. The recovery of an earlier release's node, or of one in an adopted copy, waits for a listing.
+
+The audit's tests, a drill and the test of the receipts alone deleted the reports. They now put the empty ones back, which leaves them the same evidence as before. Tests that waited for `progress/` to be empty, or not to be,
+now look at the one node's reports.
+
+**Open.** A store that goes back to earlier reports, and loses a long run of objects with their receipts: `no_lost_records_number_is_used_again_though_the_store_has_gone_back_to_earlier_reports`. The shards are served until the audit.
+Take two histories, with the database silent and listings that take over 10 s. In one, the WAL ends at some batch. In the other it goes on, and the store forgets every write from there on, but for some objects that may be any distance ahead.
+No key that a recovery can know differs, and no peer survives. The first must be served within 10 s, and the second must not give numbers out again. So no fix is possible.
+
+The proof does not cover reports that are merely late while the database loses its last heartbeats. A writer whose heartbeats are answered does not wait for its reports, since one PUT that hangs would then hold up all of its appends.
 
 **Attempts to break it.** A copy of a live bucket broke it: see [bug 80](bug-80-copied-progress-reports.md). Late and torn reports were only reasoned about:
 it takes two keys that are stale or silent to hide what the writer relies on, and then the listing and the audit remain.
@@ -38,4 +47,4 @@ it takes two keys that are stale or silent to hide what the writer relies on, an
 **The changed tests** were checked by a reviewer. `DeadLog::of` deletes the reports, which leaves its tests the same evidence as before. The audit's tests assert the same as before
 on a longer gap. But no test was left with a gap of 40 and no report, so `a_gap_within_the_writers_reach_is_found_without_a_report_or_a_listing` now has that.
 
-**Attempts to break the latest fix.** With 125 objects lost, no heartbeats or reports, and listings of 2 s, a tester saw the receipts alone stop the shards before any append. All 131 records came back with the objects.
+**Attempts to break the receipts.** With 125 objects lost, no heartbeats or reports, and listings of 2 s, a tester saw the receipts alone stop the shards before any append. All 131 records came back with the objects.

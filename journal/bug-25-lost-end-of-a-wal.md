@@ -33,6 +33,9 @@ A heartbeat for each batch would have cost no money. But it would have been 5,00
 receipts too. In log buckets an append takes one more round trip. Each recovery leaves eight empty objects. A batch that lands as its writer is fenced is no longer acknowledged by that writer, so its relay
 looks for it in the WAL. [Bug 26](bug-26-appends-to-a-swapped-bucket.md#reading-back) has the measurements of both changes.
 
+**Torn receipts.** A tester found that a receipt which is torn to no bytes passed for a fence, so that its writer joined again: with a fifth of all PUTs torn, 8 times in 50 s against 2.
+The writer now tries the other keys that can stand for the batch, with empty batches if need be, and gives up only if all eight are closed. The test is `a_receipt_that_is_torn_to_no_bytes_does_not_end_its_writers_epoch`.
+
 ## What is open
 
 An object that is lost together with its receipts, before a heartbeat or a report has told of it: `the_loss_of_the_last_object_together_with_all_of_its_witnesses_is_noticed`.
@@ -45,7 +48,7 @@ That proof does not cover a store that loses objects, and never forgets a deleti
 the loss of one such object would stop sound shards, and a store with versions keeps a deletion as one more write.
 
 **Attempts to break the latest fix.** On real processes, a tester lost the last WAL object just after its acknowledgement and a kill, in the main store and in three log buckets, also at one write a second for each key.
-Backups, recoveries and a rebuild stopped at it, and kills and upgrades raised no false report. A receipt that is torn to no bytes passes for a fence, so its writer joins again: with a fifth of all PUTs torn, 8 times in 50 s against 2.
+Backups, recoveries and a rebuild stopped at it, and kills and upgrades raised no false report.
 The tester found the proof sound only if no other node survives, since a writer could tell a peer before it acknowledges. That has not been tried.
 The changed tests were judged as strict as before, but for a drill that kept its receipts, and now deletes them. No test throttles receipts.
 

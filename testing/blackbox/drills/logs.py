@@ -52,8 +52,10 @@ async def a_restored_log_loses_nothing(node):
         node.kill()
 
 
-async def meet_a_long_gap(node, with_progress_reports):
-    """Listings take 3 s, longer than a recovery waits. The database is locked, so that no heartbeat tells of the log's end."""
+async def meet_a_long_gap(node, reports):
+    """Listings take 3 s, longer than a recovery waits. The database is locked, so that no heartbeat tells of the log's end.
+
+    The progress `reports` are "kept", "lost", or "wound back" to those from before the lock."""
     async def keys(prefix="log/1-"):
         return re.findall(r"<Key>(.*?)</Key>", (await call(store, "GET", f"/freshet?list-type=2&prefix={prefix}")).body.decode())
 
@@ -65,17 +67,21 @@ async def meet_a_long_gap(node, with_progress_reports):
     await node.start(*ON_S3, "--checkpoint-every=1h", **aws(store))
     first = await node.noise("s", 100)
     await asyncio.sleep(1)
+    earlier = {key: (await call(store, "GET", f"/freshet/{key}")).body for key in await keys("progress/")}
     with closing(sqlite3.connect(node.folder / "meta.db", isolation_level=None)) as database:
         database.execute("begin exclusive")
         records = [first, *await killed_after(node, 100)]
     log = await keys()
-    for key in log[20:-10] + await keys("acks/") + ([] if with_progress_reports else await keys("progress/")):
+    for key in log[20:-10] + await keys("acks/") + ([] if reports == "kept" else await keys("progress/")):
         assert (await call(store, "DELETE", f"/freshet/{key}")).status == 204
+    if is_wound_back := reports == "wound back":
+        for key, body in earlier.items():
+            assert (await call(store, "PUT", f"/freshet/{key}", body)).status == 200
     await node.start(*ON_S3, "--checkpoint-every=200ms", "--sweep-every=1s", **aws(store))
     node.claim("it is stopped", await until(lambda: answers(500), 20))
-    node.claim("it is served first only if the reports are lost", 200 in statuses, not with_progress_reports)
+    node.claim("it is served first only if the reports are wound back", 200 in statuses, is_wound_back)
     node.claim("the status names the log", await node.status_says("log/1-"))
-    node.claim("and says whether the streams have gone on", "gone on" in node.status, not with_progress_reports)
+    node.claim("and says whether the streams have gone on", "gone on" in node.status, is_wound_back)
     await node.command("cluster", "retry")
     node.kill()
     await node.start(*ON_S3, "--sweep-every=1s", **aws(store))
@@ -90,14 +96,19 @@ async def meet_a_long_gap(node, with_progress_reports):
 
 
 async def a_long_gap_is_found_before_the_failover(node):
-    await meet_a_long_gap(node, with_progress_reports=True)
+    await meet_a_long_gap(node, reports="kept")
 
 
-async def a_long_gap_is_found_after_the_failover_if_the_progress_reports_are_lost(node):
-    await meet_a_long_gap(node, with_progress_reports=False)
+async def a_long_gap_is_found_before_the_failover_though_the_progress_reports_are_lost(node):
+    await meet_a_long_gap(node, reports="lost")
+
+
+async def a_long_gap_is_found_after_the_failover_if_the_progress_reports_are_wound_back(node):
+    await meet_a_long_gap(node, reports="wound back")
 
 
 DRILLS = [
     a_restored_log_loses_nothing, a_long_gap_is_found_before_the_failover,
-    a_long_gap_is_found_after_the_failover_if_the_progress_reports_are_lost,
+    a_long_gap_is_found_before_the_failover_though_the_progress_reports_are_lost,
+    a_long_gap_is_found_after_the_failover_if_the_progress_reports_are_wound_back,
 ]

@@ -6,6 +6,7 @@
 //! sealed, its WAL is kept, and the recovery is tried again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_core::cluster::{ClusterMap, Command, Heartbeats, Job, RecoveryOutcome, Shard, WalGap};
 use freshet_core::{BatchNo, NodeEpoch};
@@ -83,6 +84,7 @@ struct Witnesses {
     /// Those of all nodes.
     heartbeats: Heartbeats,
     report: ProgressReport,
+    may_lack_reports: bool,
     /// The highest durable prefix that the node has stated. Its WAL cannot end before that.
     durable: BatchNo,
 }
@@ -91,10 +93,10 @@ impl Witnesses {
     async fn read(context: &NodeContext, row: &EpochRow) -> Self {
         let heartbeats = retry_until_answered(&context.host, || context.metadata.read_heartbeats());
         let report = ProgressReport::latest(&context.bucket, row.node);
-        let (heartbeats, report) = join(heartbeats, report).await;
+        let (heartbeats, (report, may_lack_reports)) = join(heartbeats, report).await;
         let last_heartbeat = heartbeats.get(&row.node);
         let durable = last_heartbeat.map_or(row.trim, |heartbeat| heartbeat.report.durable);
-        Self { durable: durable.max(report.durable), heartbeats, report }
+        Self { durable: durable.max(report.durable), heartbeats, report, may_lack_reports }
     }
 }
 
@@ -127,18 +129,19 @@ async fn replay_wal(
     row: &EpochRow,
     wal: WalKeys,
     shards: &Arc<[Shard]>,
-    Witnesses { heartbeats, report, durable }: Witnesses,
+    Witnesses { heartbeats, report, may_lack_reports, durable }: Witnesses,
 ) -> Result<(Vec<TableRow>, RecoveryOutcome), WalGap> {
     let node = wal.node;
     let job = Job::Recovery(node);
     let is_reported = report.serial > 0 && report.durable == durable;
     let last_heartbeat = heartbeats.get(&node).filter(|_| !is_reported);
+    let age = last_heartbeat.map(|heartbeat| heartbeat.age).unwrap_or_default();
     let mut replay = WalReplay {
         sealed: SealedLog {
             log: wal,
             trim: row.trim,
             reported: map.jobs().gap(job).map_or(durable, |gap| gap.stated_end.max(durable)),
-            report_age: last_heartbeat.map(|heartbeat| heartbeat.age).unwrap_or_default(),
+            report_age: if may_lack_reports { Duration::MAX } else { age },
         },
         reused: Vec::new(),
         buckets: context.log_stores.buckets(&map.members[&node].log_buckets),

@@ -8,7 +8,8 @@ use freshet_core::stream::{Answer, Op, Refusal};
 use freshet_core::{Generation, LogPosition, StreamName};
 use freshet_meta::{Database, Incarnation, Pairing, Wanted};
 use freshet_node::{Adoption, Fatal, Mismatch, Node, adopt};
-use freshet_storage::{Put, keys};
+use freshet_storage::wal::reported_end;
+use freshet_storage::{Put, RetryingStore, keys};
 use futures::future::join_all;
 use hyper::Request;
 
@@ -163,7 +164,9 @@ async fn a_drill_serves_a_copy_whose_progress_reports_are_newer_than_its_wal() {
     let drill = production.copy_elsewhere().await;
     append(&node, &name(0), 1, "too late").await;
     let reports = async || production.keys(keys::PROGRESS).await;
-    production.until("a report", async || !reports().await.is_empty()).await;
+    let bucket = RetryingStore::new(production.store.clone(), production.host.clone());
+    let reported = async || reported_end(&bucket, node.epoch().unwrap()).await.0;
+    production.until("a report of all three batches", async || reported().await == 3).await;
     for key in reports().await {
         let report = production.store.get(&key, None).await.unwrap();
         drill.store.put(&key, vec![report], Put::Overwrite).await.unwrap();

@@ -124,7 +124,9 @@ async fn a_failover_after_an_outage_of_the_database_takes_under_ten_seconds() {
     assert!(outage < Duration::from_secs(10), "{outage:?}");
     drop(listings);
     assert!(read_all(&new_owner, &name(0)).await.unwrap() == records);
-    rig.until("a sweep", async || rig.keys("progress/").await.is_empty()).await;
+    let own = format!("progress/{}-", new_owner.epoch().unwrap());
+    let is_swept = async || rig.keys("progress/").await.iter().all(|key| key.starts_with(&own));
+    rig.until("a sweep", is_swept).await;
     assert!(rig.verify().await.clean);
 }
 

@@ -11,11 +11,12 @@ use freshet_admission::Tenant;
 use freshet_core::cluster::{Command, JobEvent};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Refusal};
-use freshet_core::{NodeEpoch, Seq, StreamName};
-use freshet_meta::MemoryBackup;
+use freshet_core::{BatchNo, NodeEpoch, Seq, StreamName};
+use freshet_meta::{Database, MemoryBackup};
 use freshet_node::{Node, RebuildConsent, RebuildError};
 use freshet_storage::backup::{BackupError, EarlierCopies};
-use freshet_storage::{Put, StoreError, keys};
+use freshet_storage::wal::ProgressReport;
+use freshet_storage::{Put, RetryingStore, StoreError, keys};
 use futures::future::join_all;
 use tracing_subscriber::layer::{self, Layer, SubscriberExt};
 
@@ -42,6 +43,26 @@ impl DeadLog {
         let log = Self::with_progress_reports(records, heartbeats).await;
         log.rig.store.delete(&log.rig.keys("progress/").await).await.unwrap();
         log
+    }
+
+    /// A log with no witness, and no sign that it had one.
+    async fn with_forgotten_reports(records: usize) -> Self {
+        let log = Self::of(records, false).await;
+        log.forget_reports().await;
+        log
+    }
+
+    /// Puts back the empty reports with which the epoch began.
+    async fn forget_reports(&self) {
+        self.rig.store.delete(&self.reports().await).await.unwrap();
+        let bucket = RetryingStore::new(self.rig.store.clone(), self.rig.host.clone());
+        ProgressReport::fill_keys(&bucket, self.node).await;
+    }
+
+    async fn reports(&self) -> Vec<String> {
+        let mut keys = self.rig.keys(keys::PROGRESS).await;
+        keys.retain(|key| key.starts_with(&format!("{}{}-", keys::PROGRESS, self.node)));
+        keys
     }
 
     async fn with_progress_reports(records: usize, heartbeats: bool) -> Self {
@@ -109,7 +130,7 @@ impl DeadLog {
 
     /// A log with a loss that only the audit has found, and the node that has stopped its shards.
     async fn stopped_by_an_audit() -> (Self, Node) {
-        let log = Self::of(130, false).await;
+        let log = Self::with_forgotten_reports(130).await;
         log.lose(3..76).await;
         let faults = log.faults();
         let listings = faults.hold("list log/1-");
@@ -505,7 +526,7 @@ async fn the_loss_of_an_object_that_was_acknowledged_as_its_writer_died_is_notic
 async fn receipts_alone_show_any_loss_before_the_shards_are_served() {
     for lost in [6..76, 6..131, 130..131] {
         let log = DeadLog::with_receipts(130, false).await;
-        log.rig.store.delete(&log.rig.keys(keys::PROGRESS).await).await.unwrap();
+        log.forget_reports().await;
         log.lose(lost.clone()).await;
         let faults = log.faults();
         let _listings = faults.hold("list log/");
@@ -550,6 +571,20 @@ async fn a_writer_that_wakes_up_does_not_acknowledge_an_object_that_was_lost_mea
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_receipt_that_is_torn_to_no_bytes_does_not_end_its_writers_epoch() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let epoch = node.epoch().unwrap();
+    for batch in 0..3 {
+        let torn = keys::wal_receipt(epoch, BatchNo(batch));
+        rig.store.put(&torn, Vec::new(), Put::IfAbsent).await.unwrap();
+    }
+    create(&node, &name(0)).await;
+    append(&node, &name(0), 0, "paid").await;
+    assert_eq!(node.epoch(), Some(epoch));
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "bug 25")]
 async fn the_loss_of_the_last_object_together_with_all_of_its_witnesses_is_noticed() {
     let log = DeadLog::of(1, false).await;
@@ -560,7 +595,7 @@ async fn the_loss_of_the_last_object_together_with_all_of_its_witnesses_is_notic
 
 #[tokio::test(start_paused = true)]
 async fn a_long_gap_that_is_found_after_the_failover_stops_the_shards_and_is_never_swept() {
-    let log = DeadLog::of(130, false).await;
+    let log = DeadLog::with_forgotten_reports(130).await;
     log.lose(6..76).await;
     // The node that misses the gap dies before its listing is answered.
     let faults = log.faults();
@@ -584,7 +619,7 @@ async fn a_long_gap_that_is_found_after_the_failover_stops_the_shards_and_is_nev
 #[tokio::test(start_paused = true)]
 async fn a_resume_after_an_audit_gives_no_lost_records_number_to_another_record() {
     for fatal_call in [None, Some("sql commit"), Some("put runs/")] {
-        let log = DeadLog::of(130, false).await;
+        let log = DeadLog::with_forgotten_reports(130).await;
         log.lose(6..76).await;
         let faults = log.faults();
         let listings = faults.hold("list log/1-");
@@ -613,7 +648,6 @@ async fn a_resume_after_an_audit_gives_no_lost_records_number_to_another_record(
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 7")]
 async fn no_lost_records_number_is_used_again_before_the_audit() {
     let log = DeadLog::of(130, false).await;
     log.lose(6..76).await;
@@ -621,7 +655,43 @@ async fn no_lost_records_number_is_used_again_before_the_audit() {
     let _listings = faults.hold("list log/1-");
     let new_owner = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
     let stored = new_owner.call(name(0), stamped(5, "new")).await;
+    assert!(stored.is_err(), "the stream goes on from before the gap");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 7")]
+async fn no_lost_records_number_is_used_again_though_the_store_has_gone_back_to_earlier_reports() {
+    let log = DeadLog::with_forgotten_reports(130).await;
+    log.lose(6..76).await;
+    let faults = log.faults();
+    let _listings = faults.hold("list log/1-");
+    let new_owner = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
+    let stored = new_owner.call(name(0), stamped(5, "new")).await;
     assert!(stored.is_err(), "bug 7: the stream goes on from before the gap");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_gap_shows_without_a_listing_though_the_database_has_lost_its_last_heartbeats() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let node = rig.start(1).await.remove(0);
+    create(&node, &name(0)).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let epoch = node.epoch().unwrap();
+    let flushed = rig.database.read_heartbeats().await.unwrap().remove(0).report;
+    for (counter, record) in (0..).zip(bodies(130)) {
+        append(&node, &name(0), counter, &record).await;
+    }
+    drop(node);
+    rig.database.write_heartbeat(epoch, flushed).await.unwrap();
+    rig.store.delete(&rig.keys(keys::WAL_RECEIPTS).await).await.unwrap();
+    rig.store.delete(&rig.keys("log/").await[6..76]).await.unwrap();
+
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let _listings = faults.hold("list log/1-");
+    let new_owner = rig.try_start_with(faults.clone(), faults).await.unwrap();
+    let stored = new_owner.call(name(0), stamped(5, "new")).await;
+    assert!(matches!(stored, Err(Refusal::Damaged(_))), "{stored:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -686,9 +756,9 @@ async fn a_gap_report_that_has_outlasted_a_slow_skip_does_not_wait_for_the_next_
     let slow = faults.hold("put runs/");
     node.propose(Command::Resume(log.node)).await.unwrap();
     log.rig.host.sleep(Duration::from_secs(45)).await;
-    assert_ne!(log.rig.keys("progress/").await, [""; 0]);
+    assert_ne!(log.reports().await, [""; 0]);
     drop(slow);
-    log.rig.until("a sweep", async || log.rig.keys("progress/").await.is_empty()).await;
+    log.rig.until("a sweep", async || log.reports().await.is_empty()).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -710,7 +780,7 @@ async fn a_backup_stops_at_a_loss_that_an_audit_has_reported_until_it_is_accepte
     assert!(refusal.contains("freshet cluster resume"), "{refusal}");
 
     node.propose(Command::Resume(log.node)).await.unwrap();
-    log.rig.until("a sweep", async || log.rig.keys("progress/").await.is_empty()).await;
+    log.rig.until("a sweep", async || log.reports().await.is_empty()).await;
     backup().await.unwrap();
 }
 

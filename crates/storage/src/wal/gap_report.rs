@@ -53,7 +53,7 @@ impl GapReport {
 
 /// The highest durable prefix of `node`'s WAL that the bucket tells of, outside that WAL.
 pub async fn reported_end(bucket: &RetryingStore, node: NodeEpoch) -> BatchNo {
-    let (progress, gap) =
+    let ((progress, _), gap) =
         join(ProgressReport::latest(bucket, node), GapReport::read(bucket, node)).await;
     gap.map_or(progress.durable, |gap| gap.stated_end.max(progress.durable))
 }

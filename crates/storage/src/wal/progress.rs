@@ -6,6 +6,7 @@
 //!
 //! Reports take turns in a few fixed keys, so that no listing is needed to find them. An upload can
 //! be torn, or land late on top of a newer one. So a writer relies only on what two reports say.
+//! The keys are filled as the epoch begins, so that reports which are lost do not pass for none.
 
 use std::ops::Range;
 
@@ -48,15 +49,34 @@ pub struct UncommittedCheckpoint {
 
 impl ProgressReport {
     pub async fn save(&self, bucket: &RetryingStore, node: NodeEpoch) {
-        let mut body = Vec::new();
-        frame::write(&mut body, |payload| payload.extend(self.to_bytes()));
         let key = keys::progress_report(node, self.serial % REPORT_KEYS);
         let bucket = bucket.with_priority(StorePriority::Recovery);
-        bucket.put(&key, &[body.into()], Put::Overwrite).await;
+        bucket.put(&key, &[self.framed()], Put::Overwrite).await;
+    }
+
+    /// Puts an empty report under each of the keys of `node` that has none yet. The first attempts bypass
+    /// congestion control, which would learn the store's latency from these few of a starting node.
+    pub async fn fill_keys(bucket: &RetryingStore, node: NodeEpoch) {
+        let fill = async |turn| {
+            let key = keys::progress_report(node, turn);
+            let body = Self::default().framed();
+            let first = bucket.put_unpaced(&key, body.clone());
+            if bucket.host().timeout(timing::PROBE_TIMEOUT, first).await != Some(Ok(())) {
+                bucket.put(&key, &[body], Put::IfAbsent).await;
+            }
+        };
+        join_all((0..REPORT_KEYS).map(fill)).await;
+    }
+
+    fn framed(&self) -> Bytes {
+        let mut body = Vec::new();
+        frame::write(&mut body, |payload| payload.extend(self.to_bytes()));
+        body.into()
     }
 
     /// The latest sound report of `node`, or an empty one. One key that does not answer is left out.
-    pub async fn latest(bucket: &RetryingStore, node: NodeEpoch) -> Self {
+    /// Also returns whether so many keys have no sound report that a later one may be lost.
+    pub async fn latest(bucket: &RetryingStore, node: NodeEpoch) -> (Self, bool) {
         let bucket = bucket.with_priority(StorePriority::Recovery);
         let read = async |turn| {
             let found =
@@ -67,10 +87,12 @@ impl ProgressReport {
         let mut reports: Vec<_> = reads.by_ref().take(REPORT_KEYS as usize - 1).collect().await;
         let last = bucket.host().timeout(timing::LAST_PROGRESS_REPORT_WAIT, reads.next()).await;
         reports.extend(last.flatten());
-        reports.into_iter().flatten().max_by_key(|report| report.serial).unwrap_or_default()
+        let may_be_lost = reports.iter().flatten().count() < REPORT_KEYS as usize - 1;
+        let latest = reports.into_iter().flatten().max_by_key(|report| report.serial);
+        (latest.unwrap_or_default(), may_be_lost)
     }
 
-    /// Deletes the reports of all nodes. Their recoveries then rely on the heartbeats alone. The
+    /// Deletes the reports of all nodes. Their recoveries then rely on the heartbeats and a listing. The
     /// [gap reports](super::GapReport) beside them stay.
     pub async fn delete_all(bucket: &RetryingStore) {
         let listed = bucket.list_all(keys::PROGRESS).await;

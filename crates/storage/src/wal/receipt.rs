@@ -7,6 +7,7 @@
 //! A batch needs one of the [`SPAN`] receipts from its own on, so a slow receipt holds nobody up, and a
 //! recovery knows which keys to ask for. It fences those, or a writer that has paused could still
 //! acknowledge a batch that was lost meanwhile. A fence is empty, and anything else is a receipt, even if torn.
+//! So one that is torn to no bytes cannot be told from a fence, and the writer tries the rest of the span.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -33,6 +34,8 @@ pub struct WalReceipts {
     end: BatchNo,
     /// The stored receipts from there on.
     stored: BTreeSet<BatchNo>,
+    /// The keys from there on that are taken by an empty object.
+    closed: BTreeSet<BatchNo>,
 }
 
 impl WalReceipts {
@@ -51,11 +54,27 @@ impl WalReceipts {
             self.stored.remove(&first);
             self.end = self.end.max(first + 1);
         }
+        self.closed.retain(|&closed| closed >= self.end);
+    }
+
+    pub fn note_closed(&mut self, batch: BatchNo) {
+        self.closed.extend((batch >= self.end).then_some(batch));
+    }
+
+    /// The receipt to write in place of closed ones, once the batches before `landed` have landed.
+    pub fn substitute(&self, landed: BatchNo) -> Option<BatchNo> {
+        let span = self.end.0..landed.0.min(self.end.0 + SPAN);
+        span.rev().map(BatchNo).find(|batch| !self.closed.contains(batch))
+    }
+
+    /// Whether the whole span is closed, so that no further batch can be acknowledged.
+    pub fn is_fenced(&self) -> bool {
+        self.substitute(self.end + SPAN).is_none()
     }
 }
 
-/// Writes the receipt of `batch` to a majority of the buckets. Returns `false` if the WAL can acknowledge
-/// nothing more, since it has been fenced or has lost too many buckets.
+/// Writes the receipt of `batch` to a majority of the buckets. Returns `false` if its key is
+/// closed, or the WAL has lost too many buckets.
 pub async fn write_receipt(
     buckets: &WalBuckets,
     node: NodeEpoch,

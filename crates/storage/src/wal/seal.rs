@@ -12,7 +12,7 @@
 //! Receipts can be lost with their batches. So the writer also stays within [reach](WalKeys::reach) of a
 //! durable prefix that it has reported, and every slot up to there is read. A run of lost objects is
 //! noticed if it begins before that prefix, or if any object survives it. In case the report is lost
-//! too, a listing looks further. If that is slow, it is left to the [audit](super::audit()).
+//! too, a listing looks further. If that is slow, and no report is missing, it is left to the [audit](super::audit()).
 
 use std::ops::Range;
 use std::time::Duration;
@@ -49,6 +49,7 @@ pub struct SealedLog {
     /// before it.
     pub reported: BatchNo,
     /// The age of that heartbeat, which the database may not have kept. Zero for a progress report.
+    /// [`Duration::MAX`] if reports may be lost, so that only a listing can show where the log ends.
     pub report_age: Duration,
 }
 
@@ -80,7 +81,7 @@ pub struct WalRecovery {
 /// The search for objects beyond the fences, which begins with the first of them.
 enum SurvivorListing {
     NotBegun,
-    Running { last_slot: Task<Option<BatchNo>>, deadline: Instant },
+    Running { last_slot: Task<Option<BatchNo>>, deadline: Option<Instant> },
     Over,
 }
 
@@ -272,7 +273,8 @@ impl WalRecovery {
         let last_slot =
             async move { last_written(&buckets, StorePriority::Recovery, log, from).await };
         let host = self.reader.buckets().host();
-        let deadline = host.now() + self.sealed.report_age / LISTING_PATIENCE_DIVISOR;
+        let age = Some(self.sealed.report_age).filter(|&age| age < Duration::MAX);
+        let deadline = age.map(|age| host.now() + age / LISTING_PATIENCE_DIVISOR);
         SurvivorListing::Running { last_slot: host.spawn(ThreadPool::Compute, last_slot), deadline }
     }
 
@@ -281,7 +283,13 @@ impl WalRecovery {
         let host = self.reader.buckets().host();
         let listing = std::mem::replace(&mut self.listing, SurvivorListing::Over);
         let SurvivorListing::Running { last_slot, deadline } = listing else { return false };
-        if let Some(Some(last)) = host.timeout(deadline - host.now(), last_slot).await {
+        let has_gap = self.reader.next() < self.reader.end() && !self.reader.has_batch();
+        let last = match deadline {
+            Some(deadline) => host.timeout(deadline - host.now(), last_slot).await.flatten(),
+            None if has_gap => None,
+            None => last_slot.await,
+        };
+        if let Some(last) = last {
             self.horizon = self.horizon.max(last + 1);
         }
         self.unvisited < self.horizon

@@ -1,10 +1,11 @@
 //! Writes this epoch's [progress reports](ProgressReport). An owner whose heartbeats and commits are
-//! answered in time writes none.
+//! answered in time writes only a few, in case the database loses its last heartbeats.
 
 use std::sync::Arc;
 
 use freshet_core::BatchNo;
 use freshet_storage::wal::{ProgressReport, REPORT_KEYS};
+use futures::future::join;
 
 use super::checkpointer::Checkpointer;
 use crate::context::NodeContext;
@@ -38,7 +39,12 @@ impl ProgressReporter {
         }
     }
 
-    pub async fn run(mut self) {
+    pub async fn run(self) {
+        let bucket = self.context.bucket.clone();
+        join(ProgressReport::fill_keys(&bucket, self.wal.keys.node), self.report_forever()).await;
+    }
+
+    async fn report_forever(mut self) -> ! {
         loop {
             let wanted = self.wal.until_short_of_witness();
             let is_wanted = self.context.host.timeout(PROGRESS_REPORT_INTERVAL, wanted).await;
@@ -54,8 +60,9 @@ impl ProgressReporter {
 
     fn is_due(&self) -> bool {
         if !self.is_database_silent() {
+            let is_far_ahead = self.wal.durable() >= self.last.durable + self.wal.keys.reach() / 2;
             // A table names a stream, and that name must not outlive the stream.
-            return self.last.serial < self.clean_at;
+            return is_far_ahead || self.last.serial < self.clean_at;
         }
         let reported_end = self.last.checkpoints.last().map(|it| it.batches.end);
         self.wal.durable() > self.reported_twice

@@ -111,9 +111,13 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let mut checks = FuturesUnordered::new();
         let mut receipts = FuturesUnordered::new();
         loop {
-            let conditions = self.observe(puts.is_empty());
+            if receipts.is_empty() {
+                let substitute = self.receipts.substitute(self.window.durable());
+                receipts.extend(substitute.map(|it| put_receipt(self.context, self.wal, it)));
+            }
+            let conditions = self.observe(puts.is_empty(), receipts.is_empty());
             let now = conditions.now;
-            if conditions.is_stranded && !self.window.has_room() {
+            if conditions.is_stranded && !self.window.has_room() || self.receipts.is_fenced() {
                 return;
             }
             let cut_at = self.cut_due_at(&conditions);
@@ -138,11 +142,12 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
                     let Some(batches) = confirmed else { return };
                     self.note_confirmed(batches);
                 }
-                Some(stored) = receipts.next() => {
-                    let Some(batch) = stored else { return };
+                Some((batch, is_stored)) = receipts.next() => if is_stored {
                     self.receipts.note_stored(batch);
                     self.advance_durable_prefix();
-                }
+                } else {
+                    self.receipts.note_closed(batch);
+                },
                 Some((landing, object)) = puts.next() => {
                     self.carry_budget.note_ended(host.now(), &object, landing);
                     match landing {
@@ -170,7 +175,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
     }
 
     /// Reads the state of the store and of the batches in flight, and updates the backpressure.
-    fn observe(&mut self, has_no_puts: bool) -> WriterConditions {
+    fn observe(&mut self, has_no_puts: bool, has_no_receipts: bool) -> WriterConditions {
         let now = self.context.host.now();
         let capacity = self.wal.buckets.log_capacity();
         // A large batch takes a while to transfer even to a store that has capacity to spare.
@@ -189,7 +194,8 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let min_queueing = if has_backpressure { WAL_TARGET_LAG } else { Duration::ZERO };
         let queueing = capacity.queueing_delay.unwrap_or_default().max(min_queueing);
         let hedge_after = scale_to_store(WAL_HEDGE_AFTER, &capacity) + transfer + queueing * 2;
-        let is_stranded = has_no_puts && !self.window.is_empty();
+        let lacks_receipt = has_no_receipts && self.receipts.end() < self.window.durable();
+        let is_stranded = has_no_puts && (!self.window.is_empty() || lacks_receipt);
         let next_slot = self.window.durable() + self.in_flight.len() as u64;
         let is_out_of_reach = next_slot >= self.wal.reach_end();
         WriterConditions {
@@ -365,8 +371,8 @@ async fn confirm(
     }
 }
 
-/// Gives back `batch` once it has its receipt, or needs none any more. `None` if it can get none.
-async fn put_receipt(context: &NodeContext, wal: &WalBuffer, batch: BatchNo) -> Option<BatchNo> {
+/// Gives back `batch`, and whether it has its receipt or needs none any more.
+async fn put_receipt(context: &NodeContext, wal: &WalBuffer, batch: BatchNo) -> (BatchNo, bool) {
     let body = wal.receipt_body.lock().clone();
     let superfluous = async {
         while wal.durable() <= batch {
@@ -375,8 +381,8 @@ async fn put_receipt(context: &NodeContext, wal: &WalBuffer, batch: BatchNo) -> 
     };
     tokio::select! {
         biased;
-        is_stored = write_receipt(&wal.buckets, wal.keys.node, batch, body) => is_stored.then_some(batch),
-        () = superfluous => Some(batch),
+        is_stored = write_receipt(&wal.buckets, wal.keys.node, batch, body) => (batch, is_stored),
+        () = superfluous => (batch, true),
     }
 }
 
