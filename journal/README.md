@@ -141,7 +141,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ### The WAL and its recovery
 
-- [Bug 7](bug-07-long-gaps.md): a writer stays within 64 slots of a heartbeat or a progress report, so a recovery finds any gap without a listing. If those and the receipts are lost too, the shards are served until the audit (open).
+- [Bug 7](bug-07-long-gaps.md): a writer stays within 64 slots of a heartbeat or a progress report, so a recovery finds any gap without a listing. If the store goes back to earlier reports and loses the receipts, the shards are served until the audit (open).
 - [Bug 25](bug-25-lost-end-of-a-wal.md): an acknowledgement waits for a WAL receipt, so a lost end shows. If the receipts are lost too, nothing can tell (open).
 - [Bug 54](bug-54-failover-after-an-outage.md): a recovery commits the dead node's uncommitted checkpoints instead of replaying their batches.
 - [Bug 73](bug-73-last-log-bucket.md): a WAL's end is fixed only after the last bucket has had a second to answer.
@@ -153,12 +153,13 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 80](bug-80-copied-progress-reports.md): `adopt-copy` deletes the progress reports, which can be newer than a copy's WALs.
 - [Bug 93](bug-93-tools-over-a-reported-gap.md): a gap is reported in the bucket too, so that backups and rebuilds stop at it.
 - [Bug 81](bug-81-failover-in-a-flood.md): a failover is slow while appends fill the store's bandwidth (open).
+- [Bugs 154 and 159](bug-154-commands-on-a-swapped-bucket.md): a rebuild, a backup and a prune believed a swapped bucket, and now confirm their requests by a landmark.
 - [Bug 151](bug-151-compaction-missed-its-own-deletion.md): a compaction took the uploads that it had deleted itself for missing.
 - [Bug 152](bug-152-confirmations-swamped-a-store.md): batches are cut further apart while their receipts and read-backs lag.
 
 ### Backups, restores and rebuilds
 
-- [Bug 5](bug-05-stale-roots.md): markers are read until no shard has been handed over meanwhile. A receipt, and each WAL receipt, shows that one is lost. The loss of them all goes unnoticed by a backup (open).
+- [Bug 5](bug-05-stale-roots.md): markers are read until no shard has been handed over meanwhile. A receipt, and each WAL receipt, shows that one is lost. So do a node's WAL and runs. The loss of all that it wrote goes unnoticed by a backup (open).
 - [Bug 6](bug-06-shared-log-folder.md): each life of a cluster has its own folder in the log buckets.
 - [Bug 16](bug-16-slow-prune.md): a prune deletes only what the cluster has dropped, so its DELETEs may land at any time.
 - [Bug 17](bug-17-reused-object-keys.md): two histories of one cluster share no object keys.

@@ -46,9 +46,31 @@ a node's own older marker lacks a trimmed part of the WAL.
 
 **The cost.** A listing of `acks/`, a GET for each writer and one more reading of the roots, for each backup and rebuild.
 
-**What is open.** The loss of a marker, its receipt and all of its node's WAL receipts: `a_backup_notices_the_loss_of_a_marker_together_with_all_receipts`. If the node's WAL and runs are lost too,
-the bucket is exactly as it was before the adoption, and a backup, which must do without the database, cannot tell. If they are left, it could in principle. But they look like what a finished node
-leaves until the next sweep, which must stop no backup. Log buckets that no root names are not searched.
+## Adoptions in WAL objects and runs
+
+That left the loss of a marker, its receipt and all of its node's WAL receipts. The node's WAL and runs were still there, but looked like what a finished node leaves until the next sweep.
+
+Now the data is its own witness. Each WAL object's header names the adoptions too. Each run object ends with a [label](../docs/formats.md#runs-and-checkpoints), which names its shards' stream epochs
+and how far its writer's WAL had got. A backup or a rebuild reads the last header of every WAL, and the label of every run that no root names. It demands roots that are at least that late, and WALs that are at least that long.
+
+Markers that name the cluster's members were built first, and dropped. They showed that a writer had no marker, but not that its marker was an old one.
+
+**The tests** are `a_backup_notices_the_loss_of_a_marker_together_with_all_receipts`, `a_nodes_wal_or_runs_show_the_loss_of_its_marker_and_all_receipts`,
+`a_wal_or_a_run_shows_a_lost_adoption_though_its_node_has_an_earlier_marker`, `a_run_shows_that_its_nodes_earlier_marker_lacks_a_trimmed_part_of_the_wal`, and for false alarms
+`objects_that_land_after_their_nodes_marker_was_swept_stop_no_backup_or_rebuild`.
+
+**The cost.** WAL objects are at version 9, and take about five more bytes for each shard. A run object takes about 20 more for each table, and 20 besides.
+A backup or rebuild lists `log/` and `runs/`, and makes a GET for each WAL and each unnamed run.
+
+## What is open
+
+The loss of all that the last owner has written: `a_backup_notices_the_loss_of_all_that_a_shards_last_owner_has_written`. No fix is possible. In one history a single node is killed, and nothing else happens.
+In the other a second node takes over, acknowledges a change and is killed, and the store loses what that node wrote. The buckets are the same. A backup must succeed in the first, must not in the second, and needs
+neither the database nor a node. `verify` differs only because it has the database.
+
+It is the same if all that is left lies in log buckets that no root names, since the commands learn of log buckets only from markers, or was written by an earlier release. Stream objects have no label, but none is written without a run.
+
+## Attempts to break the fixes
 
 **Attempts to break it.** The three original scripts find no harm. A bucket and backups that `070fa5e` had written, so without receipts, were backed up,
 rebuilt, pruned and restored with every record.
@@ -56,4 +78,4 @@ rebuilt, pruned and restored with every record.
 In a second round, on real processes, a tester began with data of `070fa5e`, and took backups through kills, drains, joins and slow deletions. All 18 with every marker
 were whole, and all 16 with a latest marker removed were refused.
 
-**Attempts to break the latest fix.** With a marker and its receipt lost, after a kill and after a clean stop, with and without log buckets, a tester's 4 backups and 4 rebuilds were all refused. Through drains, joins and full stops, none of 28 backups and 4 rebuilds was refused wrongly.
+**Attempts to break the adoptions in receipts.** With a marker and its receipt lost, after a kill and after a clean stop, with and without log buckets, a tester's 4 backups and 4 rebuilds were all refused. Through drains, joins and full stops, none of 28 backups and 4 rebuilds was refused wrongly.

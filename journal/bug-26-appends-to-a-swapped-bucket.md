@@ -73,6 +73,13 @@ failed, against 3 before. So there the two GETs go at once.
 **The tests that changed.** The test of the swap for a PUT alone demanded an error. It now demands that the acknowledged record is in the right bucket. The floor of a bare PUT in `congestion.rs` makes the receipts and read-backs instant, as it did the claim's GETs. Two tests that held up or forbade every GET of a
 folder now allow the read-back. One that held up a WAL object's answer holds up its receipt's, which is now the last step. The stand-in store counts read-backs apart from a recovery's reads.
 
+## Markers, and the commands
+
+A marker was not read back. It now is, after a look for the claim, and is saved again if it is missing. That adds two GETs to each marker, one round trip to an adoption, and two to a join.
+The test is `no_node_acts_on_a_marker_for_whose_put_alone_the_bucket_was_swapped`. The test that counts a starting node's GETs allows those two.
+
+`backup` and `restore` did not read all of their uploads back, as a tester saw by reading. They, `prune` and `rebuild` now share [one mechanism](bug-154-commands-on-a-swapped-bucket.md).
+
 ## What is open
 
 An address that leads to two buckets at once: `no_append_is_acknowledged_while_the_address_leads_to_two_buckets_at_once`. The first look for the claim that goes astray stops the node, and if
@@ -82,9 +89,8 @@ PUTs and GETs cannot close that. Each names one key, so if all requests for a sl
 acknowledge the append, and the other must not. Only a listing shows two keys in one answer, and listings may take seconds, where a tail is promised its record within two. In a bucket with a copy of
 the claim, not even a listing would differ.
 
-Two cases are open without such a proof. One is a swap that covers a WAL object's PUT and its read-back, and ends before the claim's GET arrives, although that was sent first. Closing it takes the third round trip.
-The other is a marker and its receipt, which are not read back. If both go astray, a backup or rebuild fails until that node's next marker.
+One case is open without such a proof: a swap that covers a WAL object's PUT and its read-back, and ends before the claim's GET arrives, although that was sent first. Closing it takes the third round trip.
 
 **Attempts to break the latest fix.** With 88 PUTs sent to another store under load and kills, a tester lost none of 2,656 appends. But a rebuild did not read its runs back, and lost 109 records to one stray PUT.
 It now replays until they and its fences read back: `a_rebuild_loses_nothing_if_the_bucket_is_swapped_for_its_put_alone` failed before. The tester also found [bug 151](bug-151-compaction-missed-its-own-deletion.md).
-By reading, `backup` and `restore` do not read their uploads back either. And the tester did not accept that two buckets at once cannot be told apart: placeholders could be verified ahead of time, and replaced with `If-Match`. That has not been tried.
+The tester did not accept that two buckets at once cannot be told apart: placeholders could be verified ahead of time, and replaced with `If-Match`. That has not been tried.

@@ -17,7 +17,7 @@ use freshet_meta::{BucketClaim, Database, Incarnation, Pairing, Rebuilt, TableRo
 use freshet_storage::keys::{self, WalKeys};
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{LostWalEnd, RunReader};
-use freshet_storage::markers::{Adoptions, MarkerBody, ProgressMarker, Root, Roots};
+use freshet_storage::markers::{Adoptions, MarkerBody, ProgressMarker, Root, Roots, UnnamedRuns};
 use freshet_storage::time_setting;
 use freshet_storage::wal::{
     BatchRange, GapReport, LogStores, RecoveryBudget, SealedLog, StoreOpener, WalRecovery, audit,
@@ -63,6 +63,8 @@ pub enum RebuildError {
     OtherName(String),
     #[error("no object in marks/ describes the streams whose hashes begin at {}", .0.start)]
     NoRoot(HashRange),
+    #[error("the bucket has been emptied or swapped meanwhile; check --store, and run this again")]
+    Swapped,
     #[error("a progress marker cannot be read, so restore it and run this again: {0}")]
     Marker(ReadError),
     #[error("{0}. Restore the object and run this again, or add --accept-loss to go on without it")]
@@ -100,6 +102,31 @@ pub async fn rebuild(
     let bucket = RetryingStore::new(store, host.clone());
     report("Claiming the bucket".to_owned());
     let claim = take_bucket(&bucket).await?;
+    let job = RebuildJob { open_log_store, database, config, consent, claim, old_end };
+    let rebuilt =
+        bucket.with_landmark(keys::claim(claim.generation), |it| rebuild_from(it, job, report));
+    rebuilt.await.ok_or(RebuildError::Swapped)?
+}
+
+/// A rebuild that has taken its bucket.
+struct RebuildJob {
+    open_log_store: StoreOpener,
+    database: Arc<dyn Database>,
+    config: NodeConfig,
+    consent: RebuildConsent,
+    claim: BucketClaim,
+    /// The end of the command log in the database that is replaced.
+    old_end: LogPosition,
+}
+
+/// Does the rest of a rebuild. The `bucket` is tied to the job's claim, since a WAL would seem empty
+/// in any other.
+async fn rebuild_from(
+    bucket: RetryingStore,
+    RebuildJob { open_log_store, database, config, consent, claim, old_end }: RebuildJob,
+    report: impl Fn(String),
+) -> Result<(), RebuildError> {
+    let host = bucket.host().clone();
     let (markers, roots) = read_roots(&bucket).await?;
     // A later rebuild has taken the bucket, and these roots may be the running nodes of its database.
     // Otherwise any later rebuild begins its log later, so that this one cannot replace it.
@@ -117,10 +144,11 @@ pub async fn rebuild(
     let life = life_under_name(&host, &roots, &config.bucket_name, consent)?;
     let log_stores = LogStores::new(&bucket, open_log_store);
     log_stores.set_folder(keys::log_bucket_folder(seed, &config.bucket_name, life));
-    if let Some(range) = Adoptions::find_stale_root(&bucket, &log_stores, &roots).await {
+    let runs = UnnamedRuns::read(&bucket, &roots).await;
+    if let Some(range) = Adoptions::find_stale_root(&bucket, &log_stores, &roots, &runs).await {
         return Err(RebuildError::NoRoot(range));
     }
-    let replayer = Arc::new(Replayer { bucket, log_stores, budget, config, consent });
+    let replayer = Arc::new(Replayer { bucket, log_stores, runs, budget, config, consent });
     let mut recoveries = futures::stream::iter(by_node.into_values())
         .map(|roots| host.spawn(ThreadPool::Compute, replayer.clone().recover(roots)))
         .buffer_unordered(CONCURRENT_RECOVERIES)
@@ -225,7 +253,10 @@ async fn take_bucket(bucket: &RetryingStore) -> Result<BucketClaim, RebuildError
         }
         let marker = ProgressMarker::of_rebuild(generation);
         marker.save(bucket, &MarkerBody::default()).await;
-        if !claim::is_superseded(bucket, generation).await {
+        if !claim::is_in(bucket, last).await {
+            return Err(RebuildError::Swapped);
+        }
+        if !claim::is_superseded(bucket, generation).await && marker.is_in(bucket).await {
             return Ok(last);
         }
     }
@@ -287,6 +318,7 @@ fn free_shard(root: &Root) -> Shard {
 struct Replayer {
     bucket: RetryingStore,
     log_stores: LogStores,
+    runs: UnnamedRuns,
     budget: RecoveryBudget,
     config: NodeConfig,
     consent: RebuildConsent,
@@ -302,9 +334,9 @@ impl Replayer {
         }
     }
 
-    /// Gives `None` if a fence or an upload does not read back, as when it has gone to another bucket.
+    /// Gives `None` if a fence does not read back, as when a log bucket's address has led elsewhere.
     async fn try_to_recover(&self, roots: &[Root]) -> Result<Option<Vec<TableRow>>, RebuildError> {
-        let Self { bucket, log_stores, budget, config, consent } = self;
+        let Self { bucket, log_stores, runs, budget, config, consent } = self;
         let node = roots[0].node;
         let MarkerBody { seed, window, trim, .. } = *roots[0].body;
         let log_buckets = roots[0].body.log_buckets.clone();
@@ -320,6 +352,7 @@ impl Replayer {
         // The root may be an older marker than its node's last, with all that follows it trimmed.
         let receipted = receipted_end(&buckets, node).await;
         let reported = reported_end(bucket, node).await.max(receipted).max(trim);
+        let reported = reported.max(runs.wal_end(node));
         let sealed = SealedLog { log, trim, reported, report_age: Duration::ZERO };
         let mut recovery = WalRecovery::open(&buckets, budget, sealed).await;
         while let Some(range) = recovery.next_range(config.largest_checkpoint_bytes()).await? {
@@ -359,7 +392,7 @@ impl Replayer {
                 LostWalEnd { run_reader, lease: &lease, seed, sizes: config.sizes(), from: end };
             tables.extend(lost.write_runs(&shards, &tables).await?);
         }
-        Ok(bucket.find_missing_upload(&lease).await.is_none().then_some(tables))
+        Ok(Some(tables))
     }
 }
 

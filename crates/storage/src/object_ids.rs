@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use freshet_core::{NodeEpoch, ObjectId};
+use freshet_core::{BatchNo, NodeEpoch, ObjectId};
 use parking_lot::Mutex;
 
 /// The source of one node epoch's object IDs, whose serials only rise.
@@ -16,6 +16,9 @@ struct AllocatorState {
     next: u64,
     /// The first serial of each open lease.
     leases: BTreeSet<u64>,
+    /// The end of the last checkpoint that the node itself has begun. `None` for a sealed node, since
+    /// two recoveries can end its WAL differently.
+    wal_end: Option<BatchNo>,
 }
 
 /// The right to write objects and commit them. While it is held, garbage collection spares those
@@ -31,18 +34,19 @@ impl ObjectIdAllocator {
     /// Serials begin at a `random` one of 2^40. A cluster that is put back from a copy uses its node
     /// epochs again, and must not give other objects the keys that its backups have.
     pub fn new(node: NodeEpoch, random: u64) -> Arc<Self> {
-        Self::starting_at(node, random >> 24)
+        Self::starting_at(node, random >> 24, Some(BatchNo(0)))
     }
 
     /// An allocator for the last checkpoint of a sealed node. The objects get that node's epoch,
     /// and serials above any floor of its own. So garbage collection spares them for exactly as
     /// long as the seal is unfinished.
     pub fn on_behalf_of(node: NodeEpoch, random: u64) -> Arc<Self> {
-        Self::starting_at(node, 1 << 63 | random >> 2)
+        Self::starting_at(node, 1 << 63 | random >> 2, None)
     }
 
-    fn starting_at(node: NodeEpoch, next: u64) -> Arc<Self> {
-        Arc::new(Self { node, state: Mutex::new(AllocatorState { next, leases: BTreeSet::new() }) })
+    fn starting_at(node: NodeEpoch, next: u64, wal_end: Option<BatchNo>) -> Arc<Self> {
+        let state = AllocatorState { next, leases: BTreeSet::new(), wal_end };
+        Arc::new(Self { node, state: Mutex::new(state) })
     }
 
     pub fn lease(self: &Arc<Self>) -> Arc<ObjectIdLease> {
@@ -66,6 +70,17 @@ impl ObjectIdAllocator {
 }
 
 impl ObjectIdLease {
+    /// Notes that a checkpoint is being made of the batches before `end`.
+    pub(crate) fn note_checkpoint(&self, end: BatchNo) {
+        let mut state = self.object_ids.state.lock();
+        state.wal_end = state.wal_end.map(|earlier| earlier.max(end));
+    }
+
+    /// A batch that the node's WAL is known to have reached.
+    pub(crate) fn wal_end(&self) -> BatchNo {
+        self.object_ids.state.lock().wal_end.unwrap_or_default()
+    }
+
     pub(crate) fn note_stored(&self, key: String, bytes: u64) {
         self.unconfirmed.lock().push((key, bytes));
     }

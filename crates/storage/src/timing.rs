@@ -11,6 +11,8 @@ use freshet_admission::Patience;
 pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The timeout of each PUT that tests whether the store works. The object is empty.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a command gives its store's address to lead to the right bucket again.
+pub const SECOND_LOOK_FOR_LANDMARK_AFTER: Duration = Duration::from_secs(1);
 /// The HTTP client's own timeout. It is only a backstop, since [`crate::RetryingStore`] times
 /// attempts itself and lets slow ones run on.
 pub const LONGEST_STORE_REQUEST: Duration = Duration::from_secs(600);

@@ -276,7 +276,7 @@ async fn a_log_of_another_release_is_not_taken_for_damage() {
     let object = writer.write_next().await;
     let newer = |bytes: &mut Vec<u8>| {
         bytes.clear();
-        frame::write(bytes, |preamble| preamble.extend(b"FWL9 and so."));
+        frame::write(bytes, |preamble| preamble.extend(b"FWLz and so."));
     };
     writer.tamper(&object, newer).await;
     assert!(writer.recovery(ROOMY, SEALED).await.next_range(usize::MAX).await.is_err());

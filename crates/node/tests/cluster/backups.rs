@@ -178,9 +178,13 @@ async fn a_copy_that_outlasts_compactions_a_split_and_a_failover_has_all_that_wa
         }
     };
     // Each kind of read in turn is held up until the cluster has deleted what it asks for.
+    let first_cut = vault.own_faults.hold("put backup-cuts/");
     let trouble = async {
+        // The reads before that only look for signs of a lost marker.
+        first_cut.caught(1).await;
         let [runs, streams, log] =
             ["get runs/", "get streams/", "get log/"].map(|it| vault.source_faults.hold(it));
+        drop(first_cut);
         for hold in [log, runs, streams] {
             hold.caught(1).await;
             plan_shard(&node, &name(acknowledged.get() as usize % 16), Plan::Split).await;
@@ -544,4 +548,88 @@ async fn a_restore_that_is_killed_at_any_step_can_be_run_again() {
     }
     vault.restore_into(&backup, &target).await.unwrap();
     assert_eq!(read_all(&target.start(1).await[0], &name(0)).await.unwrap().len(), 20);
+}
+
+/// A stopped cluster with one stream, whose records are in stream objects.
+async fn with_stream_objects() -> Rig {
+    let rig = churning();
+    let node = rig.start(1).await.remove(0);
+    fill(&node, 1, 10).await;
+    rig.until_trimmed().await;
+    assert_ne!(rig.keys("streams/").await, [""; 0]);
+    rig
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_is_whole_though_its_store_was_swapped_for_one_put() {
+    for put in ["put streams/", "put backups/"] {
+        let vault = Vault::of(&with_stream_objects().await);
+        let ((), backup) = tokio::join!(vault.own_faults.swap_briefly(put, put), vault.take());
+        assert_eq!(vault.backups.list().await.unwrap(), std::slice::from_ref(&backup));
+        vault.verify(&backup).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_fails_if_its_store_is_swapped_for_good() {
+    let vault = Vault::of(&with_stream_objects().await);
+    let upload = vault.own_faults.hold("put backups/");
+    let swap = async {
+        upload.caught(1).await;
+        vault.own_faults.swap_store(vault.rig.empty_beside().store);
+        drop(upload);
+    };
+    let (taken, ()) = tokio::join!(vault.try_take(EarlierCopies::Trust), swap);
+    assert!(taken.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_is_whole_though_its_bucket_was_swapped_for_one_put() {
+    let vault = Vault::of(&with_stream_objects().await);
+    let backup = vault.take().await;
+    let rig = vault.rig.empty_beside();
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let from = (&vault.backups, &backup);
+    let (host, config, progress) = (rig.host.clone(), rig.config.clone(), Default::default());
+    let restored = restore(host, from, faults.clone(), faults.clone(), config, progress);
+    tokio::join!(faults.swap_briefly("put streams/", "put streams/"), restored).1.unwrap();
+    let node = rig.start(1).await.remove(0);
+    assert_eq!(read_all(&node, &name(0)).await, Ok((0..10).map(body).collect()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_takes_no_wal_for_empty_because_the_bucket_was_swapped_while_it_was_listed() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    create(&rig.start(1).await[0], &name(0)).await;
+    let vault = Vault::of(&rig);
+    let swap = vault.source_faults.swap_briefly("list log/1-", "list acks/1/");
+    let held = vault.source_faults.hold("list acks/1/");
+    let release = async {
+        held.caught(1).await;
+        rig.host.sleep(Duration::from_millis(1)).await;
+        drop(held);
+    };
+    let ((), (), taken) = tokio::join!(swap, release, vault.try_take(EarlierCopies::Trust));
+    assert_eq!(taken.unwrap().streams, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prune_spares_a_kept_backup_though_its_store_was_swapped_for_one_listing() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    create(&rig.start(1).await[0], &name(0)).await;
+    let vault = Vault::of(&rig);
+    let first = vault.take().await;
+    rig.host.sleep(Duration::from_secs(10)).await;
+    vault.take().await;
+
+    let pending = vault.own_faults.hold("get backup-pending");
+    let swap = async {
+        pending.caught(1).await;
+        let swap = vault.own_faults.swap_briefly("list backups/", "list backups/");
+        tokio::join!(biased; swap, async { drop(pending) });
+    };
+    _ = tokio::join!(backup::prune(&vault.backups, |_, _| true), swap);
+    vault.verify(&first).await.unwrap();
 }

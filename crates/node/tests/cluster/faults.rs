@@ -15,7 +15,7 @@ use freshet_meta::{
     Answered, CatchUp, Commit, Database, DatabaseLineage, EpochRow, HeartbeatRow, MapSnapshot,
     MemoryDatabase, MetadataSnapshot, Pairing, Rebuilt, TableRow, Wanted, WriteOutcome,
 };
-use freshet_storage::{ListedObject, Put, Store, StoreError};
+use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError};
 
 use crate::rig::{soon, wait_for};
 
@@ -87,6 +87,18 @@ impl Faults {
     /// Sends the calls that have yet to take effect to another store.
     pub fn swap_store(&self, store: Arc<dyn Store>) {
         *self.store.lock() = store;
+    }
+
+    /// Swaps the store for an empty one, from the next call that begins with `first` until one that begins
+    /// with `last` has taken effect.
+    pub async fn swap_briefly(&self, first: &'static str, last: &'static str) {
+        let (request, own) = (self.hold(first), self.store());
+        request.caught(1).await;
+        let answer = self.hold_answers(last);
+        self.swap_store(Arc::new(ObjectStoreBackend::in_memory()));
+        drop(request);
+        answer.caught(1).await;
+        self.swap_store(own);
     }
 
     /// Sends the PUTs and GETs of the keys with this prefix to another store.

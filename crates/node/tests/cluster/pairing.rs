@@ -9,6 +9,7 @@ use freshet_meta::{Database, MemoryBackup, Wanted};
 use freshet_node::{Fatal, Mismatch, Node};
 use freshet_storage::{ObjectStoreBackend, Store};
 
+use crate::backups::Vault;
 use crate::faults::{Faults, Hold};
 use crate::rig::{Rig, append, create, is_behind, name_at, read_all, soon, stamped};
 
@@ -329,6 +330,49 @@ async fn a_rebuild_loses_nothing_if_the_bucket_is_swapped_for_its_put_alone() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_rebuild_loses_nothing_if_the_bucket_is_swapped_for_a_put_and_its_read_back() {
+    let rig = without_checkpoints();
+    let name = write_a_record(&rig.start(1).await[0]).await;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let swap = faults.swap_briefly("put runs/", "get runs/");
+    tokio::select! {
+        biased;
+        () = async { swap.await; std::future::pending().await } => {}
+        rebuilt = crate::rebuild::rebuild_through(&rig, &faults) => if rebuilt.is_err() {
+            crate::rebuild::try_rebuild(&rig, crate::rebuild::REPLACE).await.unwrap();
+        },
+    }
+    assert_eq!(read_all(&rig.start(1).await[0], &name).await.unwrap(), ["paid"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_fails_if_the_bucket_is_swapped_for_good_before_a_log_is_read() {
+    let rig = without_checkpoints();
+    write_a_record(&rig.start(1).await[0]).await;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let listing = faults.hold("list acks/1/");
+    let swap = async {
+        listing.caught(1).await;
+        faults.swap_store(empty_store());
+        drop(listing);
+    };
+    assert!(tokio::join!(crate::rebuild::rebuild_through(&rig, &faults), swap).0.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_node_acts_on_a_marker_for_whose_put_alone_the_bucket_was_swapped() {
+    let rig = without_checkpoints();
+    let (sealer, faults) = rig.start_faulty().await;
+    let owner = rig.start(1).await.remove(0);
+    rig.host.sleep(Duration::from_secs(60)).await;
+    let name = name_at(&owner);
+    drop(owner);
+    faults.swap_briefly("put marks/", "put marks/").await;
+    create(&sealer, &name).await;
+    assert_eq!(Vault::of(&rig).take().await.streams, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_empty_log_does_not_count_if_the_bucket_is_swapped_for_its_reads_and_fences_alone() {
     let rig = without_checkpoints();
     let (sealer, faults) = rig.start_faulty().await;
@@ -357,6 +401,19 @@ async fn no_append_is_acknowledged_while_the_address_leads_to_two_buckets_at_onc
     faults.divert("log/", empty_store());
     let answer = node.call(name, stamped(1, "astray")).await;
     assert!(answer.is_err(), "bug 26: {answer:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 26")]
+async fn no_checkpoint_is_committed_while_the_address_leads_to_two_buckets_at_once() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    faults.divert("runs/", empty_store());
+    let name = write_a_record(&node).await;
+    rig.host.sleep(Duration::from_secs(60)).await;
+    drop(node);
+    let read = read_all(&rig.try_start().await.unwrap(), &name).await;
+    assert!(read.as_ref().is_ok_and(|it| it == &["paid"]), "bug 26: {read:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -190,7 +190,6 @@ async fn the_loss_of_a_marker_and_its_receipt_is_noticed_after_the_wal_has_been_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 5")]
 async fn a_backup_notices_the_loss_of_a_marker_together_with_all_receipts() {
     let rig = Rig::new();
     drop(rig.start(1).await);
@@ -199,6 +198,124 @@ async fn a_backup_notices_the_loss_of_a_marker_together_with_all_receipts() {
     let mut lost = [rig.keys("receipts/").await, rig.keys("acks/").await].concat();
     lost.push(marker_of(&rig, &new_owner).await);
     drop(new_owner);
+    rig.store.delete(&lost).await.unwrap();
+
+    let backup = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
+    assert!(backup.ok().is_none_or(|backup| backup.streams == 1));
+}
+
+/// Without the WAL, only runs are left to see.
+#[tokio::test(start_paused = true)]
+async fn a_nodes_wal_or_runs_show_the_loss_of_its_marker_and_all_receipts() {
+    for is_trimmed in [false, true] {
+        let mut rig = Rig::new();
+        if !is_trimmed {
+            rig.config.checkpoint_every = Duration::from_secs(3600);
+        }
+        drop(rig.start(1).await);
+        let new_owner = rig.start(1).await.remove(0);
+        create(&new_owner, &name(0)).await;
+        if is_trimmed {
+            let wal = format!("log/{}-32/", new_owner.epoch().unwrap());
+            rig.until("a trimmed log", async || rig.keys(&wal).await.is_empty()).await;
+        }
+        rig.config.weight = 0;
+        drop(rig.try_start().await.unwrap());
+        let mut lost = [rig.keys("receipts/").await, rig.keys("acks/").await].concat();
+        lost.push(marker_of(&rig, &new_owner).await);
+        drop(new_owner);
+        rig.store.delete(&lost).await.unwrap();
+        let bucket = RetryingStore::new(rig.store.clone(), rig.host.clone());
+        assert_eq!(Roots::read(&bucket).await.uncovered(), None);
+
+        assert!(Vault::of(&rig).try_take(EarlierCopies::Trust).await.is_err());
+        assert!(try_rebuild(&rig, REPLACE).await.is_err());
+    }
+}
+
+/// The node's marker from before it had a shard is back, as after an upload that has landed late.
+#[tokio::test(start_paused = true)]
+async fn a_wal_or_a_run_shows_a_lost_adoption_though_its_node_has_an_earlier_marker() {
+    for is_trimmed in [false, true] {
+        let mut rig = Rig::new();
+        if !is_trimmed {
+            rig.config.checkpoint_every = Duration::from_secs(3600);
+        }
+        drop(rig.start(1).await);
+        let old_marker = rig.keys("marks/").await.pop().unwrap();
+        let old_body = rig.store.get(&old_marker, None).await.unwrap();
+        let node = rig.start(1).await.remove(0);
+        create(&node, &name(0)).await;
+        let epoch = node.epoch().unwrap();
+        if is_trimmed {
+            let wal = format!("log/{epoch}-32/");
+            rig.until("a trimmed log", async || rig.keys(&wal).await.is_empty()).await;
+        }
+        drop(node);
+        lose_all_markers_and_receipts(&rig).await;
+        rig.store.put(&old_marker, vec![old_body], Put::IfAbsent).await.unwrap();
+        let first = ProgressMarker { node: epoch, serial: 1, ..ProgressMarker::default() };
+        rig.store.put(&first.to_string(), Vec::new(), Put::IfAbsent).await.unwrap();
+
+        let backup = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
+        assert!(matches!(backup, Err(BackupError::NoRoot(_))), "{is_trimmed}");
+        assert!(matches!(try_rebuild(&rig, REPLACE).await, Err(RebuildError::NoRoot(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_shows_that_its_nodes_earlier_marker_lacks_a_trimmed_part_of_the_wal() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let earlier = marker_of(&rig, &node).await;
+    let body = rig.store.get(&earlier, None).await.unwrap();
+    create(&node, &name(0)).await;
+    rig.until("a trimmed log", async || rig.keys("log/1-32/").await.is_empty()).await;
+    drop(node);
+    lose_all_markers_and_receipts(&rig).await;
+    rig.store.put(&earlier, vec![body], Put::IfAbsent).await.unwrap();
+
+    let backup = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
+    assert!(matches!(backup, Err(BackupError::DamagedCluster(_))), "{backup:?}");
+    assert!(matches!(try_rebuild(&rig, REPLACE).await, Err(RebuildError::Gap(_))));
+}
+
+async fn lose_all_markers_and_receipts(rig: &Rig) {
+    for folder in ["marks/", "receipts/", "acks/"] {
+        rig.store.delete(&rig.keys(folder).await).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn objects_that_land_after_their_nodes_marker_was_swept_stop_no_backup_or_rebuild() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    create(&node, &name(0)).await;
+    let slot = rig.keys("log/").await.pop().unwrap();
+    let body = rig.store.get(&slot, None).await.unwrap();
+    rig.until_trimmed().await;
+    let marker = marker_of(&rig, &node).await;
+    drop(node);
+    let node = rig.start(1).await;
+    rig.until("a sweep", async || !rig.keys("marks/").await.contains(&marker)).await;
+    drop(node);
+    rig.store.put(&slot, vec![body], Put::Overwrite).await.unwrap();
+
+    assert_eq!(Vault::of(&rig).take().await.streams, 1);
+    try_rebuild(&rig, REPLACE).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 5")]
+async fn a_backup_notices_the_loss_of_all_that_a_shards_last_owner_has_written() {
+    let rig = Rig::new();
+    drop(rig.start(1).await);
+    let earlier = rig.keys("").await;
+    let new_owner = rig.start(1).await.remove(0);
+    create(&new_owner, &name(0)).await;
+    drop(new_owner);
+    let mut lost = rig.keys("").await;
+    lost.retain(|key| !earlier.contains(key));
     rig.store.delete(&lost).await.unwrap();
 
     let backup = Vault::of(&rig).try_take(EarlierCopies::Trust).await;

@@ -23,7 +23,7 @@ use super::store::BackupStore;
 use crate::keys::WalKeys;
 use crate::lsm::TableSizes;
 use crate::lsm::checkpoint::Checkpoint;
-use crate::markers::{MarkedShard, Root, Roots};
+use crate::markers::{MarkedShard, Root, Roots, UnnamedRuns};
 use crate::wal::{
     BatchRange, LiveWalReader, LogStores, RecoveryBudget, receipted_end, reported_end, written_end,
 };
@@ -38,6 +38,7 @@ pub(super) struct ShardCutter {
     source: RetryingStore,
     store: BackupStore,
     log_stores: LogStores,
+    unnamed_runs: UnnamedRuns,
     seed: HashSeed,
     copier: Arc<ShardCopier>,
     budget: RecoveryBudget,
@@ -55,7 +56,7 @@ pub(super) struct ShardCut {
 struct WalEnd {
     /// No batch from here on had been acknowledged.
     written: BatchNo,
-    /// All batches before this one had been, by the receipts and reports in the bucket.
+    /// All batches before this one had been, by the receipts, reports and runs in the bucket.
     reported: BatchNo,
 }
 
@@ -74,6 +75,7 @@ impl ShardCutter {
         source: RetryingStore,
         store: BackupStore,
         log_stores: LogStores,
+        unnamed_runs: UnnamedRuns,
         seed: HashSeed,
         copier: Arc<ShardCopier>,
     ) -> Arc<Self> {
@@ -81,6 +83,7 @@ impl ShardCutter {
             source,
             store,
             log_stores,
+            unnamed_runs,
             seed,
             copier,
             budget: RecoveryBudget::new(WAL_BUDGET_BYTES),
@@ -133,7 +136,7 @@ impl ShardCutter {
         let receipted = receipted_end(&buckets, root.node);
         let (written, receipted, reported) =
             join3(written, receipted, reported_end(&self.source, root.node)).await;
-        let reported = reported.max(receipted);
+        let reported = reported.max(receipted).max(self.unnamed_runs.wal_end(root.node));
         let written = written.ok_or(BackupError::LogBucketsLost(root.node))?.max(reported);
         Ok((root.node, WalEnd { written, reported }))
     }

@@ -53,6 +53,11 @@ pub enum BackupError {
          machine's clock right, or delete that object if its own time is wrong"
     )]
     DatedLater(String),
+    #[error(
+        "{0} has been emptied meanwhile, or its address has led to another bucket; check that, and \
+         run this again"
+    )]
+    Swapped(&'static str),
     #[error("a prune has begun meanwhile; run this again")]
     Pruning,
     #[error(transparent)]

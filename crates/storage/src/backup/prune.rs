@@ -71,6 +71,13 @@ pub async fn prune(
 ) -> Result<Pruned, BackupError> {
     // Without these, this may be the bucket of a cluster, or the first backup may be under way.
     store.read::<SourceIdentity>(keys::BACKUP_SOURCE).await?.ok_or(BackupError::NoBackup)?;
+    store.with_landmark(|store| async move { prune_confirmed(&store, is_kept).await }).await
+}
+
+async fn prune_confirmed(
+    store: &BackupStore,
+    is_kept: impl Fn(Duration, usize) -> bool,
+) -> Result<Pruned, BackupError> {
     let listed = BTreeSet::from_iter(store.keys_in(keys::BACKUPS).await);
     let mut earlier = store.list().await?;
     let whole = BTreeSet::from_iter(earlier.iter().map(|backup| keys::backup(backup.time)));

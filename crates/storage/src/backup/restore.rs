@@ -38,7 +38,7 @@ pub async fn fill_bucket(
         position: backup.position,
         ..ProgressMarker::default()
     };
-    let mut complete = ProgressMarker { serial: 1, shards: backup.shards.len() as u64, ..begun };
+    let complete = ProgressMarker { serial: 1, shards: backup.shards.len() as u64, ..begun };
     let markers = ProgressMarker::list(bucket).await;
     let is_own = |it: &ProgressMarker| {
         let complete = ProgressMarker { serial: it.serial, ..complete };
@@ -49,6 +49,19 @@ pub async fn fill_bucket(
         return Err(BackupError::NotEmpty("--store"));
     }
     begun.save(bucket, &MarkerBody::default()).await;
+    let fill =
+        |bucket| async move { copy_and_mark(store, backup, &bucket, complete, progress).await };
+    bucket.with_landmark(begun.to_string(), fill).await.ok_or(BackupError::Swapped("--store"))?
+}
+
+/// Copies the backup into `bucket`, and then saves the marker that says that it is `complete`.
+async fn copy_and_mark(
+    store: &BackupStore,
+    backup: &Backup,
+    bucket: &RetryingStore,
+    mut complete: ProgressMarker,
+    progress: BackupProgress,
+) -> Result<(), BackupError> {
     copy_all(store, backup, bucket, progress).await?;
     if backup.time_setting.version > 0 {
         time_setting::save(bucket, &backup.time_setting).await;

@@ -22,7 +22,7 @@ use super::progress::BackupProgress;
 use super::prune::PruneNote;
 use super::shard::{EarlierCopies, ShardContents, ShardCopier};
 use super::store::{Backup, BackupStore, SourceIdentity};
-use crate::markers::{Adoptions, MarkedShard, MarkerBody, ProgressMarker};
+use crate::markers::{Adoptions, MarkedShard, MarkerBody, ProgressMarker, UnnamedRuns};
 use crate::wal::{BatchRange, GapReport, LogStores, StoreOpener};
 use crate::{Put, ReadError, RetryingStore, claim, keys, time_setting, timing};
 
@@ -56,6 +56,21 @@ struct BackupJob {
 
 /// Takes a backup. If it is interrupted, the next one goes on with the objects that it has copied.
 pub async fn take(
+    source: BackupSource,
+    store: &BackupStore,
+    earlier_copies: EarlierCopies,
+    progress: BackupProgress,
+) -> Result<Backup, BackupError> {
+    let cluster = source.bucket.clone();
+    let first_claim = keys::claim(Generation(1));
+    cluster.get(&first_claim, 0).await.ok_or(BackupError::NoCluster)?;
+    let work =
+        |bucket| take_from(BackupSource { bucket, ..source }, store, earlier_copies, progress);
+    cluster.with_landmark(first_claim, work).await.ok_or(BackupError::Swapped("--store"))?
+}
+
+/// Takes a backup of a source whose bucket has a landmark.
+async fn take_from(
     BackupSource { bucket: source, bucket_name, open_log_store }: BackupSource,
     store: &BackupStore,
     earlier_copies: EarlierCopies,
@@ -68,11 +83,28 @@ pub async fn take(
     }
     let log_stores = LogStores::new(&source, open_log_store);
     log_stores.set_folder(keys::log_bucket_folder(seed, &bucket_name, life));
-    if let Some(range) = Adoptions::find_stale_root(&source, &log_stores, &roots).await {
+    let runs = UnnamedRuns::read(&source, &roots).await;
+    if let Some(range) = Adoptions::find_stale_root(&source, &log_stores, &roots, &runs).await {
         return Err(BackupError::NoRoot(range));
     }
     let first_claim = claim::read(&source, Generation(1)).await.and_then(|found| found.claim);
     store.reserve_for(&SourceIdentity { bucket_name, first_claim }).await?;
+    let copy = |store| async move {
+        take_into(&store, source, log_stores, runs, seed, earlier_copies, progress).await
+    };
+    store.with_landmark(copy).await
+}
+
+/// Takes a backup into a `store` that is reserved for the `source`.
+async fn take_into(
+    store: &BackupStore,
+    source: RetryingStore,
+    log_stores: LogStores,
+    runs: UnnamedRuns,
+    seed: HashSeed,
+    earlier_copies: EarlierCopies,
+    progress: BackupProgress,
+) -> Result<Backup, BackupError> {
     store.follow_claims(&source).await?;
     let last_prune = PruneNote::read(store).await?;
     let earlier_backups = store.keys_in(keys::BACKUPS).await;
@@ -83,7 +115,8 @@ pub async fn take(
     {
         copier.trust_runs_of(&latest);
     }
-    let cutter = ShardCutter::new(source.clone(), store.clone(), log_stores, seed, copier.clone());
+    let cutter =
+        ShardCutter::new(source.clone(), store.clone(), log_stores, runs, seed, copier.clone());
     let job = BackupJob { seed, source, store: store.clone(), cutter, copier };
 
     let narrowest = job.narrowest_round().await?;

@@ -80,6 +80,16 @@ impl BackupStore {
         Self { bucket, without_retries: store }
     }
 
+    /// Runs `work` with a handle that is [tied](RetryingStore::with_landmark) to the store's source.
+    pub(super) async fn with_landmark<T, F: Future<Output = Result<T, BackupError>>>(
+        &self,
+        work: impl FnOnce(Self) -> F,
+    ) -> Result<T, BackupError> {
+        let work = |bucket| work(Self { bucket, ..self.clone() });
+        let outcome = self.bucket.with_landmark(keys::BACKUP_SOURCE.to_owned(), work).await;
+        outcome.ok_or(BackupError::Swapped("the place for the backups"))?
+    }
+
     /// The complete backups, oldest first.
     pub async fn list(&self) -> Result<Vec<Backup>, BackupError> {
         let mut backups = Vec::new();

@@ -35,4 +35,4 @@ pub use table::{
     BlockRef, ChangeTimes, EpochStarts, Extent, Index, Part, Row, RowKey, StreamRef, Table,
     TableSizes, WrittenTable,
 };
-pub(crate) use table::{Piece, RecordBlocks, TableWriter, decode_spans};
+pub(crate) use table::{Piece, RecordBlocks, RunLabel, TableWriter, decode_spans};

@@ -171,6 +171,12 @@ impl ProgressMarker {
         bucket.get(&self.to_string(), 0).await.is_some()
     }
 
+    /// Whether the bucket has this marker with all of its `body`.
+    pub async fn reads_back(&self, bucket: &RetryingStore, body: &MarkerBody) -> bool {
+        let bucket = bucket.with_priority(StorePriority::Recovery);
+        bucket.has_whole(&self.to_string(), body.framed().len() as u64).await
+    }
+
     /// Saves the marker, and returns whether its key has this body now. If not, a torn upload has used
     /// the key up. No marker is ever overwritten, or a torn attempt could land late on top of a root.
     pub async fn save(&self, bucket: &RetryingStore, body: &MarkerBody) -> bool {

@@ -10,14 +10,17 @@
 //!   Those markers are the [`Roots`], and garbage collection spares all that they need.
 //!
 //! A marker's [`MarkerReceipt`] shows that the marker is lost, where an older one would pass for the latest.
-//! So do the [`Adoptions`] that its node names with each acknowledgement.
+//! So do the [`Adoptions`] that its node names in its WAL and with each acknowledgement, and
+//! [its runs](UnnamedRuns).
 
 mod adoptions;
 mod marker;
 mod receipt;
 mod roots;
+mod unnamed_runs;
 
 pub use adoptions::Adoptions;
 pub use marker::{MarkedShard, MarkerBody, ProgressMarker};
 pub use receipt::MarkerReceipt;
 pub use roots::{Root, Roots};
+pub use unnamed_runs::UnnamedRuns;

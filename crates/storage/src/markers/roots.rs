@@ -166,6 +166,11 @@ impl Roots {
             || self.root_of(object.node).is_some_and(|(_, body)| object.serial >= body.floor)
     }
 
+    /// Whether some root's manifest refers to this run object.
+    pub(super) fn name(&self, object: ObjectId) -> bool {
+        self.objects.contains(&object)
+    }
+
     /// Whether the marker of `node` is the root of some range.
     pub fn include(&self, node: NodeEpoch) -> bool {
         self.nodes.contains(&node)

@@ -1,8 +1,14 @@
 //! Auditing a recovered log: looking beyond its end for objects that its recovery did not see.
 
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 use freshet_core::BatchNo;
 use freshet_core::cluster::FinishedLog;
+use futures::future::{join, join_all};
 
+use super::object::adoptions_in;
+use super::receipt::parse_receipt;
 use super::{Contents, WalBucket, WalBuckets};
 use crate::keys::{self, WalKeys};
 use crate::{RetryingStore, StorePriority, timing};
@@ -59,4 +65,38 @@ pub(super) async fn last_written_in(
     let listed = bucket.list(&log.folder(), after.as_str()..keys::END).await;
     let written = listed.iter().filter(|object| object.bytes > 0);
     written.filter_map(|object| Some(WalKeys::parse_slot(&object.key)?.1)).max()
+}
+
+/// The encoded adoptions in the last sound header of each WAL in these buckets, unless its last receipt,
+/// which has them too, is as late.
+pub(crate) async fn latest_adoptions(buckets: &WalBuckets) -> Vec<Bytes> {
+    /// Enough for the header of a writer with 5,000 shards.
+    const HEADER_BYTES: u64 = 64 << 10;
+    let read_all = |bucket: WalBucket| async move {
+        let list = |folder| bucket.store.list_all_unless_deleted(folder);
+        let (slots, receipts) = join(list(keys::LOG), list(keys::WAL_RECEIPTS)).await;
+        let last_receipts = BTreeMap::from_iter(receipts.iter().filter_map(parse_receipt));
+        let lacks_receipt = |(log, slot): &(WalKeys, BatchNo)| {
+            last_receipts.get(&log.node).is_none_or(|last| last < slot)
+        };
+        let mut logs = BTreeMap::<WalKeys, Vec<String>>::new();
+        for listed in slots.into_iter().filter(|listed| listed.bytes > 0) {
+            if let Some((log, _)) = WalKeys::parse_slot(&listed.key).filter(lacks_receipt) {
+                logs.entry(log).or_default().push(listed.key);
+            }
+        }
+        let read_latest = async |slots: Vec<String>| {
+            for key in slots.into_iter().rev() {
+                // A slot that has gone since the listing has been trimmed, like all before it.
+                let front = bucket.store.try_get(&key, HEADER_BYTES, Some(HEADER_BYTES)).await;
+                if let Some(adoptions) = adoptions_in(&front.unwrap_or(Some(Bytes::new()))?) {
+                    return Some(adoptions);
+                }
+            }
+            None
+        };
+        join_all(logs.into_values().map(read_latest)).await
+    };
+    let found = buckets.ask_all(timing::LOG_BUCKET_DOWN_AFTER, read_all).await;
+    found.into_iter().flatten().flatten().collect()
 }

@@ -25,6 +25,7 @@ mod visit;
 mod window;
 
 pub use audit::audit;
+pub(crate) use audit::latest_adoptions;
 pub use buckets::{WalBucket, WalBuckets};
 pub use budget::RecoveryBudget;
 pub use gap_report::{GapReport, reported_end};

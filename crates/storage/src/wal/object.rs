@@ -13,8 +13,8 @@ use crate::compression::{compress, decompress};
 use crate::{Unreadable, frame};
 
 const MAGIC: [u8; 3] = *b"FWL";
-const VERSION: u8 = b'8';
-/// The earlier ones differ only in lacking some kinds of entry and of cohort choice, and some fields of forks' links.
+const VERSION: u8 = b'9';
+/// The earlier ones differ only in lacking the adoptions, some kinds of entry and of cohort choice, and some fields of forks' links.
 const READABLE_VERSIONS: RangeInclusive<u8> = b'6'..=VERSION;
 /// The preamble holds those and the object's length. Its size is fixed and its checksum is its own,
 /// so that no flipped bit can make a whole object pass for a torn one.
@@ -23,6 +23,7 @@ pub(super) const PREAMBLE_BYTES: usize = frame::HEADER_BYTES + 12;
 /// Many times what an owner lets into one batch.
 const LARGEST_BATCH_BYTES: usize = 1 << 30;
 
+/// The rest of its frame is the writer's encoded [adoptions](crate::markers::Adoptions).
 #[derive(Serialize, Deserialize)]
 struct Header {
     node: NodeEpoch,
@@ -45,12 +46,14 @@ impl SlotObject {
         node: NodeEpoch,
         slot: BatchNo,
         durable: BatchNo,
+        adoptions: &[u8],
         batches: Vec<(BatchNo, Bytes)>,
     ) -> Self {
         let sizes = batches.iter().map(|(number, frame)| (*number, frame.len())).collect();
         let mut header = Vec::new();
         frame::write(&mut header, |bytes| {
             codec::encode(&Header { node, slot, durable, batches: sizes }, bytes);
+            bytes.extend(adoptions);
         });
         let (covers, frames): (_, Vec<_>) = batches.into_iter().unzip();
         let length = PREAMBLE_BYTES + header.len() + frames.iter().map(Bytes::len).sum::<usize>();
@@ -116,7 +119,7 @@ impl Contents {
             return Some(Self::Torn);
         }
         let rest = object.slice(PREAMBLE_BYTES..);
-        let header: Header = codec::decode(&frame::read(&rest)?).ok()?;
+        let header: Header = codec::take(&mut &frame::read(&rest)?[..]).ok()?;
         let in_place = header.node == node && header.slot == slot && header.durable <= slot;
         let mut rest = in_place.then_some(rest.slice(frame::size(&rest)?..))?;
         let mut batches = Vec::new();
@@ -153,6 +156,15 @@ pub(super) fn declared_length(front: &Bytes) -> Option<u64> {
     preamble(front)
         .filter(|(version, _)| READABLE_VERSIONS.contains(version))
         .map(|(_, length)| length)
+}
+
+/// The encoded adoptions in the object that begins with `front`, if its header is sound.
+pub(super) fn adoptions_in(front: &Bytes) -> Option<Bytes> {
+    declared_length(front)?;
+    let header = frame::read(&front.slice(PREAMBLE_BYTES..))?;
+    let mut rest = &header[..];
+    codec::take::<Header>(&mut rest).ok()?;
+    Some(header.slice_ref(rest))
 }
 
 /// The frame of a batch, compressed once however many objects carry it.

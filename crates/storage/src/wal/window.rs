@@ -12,6 +12,7 @@ pub struct WalWindow {
     log: WalKeys,
     carry_bytes: usize,
     carry_batches: usize,
+    adoptions: Bytes,
     durable: BatchNo,
     /// From the durable prefix on. `None` for a batch that a landed object covers.
     frames: VecDeque<Option<Bytes>>,
@@ -23,6 +24,7 @@ impl WalWindow {
             log,
             carry_bytes,
             carry_batches: usize::MAX,
+            adoptions: Bytes::new(),
             durable: BatchNo(0),
             frames: VecDeque::new(),
         }
@@ -31,6 +33,11 @@ impl WalWindow {
     /// Sets how many earlier batches each object may carry from now on.
     pub fn limit_carry(&mut self, batches: usize) {
         self.carry_batches = batches;
+    }
+
+    /// Sets the encoded [adoptions](crate::markers::Adoptions) that each object names from now on.
+    pub fn name_adoptions(&mut self, adoptions: Bytes) {
+        self.adoptions = adoptions;
     }
 
     /// The first batch that no landed object covers. Only what lies before it may be shown.
@@ -62,7 +69,7 @@ impl WalWindow {
         }
         batches.push((slot, frame.clone()));
         self.frames.push_back(Some(frame));
-        SlotObject::new(self.log.node, slot, self.durable, batches)
+        SlotObject::new(self.log.node, slot, self.durable, &self.adoptions, batches)
     }
 
     /// Records that `object` is in the bucket, which may advance the durable prefix.

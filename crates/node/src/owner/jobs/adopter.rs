@@ -207,7 +207,8 @@ impl Adopter {
                 set.also_marked.push(MarkedShard::new(manifest, generation, shard.epoch));
             }
         });
-        let marker = self.markers.save_and_then(&snapshot, context.claims.is_still_held(&snapshot));
+        let marker =
+            self.markers.save_and_then(&snapshot, || context.claims.is_still_held(&snapshot));
         let marker = self.refuser.refuse_if_hung(&shards, marker);
         let (Some(is_claim_current), ()) = join(marker, filters).await else { return shards };
         // The marker covers the current map, which must descend from the one that assigned the

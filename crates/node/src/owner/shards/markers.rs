@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freshet_core::cluster::LogBuckets;
 use freshet_meta::{MetadataSnapshot, Pairing};
 use freshet_storage::markers::{Adoptions, MarkerBody, MarkerReceipt, ProgressMarker};
-use futures::future::join;
+use futures::future::join3;
 use parking_lot::Mutex;
 
 use super::committer::Committer;
@@ -58,42 +58,48 @@ impl Markers {
     /// supersede. The marker belongs to the bucket claim in `decided_on`, the snapshot on which the node
     /// will act.
     pub async fn save(&self, decided_on: &MetadataSnapshot) {
-        self.save_and_then(decided_on, async {}).await;
+        self.save_and_then(decided_on, || async {}).await;
     }
 
     /// Like [`Self::save`], and runs `check` once the marker is in the bucket. That takes no more time,
-    /// since the receipt is being saved meanwhile.
-    pub async fn save_and_then<T>(
+    /// since the receipt is being saved and the marker read back meanwhile.
+    pub async fn save_and_then<F: Future>(
         &self,
         decided_on: &MetadataSnapshot,
-        check: impl Future<Output = T>,
-    ) -> T {
-        let bucket = &self.context.bucket;
-        let mut torn = Vec::new();
-        let (saved, body) = loop {
+        check: impl Fn() -> F,
+    ) -> F::Output {
+        let NodeContext { bucket, bucket_check, .. } = &*self.context;
+        let mut failed = Vec::new();
+        loop {
             let (marker, floor, set) = self.next(decided_on);
             let is_saved = self.latest.lock().as_ref().is_some_and(|latest| {
                 (ProgressMarker { serial: latest.marker.serial, ..marker }) == latest.marker
                     && latest.floor == floor
                     && latest.set.as_ptr() == Arc::as_ptr(&set)
             });
-            if is_saved && torn.is_empty() {
-                return check.await;
+            if is_saved && failed.is_empty() {
+                return check().await;
             }
             let body = self.body(floor, &set);
             if marker.save(bucket, &body).await {
                 let adoptions = Adoptions::encode(&body.shards);
-                break (SavedMarker { marker, floor, adoptions, set: Arc::downgrade(&set) }, body);
+                let saved = SavedMarker { marker, floor, adoptions, set: Arc::downgrade(&set) };
+                let receipt = async {
+                    if let Some(receipt) = MarkerReceipt::of(marker) {
+                        receipt.save(bucket, body.shards.clone()).await;
+                    }
+                };
+                let read_back = async {
+                    bucket_check.check().await;
+                    marker.reads_back(bucket, &body).await
+                };
+                if let ((), true, checked) = join3(receipt, read_back, check()).await {
+                    self.replace_latest(saved, failed);
+                    return checked;
+                }
             }
-            torn.push(marker);
-        };
-        let finish = async {
-            if let Some(receipt) = MarkerReceipt::of(saved.marker) {
-                receipt.save(bucket, body.shards).await;
-            }
-            self.replace_latest(saved, torn);
-        };
-        join(finish, check).await.1
+            failed.push(marker);
+        }
     }
 
     /// Notes that a marker is saved, and deletes the `superseded` ones with the latest so far.

@@ -247,6 +247,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let carry_helps = lag < WAL_HEDGE_AFTER || !capacity.is_backed_up;
         let carried_batches = if may_carry && carry_helps { capacity.carried_batches } else { 0 };
         self.window.limit_carry(carried_batches);
+        self.window.name_adoptions(self.wal.receipt_body.lock().clone());
         let object = self.window.cut(encode_batch(&batch.entries), rescue);
         assert_eq!(object.slot, batch.number, "a batch must be written to the slot of its number");
         if !self.window.has_room() {

@@ -20,7 +20,7 @@ use freshet_host::ThreadPool;
 use futures::future::join_all;
 
 use self::shard_table::CheckpointTable;
-use crate::lsm::{Table, TableSizes, WrittenTable};
+use crate::lsm::{RunLabel, Table, TableSizes, WrittenTable};
 use crate::{ObjectIdLease, RetryingStore, StorePriority, keys};
 
 #[derive(Debug, thiserror::Error)]
@@ -68,6 +68,7 @@ impl Checkpoint<'_> {
             let upload = upload_together(bucket.clone(), lease.clone(), tables);
             bucket.host().spawn(ThreadPool::Compute, upload)
         };
+        lease.note_checkpoint(self.end);
         let mut uploads = Vec::new();
         let mut together = Vec::new();
         for (shard, entries) in self.shards.iter().zip(by_shard).filter(|(_, e)| !e.is_empty()) {
@@ -100,6 +101,9 @@ async fn upload_together(
         tables.push((Table { offset: object.len() as u64, ..table }, index));
         object.extend(bytes);
     }
+    let shards = tables.iter().map(|(table, _)| (table.hashes, table.rank.epoch)).collect();
+    let (last, _) = tables.last_mut().expect("no object is uploaded without a table");
+    RunLabel { wal_end: lease.wal_end(), shards }.write(&mut object, &mut last.index);
     let object = Bytes::from(object.into_boxed_slice());
     let id = bucket.upload(&lease, keys::run_object, slice::from_ref(&object)).await;
     let written = tables.into_iter().map(|(table, index)| WrittenTable {

@@ -14,7 +14,8 @@ use super::portion::{OpenStream, Portion};
 use super::spill::{self, Spill, Spilled};
 use super::{Compaction, CompactionOutput};
 use crate::lsm::{
-    ExtentPage, RecordSource, Run, Scan, ScannedStream, StreamRef, Table, TableWriter, WrittenTable,
+    ExtentPage, RecordSource, Run, RunLabel, Scan, ScannedStream, StreamRef, Table, TableWriter,
+    WrittenTable,
 };
 use crate::{ReadError, keys};
 
@@ -269,8 +270,10 @@ impl<'a> Output<'a> {
         self.await_spills(VecDeque::is_empty).await?;
         let Compaction { run_reader, lease, range, inputs, .. } = self.compaction;
         let writer = std::mem::replace(&mut self.writer, TableWriter::new(self.compaction.sizes));
-        let (bytes, table, index) =
+        let (mut bytes, mut table, index) =
             writer.finish(*range, inputs[inputs.len() - 1].rank(), self.now);
+        let shards = vec![(table.hashes, table.rank.epoch)];
+        RunLabel { wal_end: lease.wal_end(), shards }.write(&mut bytes, &mut table.index);
         let object = Bytes::from(bytes.into_boxed_slice());
         let bucket = run_reader.bucket_for_compaction();
         let id = bucket.upload(lease, keys::run_object, slice::from_ref(&object)).await;

@@ -8,6 +8,7 @@ mod directory;
 mod filter;
 mod index;
 mod key;
+mod label;
 mod records;
 mod writer;
 
@@ -24,6 +25,7 @@ pub use self::change_times::{ChangeTimes, EpochStarts};
 pub use self::directory::{Extent, Row};
 pub use self::index::Index;
 pub use self::key::{Part, RowKey, StreamRef};
+pub(crate) use self::label::RunLabel;
 pub(crate) use self::records::{Piece, RecordBlocks, decode_spans};
 pub(crate) use self::writer::TableWriter;
 pub use self::writer::{TableSizes, WrittenTable};

@@ -3,6 +3,7 @@
 mod congestion;
 mod error;
 mod failing;
+mod landmark;
 mod pages;
 mod priority;
 mod read;
@@ -13,10 +14,12 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_admission::Tenant;
 use freshet_core::cluster::FailingRequest;
 use freshet_host::{Host, Instant};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use self::congestion::CongestionController;
 pub use self::congestion::LogCapacity;
@@ -38,6 +41,14 @@ pub struct RetryingStore {
     controller: Arc<CongestionController>,
     health: Arc<Mutex<StoreHealth>>,
     failing: Arc<Mutex<FailingKeys>>,
+    landmark: Option<Arc<Landmark>>,
+}
+
+/// An object that only the right bucket has. See [`RetryingStore::with_landmark`].
+struct Landmark {
+    key: String,
+    body: Bytes,
+    missed: Notify,
 }
 
 struct StoreHealth {
@@ -61,7 +72,8 @@ impl RetryingStore {
         let health = Arc::new(health.into());
         let failing = Arc::default();
         let requesters = Requesters::new(Tenant::DEFAULT);
-        Self { store, host, priority: StorePriority::Load, requesters, controller, health, failing }
+        let priority = StorePriority::Load;
+        Self { store, host, priority, requesters, controller, health, failing, landmark: None }
     }
 
     /// A handle whose requests are of this class.

@@ -48,7 +48,9 @@ impl ListingPages {
                 let Range { start, end } = unlisted.clone();
                 async move { store.list_first(folder, &start..&end, asked).await }
             };
-            let listed = self.bucket.retry_forever(folder, StoreRequest::Bulk, call).await;
+            let list = || self.bucket.retry_forever(folder, StoreRequest::Bulk, &call);
+            let mut listed = self.bucket.confirm_listing(list).await;
+            listed.truncate(asked);
             let last = listed.last().filter(|_| listed.len() == asked);
             self.unlisted = last.map(|last| last.key.clone()..unlisted.end);
             page.extend(listed);

@@ -23,6 +23,15 @@ pub(crate) const READS_BEFORE_DAMAGE: usize = 4;
 impl RetryingStore {
     /// Reads a whole object, retrying for ever. `bytes` is a guess at its size.
     pub(crate) async fn get(&self, key: &str, bytes: u64) -> Option<Bytes> {
+        let found = self.get_unconfirmed(key, bytes).await;
+        if found.is_none() && self.look_for_landmark().await {
+            return self.get_unconfirmed(key, bytes).await;
+        }
+        found
+    }
+
+    /// The same, with no look for a [landmark](Self::with_landmark).
+    pub(super) async fn get_unconfirmed(&self, key: &str, bytes: u64) -> Option<Bytes> {
         let call = |store| get_if_present(store, key.to_owned(), None);
         self.retry_forever(key, StoreRequest::GetUpTo(bytes), call).await
     }
@@ -86,9 +95,23 @@ impl RetryingStore {
         bytes: u64,
         limit: Option<u64>,
     ) -> Result<Option<Bytes>, Unreadable> {
+        self.try_get_range(key, bytes, limit.map(|limit| 0..limit)).await
+    }
+
+    /// The same for any range of an object.
+    pub(crate) async fn try_get_range(
+        &self,
+        key: &str,
+        bytes: u64,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Bytes>, Unreadable> {
         let request = StoreRequest::GetUpTo(bytes);
-        let range = limit.map(|limit| 0..limit);
-        match self.get_or_diagnose(key, range, request, Duration::MAX).await {
+        let get = || self.get_or_diagnose(key, range.clone(), request, Duration::MAX);
+        let mut found = get().await;
+        if matches!(found, Ok(None)) && self.look_for_landmark().await {
+            found = get().await;
+        }
+        match found {
             Err(ReadError::Unreadable(object)) => Err(object),
             found => Ok(found.expect("its patience has no end")),
         }
@@ -126,7 +149,7 @@ impl RetryingStore {
             let [folder, start, end] = [folder, keys.start, keys.end].map(str::to_owned);
             async move { store.list(&folder, &start..&end).await }
         };
-        self.retry_forever(folder, StoreRequest::Bulk, call).await
+        self.confirm_listing(|| self.retry_forever(folder, StoreRequest::Bulk, &call)).await
     }
 
     /// Like [`Self::list_all`], but a bucket that has been deleted counts as empty.
@@ -137,7 +160,7 @@ impl RetryingStore {
                 listed => listed,
             }
         };
-        self.retry_forever(folder, StoreRequest::Bulk, call).await
+        self.confirm_listing(|| self.retry_forever(folder, StoreRequest::Bulk, &call)).await
     }
 
     pub(crate) async fn list_all(&self, folder: &str) -> Vec<ListedObject> {

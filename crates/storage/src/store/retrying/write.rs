@@ -28,7 +28,12 @@ impl RetryingStore {
                 }
             }
         };
-        self.retry_forever(key, put_of(body), call).await
+        loop {
+            let is_stored = self.retry_forever(key, put_of(body), &call).await;
+            if self.confirm_write(key, is_stored.then_some(bytes_of(body))).await {
+                return is_stored;
+            }
+        }
     }
 
     /// Makes one attempt to write a small object if its key is free, outside congestion control.
@@ -45,16 +50,21 @@ impl RetryingStore {
         body: &[Bytes],
     ) -> ObjectId {
         let mut tried = Vec::new();
-        let call = |store: Arc<dyn Store>| {
+        let mut call = |store: Arc<dyn Store>| {
             let object = lease.allocate();
             tried.push(object);
             let key = key_of(object);
             let body = body.to_vec();
             async move { store.put(&key, body, Put::Overwrite).await.map(|()| object) }
         };
-        let stored = self.retry_forever("a new object", put_of(body), call).await;
+        let stored = loop {
+            let stored = self.retry_forever("a new object", put_of(body), &mut call).await;
+            if self.confirm_write(&key_of(stored), Some(bytes_of(body))).await {
+                break stored;
+            }
+        };
 
-        lease.note_stored(key_of(stored), body.iter().map(|part| part.len() as u64).sum());
+        lease.note_stored(key_of(stored), bytes_of(body));
 
         // An attempt that lands after this deletion is left to the next garbage collection sweep.
         let unused = Vec::from_iter(tried.into_iter().filter(|&it| it != stored).map(key_of));
@@ -160,5 +170,9 @@ impl RetryingStore {
 }
 
 fn put_of(body: &[Bytes]) -> StoreRequest {
-    StoreRequest::Put(body.iter().map(|part| part.len() as u64).sum())
+    StoreRequest::Put(bytes_of(body))
+}
+
+fn bytes_of(body: &[Bytes]) -> u64 {
+    body.iter().map(|part| part.len() as u64).sum()
 }
