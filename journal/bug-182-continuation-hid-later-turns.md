@@ -5,7 +5,8 @@
 **The cause.** `loadMessages` took every repeated ID for an edit, which replaces all that follows.
 
 **The fix.** An answer that continues replaces only itself. Chats that are stored already get their turns back.
+That first kept an answer which had followed another and been regenerated, so the transport marks such a request with `regenerates`.
 
-**The test** is "a page that is behind hides no later turn by continuing an answer", which fails without the fix.
+**The tests** are "a page that is behind hides no later turn by continuing an answer" and "a regeneration replaces an answer that follows another answer". Each fails without its part.
 
-**The cost.** If a page drops messages with `setMessages` and then continues an answer, a reload shows them again. If two pages continue one answer, the later still wins.
+**The cost.** If a page drops messages with `setMessages` and then continues an answer, a reload shows them again, as it does such a regenerated answer that was stored without the mark. If two pages continue one answer, the later still wins.

@@ -32,7 +32,11 @@ export type ChatRecord =
  * A message as the page posts it. A route stores only the last, so that one brings along the tool calls of
  * earlier answers, to which the page may have added results. Older records have one answer, and no array.
  */
-type PostedMessage<Message> = Message & { amends?: Amendment | Amendment[] };
+type PostedMessage<Message> = Message & {
+  amends?: Amendment | Amendment[];
+  /** Marks an answer behind which the page has dropped all, to regenerate it. */
+  regenerates?: true;
+};
 type Amendment = Pick<UIMessage, "id" | "parts">;
 
 /** How far a tool's call has got. All of its outcomes count alike. */
@@ -147,17 +151,11 @@ export class FreshetChatTransport<
   async loadMessages(chatId: string): Promise<Message[]> {
     const turns = new Map<
       number,
-      { message: Message; amends: Amendment[]; chunks: UIMessageChunk[]; done: boolean }
+      { posted: PostedMessage<Message>; chunks: UIMessageChunk[]; done: boolean }
     >();
     for (const { seq, value } of await this.#records(chatId)) {
       if ("message" in value) {
-        const { amends = [], ...message } = value.message as PostedMessage<Message>;
-        turns.set(seq, {
-          message: message as Message,
-          amends: [amends].flat(),
-          chunks: [],
-          done: false,
-        });
+        turns.set(seq, { posted: value.message as Message, chunks: [], done: false });
         continue;
       }
       // A turn is missing if its beginning has been trimmed.
@@ -167,21 +165,23 @@ export class FreshetChatTransport<
     }
 
     const messages: Message[] = [];
-    // An edit or a regeneration repeats a question's ID, and replaces all from there on. An answer that
+    // An edit or a regeneration repeats an ID, and replaces all from there on. An answer that
     // continues replaces only itself, since its page may not know of the later turns.
-    const put = (message: Message) => {
+    const put = (message: Message, dropsRest = false) => {
       const place = messages.findIndex(({ id }) => id === message.id);
       if (place < 0) messages.push(message);
-      else messages.splice(place, message.role === "assistant" ? 1 : Infinity, message);
+      else messages.splice(place, dropsRest ? Infinity : 1, message);
     };
     const lastTurn = [...turns.keys()].at(-1);
     this.#turnsLeftOut.delete(chatId);
-    for (const [turn, { message, amends, chunks, done }] of turns) {
-      for (const copy of amends) {
+    for (const [turn, { posted, chunks, done }] of turns) {
+      const { amends = [], regenerates, ...fields } = posted;
+      const message = fields as Message;
+      for (const copy of [amends].flat()) {
         const place = messages.findIndex(({ id }) => id === copy.id);
         if (place >= 0) messages[place] = withToolResults(messages[place]!, copy);
       }
-      put(message);
+      put(message, regenerates || message.role !== "assistant");
       if (turn === lastTurn && !done) {
         this.#turnsLeftOut.set(chatId, turn);
         continue;
@@ -204,6 +204,9 @@ export class FreshetChatTransport<
       .map(({ id, parts }) => ({ id, parts: parts.filter(isToolUIPart) }))
       .filter(({ id, parts }) => parts.length > 0 && stored?.get(id) !== progress.get(id));
     if (amends.length > 0) messages.push({ ...messages.pop()!, amends });
+    if (options.trigger === "regenerate-message" && messages.at(-1)?.role === "assistant") {
+      messages.push({ ...messages.pop()!, regenerates: true });
+    }
     const answer = await super.sendMessages({ ...options, messages });
     this.#storedProgress.set(options.chatId, progress);
     return answer;

@@ -378,6 +378,20 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     assert.deepEqual((await open("stale")).texts, ["A", "a", "B", "b"]);
   });
 
+  await t.test("a regeneration replaces an answer that follows another answer", async () => {
+    answers.push(
+      say("a"),
+      [{ type: "start", messageId: "b" }],
+      [{ type: "start", messageId: "c" }],
+    );
+    const chat = await open("two-answers");
+    await chat.sendMessage({ text: "Q" });
+    await chat.sendMessage();
+    await chat.regenerate();
+    const ids = ({ messages }) => messages.slice(2).map(({ id }) => id);
+    assert.deepEqual(ids(await open("two-answers")), ["c"]);
+  });
+
   await t.test("a call that has failed keeps its input through two resumptions", async () => {
     answers.push([
       callOfTool("t"),
