@@ -19,22 +19,34 @@ each batch if the store takes longer than that. Each durable write looks its str
 
 **When the owner fails or hands off.** The acknowledgement does not wait for the renewal, which could be late again. So the renewal could be lost with the owner, or come too late for a handoff.
 Now a handoff waits for it, and so does a checkpoint of the write. A recovery makes up for it: the last heartbeat says until when each batch was not durable, and
-[`LateWrites`](../crates/node/src/late_writes.rs) renews those batches' writes from then. Renewing them from the recovery instead would keep quick writes for too long.
+[`LateWrites`](../crates/storage/src/wal/late_writes.rs) renews those batches' writes from then. Renewing them from the recovery instead would keep quick writes for too long.
 The tests are `a_slow_record_is_kept_though_its_owner_dies_right_after_acknowledging_it` and the two named `a_slow_write_lasts_its_time_and_no_longer…`.
 
 That costs WAL version 8, in which every write to a stream with a retention names it, and a list in the heartbeat. On a slow store, a checkpoint or a handoff waits for one more batch.
 
-**What is left.** The recovery's time is early by up to one heartbeat, 0.1 s, which the sixteenth covers for a retention or TTL of 2 s or more. It is earlier if the owner was cut from the database too.
-A rebuild, a backup and a replay shard by shard have no heartbeat, and renew nothing. Listings and feeds see only what is durable, and go by the timestamp until the renewal is.
+**Without a heartbeat.** A tester showed that this was not enough. With the database away, an append waited 6 s for the store, its owner was killed, and a retention of 8 s ended 2.5 s after the acknowledgement.
+A rebuild, a backup and a replay shard by shard had no heartbeat either.
 
-A tester showed it: with the database away, an append waited 6 s for the store, its owner was killed, and a retention of 8 s ended 2.5 s after the acknowledgement.
-`a_slow_record_is_kept_though_its_owner_dies_with_no_heartbeat_to_tell_of_it` is expected to fail. A fix seems possible on S3, where the WAL object's `Last-Modified`
-tells to a second when it became durable. It has not been tried.
+Now each WAL receipt says what a heartbeat does. It is written after its batch has landed and before the acknowledgement, and all four readers take the last one. The object's `Last-Modified` would have been
+coarser than a short retention's sixteenth, by a clock that may be wrong, and a directory has none. The tests are `a_slow_record_is_kept_though_its_owner_dies_with_no_heartbeat_to_tell_of_it` and
+`a_slow_write_lasts_its_time_and_no_longer_after_a_rebuild_or_in_a_backup`.
 
-An acknowledgement can also come long after its record became durable: when a failover delays it, the record may be trimmed already. That was found by a tester, and is
-`a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement`, which is expected to fail. No fix is possible while the retry is acknowledged. In one history the owner acknowledges a write and dies, and in another it dies
-just before. The WAL and the heartbeats are the same. Once the retention has passed, a read must not get the record in the first. In the second, the producer's retry is acknowledged later still, and a read after that must.
-That does not rule out answering the retry with an unknown outcome, which has not been tried.
+**A failover that delays the acknowledgement** was found by a tester too: the record was trimmed before its retry was answered. A batch beyond the last receipt was never acknowledged, and only its recovery makes it durable.
+So its writes count from the recovery, and those with a retention from when the fences are in: `a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement`.
+
+These two cost about 20 bytes in each receipt, and a listing and a GET beside a recovery's first reads, for which it waits up to 1 s. If an unacknowledged write has a retention, the checkpoint follows the fences
+and no longer overlaps them. If the writer was alive and acknowledged a batch during its recovery, that one lasts longer by as long as the fences took.
+
+**What is left.** An acknowledgement can come any time after the last write that precedes it. In one history the owner stores a receipt, acknowledges and dies. In another it dies just before it acknowledges.
+The store and the database hold the same. Once the retention and a sixteenth have passed, a read must not get the record in the first. In the second, the retry is acknowledged later still, and a read after that must.
+Answering the retry with `unknown` would break the promise that appends in flight come through a failover, and a producer would repeat it for ever. So no fix is possible, and
+`a_record_is_kept_though_its_owner_died_between_its_receipt_and_its_acknowledgement` is expected to fail.
+
+That proof does not cover the following, which have the same effect and were not fixed:
+
+- The time from a recovery's fences to the new owner's first answer counts, and for a TTL that of the fences too. So does the time until a rebuild, for a write without a receipt.
+- A receipt that is itself slow has the time of its first attempt. That, or a listing that takes over 1 s, leaves only the heartbeat.
+- Listings and feeds see only what is durable, and go by the timestamp until the renewal is.
 
 **Attempts to break it.** A tester found that the fix [renewed what a fork had inherited](bug-89-fork-renewed-inherited-records.md), and the case above.
 

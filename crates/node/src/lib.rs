@@ -15,7 +15,6 @@ mod context;
 mod control;
 mod fatal;
 mod fork_ref_checks;
-mod late_writes;
 mod listener;
 mod memory;
 mod metadata;

@@ -8,6 +8,8 @@ use freshet_core::stream::{Answer, Create, Expiry, Op, Retention, Settings};
 use freshet_host::Instant;
 use freshet_node::Node;
 
+use crate::backups::Vault;
+use crate::rebuild::lose_and_rebuild;
 use crate::rig::{Rig, append, name, owns, read_all, stamped};
 
 async fn create(node: &Node, retention_s: u64) {
@@ -108,7 +110,6 @@ async fn a_slow_record_is_kept_though_its_owner_dies_right_after_acknowledging_i
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 23")]
 async fn a_slow_record_is_kept_though_its_owner_dies_with_no_heartbeat_to_tell_of_it() {
     let rig = Rig::new();
     let (node, faults) = rig.start_faulty().await;
@@ -132,7 +133,6 @@ async fn a_slow_record_is_kept_though_its_owner_dies_with_no_heartbeat_to_tell_o
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 23")]
 async fn a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement() {
     let rig = Rig::new();
     let (owner, owner_faults) = rig.start_faulty().await;
@@ -150,6 +150,61 @@ async fn a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement() {
     };
     tokio::join!(relay.call(name(0), stamped(0, "late")), failover).0.unwrap();
     assert_eq!(read_all(&relay, &name(0)).await.unwrap(), ["late"], "bug 23");
+}
+
+/// The store and the database hold what they would if the owner had acknowledged the record before it died.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 23")]
+async fn a_record_is_kept_though_its_owner_died_between_its_receipt_and_its_acknowledgement() {
+    let rig = Rig::new();
+    let (owner, owner_faults) = rig.start_faulty().await;
+    let (relay, relay_faults) = rig.start_faulty().await;
+    let shard = owner.seed().hash(&name(0));
+    owner.propose(Command::Pin { shard, node: owner.epoch() }).await.unwrap();
+    rig.until("the move", async || owns(&owner, &name(0))).await;
+    create(&relay, 2).await;
+    let answer = owner_faults.hold_answers("put acks/");
+    let failover = async {
+        answer.caught(1).await;
+        let _fences = relay_faults.hold("put log/");
+        drop(owner);
+        rig.host.sleep(Duration::from_secs(3)).await;
+    };
+    tokio::join!(relay.call(name(0), stamped(0, "late")), failover).0.unwrap();
+    assert_eq!(read_all(&relay, &name(0)).await.unwrap(), ["late"], "bug 23");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_write_lasts_its_time_and_no_longer_after_a_rebuild_or_in_a_backup() {
+    for (settings, is_restored) in
+        short_lived_settings().into_iter().cycle().zip([false, false, true, true])
+    {
+        let mut rig = Rig::new();
+        let (node, faults) = rig.start_faulty().await;
+        node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+        let outage = faults.hold("put log/");
+        let mend = async {
+            rig.host.sleep(Duration::from_secs(6)).await;
+            let _check = faults.hold("get claims/");
+            drop(outage);
+            rig.host.sleep(Duration::from_millis(10)).await;
+            faults.hold("put log/")
+        };
+        let (answer, _renewal) = tokio::join!(node.call(name(0), stamped(0, "slow")), mend);
+        answer.unwrap();
+        let acknowledged = rig.host.now();
+        drop(node);
+
+        if is_restored {
+            let vault = Vault::of(&rig);
+            let backup = vault.take().await;
+            rig = rig.empty_beside();
+            vault.restore_into(&backup, &rig).await.unwrap();
+        } else {
+            lose_and_rebuild(&rig).await;
+        }
+        assert_lasts_its_time(&rig, &rig.try_start().await.unwrap(), acknowledged).await;
+    }
 }
 
 /// Streams that last for 8 s, by a retention or by a TTL.

@@ -25,7 +25,8 @@ use crate::lsm::TableSizes;
 use crate::lsm::checkpoint::Checkpoint;
 use crate::markers::{MarkedShard, Root, Roots, UnnamedRuns};
 use crate::wal::{
-    BatchRange, LiveWalReader, LogStores, RecoveryBudget, receipted_end, reported_end, written_end,
+    BatchRange, LastReceipt, LiveWalReader, LogStores, RecoveryBudget, UndurableUntil,
+    reported_end, written_end,
 };
 use crate::{ObjectIdAllocator, RetryingStore, timing};
 
@@ -52,12 +53,13 @@ pub(super) struct ShardCut {
 }
 
 /// How far a WAL went when its cut was asked for.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct WalEnd {
     /// No batch from here on had been acknowledged.
     written: BatchNo,
     /// All batches before this one had been, by the receipts, reports and runs in the bucket.
     reported: BatchNo,
+    times: UndurableUntil,
 }
 
 /// Reads the roots, and fails unless they describe a whole cluster.
@@ -97,7 +99,7 @@ impl ShardCutter {
         mut ranges: Vec<HashRange>,
         notes: &mut Vec<String>,
     ) -> Result<Vec<ShardCut>, BackupError> {
-        let mut wal_ends = BTreeMap::new();
+        let mut wal_ends = BTreeMap::<_, WalEnd>::new();
         let mut shards = Vec::new();
         while !ranges.is_empty() {
             let roots = read_roots(&self.source).await?;
@@ -108,7 +110,7 @@ impl ShardCutter {
                 notes.push(self.store.note_cut().await);
             }
             let cuts = listed.iter().map(|roots| {
-                let cut = self.clone().cut_node(roots.clone(), wal_ends[&roots[0].node]);
+                let cut = self.clone().cut_node(roots.clone(), wal_ends[&roots[0].node].clone());
                 self.source.host().spawn(ThreadPool::Compute, cut)
             });
             let listings = unlisted.iter().map(|roots| self.list_wal(&roots[0]));
@@ -133,12 +135,12 @@ impl ShardCutter {
     async fn list_wal(&self, root: &Root) -> Result<(NodeEpoch, WalEnd), BackupError> {
         let buckets = self.log_stores.buckets(&root.body.log_buckets);
         let written = written_end(&buckets, wal_of(root), root.body.trim);
-        let receipted = receipted_end(&buckets, root.node);
-        let (written, receipted, reported) =
-            join3(written, receipted, reported_end(&self.source, root.node)).await;
-        let reported = reported.max(receipted).max(self.unnamed_runs.wal_end(root.node));
+        let receipt = LastReceipt::read(&buckets, root.node, timing::LOG_BUCKET_DOWN_AFTER);
+        let (written, receipt, reported) =
+            join3(written, receipt, reported_end(&self.source, root.node)).await;
+        let reported = reported.max(receipt.end).max(self.unnamed_runs.wal_end(root.node));
         let written = written.ok_or(BackupError::LogBucketsLost(root.node))?.max(reported);
-        Ok((root.node, WalEnd { written, reported }))
+        Ok((root.node, WalEnd { written, reported, times: receipt.times }))
     }
 
     /// Cuts the shards of one node. Returns `None` if its WAL has been trimmed meanwhile.
@@ -158,7 +160,7 @@ impl ShardCutter {
     async fn replay_wal(
         &self,
         roots: &[Root],
-        WalEnd { written, reported }: WalEnd,
+        WalEnd { written, reported, times }: WalEnd,
     ) -> Result<Option<Vec<MarkedShard>>, BackupError> {
         let narrowed = |root: &Root| MarkedShard { range: root.range, ..root.shard().clone() };
         let mut shards = Vec::from_iter(roots.iter().map(narrowed));
@@ -170,6 +172,7 @@ impl ShardCutter {
         let buckets = self.log_stores.buckets(&roots[0].body.log_buckets);
         let mut wal =
             LiveWalReader::open(&buckets, &self.budget, log, trim..written, reported).await;
+        wal.late_writes.note(times);
         while let Some(range) = wal.next_range(CHECKPOINT_BYTES).await? {
             self.add_checkpoint(log.node, &mut shards, range).await;
         }

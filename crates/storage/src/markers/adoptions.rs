@@ -34,7 +34,7 @@ impl Versioned for Adoptions {
 }
 
 impl Adoptions {
-    /// The body of a WAL receipt, for a writer whose latest marker has these `shards`.
+    /// The first frame of a WAL receipt, for a writer whose latest marker has these `shards`.
     pub fn encode(shards: &[MarkedShard]) -> Bytes {
         let adoption = |shard: &MarkedShard| ShardAdoption {
             reversed_start: shard.range.start.0.reverse_bits(),

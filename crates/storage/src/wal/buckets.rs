@@ -98,7 +98,7 @@ impl WalBuckets {
         self.buckets.iter().filter(|bucket| bucket.cookie.is_some())
     }
 
-    pub(super) fn host(&self) -> &Host {
+    pub fn host(&self) -> &Host {
         self.buckets[0].store.host()
     }
 

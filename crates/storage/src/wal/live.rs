@@ -15,7 +15,7 @@ use super::budget::RecoveryBudget;
 use super::reader::WalReader;
 use super::seal::{BatchRange, next_round};
 use super::visit::Visit;
-use super::{WalBucket, WalBuckets};
+use super::{LateWrites, WalBucket, WalBuckets};
 use crate::keys::WalKeys;
 use crate::timing;
 
@@ -41,6 +41,7 @@ pub struct LiveWalReader {
     reader: WalReader,
     /// The slots that have not been visited.
     unvisited: Range<BatchNo>,
+    pub late_writes: LateWrites,
 }
 
 impl LiveWalReader {
@@ -54,7 +55,7 @@ impl LiveWalReader {
         reported: BatchNo,
     ) -> Self {
         let reader = WalReader::open(buckets, budget, log, slots.start, reported).await;
-        Self { reader, unvisited: slots }
+        Self { reader, unvisited: slots, late_writes: LateWrites::default() }
     }
 
     /// The next batches, up to about `most_bytes` of entries. `None` at the first that is missing.
@@ -66,7 +67,9 @@ impl LiveWalReader {
         let mut bytes = 0;
         while bytes <= most_bytes.min(self.reader.entry_allowance()) {
             self.reader.check_format()?;
+            let batch = self.reader.next();
             if let Some(entries) = self.reader.take_batch() {
+                let entries = self.late_writes.renew(batch, entries, None);
                 bytes += entries.iter().map(Entry::bytes).sum::<usize>();
                 batches.extend(Some(entries).filter(|entries| !entries.is_empty()));
             } else if !self.advance().await {

@@ -20,15 +20,15 @@ use std::time::Duration;
 use freshet_core::BatchNo;
 use freshet_core::cluster::WalGap;
 use freshet_core::codec::DecodeError;
-use freshet_core::stream::Entry;
+use freshet_core::stream::{Change, Entry};
 use freshet_host::{Event, Instant, Task, ThreadPool};
 
-use super::WalBuckets;
 use super::audit::last_written;
 use super::budget::RecoveryBudget;
 use super::reader::{PARALLEL_READS, WalReader};
 use super::receipt::fence_receipts;
 use super::visit::Visit;
+use super::{LateWrites, WalBuckets};
 use crate::StorePriority;
 use crate::keys::WalKeys;
 
@@ -76,6 +76,9 @@ pub struct WalRecovery {
     /// The last batch whose receipts have been fenced, or are being.
     receipts_fenced_at: Option<BatchNo>,
     receipt_fences: Option<Task<Option<BatchNo>>>,
+    pub late_writes: LateWrites,
+    /// The writes from this batch on were never acknowledged, and count from now by the host's time.
+    pub unacknowledged: Option<BatchNo>,
 }
 
 /// The search for objects beyond the fences, which begins with the first of them.
@@ -99,6 +102,8 @@ impl WalRecovery {
             listing: SurvivorListing::NotBegun,
             receipts_fenced_at: None,
             receipt_fences: None,
+            late_writes: LateWrites::default(),
+            unacknowledged: None,
         }
     }
 
@@ -112,15 +117,6 @@ impl WalRecovery {
         &mut self,
         most_bytes: usize,
     ) -> Result<Option<BatchRange>, DecodeError> {
-        self.next_amended_range(most_bytes, |_, entries| entries).await
-    }
-
-    /// The same, with each batch passed through `amend`.
-    pub async fn next_amended_range(
-        &mut self,
-        most_bytes: usize,
-        mut amend: impl FnMut(BatchNo, Vec<Entry>) -> Vec<Entry>,
-    ) -> Result<Option<BatchRange>, DecodeError> {
         let (mut batches, mut bytes) = (Vec::new(), 0);
         loop {
             self.reader.check_format()?;
@@ -129,7 +125,7 @@ impl WalRecovery {
             }
             let batch = self.reader.next();
             if let Some(entries) = self.reader.take_batch() {
-                let entries = amend(batch, entries);
+                let entries = self.renew(batch, entries).await;
                 bytes += entries.iter().map(Entry::bytes).sum::<usize>();
                 batches.extend(Some(entries).filter(|entries| !entries.is_empty()));
                 if bytes > most_bytes.min(self.reader.entry_allowance()) {
@@ -141,6 +137,18 @@ impl WalRecovery {
             }
         }
         Ok((!batches.is_empty()).then(|| BatchRange { batches, end: self.reader.next() }))
+    }
+
+    /// Adds the renewals that a batch may lack. Its retries cannot be acknowledged before the fences are in,
+    /// which may take long, so a retention waits for them.
+    async fn renew(&mut self, batch: BatchNo, entries: Vec<Entry>) -> Vec<Entry> {
+        let is_unacknowledged = self.unacknowledged.is_some_and(|first| first <= batch);
+        let has_retention = |entry: &Entry| matches!(&entry.change, Change::Write(write) if write.cohort.retention().is_some());
+        if is_unacknowledged && entries.iter().any(has_retention) {
+            self.finish_fences().await;
+        }
+        let now = is_unacknowledged.then(|| self.reader.buckets().host().wall());
+        self.late_writes.renew(batch, entries, now)
     }
 
     /// The most bytes of entries that the caller may hold, in all of its batch ranges together.

@@ -13,12 +13,11 @@ use freshet_core::codec::Versioned;
 use freshet_host::ThreadPool;
 use freshet_meta::Commit;
 use freshet_storage::keys::WalKeys;
-use freshet_storage::wal::SealedLog;
+use freshet_storage::wal::{SealedLog, UndurableUntil};
 
 use crate::context::NodeContext;
-use crate::late_writes::LateWrites;
 use crate::owner::shards::Committer;
-use crate::wal_replay::{ReplayScope, WalReplay};
+use crate::wal_replay::{ReplayScope, WalReplay, begin_last_receipt_read};
 
 /// Commits the shard's entries to its runs. Returns `false` if the WAL has turned out to have a
 /// gap, in which case the shard is stopped and no longer this owner's.
@@ -35,6 +34,7 @@ pub(super) async fn replay_deferred(
     // In three buckets, the last window before the end may have batches that only one of them took.
     // Those were never acknowledged or shown, so a replay that misses them has lost nothing.
     let unacknowledged = if wal.log_buckets.len() > 1 { wal.window.into() } else { 0 };
+    let buckets = context.log_stores.buckets(&wal.log_buckets);
     let replay = WalReplay {
         sealed: SealedLog {
             log: WalKeys { node: wal.node, window: wal.window },
@@ -44,13 +44,14 @@ pub(super) async fn replay_deferred(
             report_age: Duration::ZERO,
         },
         reused: Vec::new(),
-        buckets: context.log_stores.buckets(&wal.log_buckets),
+        last_receipt: begin_last_receipt_read(&buckets, wal.node),
+        buckets,
         lease: lease.clone(),
         may_end_at: map.jobs().accepted_end(job),
         known_end: Some(wal.end),
         had_gap: map.jobs().unaccepted_gap(job).is_some(),
         // The writer's heartbeat has gone with its epoch.
-        late_writes: LateWrites::default(),
+        heartbeat_times: UndurableUntil::default(),
     };
     let scope = ReplayScope::Only(Shard { epoch: wal.epoch, ..shard.clone() });
     let task_context = context.clone();

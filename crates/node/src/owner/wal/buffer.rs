@@ -61,7 +61,7 @@ pub(crate) struct WalBuffer {
     /// Where this epoch's WAL objects are in the bucket.
     pub keys: WalKeys,
     pub buckets: WalBuckets,
-    /// The body of the next receipts: the [`Adoptions`] in this epoch's latest marker.
+    /// How the next receipts begin: with the [`Adoptions`] in this epoch's latest marker.
     pub receipt_body: Arc<Mutex<Bytes>>,
     unsent: Mutex<UnsentBatches>,
     /// Each tenant's bytes of entries that no checkpoint holds. Its limit is the WAL's hard limit.

@@ -14,7 +14,8 @@ use freshet_host::{Event, Instant, ThreadPool};
 use freshet_storage::LogCapacity;
 use freshet_storage::timing::{UNPACED_HEDGE_AFTER, slow_transfer};
 use freshet_storage::wal::{
-    Landing, SlotObject, WalReceipts, WalWindow, encode_batch, write_receipt, write_slot,
+    Landing, SlotObject, UndurableUntil, WalReceipts, WalWindow, encode_batch, write_receipt,
+    write_slot,
 };
 use futures::StreamExt;
 use futures::future::OptionFuture;
@@ -374,7 +375,8 @@ async fn confirm(
 
 /// Gives back `batch`, and whether it has its receipt or needs none any more.
 async fn put_receipt(context: &NodeContext, wal: &WalBuffer, batch: BatchNo) -> (BatchNo, bool) {
-    let body = wal.receipt_body.lock().clone();
+    let times = UndurableUntil::new(wal.unrenewed(), wal.durable(), context.host.wall());
+    let body = times.in_receipt(&wal.receipt_body.lock());
     let superfluous = async {
         while wal.durable() <= batch {
             context.host.sleep(UNPACED_HEDGE_AFTER).await;

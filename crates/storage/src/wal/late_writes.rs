@@ -2,36 +2,73 @@
 //!
 //! Both count from a write's timestamp, unless the owner logs [renewals](due_renewals) once the write is
 //! durable. The acknowledgement does not wait for those, so they can be missing from the end of a WAL.
-//! The writer's last heartbeat tells until when each batch was not durable, and the recovery counts from
-//! then. That is never later than the truth, so no record is kept for too long.
+//! Each of the writer's receipts and heartbeats tells until when each batch was not durable, and a reader
+//! of the WAL counts from then. That is never later than the truth, so no record is kept for too long.
 
 use std::collections::BTreeMap;
 
-use freshet_core::cluster::NodeReport;
+use bytes::Bytes;
+use freshet_core::codec::Versioned;
 #[cfg(doc)]
 use freshet_core::stream::due_renewals;
 use freshet_core::stream::{Change, Entry, Write};
 use freshet_core::{BatchNo, Seq, StreamId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::frame;
+
+/// Each batch and all later ones were not durable before the time beside it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct UndurableUntil(Vec<(BatchNo, Timestamp)>);
+
+impl Versioned for UndurableUntil {
+    const VERSION: u8 = 1;
+}
+
+impl UndurableUntil {
+    /// What a writer knows `now`, at its `durable` prefix. `unrenewed` are the durable batches whose renewals
+    /// are not durable, each with the time at which it became so.
+    pub fn new(mut unrenewed: Vec<(BatchNo, Timestamp)>, durable: BatchNo, now: Timestamp) -> Self {
+        unrenewed.push((durable, now));
+        Self(unrenewed)
+    }
+
+    /// The body of a receipt, in which this follows the frame of the writer's `adoptions`.
+    pub fn in_receipt(&self, adoptions: &[u8]) -> Bytes {
+        let mut body = adoptions.to_vec();
+        frame::write(&mut body, |payload| payload.extend(self.to_bytes()));
+        body.into()
+    }
+
+    /// `None` for a receipt that is torn, or of an earlier release.
+    pub(super) fn of_receipt(body: &Bytes) -> Option<Self> {
+        let rest = body.slice(frame::size(body)?.min(body.len())..);
+        Self::from_bytes(&frame::read(&rest)?).ok()
+    }
+}
 
 #[derive(Clone, Default)]
-pub(crate) struct LateWrites {
-    /// Each batch and all later ones were not durable before the time beside it. In order.
-    undurable_until: Vec<(BatchNo, Timestamp)>,
+pub struct LateWrites {
+    undurable_until: UndurableUntil,
     /// For each stream, the first record that has been renewed to each time.
     renewed: BTreeMap<StreamId, BTreeMap<Timestamp, Seq>>,
 }
 
 impl LateWrites {
-    pub fn of(last_report: &NodeReport) -> Self {
-        let mut undurable_until = last_report.unrenewed.clone();
-        undurable_until.push((last_report.durable, last_report.time));
-        Self { undurable_until, renewed: BTreeMap::new() }
+    pub fn note(&mut self, times: UndurableUntil) {
+        self.undurable_until.0.extend(times.0);
     }
 
-    /// The entries of the next batch, with the renewals that they may lack.
-    pub fn renew(&mut self, batch: BatchNo, entries: Vec<Entry>) -> Vec<Entry> {
-        let known = self.undurable_until.iter().rfind(|(from, _)| *from <= batch);
-        let Some(&(_, at)) = known else { return entries };
+    /// The entries of the next batch, with the renewals that they may lack. `now` is given for a batch that
+    /// was never acknowledged, and so becomes durable only by its recovery.
+    pub(super) fn renew(
+        &mut self,
+        batch: BatchNo,
+        entries: Vec<Entry>,
+        now: Option<Timestamp>,
+    ) -> Vec<Entry> {
+        let known = self.undurable_until.0.iter().filter(|(from, _)| *from <= batch);
+        let Some(at) = known.map(|&(_, time)| time).chain(now).max() else { return entries };
         let mut renewed = Vec::new();
         for entry in entries {
             let Entry { name, stream, .. } = entry.clone();
