@@ -178,7 +178,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 140](bug-140-prune-during-an-overwrite.md), partly open: an overwrite holds its backup against prunes.
 - [Bug 141](bug-141-streams-named-like-a-note.md): a stream is not taken for a restore's note by its name alone.
 - [Bug 124](bug-124-overwrite-with-another-token.md): that also holds if the runs' tokens have different rights.
-- [Bug 94](bug-94-backup-clocks.md): a fast clock expires nothing in a restore, and a backup from the future gets its true time. In a directory, the machine's clock still counts (open).
+- [Bug 94](bug-94-backup-clocks.md): a fast clock expires nothing in a restore, and a backup from the future gets its true time. If the cluster and its backups are both in directories, the machine's clock still counts (open).
 - [Bug 95](bug-95-short-backup-entry.md): a backup's entry that ends early is damaged, and not absent.
 - [Bug 104](bug-104-overwrite-left-lost-records.md): a new `--overwrite` also replaces a stream that only looks as it was restored.
 

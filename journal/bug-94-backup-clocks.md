@@ -37,8 +37,16 @@ A reviewer saw the first two fail if nothing is dated anew, the third if the sto
 
 A restore also takes no backup for later than the cluster's present time: `a_fast_clock_expires_nothing_in_a_backup_whose_store_has_no_clock`.
 
-**What is open.** A directory has no clock of its own, and a backup only reads the cluster's bucket, to which an idle or stopped cluster writes nothing. So a backup whose clock is a day fast reads and writes
-the same bytes as one that is taken a day later. A restore after that day must leave out what had expired in the second case, and must not in the first. No fix is possible if the cluster is in a directory too.
-A tester pointed out that a cluster in S3 gives the backup a second clock, in the `Date` of each answer. Using that has not been tried.
-`a_fast_clock_expires_nothing_in_a_backup_in_a_directory_that_is_restored_later` is expected to fail. A prune of a directory with a fast clock likewise sees what it would later, and deletes too much.
-And when two backups in a directory are out of order, nothing says which clock was wrong, so the second fails.
+## Backups in a directory
+
+A directory has no clock. A tester pointed out that a cluster in S3 still gives the backup a second one, in the `Date` of each answer. A backup now records that if its own store has no clock, and a restore
+goes by the earlier of the two. A prune does not know the cluster, so in a directory it counts ages only up to the latest backup, by the earlier of that one's two times.
+
+The tests are `a_fast_clock_expires_nothing_in_a_backup_in_a_directory_that_is_restored_later`, `a_prune_of_a_directory_with_a_fast_clock_deletes_only_old_backups` and `a_stores_clock_is_read_from_the_date_of_an_answer`.
+A backup from the future can now be dated anew there too, so `no_backup_succeeds_that_a_prune_would_take_for_older_than_the_one_before` was given a cluster without a clock.
+It costs a HEAD in each round of a backup. And once backups to a directory stop, `--keep-within` deletes no more of them.
+
+**What is open.** If the cluster is in a directory too, there is one clock. A backup only reads the cluster's bucket, to which an idle or stopped cluster writes nothing. So a backup whose clock is a day fast reads and writes
+the same bytes as one that is taken a day later. A restore after that day must leave out what had expired in the second case, and must not in the first. No fix is possible, and
+`a_fast_clock_expires_nothing_in_a_backup_if_the_cluster_is_in_a_directory_too` is expected to fail. A prune with that clock, after such a backup, likewise deletes too much.
+And when two such backups are out of order, nothing says which clock was wrong, so the second fails.

@@ -60,6 +60,10 @@ impl<S: Store> Store for Metered<S> {
         attempt("get", key, self.0.written_at(key)).await
     }
 
+    async fn date(&self, key: &str) -> Result<Option<Timestamp>, StoreError> {
+        attempt("get", key, self.0.date(key)).await
+    }
+
     async fn sync_deletions(&self) -> Result<(), StoreError> {
         self.0.sync_deletions().await
     }

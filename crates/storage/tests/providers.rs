@@ -4,7 +4,9 @@
 use std::mem::discriminant;
 
 use bytes::Bytes;
+use freshet_core::Timestamp;
 use freshet_storage::{ObjectStoreBackend, Put, Store, StoreError};
+use object_store::aws::AmazonS3Builder;
 use object_store::azure::MicrosoftAzureBuilder;
 use object_store::gcp::GoogleCloudStorageBuilder;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -48,7 +50,8 @@ impl Provider {
         if head.starts_with("PUT") {
             socket.read_exact(&mut BODY.concat()).await.unwrap();
         }
-        let answer = format!("HTTP/1.1 {status} -\r\nconnection: close\r\n\r\n");
+        let date = "Fri, 02 Jan 1970 00:00:01 GMT";
+        let answer = format!("HTTP/1.1 {status} -\r\ndate: {date}\r\nconnection: close\r\n\r\n");
         socket.write_all(answer.as_bytes()).await.unwrap();
         head
     }
@@ -98,5 +101,17 @@ async fn each_status_has_its_meaning() {
             let get = provider.get(status).await;
             assert_eq!(discriminant(&get), discriminant(&of_get), "GET {status}: {get}");
         }
+    }
+}
+
+#[tokio::test]
+async fn a_stores_clock_is_read_from_the_date_of_an_answer() {
+    let builder = AmazonS3Builder::new().with_region("r").with_skip_signature(true);
+    let s3 =
+        Provider::start(|url| ObjectStoreBackend::s3(builder.clone().with_endpoint(url), "b/p"));
+    for provider in [s3.await, Provider::gcs().await, Provider::azure().await] {
+        let (head, date) = tokio::join!(provider.answer(404), provider.store.date("key"));
+        assert!(head.starts_with("HEAD"));
+        assert_eq!(date, Ok(Some(Timestamp(86_401_000))));
     }
 }

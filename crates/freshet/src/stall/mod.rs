@@ -128,6 +128,10 @@ impl Store for WatchedStore {
         self.watch.note(self.store.written_at(key).await)
     }
 
+    async fn date(&self, key: &str) -> Result<Option<Timestamp>, StoreError> {
+        self.watch.note(self.store.date(key).await)
+    }
+
     async fn sync_deletions(&self) -> Result<(), StoreError> {
         self.store.sync_deletions().await
     }

@@ -48,6 +48,11 @@ impl ClockedStore {
         })
     }
 
+    fn second(&self) -> Timestamp {
+        let millis = self.skew.apply(self.host.machine_wall().0);
+        Timestamp(millis - millis % 1000)
+    }
+
     pub fn install(rig: &mut Rig) -> Arc<Self> {
         let store = Self::over(rig.store.clone(), &rig.host);
         rig.store = store.clone();
@@ -59,8 +64,7 @@ impl ClockedStore {
 impl Store for ClockedStore {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
         self.inner.put(key, body, mode).await?;
-        let millis = self.skew.apply(self.host.machine_wall().0);
-        self.written_at.lock().insert(key.to_owned(), Timestamp(millis - millis % 1000));
+        self.written_at.lock().insert(key.to_owned(), self.second());
         Ok(())
     }
 
@@ -75,6 +79,10 @@ impl Store for ClockedStore {
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         keys.iter().for_each(|key| _ = self.written_at.lock().remove(key));
         self.inner.delete(keys).await
+    }
+
+    async fn date(&self, _key: &str) -> Result<Option<Timestamp>, StoreError> {
+        Ok(Some(self.second()))
     }
 
     async fn written_at(&self, key: &str) -> Result<Option<Timestamp>, StoreError> {

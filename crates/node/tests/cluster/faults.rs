@@ -222,6 +222,10 @@ impl Store for Faults {
         self.pass("delete", async { self.store().delete(keys).await }).await
     }
 
+    async fn date(&self, key: &str) -> Result<Option<Timestamp>, StoreError> {
+        self.store().date(key).await
+    }
+
     async fn sync_deletions(&self) -> Result<(), StoreError> {
         self.pass("sync deletions", async { self.store().sync_deletions().await }).await
     }

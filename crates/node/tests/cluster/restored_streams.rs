@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::batch::{ConditionalItem, Item, check_op};
@@ -12,12 +13,13 @@ use freshet_core::stream::{
 use freshet_core::{Bodies, Headers, Record, Seq, StreamName};
 use freshet_host::{Host, RealMachine};
 use freshet_node::{ItemOutcome, Node, StreamOutcome, StreamRestore, StreamSelection};
-use freshet_storage::Put;
 use freshet_storage::backup::{Backup, BackupError, BackupReader, BackupStore, prune};
+use freshet_storage::{ObjectStoreBackend, Put};
 use futures::FutureExt;
 use futures::future::join_all;
 
 use crate::backups::Vault;
+use crate::faults::Faults;
 use crate::rig::{Rig, append, create, name, read_all};
 
 type Outcomes = BTreeMap<StreamName, StreamOutcome>;
@@ -309,6 +311,27 @@ async fn a_fast_clock_expires_nothing_in_a_backup_whose_store_has_no_clock() {
 /// The restore sees exactly what it would if the backup had been taken 20 s after the cluster stopped.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "bug 94")]
+async fn a_fast_clock_expires_nothing_in_a_backup_if_the_cluster_is_in_a_directory_too() {
+    let mut rig = Rig::new();
+    // Like a directory, this store tells no time.
+    rig.store = Faults::new(Arc::new(ObjectStoreBackend::in_memory()), rig.database.clone());
+    let node = rig.start(1).await.remove(0);
+    let settings = Settings { retention: Retention::from_secs(10).ok(), ..Settings::default() };
+    let create = Create { settings, bodies: Bodies::one(b"young").unwrap(), closed: false };
+    node.call(name(0), Op::Create(create)).await.unwrap();
+    node.leave().await;
+    let mut vault = Vault::of(&rig);
+    vault.rig.host = Host::new(RealMachine::on_current_runtime());
+    vault.rig.host.set_wall_origin(rig.host.wall() + Duration::from_secs(20));
+    let backup = vault.take().await;
+
+    rig.host.sleep(Duration::from_secs(30)).await;
+    let node = &rig.start(1).await[0];
+    restore(node, (&vault, &backup), select("again/", false)).await;
+    assert_eq!(read_all(node, &renamed(0)).await.unwrap(), ["young"], "bug 94");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_fast_clock_expires_nothing_in_a_backup_in_a_directory_that_is_restored_later() {
     let rig = Rig::new();
     let node = rig.start(1).await.remove(0);

@@ -64,7 +64,8 @@ pub struct Pruned {
 /// Deletes the backups that `is_kept` rejects, but never the latest, nor one that overlaps it in time,
 /// nor one that a restore [holds](super::BackupHold).
 /// `is_kept` is given each backup's age and the number of later ones. The age is by this machine's
-/// clock or the store's, whichever says less.
+/// clock or the store's, whichever says less. In a store without a clock, the latest backup stands in
+/// for that.
 pub async fn prune(
     store: &BackupStore,
     is_kept: impl Fn(Duration, usize) -> bool,
@@ -87,11 +88,13 @@ async fn prune_confirmed(
     let note = PruneNote { nonce: bucket.host().random() };
     store.write(keys::BACKUP_PRUNING, &note, Put::Overwrite).await;
     let now = bucket.host().wall();
-    let now = bucket.written_at(keys::BACKUP_PRUNING).await.map_or(now, |noted| noted.min(now));
+    let noted = bucket.written_at(keys::BACKUP_PRUNING).await;
+    let now = noted.map_or(now, |noted| noted.min(now));
+    let aged_until = noted.map_or(now.min(latest.earliest_time()), |_| now);
     let held = held_backups(store, now).await?;
     let is_expired = |(backup, later): &(Backup, usize)| {
         backup.until <= latest.time
-            && !is_kept(now.since(backup.time), *later)
+            && !is_kept(aged_until.since(backup.time), *later)
             && !held.contains(backup)
     };
     let expired = earlier.into_iter().rev().zip(1..).filter(is_expired);

@@ -25,6 +25,7 @@ pub struct BackupReader {
     run_reader: RunReader,
     seed: HashSeed,
     time: Timestamp,
+    earliest_time: Timestamp,
     /// In the order of their ranges.
     manifests: Vec<Manifest>,
 }
@@ -41,15 +42,16 @@ impl BackupReader {
             run_reader: RunReader::new(store.bucket.clone(), CACHES),
             seed: backup.seed,
             time: backup.time,
+            earliest_time: backup.earliest_time(),
             manifests: backup.shards.iter().map(MarkedShard::manifest).collect(),
         }
     }
 
-    /// When the backup was taken, by its machine's clock or its store's, whichever says earlier. So one
+    /// When the backup was taken, by its machine's clock or a store's, whichever says earlier. So one
     /// clock that was fast makes nothing count as expired.
     pub async fn earliest_time(&self) -> Timestamp {
         let listed = self.run_reader.bucket().written_at(&keys::backup(self.time)).await;
-        listed.map_or(self.time, |listed| listed.min(self.time))
+        listed.map_or(self.earliest_time, |listed| listed.min(self.earliest_time))
     }
 
     pub fn shards(&self) -> Vec<HashRange> {

@@ -38,6 +38,8 @@ pub struct BackupSource {
 struct CopyRound {
     /// When the first cut began.
     time: Timestamp,
+    /// What the clock of the cluster's store showed then, if it has one.
+    source_time: Option<Timestamp>,
     /// How much later the last cut ended.
     window: Duration,
     shards: Vec<MarkedShard>,
@@ -123,7 +125,8 @@ async fn take_into(
     let mut round = job.keep_orphaned_forks(narrowest).await?;
     let cut_notes = std::mem::take(&mut round.cut_notes);
     let own_note = cut_notes.last().expect("each round leaves a note");
-    let mut backup = job.finish(round, store.bucket.written_at(own_note).await).await?;
+    let store_time = store.bucket.written_at(own_note).await.or(round.source_time);
+    let mut backup = job.finish(round, store_time).await?;
     for (key, mut redated) in redate_from_future(store, earlier_backups, backup.time).await? {
         tracing::warn!(key, "a backup was dated in the future; giving it its store's time");
         publish_unless_pruned(store, &mut redated, &last_prune).await?;
@@ -225,6 +228,7 @@ impl BackupJob {
         let began = host.now();
         let mut round = CopyRound {
             time: host.wall(),
+            source_time: self.source.date().await,
             window: Duration::ZERO,
             shards: Vec::new(),
             contents: ShardContents::default(),

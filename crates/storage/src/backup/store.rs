@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::error::BackupError;
 use crate::markers::{MarkedShard, MarkerBody, ProgressMarker};
 use crate::store::retrying::READS_BEFORE_DAMAGE;
-use crate::{Put, RetryingStore, Store, StorePriority, claim, frame, keys};
+use crate::{Put, RetryingStore, Store, StorePriority, claim, frame, keys, timing};
 
 /// The generation of the marker that keeps nodes out. No database reaches it, so each is refused.
 const UNREACHABLE_GENERATION: Generation = Generation(999_999_999_999);
@@ -33,10 +33,18 @@ pub struct Backup {
     pub(super) position: LogPosition,
     /// In the order of their ranges, which cover all hashes.
     pub(super) shards: Vec<MarkedShard>,
-    /// What the clock of the backups' store showed at a moment between `time` and `until`, if it has one.
+    /// What a store's clock showed at a moment between `time` and `until`: that of the backups, or if they
+    /// have none, the cluster's.
     pub(super) store_time: Option<Timestamp>,
     /// How the cluster's time, in which its streams' deadlines are, stood to the clocks.
     pub time_setting: TimeSetting,
+}
+
+impl Backup {
+    /// When it was taken, by its machine's clock or the store's, whichever says earlier.
+    pub(super) fn earliest_time(&self) -> Timestamp {
+        self.store_time.map_or(self.time, |it| self.time.min(it + timing::STORE_CLOCK_RESOLUTION))
+    }
 }
 
 impl Versioned for Backup {

@@ -42,6 +42,12 @@ pub trait Store: Send + Sync + 'static {
         Ok(None)
     }
 
+    /// What the store's own clock shows, to the second, if it has one. This only asks whether `key` exists,
+    /// and takes the `Date` of the answer.
+    async fn date(&self, _key: &str) -> Result<Option<Timestamp>, StoreError> {
+        Ok(None)
+    }
+
     /// Makes every deletion so far durable, whichever process made it. Only a directory can show an
     /// object as absent before that.
     async fn sync_deletions(&self) -> Result<(), StoreError> {

@@ -11,7 +11,7 @@ use freshet_core::Timestamp;
 use freshet_host::{Host, RealMachine};
 use freshet_meta::Incarnation;
 use freshet_storage::backup::{self, Backup, BackupError, BackupStore, EarlierCopies};
-use freshet_storage::{ListedObject, Put, Store, StoreError};
+use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -195,8 +195,23 @@ async fn mending_one_part_of_a_copy_takes_no_damage_from_another_part_of_the_ori
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_backup_succeeds_that_a_prune_would_take_for_older_than_the_one_before() {
+async fn a_backup_to_a_directory_with_a_fast_clock_stops_no_later_one_if_the_cluster_has_a_clock() {
     let rig = Rig::new();
+    let _node = rig.start(1).await;
+    let mut vault = Vault::of(&rig);
+    vault.rig.host = with_fast_clock(&rig);
+    vault.take().await;
+    vault.rig.host = rig.host.clone();
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let later = vault.take().await;
+    assert_eq!(vault.backups.find(None).await.unwrap(), later);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_backup_succeeds_that_a_prune_would_take_for_older_than_the_one_before() {
+    let mut rig = Rig::new();
+    // Like a directory, this store tells no time.
+    rig.store = Faults::new(Arc::new(ObjectStoreBackend::in_memory()), rig.database.clone());
     let node = &rig.start(1).await[0];
     let mut vault = Vault::of(&rig);
     vault.rig.host = Host::new(RealMachine::on_current_runtime());
@@ -274,6 +289,22 @@ async fn a_prune_with_a_fast_clock_keeps_young_backups() {
     let fast = BackupStore::new(vault.rig.store.clone(), with_fast_clock(&rig));
     let pruned = backup::prune(&fast, |age, _| age < Duration::from_secs(3600)).await;
     assert_eq!(pruned.unwrap().backups, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prune_of_a_directory_with_a_fast_clock_deletes_only_old_backups() {
+    let rig = Rig::new();
+    let _node = rig.start(1).await;
+    let mut vault = Vault::of(&rig);
+    for pause_s in [100, 10] {
+        vault.take().await;
+        rig.host.sleep(Duration::from_secs(pause_s)).await;
+    }
+    vault.rig.host = with_fast_clock(&rig);
+    vault.take().await;
+    let fast = BackupStore::new(vault.own_faults.clone(), with_fast_clock(&rig));
+    let pruned = backup::prune(&fast, |age, _| age < Duration::from_secs(60)).await;
+    assert_eq!(pruned.unwrap().backups, 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -21,7 +21,7 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload};
 use tokio::runtime::Handle;
 
-use self::uploads::ObjectUpload;
+use self::uploads::{AnswerDate, ObjectUpload};
 use crate::{ListedObject, Put, Store, StoreError};
 
 /// A [`Store`] on top of an `object_store` client.
@@ -162,6 +162,19 @@ impl Store for ObjectStoreBackend {
         // The client gives the Unix epoch if the store has named no time.
         let millis = u64::try_from(object.last_modified.timestamp_millis()).ok();
         Ok(millis.filter(|&millis| millis > 0).map(Timestamp))
+    }
+
+    async fn date(&self, key: &str) -> Result<Option<Timestamp>, StoreError> {
+        let objects = self.objects.clone();
+        let path = Path::from(key);
+        let date = AnswerDate::default();
+        let mut options = GetOptions { head: true, ..GetOptions::default() };
+        options.extensions.insert(date.clone());
+        let head = async move { objects.get_opts(&path, options).await.map(drop) };
+        match self.run(head.map_err(errors::of_request)).await {
+            Ok(()) | Err(StoreError::NotFound) => Ok(date.0.get().copied()),
+            Err(error) => Err(error),
+        }
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

@@ -2,12 +2,17 @@
 //!
 //! `object_store` sends one only to S3. For the other providers, a layer of its HTTP client adds the
 //! header. That layer can also corrupt an upload on purpose, to test that the store does refuse it.
+//! And it passes on the `Date` of an answer, which `object_store` drops.
+
+use std::sync::{Arc, OnceLock};
+use std::time::UNIX_EPOCH;
 
 use async_trait::async_trait;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use freshet_core::Timestamp;
 use http::HeaderValue;
-use http::header::AUTHORIZATION;
+use http::header::{AUTHORIZATION, DATE};
 use md5::{Digest, Md5};
 use object_store::azure::{AzureAuthorizer, AzureCredentialProvider};
 use object_store::client::{
@@ -24,6 +29,15 @@ pub struct ObjectUpload {
     pub body: PutPayload,
     /// Whether to flip a bit of the body after its checksum has been computed.
     pub is_corrupted: bool,
+}
+
+/// The extension with which a request asks for the `Date` of its answer.
+#[derive(Clone, Default)]
+pub struct AnswerDate(pub Arc<OnceLock<Timestamp>>);
+
+fn date_of(response: &HttpResponse) -> Option<Timestamp> {
+    let date = httpdate::parse_http_date(response.headers().get(DATE)?.to_str().ok()?).ok()?;
+    Some(Timestamp(0) + date.duration_since(UNIX_EPOCH).ok()?)
 }
 
 /// The provider whose checksum header an upload needs.
@@ -92,7 +106,14 @@ impl HttpService for ChecksummingClient {
                 *request.body_mut() = with_flipped_bit(&upload.body).into();
             }
         }
-        self.client.execute(request).await
+        let wanted = request.extensions_mut().remove::<AnswerDate>();
+        let response = self.client.execute(request).await?;
+        if let Some(AnswerDate(wanted)) = wanted
+            && let Some(date) = date_of(&response)
+        {
+            wanted.get_or_init(|| date);
+        }
+        Ok(response)
     }
 }
 

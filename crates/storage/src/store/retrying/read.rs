@@ -50,6 +50,13 @@ impl RetryingStore {
         self.retry_forever(key, StoreRequest::GetUpTo(0), call).await
     }
 
+    /// [`Store::date`], retrying for ever.
+    pub(crate) async fn date(&self) -> Option<Timestamp> {
+        let key = keys::TIME_SETTING;
+        let call = |store: Arc<dyn Store>| async move { store.date(key).await };
+        self.retry_forever(key, StoreRequest::GetUpTo(0), call).await
+    }
+
     /// Makes one attempt to read a small object, outside congestion control. So it waits behind no
     /// other request, and its speed does not pass for that of a class with large ones.
     pub(crate) async fn get_unpaced(
