@@ -44,15 +44,26 @@ A tester found the first five ways to expire streams early. Each test fails with
 
 The same tester found that one slow clock [left revoked tokens valid](bug-135-revocation-by-a-slow-clock.md) again.
 
+## The same boot, and a new cluster
+
+Two cases were left that could be told apart after all.
+
+**All clocks jumped ahead while no node ran,** and the next node took that for time passing. Each node now notes in the bucket at what time of the cluster's its machine booted, under Linux's boot ID.
+A later node of that boot counts the uptime as one more pair of clocks, so the jump becomes a step, which ages nothing. The tests are `a_jump_of_every_clock_while_no_node_runs_expires_nothing` and
+`a_stop_counts_in_full_and_a_jump_during_it_does_not`. It costs a GET for each join, and a PUT for each boot, step back or second of drift. If a virtual machine is frozen with its uptime during a stop, that time ages nothing.
+
+**A new cluster** took the database's time unless both other clocks contradicted it, so a node and a database that were both ahead, as on one machine, made fixed expiries early. Now it takes the store's clock and one more
+to outvote an earlier one, and with a directory the earlier of two counts. The tests are `no_fixed_expiry_is_early_in_a_cluster_that_began_with_two_clocks_ahead` and `no_fixed_expiry_is_early_in_a_directory_whose_cluster_began_with_its_database_ahead`.
+The cost is that a slow store, or with a directory any slow clock, puts a new cluster's timestamps behind and makes its fixed expiries late, until it is corrected.
+
 ## What is left
 
-- **All clocks jump ahead while no node runs,** or the running ones die before they have recorded it. With SQLite and a directory, that is one clock. The next node reads the same rows, objects and
-  clocks as if the cluster had been stopped for that long, and then it must expire what is due. `a_jump_of_every_clock_while_no_node_runs_expires_nothing` is expected to fail.
-  The same goes for clocks that were all behind, and are corrected during a stop.
-  That shows that no fix is possible only across a reboot, or on another machine. On the same boot the machine's uptime would tell the two apart, and nodes do not record it.
-- **All of a node's clocks jump ahead while it runs.** That looks like a machine that was frozen and has its clock set right. TTLs and retentions can wait, but a fixed expiry is due in one case and not in the other. It expires.
-- **A new cluster** has no past to compare with. It takes the database's time, unless both other clocks contradict it. If that is ahead, fixed expiries are early:
-  `no_fixed_expiry_is_early_in_a_cluster_that_began_with_two_clocks_ahead` is expected to fail. Beginning with the earliest clock would prevent that, but one slow node would then put the whole cluster behind.
+- **All clocks jump ahead while no node runs, and the next node's machine has had none since it booted,** or is not Linux. With SQLite and a directory, that is one clock. In one history the clocks jump by a day, and in the other the cluster is
+  stopped for a day. The node reads the same rows, objects, clocks and uptime in both. It must keep a stream with a TTL of an hour in the first, and expire it in the second. So no fix is possible, and
+  `a_jump_of_every_clock_across_a_reboot_expires_nothing` is expected to fail. The same goes for clocks that were all behind, and are corrected during such a stop.
+- **All of a node's clocks jump ahead while it runs,** or between two nodes of one boot. That looks like a machine that was frozen and has its clock set right. TTLs and retentions can wait, but a fixed expiry is due in one case and not in the other. It expires.
+- **A new cluster whose store is ahead together with one more clock** has early fixed expiries: `no_fixed_expiry_is_early_in_a_cluster_that_began_with_the_store_and_the_database_ahead` is expected to fail. It sees what it would with one slow
+  node or database, and then its timestamps should be right. Beginning with the earliest clock was tried, and failed the two tests of that. Judging only fixed expiries by that clock would serve both. It needs a new field in the setting, and was not built.
 - **An earlier release** recorded no setting, in its cluster or its backups. Its deadlines count as if the clock that set them was right.
 
 ## What failed

@@ -51,6 +51,11 @@ impl Host {
         self.machine.uptime()
     }
 
+    /// See [`Machine::boot_id`].
+    pub fn boot_id(&self) -> Option<u128> {
+        self.machine.boot_id()
+    }
+
     /// The time of day by the machine's own clock, which may be wrong.
     pub fn machine_wall(&self) -> Timestamp {
         self.machine.wall()

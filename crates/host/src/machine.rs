@@ -13,6 +13,10 @@ pub trait Machine: Send + Sync + 'static {
     fn uptime(&self) -> Duration {
         self.now().0
     }
+    /// A number that all processes share whose [uptimes](Self::uptime) have the same start, if one is known.
+    fn boot_id(&self) -> Option<u128> {
+        None
+    }
     /// The time of day by this machine's own clock. It may be wrong, and may jump either way.
     fn wall(&self) -> Timestamp;
     /// The wait begins with this call, not with the first poll.

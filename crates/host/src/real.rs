@@ -115,6 +115,15 @@ impl Machine for RealMachine {
         since_boot.try_into().expect("the machine has booted")
     }
 
+    #[cfg(target_os = "linux")]
+    fn boot_id(&self) -> Option<u128> {
+        if self.wall_start.is_some() {
+            return None;
+        }
+        let uuid = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        u128::from_str_radix(&uuid.trim().replace('-', ""), 16).ok()
+    }
+
     fn wall(&self) -> Timestamp {
         self.wall_start.map_or_else(time_of_day, |start| start + self.started.elapsed())
     }

@@ -67,7 +67,12 @@ pub(crate) fn clock(random: u64) -> String {
     format!("clock/{}", random % 1024)
 }
 
-/// The same for a test of the store's bandwidth. It lies beside the WALs, since a store may throttle
+/// Where the nodes of one boot of a machine note its time. Boots share keys, so that these do not pile up.
+pub(crate) fn boot_time(boot_id: u128) -> String {
+    format!("clock/boots/{:04x}", boot_id as u16)
+}
+
+/// A key for a test of the store's bandwidth. It lies beside the WALs, since a store may throttle
 /// one folder alone.
 pub(crate) fn large_probe(random: u64) -> String {
     format!("{LOG}probe-{}", random % 16)

@@ -1,14 +1,24 @@
-//! A copy of the cluster's [`TimeSetting`] in the bucket, so that it outlives the database.
+//! What the bucket has of the cluster's time: a copy of its [`TimeSetting`], which outlives the database,
+//! and the time at which each machine booted, which outlives that machine's nodes.
 
 use freshet_core::cluster::TimeSetting;
 use freshet_core::codec::Versioned;
+use serde::{Deserialize, Serialize};
 
 use crate::{Put, RetryingStore, frame, keys};
 
+#[derive(Serialize, Deserialize)]
+struct BootTime {
+    boot_id: u128,
+    millis: i64,
+}
+
+impl Versioned for BootTime {
+    const VERSION: u8 = 1;
+}
+
 pub async fn save(bucket: &RetryingStore, setting: &TimeSetting) {
-    let mut body = Vec::new();
-    frame::write(&mut body, |payload| payload.extend(setting.to_bytes()));
-    bucket.put(keys::TIME_SETTING, &[body.into()], Put::Overwrite).await;
+    write_framed(bucket, keys::TIME_SETTING, setting).await;
 }
 
 /// Saves the setting, unless the bucket has it or a later one.
@@ -20,6 +30,29 @@ pub async fn save_if_later(bucket: &RetryingStore, setting: &TimeSetting) {
 
 /// The last setting, if there is a sound one. A cluster whose clocks were always right has none.
 pub async fn read(bucket: &RetryingStore) -> Option<TimeSetting> {
-    let found = bucket.get(keys::TIME_SETTING, 0).await?;
-    TimeSetting::from_bytes(&frame::read(&found)?).ok()
+    read_framed(bucket, keys::TIME_SETTING).await
+}
+
+/// Notes the time at which this machine booted, for its later nodes.
+pub async fn save_boot_time(bucket: &RetryingStore, millis: i64) {
+    if let Some(boot_id) = bucket.host().boot_id() {
+        write_framed(bucket, &keys::boot_time(boot_id), &BootTime { boot_id, millis }).await;
+    }
+}
+
+/// What a node has noted since this machine last booted, if any has.
+pub async fn read_boot_time(bucket: &RetryingStore) -> Option<i64> {
+    let boot_id = bucket.host().boot_id()?;
+    let found: BootTime = read_framed(bucket, &keys::boot_time(boot_id)).await?;
+    (found.boot_id == boot_id).then_some(found.millis)
+}
+
+async fn write_framed(bucket: &RetryingStore, key: &str, value: &impl Versioned) {
+    let mut body = Vec::new();
+    frame::write(&mut body, |payload| payload.extend(value.to_bytes()));
+    bucket.put(key, &[body.into()], Put::Overwrite).await;
+}
+
+async fn read_framed<T: Versioned>(bucket: &RetryingStore, key: &str) -> Option<T> {
+    T::from_bytes(&frame::read(&bucket.get(key, 0).await?)?).ok()
 }

@@ -5,7 +5,8 @@
 //! algorithm. When that clock jumps, the distance changes and the time does not.
 //!
 //! 1. The time runs with the machine's uptime. While no node runs, it advances by
-//!    [the least that any clock shows](ClockReadings::steady_time).
+//!    [the least that any clock shows](ClockReadings::steady_time), or that the uptime shows if the
+//!    machine has had a node since it booted.
 //! 2. It [steps](ClockReadings::step_from) forward only as far as all clocks are ahead of it. What a
 //!    step [skips](SkippedTime) counts towards no TTL or retention.
 //!
@@ -21,7 +22,7 @@ use freshet_core::{LogPosition, NodeEpoch, StreamEpoch, Timestamp};
 use freshet_host::{Host, watch};
 use freshet_meta::Wanted;
 use freshet_storage::{RetryingStore, time_setting};
-use futures::future::join;
+use futures::future::join3;
 
 use super::client::MetadataClient;
 use super::clock_readings::{ClockOrigin, ClockReadings, millis};
@@ -54,6 +55,8 @@ pub(crate) struct LocalTime {
     own_lead: i64,
     /// What [`TimeSetting::other_leads`] were for this node then.
     other_leads: Vec<i64>,
+    /// The origin as the bucket has it, without what steps have skipped.
+    saved_boot_time: Option<i64>,
 }
 
 impl ClusterClock {
@@ -87,14 +90,18 @@ impl ClusterClock {
         let mut has_waited = false;
         loop {
             let readings = ClockReadings::take(&self.store, &self.metadata);
-            let (readings, (map, reached)) = join(readings, self.read_history()).await;
+            let boot_time = time_setting::read_boot_time(&self.store);
+            let (readings, (map, reached), boot_time) =
+                join3(readings, self.read_history(), boot_time).await;
+            let skipped = map.time.skipped;
+            let by_uptime = boot_time.map(|it| ClockOrigin::exactly(it + millis(skipped.total)));
             let has_had_owner = map.shards().iter().any(|shard| shard.epoch > StreamEpoch(0));
             let reached_origin = ClockOrigin::of(reached, self.host());
             // An earlier release may have left deadlines and no time. Then the earliest clock counts.
             let steady = match reached {
                 _ if map.position == LogPosition(0) => readings.first_time(),
                 Timestamp(0) if !has_had_owner => readings.database,
-                _ => readings.steady_time(&map.time, reached_origin),
+                _ => readings.steady_time(&map.time, reached_origin, by_uptime),
             };
             // No running node is that far behind, unless it has yet to notice a jump of all clocks.
             let seems_stopped = steady.lead(reached_origin) > millis(CLOCK_TOLERANCE);
@@ -110,9 +117,10 @@ impl ClusterClock {
                 widened_at: self.host().uptime(),
                 own_lead: 0,
                 other_leads: map.time.other_leads.clone(),
+                saved_boot_time: boot_time,
             };
-            let skipped = map.time.skipped;
             if self.agree(None, &mut time, skipped, steady, &readings, &map.time).await {
+                self.save_boot_time(&mut time).await;
                 return time;
             }
         }
@@ -171,6 +179,18 @@ impl ClusterClock {
             if has_moved || is_held_by_store || self.map_watcher.peek(is_set_anew) {
                 self.check(node, &mut time, &followed).await;
             }
+            self.save_boot_time(&mut time).await;
+        }
+    }
+
+    /// Keeps the origin in the bucket, for the next node on this machine. Forward steps are left out, since
+    /// other nodes may make more meanwhile.
+    async fn save_boot_time(&self, time: &mut LocalTime) {
+        let boot_time = time.origin - millis(self.followed.borrow().skipped.total);
+        let has_moved = |saved: i64| (boot_time - saved).abs() > millis(SMALLEST_CLOCK_STEP);
+        if time.saved_boot_time.is_none_or(has_moved) {
+            time_setting::save_boot_time(&self.store, boot_time).await;
+            time.saved_boot_time = Some(boot_time);
         }
     }
 
@@ -183,7 +203,7 @@ impl ClusterClock {
             && !announced.is_within(SMALLEST_CLOCK_STEP, time.bounds);
         // The database's clock may have jumped again since another node made the setting.
         let steady = if has_stepped {
-            readings.steady_time(&setting, ClockOrigin::of(setting.reached, self.host()))
+            readings.steady_time(&setting, ClockOrigin::of(setting.reached, self.host()), None)
         } else {
             time.bounds
         };
@@ -239,7 +259,7 @@ impl ClusterClock {
         }
 
         let own_lead = readings.own.lead(bounds);
-        *time = LocalTime { bounds, origin, own_lead, other_leads, widened_at: time.widened_at };
+        *time = LocalTime { bounds, origin, own_lead, other_leads, ..*time };
         self.followed.send_modify(|followed| {
             *followed = next;
             self.host().set_wall_origin(time.wall_origin());

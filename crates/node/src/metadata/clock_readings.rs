@@ -125,21 +125,31 @@ impl ClockReadings {
         ClockOrigin { earliest: middle(|it| it.earliest), latest: middle(|it| it.latest) }
     }
 
-    /// The time with which a new cluster begins: the database's, unless both other clocks contradict it.
+    /// The time with which a new cluster begins. It takes the store's clock and one more to outvote an
+    /// earlier one, since a node and its database often share theirs.
     pub fn first_time(&self) -> ClockOrigin {
-        let is_outvoted =
-            self.store.is_some() && !self.median().is_within(CLOCK_TOLERANCE, self.database);
-        if is_outvoted { self.median() } else { self.database }
+        let median = self.median();
+        let witness =
+            self.store.unwrap_or(if self.own.lead(median) < 0 { self.own } else { self.database });
+        let time = if witness.lead(median) < -millis(CLOCK_TOLERANCE) { witness } else { median };
+        if time.is_within(CLOCK_TOLERANCE, self.database) { self.database } else { time }
     }
 
     /// The cluster's time, if it has run steadily since `setting`, and was lately at `reached`.
     ///
     /// If one clock was right then and one is right now, the difference of that pair is the time that
     /// has passed. So this takes the least difference of any pair, but for those that run backwards.
-    pub fn steady_time(&self, setting: &TimeSetting, reached: ClockOrigin) -> ClockOrigin {
+    /// The time `by_uptime` counts as one more pair, which no jump of a clock can move.
+    pub fn steady_time(
+        &self,
+        setting: &TimeSetting,
+        reached: ClockOrigin,
+        by_uptime: Option<ClockOrigin>,
+    ) -> ClockOrigin {
         let leads = [0, setting.database_lead].into_iter().chain(setting.other_leads.clone());
         let least = leads
             .flat_map(|lead| self.all().map(move |clock| clock.minus(lead)))
+            .chain(by_uptime)
             .filter(|time| time.lead(reached) >= -millis(LARGEST_GAIN))
             .min_by_key(|time| time.latest)
             .unwrap_or(reached);

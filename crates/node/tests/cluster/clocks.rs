@@ -25,16 +25,21 @@ const HALF_A_DAY_S: u64 = 43_200;
 
 /// A machine whose clocks a test can set.
 #[derive(Clone)]
-struct Skewed {
+pub struct Skewed {
     sound: Host,
-    wall: Skew,
+    pub wall: Skew,
     uptime: Skew,
+    boot_id: u128,
 }
 
 impl Skewed {
-    fn by(millis: i64, rig: &Rig) -> Self {
-        let skewed =
-            Self { sound: rig.host.clone(), wall: Skew::default(), uptime: Skew::default() };
+    pub fn by(millis: i64, rig: &Rig) -> Self {
+        let skewed = Self {
+            sound: rig.host.clone(),
+            wall: Skew::default(),
+            uptime: Skew::default(),
+            boot_id: rig.host.random().into(),
+        };
         skewed.wall.set(millis);
         skewed.uptime.set(DAY_MS);
         skewed
@@ -46,7 +51,7 @@ impl Skewed {
         self.uptime.set(0);
     }
 
-    async fn start(&self, rig: &mut Rig) -> Node {
+    pub async fn start(&self, rig: &mut Rig) -> Node {
         let shared = std::mem::replace(&mut rig.host, Host::new(self.clone()));
         let node = rig.start(1).await.remove(0);
         rig.host = shared;
@@ -61,6 +66,10 @@ impl Machine for Skewed {
 
     fn uptime(&self) -> Duration {
         Duration::from_millis(self.uptime.apply(self.sound.uptime().as_millis() as u64))
+    }
+
+    fn boot_id(&self) -> Option<u128> {
+        Some(self.boot_id)
     }
 
     fn wall(&self) -> Timestamp {
@@ -81,7 +90,7 @@ impl Machine for Skewed {
 }
 
 /// A rig whose database has a clock that the test can set.
-fn rig_with_database_clock() -> (Rig, Skew) {
+pub fn rig_with_database_clock() -> (Rig, Skew) {
     let (mut rig, skew) = (Rig::new(), Skew::default());
     let (host, own) = (rig.host.clone(), skew.clone());
     let clock = move || Duration::from_millis(own.apply(host.machine_wall().0));
@@ -760,9 +769,7 @@ async fn a_backup_and_a_restore_on_a_machine_that_is_ahead_expire_nothing() {
     assert_are_kept(&machine.start(&mut restored).await, &names).await;
 }
 
-/// The new node sees exactly what it would if a day had passed.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 1:")]
 async fn a_jump_of_every_clock_while_no_node_runs_expires_nothing() {
     let (mut rig, machine) = rig_with_one_clock();
     let names = write_streams(&machine.start(&mut rig).await).await;
@@ -772,7 +779,34 @@ async fn a_jump_of_every_clock_while_no_node_runs_expires_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stop_counts_in_full_and_a_jump_during_it_does_not() {
+    let (mut rig, machine) = rig_with_one_clock();
+    let node = machine.start(&mut rig).await;
+    let names = write_streams_lasting(&node, 64).await;
+    node.leave().await;
+    rig.host.sleep(Duration::from_secs(40)).await;
+    machine.wall.set(DAY_MS);
+    let node = machine.start(&mut rig).await;
+    assert!(is_ahead_by(&rig, &node, DAY_MS));
+    rig.host.sleep(Duration::from_secs(15)).await;
+    assert_are_kept(&node, &names[..2]).await;
+    rig.host.sleep(Duration::from_secs(20)).await;
+    assert_have_expired(&node, &names[2..]).await;
+}
+
+/// The new node sees exactly what it would if the machine had been off for a day.
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "bug 1:")]
+async fn a_jump_of_every_clock_across_a_reboot_expires_nothing() {
+    let (mut rig, machine) = rig_with_one_clock();
+    let names = write_streams(&machine.start(&mut rig).await).await;
+    machine.wall.set(DAY_MS);
+    let rebooted = Skewed { wall: machine.wall.clone(), ..Skewed::by(0, &rig) };
+    let read = read_all(&rebooted.start(&mut rig).await, &names[0]).await;
+    assert!(read.is_ok(), "bug 1: {read:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_fixed_expiry_is_early_in_a_cluster_that_began_with_two_clocks_ahead() {
     let (mut rig, database_clock) = rig_with_database_clock();
     database_clock.set(20_000);
@@ -782,5 +816,34 @@ async fn no_fixed_expiry_is_early_in_a_cluster_that_began_with_two_clocks_ahead(
     node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
     rig.host.sleep(Duration::from_secs(45)).await;
     let read = read_all(&node, &name(0)).await;
+    assert!(read.is_ok(), "bug 1: {read:?}");
+}
+
+/// The node sees what it would if only its own clock were wrong, and slow.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 1:")]
+async fn no_fixed_expiry_is_early_in_a_cluster_that_began_with_the_store_and_the_database_ahead() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    database_clock.set(20_000);
+    ClockedStore::install(&mut rig).skew.set(20_000);
+    let node = Skewed::by(0, &rig).start(&mut rig).await;
+    assert_keeps_a_stream_until_its_fixed_expiry(&rig, &node).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_fixed_expiry_is_early_in_a_directory_whose_cluster_began_with_its_database_ahead() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    database_clock.set(20_000);
+    rig.store = Faults::new(rig.store.clone(), rig.database.clone());
+    let node = Skewed::by(0, &rig).start(&mut rig).await;
+    assert_keeps_a_stream_until_its_fixed_expiry(&rig, &node).await;
+}
+
+async fn assert_keeps_a_stream_until_its_fixed_expiry(rig: &Rig, node: &Node) {
+    let expiry = Expiry::At(rig.host.machine_wall() + Duration::from_secs(60));
+    let settings = Settings { expiry, ..Settings::default() };
+    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    rig.host.sleep(Duration::from_secs(55)).await;
+    let read = read_all(node, &name(0)).await;
     assert!(read.is_ok(), "bug 1: {read:?}");
 }
