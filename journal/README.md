@@ -238,7 +238,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 126](bug-126-salvage-raised-a-fence.md), partly open: a salvage that lost a stream's creation told its producers that it had been deleted.
 - [Bug 64: purges hung, and a WAL stayed in a log bucket](bug-64-purges-hang.md): an idle owner commits its floor, a deleted bucket counts as swept, and log buckets are swept often.
 - [Bug 67: a tail outlived `expires_at`](bug-67-tail-outlives-expiry.md): a quiet tail reads again when that time has come.
-- [Bug 27: a tailed stream expired behind a broken link](bug-27-tailed-stream-behind-a-broken-link.md): the grace of readers lasts for as long as a live node cannot reach the owner. A stalled HTTP client of a sealed node can still lose its stream.
+- [Bug 27: a tailed stream expired behind a broken link](bug-27-tailed-stream-behind-a-broken-link.md): the grace of readers lasts for as long as a live node cannot reach the owner. A stalled client behind a proxy can still lose its stream.
 - [Bug 48: a burst of small values got 413](bug-48-burst-of-small-values.md): a body may hold 1,048,576 records, which is the most that the npm producer sends.
 - [Bug 22: a feed gave expired records](bug-22-feed-gives-expired-records.md): a feed that is catching up has the streams inspected that seem to have something due.
 - [Bug 91: on a small node, a feed stalled on an expired stream with a large record](bug-91-feed-starved-its-own-inspections.md)

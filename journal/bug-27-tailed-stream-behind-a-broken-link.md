@@ -28,18 +28,24 @@ Now a sealed node with such readers [reports](../crates/node/src/relay/tails/cut
 A node that reaches neither the database nor any peer that reaches the owner is like a dead one to that owner, which must let a dead node's streams expire. Its readers are *cut off*: they
 count as present for the promised 10 s, and their tails end. One that has stalled finds that out when it reads again, as it would if the node had died.
 
+## A stalled client over HTTP
+
+A tester showed that this hardly helped a client over HTTP. The reports last as long as the node's `Tail`, which was dropped once its error had been written into the
+connection. With a TTL of 4 s and room in the socket, the stream expired 16 s after the cut, while the client had taken nothing.
+
+Now a tail of a stream with a TTL that ends because the node is cut off, or not ready, leaves a *stand-in* with its connection. The node closes its side after the response, and the stand-in counts as a reader until the client has closed
+the other. A client that reads the end does so at once. One that has stalled is counted until its connection is closed as unused, 90 s or more later, and then it is no longer connected.
+
+The tests are `a_stalled_http_client_keeps_its_stream_at_a_node_that_is_cut_from_owner_and_database`, `a_stalled_reader_of_events_keeps_its_stream_at_a_node_that_is_cut_off` and
+`a_stream_expires_once_its_reader_at_a_node_that_is_cut_off_has_read_the_end`.
+
+It costs that connection, which over HTTP/2 gets a GOAWAY and finishes its other requests. If those keep it open, or a pool does not notice the close, a stream whose reader has left expires up to 3 minutes late.
+
 ## What is left
 
-A tester showed that this hardly helps a client over HTTP. The reports last as long as the node's `Tail`, which is dropped once its error has been written into the
-connection. The test above holds a `Tail` that it never polls, as no HTTP response does. With a TTL of 4 s and room in the socket, the stream expired 16 s after the cut, as it did before.
-With 15 MB unread it expired after 57 s. The client had taken nothing, and found its records and the tail's end when it read again.
+A proxy, or an HTTP library that reads ahead, takes the end and closes the connection for a client that has read nothing. The node then sees the same bytes as from a client that has read the end and left.
+That one's stream must expire, and the other's must not. So once a node ends a tail, no fix is possible:
+`a_stalled_client_behind_a_proxy_that_has_taken_its_tails_end_keeps_its_stream` is expected to fail.
 
-`a_stalled_http_client_keeps_its_stream_at_a_node_that_is_cut_from_owner_and_database` shows it, and is expected to fail. A node that has written the end cannot tell a
-client that has read it, and left its connection in a pool, from one that has stalled. The first one's stream must expire, and the other's must not. That is no proof that nothing can be done.
-These were considered, and there was no time to build them:
-
-| Idea | What it lacks |
-|---|---|
-| Count the reader until its connection has another request, or closes | An unused connection is closed after 90 s, so this only postpones the expiry. It also keeps the stream of a client that has left. Over HTTP/2 another request shows nothing. |
-| Close the connection after the end, and count the reader until the client closes too | A proxy closes for a client that has read nothing. Over HTTP/2 it ends the other requests. |
-| End no such tail, and send its reads through the peer that reaches the owner | Nothing that is known, but calls cannot yet take such a route. |
+The node could end no such tail, and send its reads through the peer that reaches the owner. That has not been tried, since calls cannot take such a route.
+Server-sent events also end about once a minute, as the protocol asks, and those ends leave no stand-in.

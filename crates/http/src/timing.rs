@@ -72,6 +72,10 @@ pub const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(45);
 /// they last longer than the 60 s for which load balancers commonly keep an idle connection.
 pub const IDLE_CHECKS: u32 = 2;
 
+/// The longest that a reader whose tail has been ended counts as present, while its connection stays
+/// open. An unused connection is closed by then, so this matters only if other requests keep it open.
+pub const ENDED_READER_LINGER: Duration = IDLE_CHECK_INTERVAL.saturating_mul(IDLE_CHECKS + 2);
+
 /// How long an idle HTTP/1.1 connection stays open at shutdown, for a request that is already on
 /// the network.
 pub const HTTP1_SHUTDOWN_GRACE: Duration = Duration::from_secs(1);

@@ -130,6 +130,12 @@ impl Node {
         self.streams(Tenant::DEFAULT).tail(name, from)
     }
 
+    /// A tail that only keeps the stream's TTL from running, in place of a reader whose own is about to end.
+    /// `None` if the stream has no TTL, or this node has no reader of it.
+    pub fn stand_in_for_reader(&self, name: &StreamName) -> Option<Tail> {
+        Tail::standing_in(&self.supervisor.relay.subscriptions, name)
+    }
+
     pub async fn list(
         &self,
         prefix: &str,

@@ -9,9 +9,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::Timestamp;
 use freshet_core::batch::{Delivery, Follow};
-use freshet_core::stream::Start;
+use freshet_core::stream::{Refusal, Start};
+use freshet_core::{StreamName, Timestamp};
 use freshet_node::Node;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
@@ -53,6 +53,7 @@ pub fn frames(
     if let TailBeginning::Earlier(time) = beginning {
         group.as_of.get_or_init(|| time);
     }
+    let names = follows.iter().map(|follow| follow.name.clone()).collect();
     let is_awaited = |follow: &Follow| {
         matches!((follow.from, beginning), (Start::Last(_), TailBeginning::Now(_)))
     };
@@ -61,11 +62,13 @@ pub fn frames(
         follows.into_iter().enumerate().partition(|(_, it)| is_awaited(it));
     let starts = from_the_end.into_iter().map(tailer).collect();
     let tailers = others.into_iter().map(tailer).collect();
-    let response = TailResponse { starts, tailers, began: beginning.time(), encoding, group };
+    let response =
+        TailResponse { names, starts, tailers, began: beginning.time(), encoding, group };
     stream::unfold(response, TailResponse::next_frame).boxed()
 }
 
 struct TailResponse {
+    names: Vec<StreamName>,
     /// The streams that begin with their last records, until each has had its first line.
     starts: FuturesUnordered<BoxFuture<'static, TailerResult>>,
     tailers: FuturesUnordered<BoxFuture<'static, TailerResult>>,
@@ -92,7 +95,13 @@ impl TailResponse {
             self.group.as_of.get_or_init(|| self.began);
             self.tailers.extend(std::mem::take(&mut self.starts));
             let keep_alive = Bytes::from_static(self.encoding.keep_alive());
-            return self.group.node.is_ready().then_some((keep_alive, self));
+            let node = &self.group.node;
+            if node.is_ready() {
+                return Some((keep_alive, self));
+            }
+            context
+                .keep_until_read(self.names.iter().filter_map(|it| node.stand_in_for_reader(it)));
+            return None;
         };
         let mut frame = Vec::new();
         self.add(first, &mut frame);
@@ -121,6 +130,10 @@ impl TailResponse {
             if chunk.end() < end {
                 tailer.resume_after(chunk);
             }
+        }
+        if chunk == Err(Refusal::Unavailable) {
+            let TailGroup { node, context, .. } = &*self.group;
+            context.keep_until_read(node.stand_in_for_reader(&tailer.follow.name));
         }
         let goes_on = chunk.as_ref().is_ok_and(|chunk| !chunk.is_final());
         self.encoding.frame(&tailer.follow, &Delivery { index: tailer.index, chunk }, frame);

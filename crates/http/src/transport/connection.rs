@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
 
 use futures::FutureExt;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::sleep;
 
 use super::socket::ThrottledSocket;
@@ -37,6 +37,9 @@ pub(super) async fn serve<H: RequestHandler>(
             Some(false) => http1::serve(&mut socket, &handler, &connection).await,
             None => {}
         }
+        if connection.awaits_clients_close() {
+            Box::pin(connection.closing.run_until_cancelled(close_gracefully(&mut socket))).await;
+        }
     });
     let mut timeouts = pin!(drain_and_time_out(&connection, &is_http2));
     coalesce_wakeups(|context| {
@@ -49,6 +52,13 @@ pub(super) async fn serve<H: RequestHandler>(
         polled
     })
     .await;
+}
+
+/// Closes this side of the connection, and waits until the client has closed the other.
+async fn close_gracefully(socket: &mut (impl AsyncRead + AsyncWrite + Unpin)) {
+    // This fails if the side is closed already, or the client is gone.
+    _ = socket.shutdown().await;
+    while socket.read(&mut [0; 256]).await.is_ok_and(|bytes| bytes > 0) {}
 }
 
 /// Makes the connection drain when it is idle or the node is closing, and resolves if it then stays

@@ -10,7 +10,8 @@ use freshet_admission::{
     Admission, Backlog, ClientPool, LongWork, MemoryPermit, Patience, Priority, Tenant, cost,
 };
 use freshet_core::stream::{Refusal, Shortage};
-use freshet_node::Requester;
+use freshet_host::ThreadPool;
+use freshet_node::{Requester, Tail};
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, Aborted};
 use parking_lot::Mutex;
@@ -26,7 +27,7 @@ use super::receive_queue::PIECE_BYTES;
 use super::state::{ConnectionState, OpenRequest};
 use crate::error::ApiError;
 use crate::tenancy::AccountConnection;
-use crate::timing::TAIL_MEMORY_WAIT;
+use crate::timing::{ENDED_READER_LINGER, TAIL_MEMORY_WAIT};
 
 /// The memory that an open request is charged, which includes [`PREPAID_BYTES`].
 const REQUEST_BYTES: usize = 3 << 10;
@@ -34,6 +35,8 @@ const REQUEST_BYTES: usize = 3 << 10;
 pub(super) const PREPAID_BYTES: usize = 1 << 10;
 /// The memory that a request is charged for each stream that it tails.
 const TAIL_BYTES: usize = 4 << 10;
+/// The memory that a connection is charged for each stand-in of an ended tail.
+const STAND_IN_BYTES: usize = 1 << 10;
 /// The most CPU time that a request over HTTP/2 may use before its connection has paid for it.
 const MAX_COST_ON_CREDIT: u32 = cost::REQUEST + cost::of_storing(PIECE_BYTES);
 
@@ -296,6 +299,23 @@ impl RequestContext {
     /// this call counts as a tail that its client cancelled.
     pub(super) fn end_tails(&self) {
         self.memory.lock().tails = None;
+    }
+
+    /// Keeps the [stand-ins](freshet_node::Node::stand_in_for_reader) of tails that the node ends, until the
+    /// client has taken that end. A client that has stalled does not know that it should go elsewhere.
+    ///
+    /// Only a closed connection shows that all has been read. So the node closes its side after the
+    /// response, and waits for the client's.
+    pub fn keep_until_read(&self, stand_ins: impl IntoIterator<Item = Tail>) {
+        let stand_ins = Vec::from_iter(stand_ins);
+        if stand_ins.is_empty() {
+            return;
+        }
+        let Admission { connections, host, .. } = self.admission();
+        let memory = connections.charge(self.requester.tenant, stand_ins.len() * STAND_IN_BYTES);
+        let linger = host.sleep(ENDED_READER_LINGER);
+        let holder = linger.map(move |()| drop((stand_ins, memory)));
+        self.connection().hold_until_closed(host.spawn(ThreadPool::Requests, holder));
     }
 
     /// Refuses a read from the start of a stream over HTTP/1.1 while new connections are

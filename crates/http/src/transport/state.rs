@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use freshet_admission::{Admission, Holder, MemoryPermit, Patience, Registration, Tenant};
-use freshet_host::Instant;
+use freshet_host::{Instant, Task};
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -85,6 +85,8 @@ struct ConnectionInner {
     last_paused: Instant,
     backlog_until: Instant,
     write_blocked_since: Option<Instant>,
+    /// The tasks that hold something for the client until it has closed the connection.
+    held_until_closed: Vec<Task<()>>,
 }
 
 impl ConnectionState {
@@ -114,6 +116,7 @@ impl ConnectionState {
             last_paused: Instant::default(),
             backlog_until: Instant::default(),
             write_blocked_since: None,
+            held_until_closed: Vec::new(),
         };
         Some(Arc::new_cyclic(|this: &Weak<Self>| Self {
             _registration: admission.connections.register(this.clone()),
@@ -295,6 +298,16 @@ impl ConnectionState {
     /// own.
     pub fn begin_draining(&self) {
         self.is_draining.store(true, Relaxed);
+    }
+
+    /// Makes the connection drain, and keeps the task until the client has closed its side too.
+    pub fn hold_until_closed(&self, holder: Task<()>) {
+        self.state.lock().held_until_closed.push(holder);
+        self.begin_draining();
+    }
+
+    pub fn awaits_clients_close(&self) -> bool {
+        !self.state.lock().held_until_closed.is_empty()
     }
 
     pub fn is_draining(&self) -> bool {

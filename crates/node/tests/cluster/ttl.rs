@@ -6,12 +6,12 @@ use std::time::Duration;
 use freshet_core::cluster::{Command, Plan};
 use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal, Settings, Start};
 use freshet_core::{NodeEpoch, Seq, StreamName};
-use freshet_host::{Connection, Event, Network};
+use freshet_host::{Connection, Event, Network, ThreadPool};
 use freshet_node::{Node, Tail};
 use futures::future::{self, LocalBoxFuture};
 use futures::{FutureExt, StreamExt, stream};
 use serde_json::json;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, copy_bidirectional};
 
 use crate::http::{Lines, post};
 use crate::rig::{Rig, append, name, name_at, owns, plan_shard, soon};
@@ -336,9 +336,8 @@ async fn a_stalled_reader_keeps_its_stream_at_a_node_that_is_cut_from_the_owner_
     assert_stream_outlives_a_cut(async |relay| create_and_tail(relay, &name(0)).await).await;
 }
 
-/// The node has written the tail's end into the connection, and cannot see that it is unread.
+/// The node has written the tail's end into the connection, where it lies unread.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 27")]
 async fn a_stalled_http_client_keeps_its_stream_at_a_node_that_is_cut_from_owner_and_database() {
     assert_stream_outlives_a_cut(async |relay| {
         drop(create_and_tail(relay, &name(0)).await);
@@ -350,9 +349,56 @@ async fn a_stalled_http_client_keeps_its_stream_at_a_node_that_is_cut_from_owner
     .await;
 }
 
-/// Has `stall` create stream 0 and leave a reader of it at a relay, and then cuts that relay from the owner
-/// and the database.
+/// A connection that has asked for the events of stream 0, and has read none.
+#[expect(clippy::disallowed_methods, reason = "no test is replayed")]
+async fn ask_for_events(relay: &Node) -> DuplexStream {
+    let _tail = create_and_tail(relay, &name(0)).await;
+    let (mut client, server) = tokio::io::duplex(4096);
+    tokio::spawn(freshet_http::serve_one(server, relay.clone()));
+    let target = format!("/v1/stream/{}?offset=-1&live=sse", name(0));
+    client.write_all(format!("GET {target} HTTP/1.1\r\nhost: a\r\n\r\n").as_bytes()).await.unwrap();
+    relay.host().sleep(Duration::from_millis(100)).await;
+    client
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_reader_of_events_keeps_its_stream_at_a_node_that_is_cut_off() {
+    assert_stream_outlives_a_cut(ask_for_events).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_expires_once_its_reader_at_a_node_that_is_cut_off_has_read_the_end() {
+    let read_to_end = async |relay: &Node| {
+        let mut client = ask_for_events(relay).await;
+        let read = async move { client.read_to_end(&mut Vec::new()).await.unwrap() };
+        Some(relay.host().spawn(ThreadPool::Requests, read))
+    };
+    assert!(!outlives_a_cut(read_to_end).await);
+}
+
+/// The node sees what it would if the proxy's client had read the end and left.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 27")]
+async fn a_stalled_client_behind_a_proxy_that_has_taken_its_tails_end_keeps_its_stream() {
+    assert_stream_outlives_a_cut(async |relay| {
+        let mut upstream = ask_for_events(relay).await;
+        let (client, mut downstream) = tokio::io::duplex(4096);
+        let proxy = async move {
+            tokio::io::copy(&mut upstream, &mut downstream).await.unwrap();
+            downstream
+        };
+        (client, relay.host().spawn(ThreadPool::Requests, proxy))
+    })
+    .await;
+}
+
 async fn assert_stream_outlives_a_cut<Reader>(stall: impl AsyncFnOnce(&Node) -> Reader) {
+    assert!(outlives_a_cut(stall).await, "bug 27");
+}
+
+/// Has `stall` create stream 0 and leave a reader of it at a relay, and then cuts that relay from the owner
+/// and the database. Returns whether the stream is still there long after.
+async fn outlives_a_cut<Reader>(stall: impl AsyncFnOnce(&Node) -> Reader) -> bool {
     let mut rig = Rig::new();
     let owner = rig.start(1).await.remove(0);
     let middle = rig.intercept(&owner, "hidden");
@@ -371,7 +417,7 @@ async fn assert_stream_outlives_a_cut<Reader>(stall: impl AsyncFnOnce(&Node) -> 
 
     let _silence = faults.hold("sql");
     rig.host.timeout(LONG, carry_all_but(&middle, relay.epoch())).await;
-    assert!(exists(&owner, &name(0)).await, "bug 27");
+    exists(&owner, &name(0)).await
 }
 
 /// The owner decides the tail's read again, since the object that it was reading has been deleted.

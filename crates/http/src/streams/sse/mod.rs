@@ -98,7 +98,11 @@ impl SseReader {
         if self.ended {
             return None;
         }
-        let mut chunk = self.tail.next().await.ok()?;
+        let next = self.tail.next().await;
+        if next == Err(Refusal::Unavailable) {
+            self.context.keep_until_read(self.tail.stand_in());
+        }
+        let mut chunk = next.ok()?;
         self.ended = self.format.shorten(&mut chunk) || chunk.is_final();
         Some((EventFrames::new(&chunk, self.format, self.cursor, &self.context).ok()?, self))
     }

@@ -123,6 +123,15 @@ impl Subscriptions {
         }
     }
 
+    /// Whether this node has a reader of the stream, and knows that the stream has a TTL.
+    pub(super) fn has_reader_with_ttl(&self, name: &StreamName) -> bool {
+        let hash = self.context.hash(name);
+        let key = self.context.hasher.key(name, hash);
+        let stripe = self.stripes.lock(hash);
+        let subscription = stripe.find(key.table_hash, |it| it.name == *name);
+        subscription.is_some_and(|it| it.readers.iter().any(|(_, buffer)| buffer.has_ttl()))
+    }
+
     pub(super) fn owners_of_streams_with_ttl(&self, map: &ClusterMap) -> BTreeSet<NodeEpoch> {
         let has_ttl = |it: &&Subscription| it.readers.iter().any(|(_, buffer)| buffer.has_ttl());
         let mut owners = BTreeSet::new();

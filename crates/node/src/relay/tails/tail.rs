@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_admission::Patience;
+use freshet_admission::{Patience, Tenant};
 use freshet_core::stream::{Answer, Chunk, Expiry, Info, Outcome, Read, Refusal, Start};
 use freshet_core::{NameHash, Seq, StreamName, Timestamp};
 
@@ -74,6 +74,26 @@ impl Tail {
             is_caught_up: false,
             pending_read: None,
         }
+    }
+
+    pub(crate) fn standing_in(
+        subscriptions: &Arc<Subscriptions>,
+        name: &StreamName,
+    ) -> Option<Self> {
+        if !subscriptions.has_reader_with_ttl(name) {
+            return None;
+        }
+        let tail =
+            Self::new(subscriptions.clone(), Tenant::DEFAULT.into(), name.clone(), Start::Last(0));
+        tail.buffer.set_has_ttl();
+        tail.buffer.mark_gap();
+        subscriptions.queue_resubscription(name, &tail.buffer);
+        Some(tail)
+    }
+
+    /// This reader's [stand-in](crate::Node::stand_in_for_reader).
+    pub fn stand_in(&self) -> Option<Self> {
+        Self::standing_in(&self.subscriptions, &self.name)
     }
 
     /// Makes a tail that begins at a time also skip the records that are yet to be stored before that time.
