@@ -15,4 +15,5 @@ The first replaces a test of only two of those times.
 **Cost.** A PUT and a HEAD for each revocation. A store that does not answer them within 5 s is left out.
 After a revocation while any of the clocks is ahead, new tokens are refused until that time has come, or the subject is forgotten.
 
-A review found the test that replaced the first to be stricter about clocks, but looser in one way: it does not go through HTTP, so nothing shows that the route uses that time.
+A review found the test that replaced the first to be stricter about clocks, but looser in one way: it does not go through HTTP.
+`a_revocation_at_a_node_whose_time_is_behind_ends_the_tokens_of_this_second` does, and fails if the route takes the cluster's time.

@@ -1,5 +1,6 @@
 //! A test helper that makes HTTP requests to a node, each over a connection of its own.
 
+use freshet_host::Duplex;
 use freshet_node::Node;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -34,8 +35,16 @@ pub async fn json_of(response: Response<Incoming>) -> Value {
 pub async fn send(node: &Node, request: Request<String>) -> Response<Incoming> {
     let (client, server) = tokio::io::duplex(4096);
     tokio::spawn(freshet_http::serve_one(server, node.clone()));
+    send_over(client, request).await
+}
+
+#[expect(clippy::disallowed_methods, reason = "no test is replayed")]
+pub async fn send_over(
+    socket: impl Duplex + 'static,
+    request: Request<String>,
+) -> Response<Incoming> {
     let (mut sender, connection) =
-        hyper::client::conn::http1::handshake(TokioIo::new(client)).await.unwrap();
+        hyper::client::conn::http1::handshake(TokioIo::new(socket)).await.unwrap();
     tokio::spawn(connection);
     sender.send_request(request).await.unwrap()
 }

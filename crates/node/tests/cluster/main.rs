@@ -37,6 +37,7 @@ mod recovery;
 mod repeats;
 mod restored_streams;
 mod retention;
+mod revocation;
 mod rig;
 mod rollbacks;
 mod roots;

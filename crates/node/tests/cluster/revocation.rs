@@ -1,0 +1,82 @@
+//! Revocations through the admin port. That is a real socket, so the clock is not paused.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use aws_lc_rs::signature::Ed25519KeyPair;
+use freshet_host::ThreadPool;
+use freshet_http::{AdminServer, AllowedHosts, AllowedOrigins, Keyring, Port, WebhookTargets};
+use hyper::body::Incoming;
+use hyper::{Request, Response, StatusCode};
+use jsonwebtoken::jwk::Jwk;
+use jsonwebtoken::{Algorithm, EncodingKey, Header};
+use serde_json::json;
+use tokio::net::{TcpListener, TcpStream};
+use tokio_util::sync::CancellationToken;
+
+use crate::clocked_store::ClockedStore;
+use crate::clocks::{Skewed, rig_with_database_clock};
+use crate::http::{json_of, send_over};
+
+/// A keyring that keeps accounts of tenants, and an admin's token that it accepts.
+fn keyring_and_token() -> (Arc<Keyring>, String) {
+    let pair = Ed25519KeyPair::generate().unwrap().to_pkcs8v1().unwrap();
+    let key = EncodingKey::from_ed_der(pair.as_ref());
+    let mut public = Jwk::from_encoding_key(&key, Algorithm::EdDSA).unwrap();
+    public.common.key_id = Some("key".to_owned());
+    let keyring = Keyring::new(None, None, Some(Arc::default()));
+    keyring.trust(json!({ "keys": [public] }).to_string().as_bytes()).unwrap();
+    let header = Header { kid: public.common.key_id, ..Header::new(Algorithm::EdDSA) };
+    let claims = json!({ "exp": u32::MAX, "freshet": { "admin": true } });
+    (Arc::new(keyring), jsonwebtoken::encode(&header, &claims, &key).unwrap())
+}
+
+async fn open_port(keyring: &Arc<Keyring>) -> Port {
+    Port {
+        listener: TcpListener::bind("127.0.0.1:0").await.unwrap(),
+        tls: None,
+        keyring: Some(keyring.clone()),
+        origins: AllowedOrigins::Any,
+        hosts: AllowedHosts::Any,
+    }
+}
+
+async fn ask(address: SocketAddr, token: &str, method: &str, path: &str) -> Response<Incoming> {
+    let request = Request::builder().method(method).uri(path);
+    let request = request.header("authorization", format!("Bearer {token}"));
+    send_over(TcpStream::connect(address).await.unwrap(), request.body(String::new()).unwrap())
+        .await
+}
+
+#[tokio::test]
+async fn a_revocation_at_a_node_whose_time_is_behind_ends_the_tokens_of_this_second() {
+    let hour_behind = -3_600_000;
+    let (mut rig, database_clock) = rig_with_database_clock();
+    ClockedStore::install(&mut rig);
+    database_clock.set(hour_behind);
+    let node = Skewed::by(hour_behind, &rig).start(&mut rig).await;
+    assert!(rig.host.machine_wall().since(node.host().wall()).as_secs() > 3000);
+
+    let (keyring, token) = keyring_and_token();
+    let clients_port = open_port(&keyring).await;
+    let closing = CancellationToken::new();
+    let clients = freshet_http::serve(clients_port, node.clone(), WebhookTargets::Public, closing);
+    let _clients = rig.host.spawn(ThreadPool::Requests, clients);
+    let admin_port = open_port(&keyring).await;
+    let address = admin_port.listener.local_addr().unwrap();
+    let admin = AdminServer::default();
+    admin.joined(node);
+    let _admin = rig.host.spawn(ThreadPool::Requests, admin.serve(admin_port));
+    let list = async || ask(address, &token, "GET", "/tenants").await;
+    rig.until("the settings", async || list().await.status() == StatusCode::OK).await;
+
+    let issued_at = rig.host.machine_wall().0 / 1000;
+    let revoked = ask(address, &token, "POST", "/tenants/alice/revoke").await;
+    assert_eq!(revoked.status(), StatusCode::NO_CONTENT);
+    let answered_at = rig.host.machine_wall().0 / 1000;
+    let revoked_before = json_of(list().await).await["alice"]["revoked_before"].as_u64().unwrap();
+    assert!(
+        (issued_at + 1..=answered_at).contains(&revoked_before),
+        "{issued_at} {revoked_before}"
+    );
+}
