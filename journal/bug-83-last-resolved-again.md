@@ -32,5 +32,5 @@ so an owner may be that far behind it. Nodes differ by more only through [bug 1]
 **A tester's attempt.** Through kills, stops and pauses, 16 slow tails of 1,500 streams with `last: 2` missed nothing. That was before the wait for the starts
 had a limit, and before the second fix.
 
-**Attempts to break the latest fix.** A tester's TypeScript and Python tails with `last` 0, 1, 2 and 9 began while an owner was paused or killed, with and without a cut connection. All 5,040 streams gave exactly the right records. Skewed clocks were not tried.
+**Attempts to break the latest fix.** A tester's TypeScript and Python tails with `last` 0, 1, 2 and 9 began while an owner was paused or killed, with and without a cut connection. All 5,040 streams gave exactly the right records. Skewed clocks [were tried later](bug-160-as-of-across-a-step.md).
 The tester judged the changed test to be stricter.

@@ -14,6 +14,7 @@ export type ErrorCode =
   | "trimmed"
   | "lost"
   | "beyond_tail"
+  | "time_stepped"
   | "damaged"
   | "store_full"
   | "overloaded"

@@ -165,7 +165,7 @@ fn response_for(refusal: &Refusal) -> ResponseBuilder {
         Refusal::StaleProducer { epoch } => {
             ResponseBuilder::new(StatusCode::FORBIDDEN).number(PRODUCER_EPOCH, epoch)
         }
-        Refusal::TooManyForks => conflict(),
+        Refusal::TooManyForks | Refusal::TimeStepped => conflict(),
         Refusal::Gone => absent(StatusCode::GONE),
         Refusal::EpochStartsLate | Refusal::BeyondRecord | Refusal::ForkTooDeep => {
             ResponseBuilder::new(StatusCode::BAD_REQUEST)

@@ -4,6 +4,7 @@
 use std::borrow::Cow;
 
 use freshet_core::batch::MAX_NUMBER;
+use freshet_core::cluster::Moment;
 use freshet_core::{LogicalTime, Seq, Timestamp};
 
 use crate::error::ApiError;
@@ -47,6 +48,21 @@ pub fn time(what: &str, text: &[u8]) -> Result<Timestamp, ApiError> {
 pub fn write_time(time: Timestamp) -> String {
     let time = i64::try_from(time.0).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
     format!("{:.3}", time.unwrap_or(jiff::Timestamp::MAX))
+}
+
+/// Parses what [`write_moment`] has written.
+pub fn moment(what: &str, text: &[u8]) -> Result<Moment, ApiError> {
+    let mut parts = text.splitn(2, |&byte| byte == b';').map(|part| time(what, part));
+    let mut next = || parts.next().unwrap_or(Ok(Timestamp(0)));
+    Ok(Moment { time: next()?, last_step: next()? })
+}
+
+/// A time, and after a semicolon its last step, if the cluster's time has ever made one.
+pub fn write_moment(Moment { time, last_step }: Moment) -> String {
+    match last_step {
+        Timestamp(0) => write_time(time),
+        _ => format!("{};{}", write_time(time), write_time(last_step)),
+    }
 }
 
 /// Undoes percent-encoding. A `+` is not turned into a space, since times have one before their

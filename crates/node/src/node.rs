@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_admission::{Admission, Tenant, TenantKey};
-use freshet_core::cluster::{ClusterMap, Command, Heartbeats, JobEvent, placement};
+use freshet_core::cluster::{ClusterMap, Command, Heartbeats, JobEvent, Moment, placement};
 use freshet_core::listing::ListPage;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Outcome, Refusal, Start};
@@ -195,6 +195,10 @@ impl Node {
 
     pub fn host(&self) -> &Host {
         &self.supervisor.context.host
+    }
+
+    pub fn moment(&self) -> Moment {
+        self.supervisor.context.clock.moment()
     }
 
     /// The latest time of day that any clock which the node can see has shown since this was called.

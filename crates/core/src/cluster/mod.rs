@@ -38,5 +38,5 @@ pub use quarantine::{Job, JobEvent, JobStatus, RETRIES_BEFORE_QUARANTINE, WalGap
 pub use ref_repair::RefRepair;
 pub use report::{FailingRequest, Heartbeat, Heartbeats, NodeReport, ShardLoad};
 pub use shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, PlanChange, Shard};
-pub use time::TimeSetting;
+pub use time::{Moment, TimeSetting};
 pub use wal_audit::FailedAudit;

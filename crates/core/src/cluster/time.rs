@@ -36,3 +36,19 @@ impl TimeSetting {
 impl Versioned for TimeSetting {
     const VERSION: u8 = 1;
 }
+
+/// One node's reading of the cluster's time, for comparing with timestamps that other nodes give.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moment {
+    pub time: Timestamp,
+    /// The [`SkippedTime::until`] of that node, which names the last step that it had made.
+    pub last_step: Timestamp,
+}
+
+impl Moment {
+    /// Whether all nodes had made the last step by this moment, and the node that reads `now` has made no
+    /// other. If not, a record that was stored later may have an earlier timestamp.
+    pub fn is_comparable_with(self, now: Self) -> bool {
+        self.last_step == now.last_step && self.last_step <= self.time
+    }
+}

@@ -143,6 +143,9 @@ pub enum Refusal {
         "a stream of this name may have been deleted since; its last deletion is {last_deletion}"
     )]
     DeletedSince { last_deletion: LogicalTime },
+    /// Only a tail whose start is counted late gets this.
+    #[error("the cluster's time was corrected around the tail's beginning; begin a new tail")]
+    TimeStepped,
 }
 
 /// The resource that an overloaded node is short of.

@@ -10,8 +10,8 @@ mod tailer;
 use std::sync::Arc;
 
 use freshet_admission::cost;
-use freshet_core::Timestamp;
 use freshet_core::batch::{self, Routes};
+use freshet_core::cluster::Moment;
 use freshet_core::stream::{Op, Refusal};
 use freshet_node::Node;
 use futures::StreamExt;
@@ -41,7 +41,7 @@ pub enum BatchCall {
     /// `POST /v1/batch`: many operations on many streams.
     Batch(BatchEncoding, ContentCoding),
     /// `POST /v1/tail`: a live read of many streams, with its `Freshet-As-Of`.
-    Tail(BatchEncoding, Option<Timestamp>),
+    Tail(BatchEncoding, Option<Moment>),
     /// `POST /v1/feed`: the changes to every stream under a prefix.
     Feed(BatchEncoding),
     /// `POST /v1/feed/commit`: the commit of a worker that shares a feed. The answer is always JSON.
@@ -70,7 +70,7 @@ impl BatchCall {
 
     fn parse_tail(head: &Parts) -> Result<Self, ApiError> {
         let as_of = head.headers.get(FRESHET_AS_OF);
-        let as_of = as_of.map(|time| notation::time("Freshet-As-Of", time.as_bytes()));
+        let as_of = as_of.map(|it| notation::moment("Freshet-As-Of", it.as_bytes()));
         Ok(Self::Tail(BatchEncoding::of(head)?, as_of.transpose()?))
     }
 
@@ -150,12 +150,12 @@ impl BatchCall {
                     .await?;
                 context.reserve_tails(follows.len()).await?;
                 context.acquire_cpu(cost::BATCH_ITEM * follows.len() as u32).await;
-                let now = TailBeginning::Now(node.host().wall());
+                let now = TailBeginning::Now(node.moment());
                 let beginning = as_of.map_or(now, TailBeginning::Earlier);
                 let frames = tail::frames(follows, beginning, encoding, node, context);
                 let frames = frames.take_until(access.invalidated()).boxed();
                 response(encoding.media_type(json::LINES_MEDIA_TYPE))
-                    .text(FRESHET_AS_OF, notation::write_time(beginning.time()))
+                    .text(FRESHET_AS_OF, notation::write_moment(beginning.moment()))
                     .content(ResponseBody::Streaming(frames))
             }
             Self::Feed(encoding) => {

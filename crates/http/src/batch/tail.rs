@@ -9,9 +9,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use freshet_core::StreamName;
 use freshet_core::batch::{Delivery, Follow};
+use freshet_core::cluster::Moment;
 use freshet_core::stream::{Refusal, Start};
-use freshet_core::{StreamName, Timestamp};
 use freshet_node::Node;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
@@ -29,15 +30,15 @@ const FRAME_BYTES: usize = 64 << 10;
 /// The time at which a tail began, which is its response's `Freshet-As-Of`.
 #[derive(Clone, Copy)]
 pub enum TailBeginning {
-    Now(Timestamp),
+    Now(Moment),
     /// With an earlier response, of which the reader has had records.
-    Earlier(Timestamp),
+    Earlier(Moment),
 }
 
 impl TailBeginning {
-    pub fn time(self) -> Timestamp {
-        let (Self::Now(time) | Self::Earlier(time)) = self;
-        time
+    pub fn moment(self) -> Moment {
+        let (Self::Now(moment) | Self::Earlier(moment)) = self;
+        moment
     }
 }
 
@@ -50,8 +51,8 @@ pub fn frames(
     context: &Arc<RequestContext>,
 ) -> BoxStream<'static, Bytes> {
     let group = TailGroup::new(node.clone(), context.clone());
-    if let TailBeginning::Earlier(time) = beginning {
-        group.as_of.get_or_init(|| time);
+    if let TailBeginning::Earlier(moment) = beginning {
+        group.as_of.get_or_init(|| moment);
     }
     let names = follows.iter().map(|follow| follow.name.clone()).collect();
     let is_awaited = |follow: &Follow| {
@@ -63,7 +64,7 @@ pub fn frames(
     let starts = from_the_end.into_iter().map(tailer).collect();
     let tailers = others.into_iter().map(tailer).collect();
     let response =
-        TailResponse { names, starts, tailers, began: beginning.time(), encoding, group };
+        TailResponse { names, starts, tailers, began: beginning.moment(), encoding, group };
     stream::unfold(response, TailResponse::next_frame).boxed()
 }
 
@@ -72,7 +73,7 @@ struct TailResponse {
     /// The streams that begin with their last records, until each has had its first line.
     starts: FuturesUnordered<BoxFuture<'static, TailerResult>>,
     tailers: FuturesUnordered<BoxFuture<'static, TailerResult>>,
-    began: Timestamp,
+    began: Moment,
     encoding: BatchEncoding,
     group: Arc<TailGroup>,
 }

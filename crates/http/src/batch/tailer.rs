@@ -12,8 +12,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use freshet_core::batch::Follow;
+use freshet_core::cluster::Moment;
 use freshet_core::stream::{Chunk, Refusal};
-use freshet_core::{NodeEpoch, StreamName, Timestamp};
+use freshet_core::{NodeEpoch, StreamName};
 use freshet_host::{Task, ThreadPool};
 use freshet_node::{Node, Tail};
 use parking_lot::Mutex;
@@ -40,7 +41,7 @@ pub struct TailGroup {
     pub context: Arc<RequestContext>,
     /// The time as of which a start is counted from the end. It is set before the reader can have had a
     /// record, unless every start is fixed by then.
-    pub as_of: OnceLock<Timestamp>,
+    pub as_of: OnceLock<Moment>,
     /// By owner. `None` stands for the shards that have none.
     shares: Mutex<BTreeMap<Option<NodeEpoch>, PermitShare>>,
 }
@@ -128,8 +129,8 @@ impl StreamTailer {
             let open_start = self.tail.open_start();
             match self.tail.locate().await {
                 // Counted after the reader has had records, it would skip what was appended in between.
-                Ok(_) if let Some((count, &time)) = open_start.zip(self.group.as_of.get()) => {
-                    self.tail.restart_as_of(count, time);
+                Ok(_) if let Some((count, &moment)) = open_start.zip(self.group.as_of.get()) => {
+                    self.tail.restart_as_of(count, moment);
                 }
                 Ok(Some(empty)) => {
                     self.permits = usize::from(!empty.is_up_to_date());

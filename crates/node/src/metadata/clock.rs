@@ -15,7 +15,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, Command, TimeSetting};
+use freshet_core::cluster::{ClusterMap, Command, Moment, TimeSetting};
 use freshet_core::stream::SkippedTime;
 use freshet_core::timing::heartbeat_interval;
 use freshet_core::{LogPosition, NodeEpoch, StreamEpoch, Timestamp};
@@ -76,6 +76,11 @@ impl ClusterClock {
     pub fn now_and_skipped(&self) -> (Timestamp, SkippedTime) {
         let followed = self.followed.borrow();
         (self.host().wall(), followed.skipped)
+    }
+
+    pub fn moment(&self) -> Moment {
+        let (time, skipped) = self.now_and_skipped();
+        Moment { time, last_step: skipped.until }
     }
 
     /// Waits until the time has made every step that `map` knows of, as the previous owners of shards may have.

@@ -1,7 +1,7 @@
 //! The messages between a relay and an owner.
 
 use freshet_admission::Tenant;
-use freshet_core::cluster::ClusterMap;
+use freshet_core::cluster::{ClusterMap, Moment};
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::{Op, Outcome, Read, Refusal, Stamp};
@@ -116,8 +116,9 @@ impl Call {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CallKind {
     Do(Op),
-    /// Reads, and subscribes this link to the stream's later updates.
-    Subscribe(Read),
+    /// Reads, and subscribes this link to the stream's later updates. A read that looks for the first record
+    /// after a [`Moment`] is refused if the owner's timestamps cannot be compared with that.
+    Subscribe(Read, Option<Moment>),
     /// Ends this link's subscription. It gets no answer.
     Unsubscribe,
     Fork(Box<ForkStep>),
@@ -134,7 +135,7 @@ impl CallKind {
         match self {
             Self::Do(op) => op.is_change(),
             Self::Fork(step) => step.is_change(),
-            Self::Subscribe(_) | Self::Unsubscribe => false,
+            Self::Subscribe(..) | Self::Unsubscribe => false,
         }
     }
 
@@ -167,7 +168,7 @@ impl CallKind {
         match self {
             Self::Do(op) => op.bytes(),
             Self::Fork(step) => step.bytes(),
-            Self::Subscribe(_) | Self::Unsubscribe => 0,
+            Self::Subscribe(..) | Self::Unsubscribe => 0,
         }
     }
 }

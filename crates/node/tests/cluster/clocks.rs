@@ -461,7 +461,7 @@ async fn a_drift_of_the_databases_clock_between_rolling_restarts_expires_nothing
 }
 
 /// A rig like one machine with SQLite and a directory: the machine's clock is the only one.
-fn rig_with_one_clock() -> (Rig, Skewed) {
+pub fn rig_with_one_clock() -> (Rig, Skewed) {
     let (mut rig, wall) = rig_with_database_clock();
     rig.store = Faults::new(rig.store.clone(), rig.database.clone());
     let machine = Skewed { wall, ..Skewed::by(0, &rig) };

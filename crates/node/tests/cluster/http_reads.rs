@@ -6,14 +6,17 @@ use std::time::Duration;
 use freshet_admission::{MemoryPermit, Tenant};
 use freshet_core::stream::{Append, ContentType, Op, Start};
 use freshet_core::{Bodies, Seq, StreamName};
+use freshet_host::Host;
 use freshet_node::Node;
 use futures::future::join;
 use futures::join;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
+use hyper::header::HeaderValue;
 use hyper::{Request, Response};
 use serde_json::{Value, json};
 
+use crate::clocks::{Skewed, rig_with_one_clock};
 use crate::http::{Lines, batch, get, json_of, post, send};
 use crate::rig::{Rig, name, name_at, owns, soon};
 
@@ -268,6 +271,93 @@ async fn a_reader_that_has_had_a_record_can_resume_a_stream_whose_owner_was_away
             has_records(read)
         };
         soon(until_each(&mut lines, &names[1..], is_first)).await;
+    }
+}
+
+async fn beginning(node: &Node, name: &StreamName) -> HeaderValue {
+    let response = post(node, "/v1/tail", json!([{ "stream": name, "last": 1 }])).await;
+    response.headers()["freshet-as-of"].clone()
+}
+
+/// Where a tail with `last: 1` that began `as_of` that time starts when it is resumed, or its error's code.
+async fn resumed_start(node: &Node, name: &StreamName, as_of: &HeaderValue) -> Value {
+    let request = Request::post("/v1/tail").header("content-type", "application/json");
+    let follows = json!([{ "stream": name, "last": 1 }]).to_string();
+    let request = request.header("freshet-as-of", as_of).body(follows).unwrap();
+    let line = Lines::new(send(node, request).await).next().await;
+    line.get("read").map_or(&line["error"]["code"], |read| &read["first"]).clone()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_resumes_as_of_its_beginning_whatever_the_nodes_clocks_show() {
+    for skews in [[0, 86_400_000, -86_400_000], [-86_400_000, 3000, 0], [4000, -4000, 900]] {
+        let mut rig = Rig::new();
+        let mut nodes = Vec::new();
+        for skew in skews {
+            nodes.push(Skewed::by(skew, &rig).start(&mut rig).await);
+        }
+        let names = Vec::from_iter(nodes.iter().map(name_at));
+        for_each(&nodes[0], &names, "create", json!({ "records": [0, 1] })).await;
+        rig.host.sleep(SECOND).await;
+        let mut beginnings = Vec::new();
+        for node in &nodes {
+            beginnings.push(beginning(node, &names[0]).await);
+        }
+        // No reader has a record sooner while a start is open.
+        rig.host.sleep(SECOND).await;
+        for_each(&nodes[0], &names, "append", json!({ "records": [2, 3] })).await;
+        for (as_of, node) in beginnings.iter().zip(nodes.iter().cycle().skip(1)) {
+            for name in &names {
+                assert_eq!(resumed_start(node, name, as_of).await, 1, "{skews:?}");
+            }
+        }
+    }
+}
+
+/// An owner's timestamps never go back, but the next owner's can.
+#[tokio::test(start_paused = true)]
+async fn a_resumed_tail_skips_nothing_though_the_clusters_time_has_stepped_back() {
+    let (mut rig, machine) = rig_with_one_clock();
+    let node = machine.start(&mut rig).await;
+    let names = [name(0)];
+    for_each(&node, &names, "create", json!({ "records": [0, 1] })).await;
+    rig.host.sleep(SECOND * 60).await;
+    let before_step = beginning(&node, &names[0]).await;
+    machine.wall.set(-30_000);
+    rig.host.sleep(SECOND * 3).await;
+    node.leave().await;
+    let node = machine.start(&mut rig).await;
+    rig.host.sleep(SECOND * 10).await;
+    let after_step = beginning(&node, &names[0]).await;
+    for_each(&node, &names, "append", json!({ "records": [2, 3] })).await;
+
+    // By now the time has passed the first beginning again.
+    rig.host.sleep(SECOND * 30).await;
+    assert_eq!(resumed_start(&node, &names[0], &before_step).await, "time_stepped");
+    assert_eq!(resumed_start(&node, &names[0], &after_step).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resumed_tail_skips_nothing_though_its_owner_was_late_for_a_step_of_the_time() {
+    for late_by in [SECOND * 3, SECOND * 15] {
+        let (mut rig, machine) = rig_with_one_clock();
+        rig.host = Host::new(machine.clone());
+        let (owner, faults) = rig.start_faulty().await;
+        rig.config.weight = 0;
+        let relay = machine.start(&mut rig).await;
+        let names = [name(0)];
+        for_each(&owner, &names, "create", json!({ "records": [0, 1] })).await;
+        let reading = faults.hold("put clock/");
+        machine.wall.set(3_600_000);
+        rig.host.sleep(late_by).await;
+        let as_of = beginning(&relay, &names[0]).await;
+        for_each(&owner, &names, "append", json!({ "records": [2, 3] })).await;
+        assert!(relay.host().wall() > owner.host().wall() + SECOND * 3000);
+        assert_eq!(resumed_start(&relay, &names[0], &as_of).await, "time_stepped");
+
+        drop(reading);
+        rig.host.sleep(SECOND * 3).await;
+        assert_eq!(resumed_start(&relay, &names[0], &as_of).await, "time_stepped");
     }
 }
 

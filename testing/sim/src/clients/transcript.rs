@@ -221,7 +221,9 @@ impl Transcript {
             Ok(word @ (Answer::Fork(_) | Answer::LookedUp { .. })) => {
                 panic!("a client was told {word:?}")
             }
-            Err(Refusal::DeletedSince { .. }) => panic!("a call without a condition has failed it"),
+            Err(Refusal::DeletedSince { .. } | Refusal::TimeStepped) => {
+                panic!("a call without a condition has failed it")
+            }
             Err(Refusal::Gone) => Reply::Gone,
             Err(Refusal::BeyondRecord | Refusal::ForkTooDeep | Refusal::TooManyForks) => {
                 Reply::Rejected

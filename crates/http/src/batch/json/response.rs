@@ -215,6 +215,7 @@ pub(super) fn error(refusal: &Refusal) -> Value {
         Refusal::DeletedSince { last_deletion } => {
             json!({"code": "deleted_since", "last_deletion": last_deletion.to_string()})
         }
+        Refusal::TimeStepped => json!({"code": "time_stepped"}),
         Refusal::Exists => json!({"code": "exists"}),
         Refusal::Closed { next } => json!({"code": "closed", "next": next}),
         Refusal::WrongContentType { expected } => {

@@ -98,7 +98,7 @@ impl Sequencer {
         let cost = kind.record_bytes() + if is_create { CREATE_COST } else { 0 };
         let wants_no_forks = matches!(kind, CallKind::Do(Op::DeleteUnlessForked | Op::Replace(_)));
         // A tail's read that is decided again must not subscribe again: its reader may have left.
-        let is_subscribe = matches!(kind, CallKind::Subscribe(_));
+        let is_subscribe = matches!(kind, CallKind::Subscribe(..));
         let is_inspect = matches!(kind, CallKind::Do(Op::Inspect));
         self.apply_expiry_and_retention(stream, &mut batch, &kind, &context);
 
@@ -108,7 +108,12 @@ impl Sequencer {
                 let producer_row = op.producer().and_then(|id| stream.producer_row(id));
                 stream::decide(&stream.head, op, &Context { producer_row, ..context })
             }
-            CallKind::Subscribe(read) => stream::decide(&stream.head, Op::Read(read), &context),
+            CallKind::Subscribe(_, Some(as_of))
+                if !as_of.is_comparable_with(self.context.clock.moment()) =>
+            {
+                Decision::Answer(Err(Refusal::TimeStepped))
+            }
+            CallKind::Subscribe(read, _) => stream::decide(&stream.head, Op::Read(read), &context),
             CallKind::Fork(step) if self.must_await_ref_repair(&step) => {
                 Decision::Answer(Err(Refusal::Unavailable))
             }

@@ -58,10 +58,10 @@ pub(super) fn usage(
     let call = match kind {
         // A relay is renewing its subscription. Its reader was there all along, however long the
         // relay was cut off.
-        CallKind::Subscribe(read) if read.stream == Some(stream.head.id) => {
+        CallKind::Subscribe(read, _) if read.stream == Some(stream.head.id) => {
             return StreamUsage { call: Use::Tail, tailed: TailState::Now };
         }
-        CallKind::Subscribe(_) => Use::Tail,
+        CallKind::Subscribe(..) => Use::Tail,
         CallKind::Do(Op::Inspect | Op::LookUp) | CallKind::Fork(_) | CallKind::Unsubscribe => {
             Use::None
         }

@@ -107,7 +107,7 @@ impl StreamServer {
             caller: caller.clone(),
             key: CallKey { hash, serial: call.id.serial },
             class: call.class,
-            is_tail: matches!(call.kind, CallKind::Subscribe(_)),
+            is_tail: matches!(call.kind, CallKind::Subscribe(..)),
             memory,
         };
         let pending = PendingCall {

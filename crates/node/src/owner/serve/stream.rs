@@ -124,7 +124,7 @@ impl ResidentStream {
 
     /// Whether the call is a read that can be decided now, and cannot lead to a WAL entry.
     pub fn answers_without_wal_entry(&self, kind: &CallKind) -> bool {
-        matches!(kind, CallKind::Subscribe(_) | CallKind::Do(Op::Read(_) | Op::Inspect))
+        matches!(kind, CallKind::Subscribe(..) | CallKind::Do(Op::Read(_) | Op::Inspect))
             && self.awaiting_load.is_none()
             && self.reorder_buffer.is_empty()
             && self.head.next_deadline().is_none()

@@ -101,7 +101,7 @@ impl RelayedCall {
     }
 
     pub(super) fn is_tail(&self) -> bool {
-        matches!(self.call.kind, CallKind::Subscribe(_))
+        matches!(self.call.kind, CallKind::Subscribe(..))
     }
 
     /// The route that the call takes in place of its stream's, if any.

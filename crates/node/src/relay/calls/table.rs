@@ -93,7 +93,7 @@ impl CallTable {
             return future;
         }
         // A read that names its stream's ID comes from a tail that has fallen behind.
-        let is_urgent = matches!(kind, CallKind::Subscribe(Read { stream: Some(_), .. }));
+        let is_urgent = matches!(kind, CallKind::Subscribe(Read { stream: Some(_), .. }, _));
         let class = TrafficClass { tenant, is_urgent, is_ordered: group.is_some() };
         let id = self.next_id();
         let pending = RelayedCall {
@@ -186,7 +186,7 @@ impl CallTable {
             }
             let pending = queue.remove_answered(index);
             let is_read =
-                matches!(pending.call.kind, CallKind::Do(Op::Read(_)) | CallKind::Subscribe(_));
+                matches!(pending.call.kind, CallKind::Do(Op::Read(_)) | CallKind::Subscribe(..));
             match outcome {
                 Ok(Answer::Fork(referral)) if is_read => on_referral(pending, *referral),
                 outcome => pending.complete(&self.context.host, outcome),

@@ -98,7 +98,7 @@ impl RemoteLink {
 
     fn send_call(&self, call: &Call, deadline: Option<Instant>) {
         self.was_used.store(true, Relaxed);
-        if matches!(call.kind, CallKind::Subscribe(_)) {
+        if matches!(call.kind, CallKind::Subscribe(..)) {
             self.carries_tails.store(true, Relaxed);
         }
         let deadline = deadline.map(|it| self.owner_clock.lock().translate(it));

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_admission::{Patience, Tenant};
+use freshet_core::cluster::Moment;
 use freshet_core::stream::{Answer, Chunk, Expiry, Info, Outcome, Read, Refusal, Start};
 use freshet_core::{NameHash, Seq, StreamName, Timestamp};
 
@@ -36,8 +37,8 @@ pub struct Tail {
     from: Start,
     /// The time before which records are skipped, or 0.
     since: Timestamp,
-    /// While `from` is a time: how many records before that time the tail begins.
-    records_before_time: u64,
+    /// While `from` is the time of this moment: how many records before it the tail begins.
+    records_before: Option<Box<(u64, Moment)>>,
     /// The records from the start that were there when the tail began, unless the reader gave its start
     /// as a number. Until it has had one of them, a trim among them only moves the start.
     backlog: Range<Seq>,
@@ -68,7 +69,7 @@ impl Tail {
             buffer,
             from,
             since: Timestamp(0),
-            records_before_time: 0,
+            records_before: None,
             backlog: Seq(0)..Seq(0),
             info: None,
             is_caught_up: false,
@@ -196,10 +197,10 @@ impl Tail {
         if let Start::Last(count) = self.from { Some(count) } else { None }
     }
 
-    /// Begins again, with the last `count` records that the stream had at `time`.
-    pub fn restart_as_of(&mut self, count: u64, time: Timestamp) {
-        self.from = Start::Time(time);
-        self.records_before_time = count;
+    /// Begins again, with the last `count` records that the stream had at that moment.
+    pub fn restart_as_of(&mut self, count: u64, moment: Moment) {
+        self.from = Start::Time(moment.time);
+        self.records_before = Some(Box::new((count, moment)));
         self.is_caught_up = false;
     }
 
@@ -248,10 +249,11 @@ impl Tail {
 
     /// Turns the chunk that was read from a time into an empty one, if the tail begins before that.
     fn count_back(&mut self, chunk: Chunk) -> Chunk {
-        if !matches!(self.from, Start::Time(_)) || self.records_before_time == 0 {
+        let (Start::Time(_), Some(&(count @ 1.., _))) = (self.from, self.records_before.as_deref())
+        else {
             return chunk;
-        }
-        let start = Seq(chunk.start.0.saturating_sub(self.records_before_time));
+        };
+        let start = Seq(chunk.start.0.saturating_sub(count));
         let start = start.max(chunk.info.first);
         self.backlog = start..chunk.start;
         self.from = Start::At(start);
@@ -263,8 +265,10 @@ impl Tail {
         self.buffer.reset();
         self.is_caught_up = false;
         let read = Read { from, stream: self.info.as_ref().map(|info| info.id) };
+        let as_of = self.records_before.as_deref().filter(|_| matches!(from, Start::Time(_)));
+        let kind = CallKind::Subscribe(read, as_of.map(|&(_, moment)| moment));
         let requester = Requester { arrived: self.requester.arrived.take(), ..self.requester };
-        self.subscriptions.calls.submit(requester, self.name.clone(), CallKind::Subscribe(read))
+        self.subscriptions.calls.submit(requester, self.name.clone(), kind)
     }
 
     /// The chunk in a read's outcome. Gives `None`, after a pause, if the read should be repeated.
