@@ -262,6 +262,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 121: a reload lost a tool's result, and the chat failed from then on](bug-121-lost-tool-result.md)
 - [Bug 128: a Python worker that had left its loop kept its streams](bug-128-kept-worker.md)
 - [Bug 160: a tail's `last` was counted wrongly across a step of the time](bug-160-as-of-across-a-step.md)
+- [Bug 169: a deletion overtook a tail's last records over a tail link](bug-169-deletion-over-a-tail-link.md)
 - [Bug 150: a reader that had left kept its stream from expiring](bug-150-leaked-subscriber.md)
 - [Bug 145: `freshet read --last` hung if a trim removed its records](bug-145-replay-after-a-trim.md)
 - [Bug 130: a live read from a time to come gave earlier records](bug-130-since-in-the-future.md)

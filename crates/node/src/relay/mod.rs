@@ -140,7 +140,7 @@ impl LinkObserver for Relay {
                 });
             }
             PeerResponse::NotOwner(key) => self.calls.receive_not_owner(link, key),
-            PeerResponse::Update(name, update) => self.subscriptions.receive(&name, update),
+            PeerResponse::Update(name, update) => self.subscriptions.receive(link, &name, update),
             PeerResponse::List(serial, response) => self.lists.receive(serial, response),
             PeerResponse::Feed(serial, response) => self.feeds.receive(serial, response),
             // The link's own task deals with these.

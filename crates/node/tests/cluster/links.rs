@@ -575,6 +575,27 @@ async fn a_tail_is_in_time_although_the_link_that_it_took_in_a_jam_falls_silent(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_deletion_that_comes_over_a_tail_link_overtakes_no_record_of_an_older_tail() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 8192).await;
+    let busy = create_many(&pair.owner, 1).await.remove(0);
+    let mut older = pair.relay.tail(name(0), Start::Oldest);
+    older.next().await.unwrap();
+    pair.wire.first_link_rate.store(200_000, Relaxed);
+    let op = Op::Append(Append { bodies: largest_record(), ..Append::default() });
+    let _large = pair.relay.call(busy, op);
+    rig.until("a tail link", async || pair.wire.tail_links.load(Relaxed) > 0).await;
+
+    append(&pair.owner, &name(0), 0, &"x".repeat(200_000)).await;
+    let mut newer = pair.relay.tail(name(0), Start::Last(0));
+    newer.next().await.unwrap();
+    pair.owner.call(name(0), Op::Delete).await.unwrap();
+    assert_eq!(older.next().await.map(|chunk| chunk.end()), Ok(Seq(1)));
+    assert_eq!(older.next().await, Err(Refusal::NotFound));
+    assert_eq!(newer.next().await, Err(Refusal::NotFound));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_call_that_has_expired_does_not_keep_its_link_from_later_ones() {
     let mut rig = Rig::new();
     let pair = Pair::start(&mut rig, 8192).await;

@@ -269,6 +269,12 @@ impl CallTable {
         matches!(self.route(hash), CallRoute::Open(..) | CallRoute::TailsOnly(..))
     }
 
+    /// Whether tails' reads for this hash go over a tail link now.
+    pub fn has_tail_link(&self, hash: NameHash) -> bool {
+        let owner = self.context.map_watcher.peek(|map| map.shard_of(hash).owner());
+        owner.is_some_and(|owner| self.pool.table.tail_link(owner).is_some())
+    }
+
     pub(super) fn route(&self, hash: NameHash) -> CallRoute {
         CallRoute::find(&self.context, &self.pool, hash)
     }

@@ -165,7 +165,7 @@ impl PeerConnection {
     async fn run_tail_link(&self, on_up: impl Fn(Arc<PeerLink>)) {
         let connected = self.table.dialer.connect(self.node, Purpose::TailLink).await;
         let Ok(Some(connection)) = connected else { return };
-        let remote = Arc::<RemoteLink>::default();
+        let remote = Arc::new(RemoteLink::for_tails());
         tokio::select! {
             biased;
             _ = self.carry_messages(connection, &remote, on_up) => {}

@@ -50,6 +50,7 @@ enum LinkTransport {
 #[derive(Default)]
 pub(super) struct RemoteLink {
     pub send_buffer: SendBuffer,
+    pub is_tail_link: bool,
     pub gathering: Mutex<GatheringTimer>,
     pub owner_clock: Mutex<OwnerClock>,
     /// The owner's durable prefix, as of its last packet.
@@ -80,6 +81,10 @@ pub(super) struct RemoteLink {
 }
 
 impl RemoteLink {
+    pub fn for_tails() -> Self {
+        Self { is_tail_link: true, ..Self::default() }
+    }
+
     /// Sends a ping, and returns the count of pongs at which it has been answered.
     pub fn ping(&self) -> u64 {
         let number = self.pings.fetch_add(1, Relaxed) + 1;
@@ -190,6 +195,11 @@ impl PeerLink {
     /// Whether the owner is answering, but calls queue on their way to it or back.
     pub fn is_backlogged(&self) -> bool {
         self.as_remote().is_some_and(RemoteLink::is_backlogged)
+    }
+
+    /// Whether the link only stands in for the one to its peer, which is silent or jammed.
+    pub fn is_tail_link(&self) -> bool {
+        self.as_remote().is_some_and(|remote| remote.is_tail_link)
     }
 
     /// Whether any subscription has been made over the link's connection.

@@ -33,6 +33,8 @@ struct UpdateBufferState {
     waker: Option<Waker>,
     /// Whether the stream has a TTL, in which case its owner must always know of this reader.
     has_ttl: bool,
+    /// Whether the last read is known to have subscribed over the owner's own link, and not a tail link.
+    is_on_main_link: bool,
 }
 
 impl UpdateBuffer {
@@ -88,6 +90,14 @@ impl UpdateBuffer {
 
     pub fn set_has_ttl(&self) {
         self.0.lock().has_ttl = true;
+    }
+
+    pub fn is_on_main_link(&self) -> bool {
+        self.0.lock().is_on_main_link
+    }
+
+    pub fn set_on_main_link(&self) {
+        self.0.lock().is_on_main_link = true;
     }
 }
 

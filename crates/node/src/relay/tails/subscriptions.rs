@@ -16,7 +16,7 @@ use super::buffer::{SharedUpdate, UpdateBuffer};
 use crate::context::NodeContext;
 use crate::peer::wire::Update;
 use crate::relay::calls::CallTable;
-use crate::relay::peers::IsolationDetector;
+use crate::relay::peers::{IsolationDetector, PeerLink};
 use crate::stripes::Stripes;
 use crate::table_hash::StreamKey;
 
@@ -86,7 +86,10 @@ impl Subscriptions {
     }
 
     /// Takes an update from an owner, and buffers it for each of the stream's readers.
-    pub fn receive(&self, name: &StreamName, update: Update) {
+    ///
+    /// A tail link lacks the updates from before it was used. So what it brings could overtake those, on their
+    /// way to a reader that had subscribed earlier.
+    pub fn receive(&self, link: &PeerLink, name: &StreamName, update: Update) {
         let bytes = update.bytes();
         let memory = self.memory.try_take(Tenant::DEFAULT, bytes, Priority::MAX);
         let update = memory.map(|_memory| Arc::new(SharedUpdate { update, _memory }));
@@ -95,6 +98,9 @@ impl Subscriptions {
         let stripe = self.stripes.lock(hash);
         let Some(subscription) = stripe.find(key.table_hash, |it| it.name == *name) else { return };
         for (_, buffer) in &subscription.readers {
+            if link.is_tail_link() && buffer.is_on_main_link() {
+                continue;
+            }
             let is_buffered = match &update {
                 Some(update) => buffer.push(update, bytes),
                 None => {

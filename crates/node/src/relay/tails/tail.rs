@@ -276,6 +276,9 @@ impl Tail {
         let Subscriptions { context, calls, isolation, .. } = &*self.subscriptions;
         match outcome {
             Ok(Answer::Read(mut chunk)) => {
+                if !calls.has_tail_link(self.hash) {
+                    self.buffer.set_on_main_link();
+                }
                 chunk.skip_before(self.since);
                 if matches!(chunk.info.settings.expiry, Expiry::Idle { .. }) {
                     self.buffer.set_has_ttl();
