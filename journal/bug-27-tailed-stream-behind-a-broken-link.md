@@ -41,11 +41,16 @@ The tests are `a_stalled_http_client_keeps_its_stream_at_a_node_that_is_cut_from
 
 It costs that connection, which over HTTP/2 gets a GOAWAY and finishes its other requests. If those keep it open, or a pool does not notice the close, a stream whose reader has left expires up to 3 minutes late.
 
+**Without any fault,** server-sent events end about once a minute, and a stream expired while a stalled client had yet to read that end. Over HTTP/1.1 these ends now leave a stand-in too:
+`a_stream_is_kept_until_its_reader_has_read_the_regular_end_of_its_events`. So such a response says `Connection: close` if its stream has a TTL, and its reader needs a new connection each minute.
+
 ## What is left
 
 A proxy, or an HTTP library that reads ahead, takes the end and closes the connection for a client that has read nothing. The node then sees the same bytes as from a client that has read the end and left.
 That one's stream must expire, and the other's must not. So once a node ends a tail, no fix is possible:
 `a_stalled_client_behind_a_proxy_that_has_taken_its_tails_end_keeps_its_stream` is expected to fail.
 
-The node could end no such tail, and send its reads through the peer that reaches the owner. That has not been tried, since calls cannot take such a route.
-Server-sent events also end about once a minute, as the protocol asks, and those ends leave no stand-in.
+That covers the regular end of server-sent events over HTTP/2, which leaves no stand-in: a library must read the connection for its other requests, and so takes the end whether or not its caller does.
+
+A node that is cut off could end no batch tail, and send its reads through the peer that reaches the owner. That has not been tried, since calls cannot take such a route.
+It would not help server-sent events, which the protocol has end within 70 s.

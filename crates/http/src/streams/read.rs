@@ -84,7 +84,7 @@ impl ReadRequest {
             LiveMode::LongPoll => self.respond_to_poll(tail, access, node.host(), context).await,
             LiveMode::Sse => {
                 let stream = self.resumes.and_then(|id| id.stream);
-                sse::respond(tail, stream, format, cursor, access, node.host(), context).await
+                sse::respond(tail, stream, format, cursor, access, node, context).await
             }
         }
     }

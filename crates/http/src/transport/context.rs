@@ -125,7 +125,7 @@ impl RequestContext {
     }
 
     /// Whether the request came over HTTP/2.
-    pub(super) fn is_multiplexed(&self) -> bool {
+    pub fn is_multiplexed(&self) -> bool {
         self.reset.is_some()
     }
 

@@ -376,6 +376,22 @@ async fn a_stream_expires_once_its_reader_at_a_node_that_is_cut_off_has_read_the
     assert!(!outlives_a_cut(read_to_end).await);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_stream_is_kept_until_its_reader_has_read_the_regular_end_of_its_events() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let mut client = ask_for_events(&node).await;
+    rig.host.sleep(Duration::from_secs(70) + LONG).await;
+    assert!(exists(&node, &name(0)).await);
+
+    let mut response = String::new();
+    soon(client.read_to_string(&mut response)).await.unwrap();
+    assert!(response.contains("connection: close") && response.ends_with("0\r\n\r\n"));
+    drop(client);
+    rig.host.sleep(TTL + Duration::from_secs(1)).await;
+    assert!(!exists(&node, &name(0)).await);
+}
+
 /// The node sees what it would if the proxy's client had read the end and left.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "bug 27")]

@@ -7,12 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::StreamId;
-use freshet_core::stream::Refusal;
-use freshet_host::Host;
-use freshet_node::Tail;
+use freshet_core::stream::{Expiry, Refusal};
+use freshet_node::{Node, Tail};
 use futures::{StreamExt, stream};
 use http::StatusCode;
-use http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use http::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE};
 use tokio::time::Instant;
 
 pub use self::event_id::EventId;
@@ -34,11 +33,12 @@ pub async fn respond(
     format: ReadFormat,
     echoed_cursor: Option<u64>,
     access: &Access,
-    host: &Host,
+    node: &Node,
     context: &Arc<RequestContext>,
 ) -> Result<ResponseBuilder, ApiError> {
+    let host = node.host();
     let cursor = cursor::after(echoed_cursor, host);
-    let (opening, is_text, ended) = loop {
+    let (opening, is_text, has_ttl, ended) = loop {
         let mut first = tokio::select! {
             biased;
             error = access.invalidated() => return Err(error),
@@ -48,8 +48,9 @@ pub async fn respond(
             return Err(Refusal::NotFound.into());
         }
         let ended = format.shorten(&mut first) || first.is_final();
+        let has_ttl = matches!(first.info.settings.expiry, Expiry::Idle { .. });
         let refusal = match EventFrames::new(&first, format, cursor, context) {
-            Ok(opening) => break (opening, is_textual(&first, format), ended),
+            Ok(opening) => break (opening, is_textual(&first, format), has_ttl, ended),
             Err(refusal) => refusal,
         };
         tail.continue_at(first.start);
@@ -64,6 +65,12 @@ pub async fn respond(
     if !is_text {
         response = response.static_header(STREAM_SSE_DATA_ENCODING, "base64");
     }
+    // Over HTTP/2, each end would cost the connection that all of the client's requests share.
+    let awaits_reading = has_ttl && !context.is_multiplexed();
+    if awaits_reading {
+        response = response.static_header(CONNECTION, "close");
+    }
+    let stream = awaits_reading.then(|| (node.clone(), tail.name().clone()));
     let deadline = Instant::now()
         + SSE_MIN_LIFETIME
         + Duration::from_millis(host.random() % SSE_LIFETIME_JITTER_MS);
@@ -71,7 +78,10 @@ pub async fn respond(
     // There is one timer for the whole response. A timer for each event took a fifth of the CPU of
     // a fan-out.
     let context = context.clone();
-    let end = async move { context.sleep_unless_closing(deadline).await };
+    let end = async move {
+        context.sleep_unless_closing(deadline).await;
+        context.keep_until_read(stream.and_then(|(node, name)| node.stand_in_for_reader(&name)));
+    };
     let rest =
         stream::unfold(reader, SseReader::next).take_until(end).take_until(access.invalidated());
     // The deadline and the token both end the response between chunks, so no client is left with

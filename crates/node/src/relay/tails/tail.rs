@@ -92,6 +92,10 @@ impl Tail {
         Some(tail)
     }
 
+    pub fn name(&self) -> &StreamName {
+        &self.name
+    }
+
     /// This reader's [stand-in](crate::Node::stand_in_for_reader).
     pub fn stand_in(&self) -> Option<Self> {
         Self::standing_in(&self.subscriptions, &self.name)
