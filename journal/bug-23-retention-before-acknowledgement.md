@@ -37,16 +37,23 @@ So its writes count from the recovery, and those with a retention from when the 
 These two cost about 20 bytes in each receipt, and a listing and a GET beside a recovery's first reads, for which it waits up to 1 s. If an unacknowledged write has a retention, the checkpoint follows the fences
 and no longer overlaps them. If the writer was alive and acknowledged a batch during its recovery, that one lasts longer by as long as the fences took.
 
-**What is left.** An acknowledgement can come any time after the last write that precedes it. In one history the owner stores a receipt, acknowledges and dies. In another it dies just before it acknowledges.
-The store and the database hold the same. Once the retention and a sixteenth have passed, a read must not get the record in the first. In the second, the retry is acknowledged later still, and a read after that must.
-Answering the retry with `unknown` would break the promise that appends in flight come through a failover, and a producer would repeat it for ever. So no fix is possible, and
-`a_record_is_kept_though_its_owner_died_between_its_receipt_and_its_acknowledgement` is expected to fail.
+**Listings and feeds** see only what is durable, so a slow write seems expired to them until its renewal is. But they only inspect such a stream, and the owner knows better:
+`a_slow_write_is_listed_though_its_renewal_is_not_durable_yet`.
 
-That proof does not cover the following, which have the same effect and were not fixed:
+**What is left.** A failover can come between the moment at which a write is durable and its acknowledgement. The owner may die just after its receipt, or the new owner be slow to serve after the recovery's fences.
+If that takes longer than the retention or TTL, there are three choices, and each breaks a promise:
 
-- The time from a recovery's fences to the new owner's first answer counts, and for a TTL that of the fences too. So does the time until a rebuild, for a write without a receipt.
-- A receipt that is itself slow has the time of its first attempt. That, or a listing that takes over 1 s, leaves only the heartbeat.
-- Listings and feeds see only what is durable, and go by the timestamp until the renewal is.
+| Choice | What it breaks |
+|---|---|
+| Acknowledge, with the record gone. This is what happens. | A read after an acknowledgement returns the record. |
+| Renew the record, as when its call is sent again | No read gets a record once its retention and a sixteenth have passed since it became durable. A tail may have had it then, and the new owner cannot tell. A read may also have trimmed it before the call comes. |
+| Answer `unknown` | Appends in flight come through a failover. A producer would repeat this one for ever. |
+
+So no fix keeps all three, and `a_record_is_kept_though_its_owner_died_between_its_receipt_and_its_acknowledgement` is expected to fail.
+
+That proof does not cover a receipt that is itself slow, and has the time at which it was first sent. If the database is away too, and the owner dies before its renewal is durable, the write counts from then:
+`a_record_is_kept_though_its_receipt_was_slow_and_no_heartbeat_tells_of_it` is expected to fail. So it does if the receipts' listing takes over 1 s. A new time in each retry would not help a request that hangs and then lands.
+The acknowledgement could wait for the renewal, which may be as slow again. Neither was built.
 
 **Attempts to break it.** A tester found that the fix [renewed what a fork had inherited](bug-89-fork-renewed-inherited-records.md), and the case above.
 

@@ -133,6 +133,28 @@ async fn a_slow_record_is_kept_though_its_owner_dies_with_no_heartbeat_to_tell_o
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 23")]
+async fn a_record_is_kept_though_its_receipt_was_slow_and_no_heartbeat_tells_of_it() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, 8).await;
+    let _heartbeats = faults.hold("sql heartbeat");
+    let outage = faults.hold("put acks/");
+    let mend = async {
+        rig.host.sleep(Duration::from_secs(6)).await;
+        drop(outage);
+        faults.hold("put log/")
+    };
+    let (answer, _renewal) = tokio::join!(node.call(name(0), stamped(0, "slow")), mend);
+    answer.unwrap();
+    let six_seconds_later = rig.host.sleep(Duration::from_secs(6));
+    drop(node);
+
+    let (node, ()) = tokio::join!(rig.try_start(), six_seconds_later);
+    assert_eq!(read_all(&node.unwrap(), &name(0)).await.unwrap(), ["slow"], "bug 23");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement() {
     let rig = Rig::new();
     let (owner, owner_faults) = rig.start_faulty().await;
@@ -204,6 +226,32 @@ async fn a_slow_write_lasts_its_time_and_no_longer_after_a_rebuild_or_in_a_backu
             lose_and_rebuild(&rig).await;
         }
         assert_lasts_its_time(&rig, &rig.try_start().await.unwrap(), acknowledged).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_write_is_listed_though_its_renewal_is_not_durable_yet() {
+    for settings in short_lived_settings() {
+        let rig = Rig::new();
+        let (node, faults) = rig.start_faulty().await;
+        node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+        let outage = faults.hold("put log/");
+        let mend = async {
+            rig.host.sleep(Duration::from_secs(9)).await;
+            let _check = faults.hold("get claims/");
+            drop(outage);
+            rig.host.sleep(Duration::from_millis(10)).await;
+            faults.hold("put log/")
+        };
+        let (answer, renewal) = tokio::join!(node.call(name(0), stamped(0, "slow")), mend);
+        answer.unwrap();
+        let mend = async {
+            rig.host.sleep(Duration::from_secs(1)).await;
+            drop(renewal);
+        };
+        let streams = tokio::join!(node.list("", None, 10), mend).0.unwrap().streams;
+        let records = Vec::from_iter(streams.iter().map(|it| it.next - it.first));
+        assert_eq!(records, [1]);
     }
 }
 
