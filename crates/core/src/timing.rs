@@ -29,6 +29,10 @@ pub const fn heartbeat_interval(nodes: usize) -> Duration {
     longer(HEARTBEAT_INTERVAL_PER_NODE.saturating_mul(nodes as u32), MIN_HEARTBEAT_INTERVAL)
 }
 
+/// A node whose calls to the database take longer than this is slow to adopt shards, which takes some twenty
+/// of them in a row.
+pub const SLOW_DATABASE_ROUND_TRIP: Duration = Duration::from_millis(200);
+
 // The failure detector.
 
 /// How long a node that refuses connections must be silent to count as dead: two missed heartbeats.

@@ -217,8 +217,8 @@ impl<'a> ClusterHealth<'a> {
     }
 }
 
-/// The nodes that can be given shards: each has a recent heartbeat, reaches the store, and is not
-/// blamed for a partition.
+/// The nodes that can be given shards: each has a recent heartbeat, reaches the store, is not
+/// blamed for a partition, and is not much further from the database than the others.
 pub fn fit_nodes(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeSet<NodeEpoch> {
     let late_after = timing::late_after(map.members.len());
     // Of two nodes that cannot reach each other, only one is unfit. The other may be all that is
@@ -232,10 +232,27 @@ pub fn fit_nodes(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeSet<NodeEpoc
                 && report.stalled < STORE_STALL_TIMEOUT
         })
     };
-    map.live()
-        .map(|(node, _)| node)
-        .filter(|node| fit(node) && !partition_blame.contains_key(node))
-        .collect()
+    let live = map.live().map(|(node, _)| node);
+    let mut fit =
+        BTreeSet::from_iter(live.filter(|node| fit(node) && !partition_blame.contains_key(node)));
+    remove_far_from_database(map, heartbeats, &mut fit);
+    fit
+}
+
+/// Leaves at least half of those `nodes` that take shards, and all if the database is as slow for all.
+fn remove_far_from_database(
+    map: &ClusterMap,
+    heartbeats: &Heartbeats,
+    nodes: &mut BTreeSet<NodeEpoch>,
+) {
+    let round_trip = |node: &NodeEpoch| heartbeats[node].report.database_round_trip;
+    let takers = nodes.iter().filter(|&&node| map.takes_shards(node));
+    let mut round_trips = Vec::from_iter(takers.map(round_trip));
+    round_trips.sort_unstable();
+    if let Some(median) = round_trips.get(round_trips.len().saturating_sub(1) / 2) {
+        let limit = median.saturating_mul(2).max(timing::SLOW_DATABASE_ROUND_TRIP);
+        nodes.retain(|node| round_trip(node) <= limit);
+    }
 }
 
 /// The node that is blamed for the most broken pairs, among nodes that own shards.

@@ -40,6 +40,8 @@ pub struct NodeReport {
     /// The durable batches whose renewals of TTLs and retentions are not durable, each with the time at
     /// which it became so.
     pub unrenewed: Vec<(BatchNo, Timestamp)>,
+    /// How long the database took to answer the quicker of the node's last two heartbeats.
+    pub database_round_trip: Duration,
 }
 
 impl NodeReport {
@@ -58,18 +60,19 @@ impl NodeReport {
 impl Versioned for NodeReport {
     /// No node starts beside one whose reports have another version. So raise this too for any
     /// release that cannot run beside the last.
-    const VERSION: u8 = 8;
+    const VERSION: u8 = 9;
 
-    /// Version 7 lacks the last list, and version 6 the `time` too. After an upgrade, a killed node's last
+    /// Versions 8, 7 and 6 each lack one more of the last fields. After an upgrade, a killed node's last
     /// report is still needed as the witness of where its WAL ends.
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
+        let Self { time, unrenewed, database_round_trip, .. } = Self::default();
         let mut extended = bytes.to_vec();
         match version {
-            7 => {}
-            6 => codec::encode(&Timestamp(0), &mut extended),
+            8 => codec::encode(&database_round_trip, &mut extended),
+            7 => codec::encode(&(unrenewed, database_round_trip), &mut extended),
+            6 => codec::encode(&(time, unrenewed, database_round_trip), &mut extended),
             _ => return Err(DecodeError::Version(version)),
         }
-        extended.push(0);
         codec::decode(&extended)
     }
 }

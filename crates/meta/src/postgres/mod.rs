@@ -3,6 +3,7 @@
 mod connection;
 mod hosts;
 mod literal;
+mod padding;
 mod server;
 mod session;
 
@@ -19,6 +20,7 @@ use tokio_postgres::types::{FromSql, Type};
 
 use self::hosts::PostgresHosts;
 use self::literal::Literal;
+use self::padding::{PaddingSchedule, padding};
 use self::server::Server;
 use self::session::PostgresSession;
 use crate::columns::{self, count};
@@ -40,6 +42,8 @@ pub struct Postgres {
     durable: PostgresSession,
     /// For reads and writes that may be large.
     bulk: PostgresSession,
+    /// For the control session.
+    padding: PaddingSchedule,
     hosts: Arc<PostgresHosts>,
 }
 
@@ -54,6 +58,7 @@ impl Postgres {
             urgent: session(urgent, [bulk, durable, control]),
             durable: session(durable, [bulk, urgent, control]),
             bulk: session(bulk, [durable, urgent, control]),
+            padding: PaddingSchedule::default(),
             hosts,
         })
     }
@@ -64,13 +69,7 @@ impl Postgres {
     }
 
     async fn guarded(&self, function: &str, arguments: &[&dyn Literal]) -> Answered<WriteOutcome> {
-        Ok(match self.durable.write(&call(function, arguments)).await?.as_str() {
-            "refused" => WriteOutcome::Refused,
-            "behind" => WriteOutcome::Behind,
-            position => {
-                WriteOutcome::Done(LogPosition(position.parse().map_err(Unavailable::because)?))
-            }
-        })
+        parse_outcome(&self.durable.write(&call(function, arguments)).await?)
     }
 }
 
@@ -150,7 +149,8 @@ impl Database for Postgres {
     }
 
     async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<WriteOutcome> {
-        self.guarded("join", &[&seen, &nonce.cast_signed(), &command]).await
+        let sql = call("join", &[&seen, &nonce.cast_signed(), &command]);
+        parse_outcome(&self.durable.write(&format!("{sql}, '{}'", padding())).await?)
     }
 
     async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<WriteOutcome> {
@@ -226,7 +226,8 @@ impl Database for Postgres {
 
     async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
         let sql = call("beat", &[&node, &report]);
-        self.control.write(&sql).await.map(drop)
+        let write = async |padding| self.control.write(&format!("{sql}, '{padding}'")).await;
+        self.padding.run(write).await.map(drop)
     }
 
     /// A dump is restored into another server, another database, or at least a new table.
@@ -261,12 +262,10 @@ impl Database for Postgres {
                 report: get::<Vec<u8>>(row, 2)?.into(),
             })
         };
-        self.control
-            .read("select * from freshet.survey()", &[])
-            .await?
-            .iter()
-            .map(heartbeat)
-            .collect()
+        let sql = "select *, case when ordinality = 1 then $1 end
+            from freshet.survey() with ordinality";
+        let read = async |padding| self.control.read(sql, &[(&padding, Type::TEXT)]).await;
+        self.padding.run(read).await?.iter().map(heartbeat).collect()
     }
 }
 
@@ -277,6 +276,16 @@ fn call(function: &str, arguments: &[&dyn Literal]) -> String {
 
 fn get<'a, T: FromSql<'a>>(row: &'a Row, column: usize) -> Answered<T> {
     row.try_get(column).map_err(Unavailable::because)
+}
+
+fn parse_outcome(found: &str) -> Answered<WriteOutcome> {
+    Ok(match found {
+        "refused" => WriteOutcome::Refused,
+        "behind" => WriteOutcome::Behind,
+        position => {
+            WriteOutcome::Done(LogPosition(position.parse().map_err(Unavailable::because)?))
+        }
+    })
 }
 
 /// Reads "{schema version} {identity in hexadecimal}".

@@ -21,6 +21,8 @@ pub(crate) struct Heartbeater {
     relay: Arc<Relay>,
     owner: Arc<Owner>,
     contact: Mutex<Option<DatabaseContact>>,
+    /// How long the last two answered heartbeats took.
+    round_trips: Mutex<[Duration; 2]>,
     /// The latest measurement of the shards' loads.
     loads: Mutex<Vec<ShardLoad>>,
     /// When the owner was last seen to be working off a backlog.
@@ -41,6 +43,7 @@ impl Heartbeater {
             relay,
             owner,
             contact: Mutex::default(),
+            round_trips: Mutex::default(),
             loads: Mutex::default(),
             last_behind: Mutex::default(),
         }
@@ -80,6 +83,7 @@ impl Heartbeater {
         // In this order, so that what the report does not call durable was not so at its time.
         let time = self.context.host.wall();
         let durable = self.owner.wal.durable();
+        let [earlier_round_trip, round_trip] = *self.round_trips.lock();
         NodeReport {
             settled: settled && !self.owner.refuser.is_refusing(),
             unreachable: self.relay.peers.unreachable(map),
@@ -93,6 +97,7 @@ impl Heartbeater {
             failing,
             time,
             unrenewed: self.owner.wal.unrenewed(),
+            database_round_trip: round_trip.min(earlier_round_trip),
         }
     }
 
@@ -108,7 +113,9 @@ impl Heartbeater {
     /// Sends one heartbeat. If that fails, returns only once the database answers again.
     async fn send(&self, map: &ClusterMap, report: &NodeReport) {
         let context = &self.context;
-        if context.metadata.write_heartbeat(self.owner.epoch, report).await.is_ok() {
+        if let Ok(round_trip) = context.metadata.write_heartbeat(self.owner.epoch, report).await {
+            let mut round_trips = self.round_trips.lock();
+            *round_trips = [round_trips[1], round_trip];
             self.owner.wal.note_witnessed(report.durable);
             let now = context.host.now();
             let mut contact = self.contact.lock();

@@ -224,7 +224,12 @@ impl MetadataClient {
         call_once(&self.host, MAP_SNAPSHOT_TIMEOUT, self.database.save_snapshot(snapshot)).await
     }
 
-    pub async fn write_heartbeat(&self, node: NodeEpoch, report: &NodeReport) -> Answered<()> {
+    /// Returns how long the heartbeat took once it had its turn.
+    pub async fn write_heartbeat(
+        &self,
+        node: NodeEpoch,
+        report: &NodeReport,
+    ) -> Answered<Duration> {
         let sent = self.host.now();
         self.heartbeat_unanswered_since.lock().get_or_insert(sent);
         let write = self.database.write_heartbeat(node, report.to_bytes());
@@ -234,7 +239,7 @@ impl MetadataClient {
         if now - sent > SLOW_HEARTBEAT {
             *self.last_slow_heartbeat.lock() = Some((now, round_trip));
         }
-        Ok(())
+        Ok(round_trip)
     }
 
     /// By how much any node's heartbeats may be late through no fault of its own. A database that has

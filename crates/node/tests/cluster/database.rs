@@ -185,6 +185,29 @@ async fn a_failover_ends_while_the_database_takes_most_of_a_second() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_whose_own_way_to_the_database_is_slow_keeps_its_shards_and_is_given_no_more() {
+    // A slow node's heartbeat is recent for only a part of the time, so the death comes at several.
+    for (slow, wait_ms) in (0..2).flat_map(|slow| (0..5).map(move |it| (slow, 20_000 + it * 350))) {
+        let rig = Rig::new();
+        let (mut nodes, faults) = start_three(&rig).await;
+        let (quick, epoch) = (1 - slow, nodes[slow].epoch().unwrap());
+        let shards = nodes[quick].map().shards_of(epoch).count();
+        faults[slow].delay_database(Duration::from_millis(850));
+        rig.host.sleep(Duration::from_millis(wait_ms)).await;
+        let dead = nodes.pop().unwrap().epoch().unwrap();
+        let since = rig.host.now();
+        rig.until("the failover", async || !nodes[quick].map().members.contains_key(&dead)).await;
+        assert!(rig.host.now() - since < Duration::from_secs(5), "{:?}", rig.host.now() - since);
+        rig.host.sleep(Duration::from_secs(60)).await;
+        assert_eq!(nodes[quick].map().shards_of(epoch).count(), shards);
+        assert_eq!(nodes[quick].gauges().shards + shards, nodes[quick].map().shards().len());
+
+        faults[slow].delay_database(Duration::ZERO);
+        rig.until("its share", async || nodes[quick].map().shards_of(epoch).count() > shards).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_is_not_sealed_while_it_connects_to_a_slow_database_again() {
     let rig = Rig::new();
     let (nodes, faults) = start_three(&rig).await;

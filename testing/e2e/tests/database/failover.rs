@@ -12,6 +12,7 @@ use freshet_meta::{Answered, Commit, Database, EpochRow, Wanted, open};
 use futures::future::{join_all, try_join_all};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
@@ -237,6 +238,58 @@ async fn a_node_that_heartbeats_can_make_every_call_while_no_connection_can_be_o
     try_join_all(cases.into_iter().flat_map(|lost| [check(lost, false), check(lost, true)]))
         .await
         .map(drop)
+}
+
+/// Passes messages on. From the first that has over `mtu` bytes while `is_narrow`, it drops them all.
+async fn forward(
+    mut from: OwnedReadHalf,
+    mut to: OwnedWriteHalf,
+    mtu: usize,
+    is_narrow: Arc<AtomicBool>,
+) -> Result<()> {
+    let (mut message, mut is_stuck) = (vec![0; 1 << 16], false);
+    while let length @ 1.. = from.read(&mut message).await? {
+        is_stuck |= length > mtu && is_narrow.load(Relaxed);
+        if !is_stuck {
+            to.write_all(&message[..length]).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_that_only_small_packets_connect_to_the_database_falls_silent_and_cannot_join()
+-> Result<()> {
+    let pair = Pair::start(false).await?;
+    let check = async |(up, down)| {
+        let (listener, server) = (TcpListener::bind("127.0.0.1:0").await?, pair.primary.address());
+        let url = format!("postgres://freshet@{}/postgres?sslmode=disable", listener.local_addr()?);
+        let is_narrow = Arc::new(AtomicBool::new(false));
+        let switch = is_narrow.clone();
+        tokio::spawn(async move {
+            while let Ok((node, _)) = listener.accept().await {
+                let Ok(server) = TcpStream::connect(server).await else { return };
+                let (node, server) = (node.into_split(), server.into_split());
+                tokio::spawn(forward(node.0, server.1, up, switch.clone()));
+                tokio::spawn(forward(server.0, node.1, down, switch.clone()));
+            }
+        });
+        let db = open(&url).await?;
+        use_every_session(&*db, pair.node).await?;
+        is_narrow.store(true, Relaxed);
+        let heartbeat = || attempt(db.write_heartbeat(pair.node, bytes("well")));
+        let mut answered = 0;
+        while heartbeat().await.is_some() {
+            answered += 1;
+            assert!(answered < 20, "the heartbeats go on");
+        }
+        assert_eq!(attempt(db.read_heartbeats()).await, None);
+        assert_eq!(heartbeat().await, None);
+        assert_eq!(attempt(db.join(START, 2, bytes("join"))).await, None);
+        is_narrow.store(false, Relaxed);
+        use_every_session(&*db, pair.node).await
+    };
+    try_join_all([(1400, usize::MAX), (usize::MAX, 1400)].map(check)).await.map(drop)
 }
 
 #[tokio::test]
