@@ -6,6 +6,6 @@
 
 **Fix.** A node's tail keeps the time, and skips the records before it. So do the three clients, since they resume by number: to name the time again would hide a trim.
 
-**Tests.** `a_tail_from_a_time_to_come_gives_no_record_from_before_it`, and one in each client. A reviewer saw the node's and the Rust client's fail without the fix.
+**Tests.** `a_tail_from_a_time_to_come_gives_no_record_from_before_it_and_tells_how_far_it_is`, and one in each client. A reviewer saw the node's and the Rust client's fail without the fix.
 
 **Cost.** None. A reader of the protocol that goes on from an empty answer's offset has asked for that offset, and gets all records from there.

@@ -36,6 +36,11 @@ impl ForkRefCheckQueue {
         }
     }
 
+    /// Whether the check is waiting in the queue.
+    pub fn contains(&self, check: &ForkRefCheck) -> bool {
+        self.queued.lock().members.contains(check)
+    }
+
     /// Whether the queue is less than half full. Background work adds checks only then, which leaves
     /// room for those that requests add.
     pub fn is_mostly_free(&self) -> bool {

@@ -396,7 +396,7 @@ async fn a_start_that_is_counted_late_skips_nothing_that_was_appended_after_the_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_tail_from_a_time_to_come_gives_no_record_from_before_it() {
+async fn a_tail_from_a_time_to_come_gives_no_record_from_before_it_and_tells_how_far_it_is() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
     let names = [name(0)];
@@ -405,6 +405,9 @@ async fn a_tail_from_a_time_to_come_gives_no_record_from_before_it() {
         node.tail(name(0), Start::Time(node.host().wall() + 10 * SECOND)).skipping_early_records();
     assert!(tail.next().await.unwrap().spans.is_empty());
     for_each(node, &names, "append", json!({ "records": [1] })).await;
+    // A reader that resumed from the start would be refused once the early records were trimmed.
+    let passed = soon(tail.next()).await.unwrap();
+    assert_eq!(passed.start..passed.end(), Seq(2)..Seq(2));
     rig.host.sleep(20 * SECOND).await;
     for_each(node, &names, "append", json!({ "records": [2] })).await;
     let chunk = soon(tail.next()).await.unwrap();

@@ -7,6 +7,7 @@ mod clocks;
 mod cold;
 mod congestion;
 mod copies;
+mod costly_calls;
 mod damage;
 mod database;
 mod deadlines;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_admission::Admission;
-use freshet_core::stream::{Stamp, StreamHead};
+use freshet_core::stream::{ProducerId, Stamp, StreamHead};
 use freshet_core::{StreamId, StreamName};
 use freshet_host::Instant;
 use parking_lot::Mutex;
@@ -20,61 +20,83 @@ const MAX_APPENDS_PER_STREAM: usize = 4096;
 /// One stream's out-of-order appends, in each producer's order. A busy stream may have hundreds
 /// behind one slow request.
 #[derive(Default)]
-pub(super) struct ReorderBuffer(BTreeMap<ReorderKey, Box<BufferedAppend>>);
+pub(super) struct ReorderBuffer(Option<Box<BufferedAppends>>);
 
 /// An append's stamp, and a serial number that tells retries with the same stamp apart.
 type ReorderKey = (Stamp, u64);
 
-struct BufferedAppend {
-    pending: PendingCall,
-    /// The stream that had the name when the append arrived. If that changes, the wait is over.
+#[derive(Default)]
+struct BufferedAppends {
+    /// The stream that had the name when the waiting appends arrived.
     stream: Option<StreamId>,
+    waiting: BTreeMap<ReorderKey, Box<PendingCall>>,
+    /// The appends whose wait is over, because their stream has been closed, created or deleted.
+    released: BTreeMap<ReorderKey, Box<PendingCall>>,
+}
+
+impl BufferedAppends {
+    fn follow_stream(&mut self, head: &StreamHead) {
+        let stream = existing_id(head);
+        if std::mem::replace(&mut self.stream, stream) != stream || head.closed {
+            self.released.extend(std::mem::take(&mut self.waiting));
+        }
+    }
+
+    fn first_waiting_of(&self, producer: ProducerId) -> Option<&ReorderKey> {
+        let earliest = (Stamp { producer, epoch: 0, counter: 0 }, 0);
+        let (key, _) = self.waiting.range(&earliest..).next()?;
+        (key.0.producer == earliest.0.producer).then_some(key)
+    }
 }
 
 impl ReorderBuffer {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.0.is_none()
     }
 
     pub fn has_room(&self) -> bool {
-        self.0.len() < MAX_APPENDS_PER_STREAM
+        self.0
+            .as_ref()
+            .is_none_or(|it| it.waiting.len() + it.released.len() < MAX_APPENDS_PER_STREAM)
     }
 
     pub fn insert(&mut self, key: ReorderKey, pending: PendingCall, head: &StreamHead) {
-        self.0.insert(key, Box::new(BufferedAppend { pending, stream: existing_id(head) }));
+        let appends = self.0.get_or_insert_default();
+        appends.follow_stream(head);
+        appends.waiting.insert(key, Box::new(pending));
     }
 
-    /// Takes an append that no longer has to wait. Only each producer's first needs looking at.
+    /// Takes an append that no longer has to wait, after a call of `producer` has been decided. No other
+    /// producer's appends are looked at, since there may be thousands, and the call cannot have preceded them.
     ///
     /// A producer whose row has been evicted counts as unknown, so its appends go on waiting. That
     /// is right, since the append that ends their wait brings the row back.
     pub fn take_ready(
         &mut self,
+        producer: Option<ProducerId>,
         head: &StreamHead,
         rows: Option<&ProducerCache>,
     ) -> Option<PendingCall> {
-        let must_wait = |stamp: &Stamp| {
-            head.awaits_predecessor_of(stamp, rows.and_then(|rows| rows.get(&stamp.producer)))
+        let appends = self.0.as_mut()?;
+        appends.follow_stream(head);
+        let is_ready = |(stamp, _): &&ReorderKey| {
+            !head.awaits_predecessor_of(stamp, rows.and_then(|rows| rows.get(&stamp.producer)))
         };
-        let (mut key, mut append) = self.0.first_key_value()?;
-        while append.stream == existing_id(head) && must_wait(&key.0) {
-            let last_of_producer = Stamp { epoch: u64::MAX, counter: u64::MAX, ..key.0.clone() };
-            (key, append) = self.0.range((last_of_producer, u64::MAX)..).next()?;
-        }
-        self.take(&key.clone())
+        let successor = producer.and_then(|it| appends.first_waiting_of(it)).filter(is_ready);
+        let key = successor.or_else(|| appends.released.keys().next())?.clone();
+        self.take(&key)
     }
 
     pub fn take(&mut self, key: &ReorderKey) -> Option<PendingCall> {
-        let append = self.0.remove(key)?;
-        if self.0.is_empty() {
-            // This frees the last node, which an emptied tree would keep.
-            self.0.clear();
-        }
-        Some(append.pending)
+        let appends = self.0.as_mut()?;
+        let append = appends.waiting.remove(key).or_else(|| appends.released.remove(key))?;
+        self.0.take_if(|it| it.waiting.is_empty() && it.released.is_empty());
+        Some(*append)
     }
 
     pub fn into_calls(self) -> impl Iterator<Item = PendingCall> {
-        self.0.into_values().map(|append| append.pending)
+        let appends = self.0.unwrap_or_default();
+        appends.released.into_values().chain(appends.waiting.into_values()).map(|append| *append)
     }
 }
 

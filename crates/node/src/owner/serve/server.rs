@@ -251,6 +251,8 @@ impl StreamServer {
                 stream.lacks_producer(producer)
                     && !run_reader.rules_out_producer(&shard.manifest, stored, producer)
             };
+            let producer =
+                pending.producer().filter(|_| !stream.reorder_buffer.is_empty()).cloned();
             if !pending.producer().is_some_and(needs_load) {
                 if let Some(read) = self.sequencer.decide(shard, stream, pending) {
                     self.start_run_read(read);
@@ -259,7 +261,7 @@ impl StreamServer {
                 stream.awaiting_load = Some(Box::new([pending].into()));
                 return;
             }
-            next = stream.take_ready_append();
+            next = stream.take_ready_append(producer);
         }
     }
 

@@ -130,9 +130,9 @@ impl ResidentStream {
             && self.head.next_deadline().is_none()
     }
 
-    /// Takes an append from the reorder buffer that no longer has to wait.
-    pub fn take_ready_append(&mut self) -> Option<PendingCall> {
-        self.reorder_buffer.take_ready(&self.head, self.producers.as_deref())
+    /// Takes an append from the reorder buffer that no longer has to wait, after a call of `producer`.
+    pub fn take_ready_append(&mut self, producer: Option<ProducerId>) -> Option<PendingCall> {
+        self.reorder_buffer.take_ready(producer, &self.head, self.producers.as_deref())
     }
 
     /// The stream's activity, without the recent records after the first `visible` spans.

@@ -102,7 +102,7 @@ impl Tail {
     }
 
     /// Makes a tail that begins at a time also skip the records that are yet to be stored before that time.
-    /// Its first records may then not follow on from its first, empty chunk.
+    /// Empty chunks tell how far it has got, so its chunks need not follow on from each other.
     pub fn skipping_early_records(mut self) -> Self {
         if let Start::Time(since) = self.from {
             self.since = since;
@@ -216,7 +216,12 @@ impl Tail {
 
     /// Moves past the chunk, and returns it unless it would tell the reader nothing new.
     fn advance(&mut self, chunk: Chunk) -> Option<Chunk> {
-        let is_new = self.info.is_none() || !chunk.spans.is_empty() || chunk.is_final();
+        // A reader that resumed from before the early records would be refused once those are trimmed.
+        let passes_early_records = self.since > Timestamp(0) && self.from != Start::At(chunk.end());
+        let is_new = self.info.is_none()
+            || !chunk.spans.is_empty()
+            || chunk.is_final()
+            || passes_early_records;
         self.move_past(&chunk);
         is_new.then_some(chunk)
     }

@@ -1,0 +1,55 @@
+//! Calls whose work must not grow with what their stream holds, since each is charged as one call and is
+//! decided under a lock that other tenants need.
+
+use freshet_core::stream::Op;
+use freshet_core::stream::fork::Fork;
+use freshet_node::Node;
+use futures::future::{join, join_all};
+
+use crate::producers::by;
+use crate::rig::{Rig, create, name, soon};
+
+/// The CPU time of this thread, which runs all nodes, in hundredths of a second. A busy machine adds little.
+fn cpu_time() -> u64 {
+    let status = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+    let (_, fields) = status.rsplit_once(')').unwrap();
+    fields.split_whitespace().nth(11).unwrap().parse().unwrap()
+}
+
+async fn cost_of(node: &Node, stream: usize, op: &Op) -> u64 {
+    let before = cpu_time();
+    join_all((0..10_000).map(|_| node.call(name(stream), op.clone()))).await;
+    cpu_time() - before
+}
+
+async fn assert_first_stream_costs_no_more(node: &Node, op: Op) {
+    let (cost, usual) = (cost_of(node, 0, &op).await, cost_of(node, 1, &op).await);
+    assert!(cost < 5 * usual + 20, "{cost} against {usual}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_costs_no_more_while_thousands_of_producers_wait_for_their_predecessors() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    join(create(node, &name(0)), create(node, &name(1))).await;
+    let early = join_all((0..4000).map(|producer| node.call(name(0), by(producer, 1))));
+    let others = async {
+        assert_first_stream_costs_no_more(node, Op::Inspect).await;
+        join_all((0..4000).map(|producer| node.call(name(0), by(producer, 0)))).await
+    };
+    let (second, first) = soon(join(early, others)).await;
+    assert!(first.iter().chain(&second).all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_that_forks_prevent_costs_no_more_for_thousands_of_them() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    join(create(node, &name(0)), create(node, &name(1))).await;
+    let fork = |number| node.fork(name(number), Fork::of(name(usize::from(number == 2))));
+    for hundred in 0..20 {
+        let forks = join_all((2..102).map(|number| fork(hundred * 100 + number))).await;
+        assert!(forks.iter().all(Result::is_ok));
+    }
+    assert_first_stream_costs_no_more(node, Op::DeleteUnlessForked).await;
+}
