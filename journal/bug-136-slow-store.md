@@ -23,6 +23,24 @@ With real nodes on saturated cores, in one run each:
 
 **The cost.** A node whose WAL is stuck after a landing is sealed one request's time later.
 
-**What is open.** A stuck WAL takes 6 s to show, so the third case misses the 10 s that hold on a store of 30 to 150 ms. From a second for each request, nobody is sealed for a stall:
-a healthy node then looks stalled itself. `a_node_that_is_cut_from_a_store_that_takes_over_a_second_is_sealed` is expected to fail.
+## The rest
+
+Two cases were left. A node whose GETs alone hung showed only as a stuck WAL, after 6 s. And from a second for each request nobody was sealed, since a healthy node then looks stalled itself.
+
+| Fix | Test |
+|---|---|
+| Silence counts for GETs alone and for PUTs alone, for as long as the WAL has been waiting too. A probe is a PUT and a GET. | `a_node_whose_reads_or_writes_alone_hang_is_sealed_as_soon_as_one_that_is_cut_off`, `a_node_whose_reads_of_a_slow_store_hang_loses_its_shards_in_time` |
+| A second series of probes waits for up to 10 s, and measures the store. The other node must be silent for two and a half times its longest latency. | `a_node_that_is_cut_from_a_store_that_takes_over_a_second_is_sealed` |
+
+On a paused clock, a node whose GETs or PUTs hang is now sealed after 1.5 s on a quick store, within 3 s at 800 ms, and within 4 s at 1.5 s.
+
+**What failed.** A first form sealed a healthy node when a slow store went down for all: the series still vouched for the store while its next probe waited. That probe's time now counts,
+and `no_node_is_sealed_while_the_store_is_slow_or_down_for_all` is the test. In that form a probe's GET also hid that all PUTs hung, until the WAL had been stuck for 6 s.
+
+**The cost.** While some node may be stalled, each node sends up to 17 small requests a second, where it sent 7.
+
+## What is open
+
+A recovery and an adoption make their requests to the store one after the other, and several of those are the checks that keep [bug 26](bug-26-appends-to-a-swapped-bucket.md) fixed.
+On a paused clock the failover kept its 10 s at 500 ms for each request, and missed them at 600 ms. `a_failover_takes_under_ten_seconds_on_a_store_that_takes_over_a_second` is expected to fail.
 The tester also saw a node whose GETs hung keep its shards for 23 s on saturated cores. The same causes would explain that, but it was not traced.

@@ -72,8 +72,11 @@ pub const fn recently_alive_within(nodes: usize) -> Duration {
 /// longer than a slow request, and leaves time for a failover.
 pub const STORE_STALL_TIMEOUT: Duration = Duration::from_millis(1200);
 
-/// How long a node must be stalled, while the store answers another node, if those answers are slow.
-pub const SLOW_STORE_STALL_TIMEOUT: Duration = scaled(STORE_STALL_TIMEOUT, 5, 2);
+/// How long a node must be stalled, while the store answers another node, if those answers are slow
+/// and take up to `latency`. A healthy node is silent for as long as one of them takes.
+pub const fn slow_store_stall_timeout(latency: Duration) -> Duration {
+    scaled(longer(latency, STORE_STALL_TIMEOUT), 5, 2)
+}
 
 /// How long a node's WAL must make no progress for the node to count as stalled, although the store
 /// answers its other requests. It is long because a seal rarely helps a node that is only slow.

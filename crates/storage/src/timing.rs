@@ -9,8 +9,10 @@ use freshet_admission::Patience;
 /// The base of an attempt's timeout, after which a second attempt is sent beside it. It is several
 /// times a healthy store's latency. The transfer time of the body is added.
 pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
-/// The timeout of each PUT that tests whether the store works. The object is empty.
+/// How long a request that tests whether the store works is given before the next is sent.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How many of those make one test.
+pub const PROBE_ATTEMPTS: u32 = 3;
 /// How long a command gives its store's address to lead to the right bucket again.
 pub const SECOND_LOOK_FOR_LANDMARK_AFTER: Duration = Duration::from_secs(1);
 /// The HTTP client's own timeout. It is only a backstop, since [`crate::RetryingStore`] times

@@ -13,10 +13,7 @@ use std::time::Duration;
 
 use super::{ClusterMap, Heartbeat, Heartbeats, NodeReport};
 use crate::NodeEpoch;
-use crate::timing::{
-    self, SLOW_STORE_STALL_TIMEOUT, STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT,
-    WIDESPREAD_TROUBLE_TIMEOUT,
-};
+use crate::timing::{self, STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT, WIDESPREAD_TROUBLE_TIMEOUT};
 
 /// The interval between a node's heartbeats in this cluster.
 pub fn heartbeat_interval(map: &ClusterMap) -> Duration {
@@ -51,6 +48,8 @@ pub struct Observer {
     pub store_healthy: Duration,
     /// The same, if slow answers count too.
     pub store_answering: Duration,
+    /// The longest that one of those answers, or a step of the observer's own WAL, has taken.
+    pub store_latency: Duration,
     /// How long it has taken the observer's large probes promptly, while several WALs lagged.
     pub store_has_bandwidth: Duration,
     /// Peers whose address refuses connections, or is answered by a different node.
@@ -207,10 +206,13 @@ impl<'a> ClusterHealth<'a> {
             self.observer.store_has_bandwidth > STORE_STALL_TIMEOUT
                 || others.all(|(_, heartbeat)| !heartbeat.report.is_lagging())
         };
-        // On a slow store a healthy node is close to a stall, so it takes longer to tell them apart.
-        let works_for_observer = self.observer.store_healthy > grace.max(min_duration)
-            || self.observer.store_answering.min(outage)
-                > SLOW_STORE_STALL_TIMEOUT.max(min_duration);
+        // On a slow store a healthy node is close to a stall, so it takes longer to tell them apart. On a
+        // very slow one any WAL may seem stuck, and only silence counts.
+        let Observer { store_healthy, store_answering, store_latency, .. } = *self.observer;
+        let slow_outage = if store_latency < STORE_STALL_TIMEOUT { outage } else { report.stalled };
+        let works_for_observer = store_healthy > grace.max(min_duration)
+            || store_answering.min(slow_outage)
+                > timing::slow_store_stall_timeout(store_latency).max(min_duration);
         works_for_observer
             && (report.stalled > STORE_STALL_TIMEOUT.max(min_duration)
                 || report.log_lag > WAL_STUCK_TIMEOUT && is_store_prompt())

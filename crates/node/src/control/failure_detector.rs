@@ -187,6 +187,7 @@ impl FailureDetector {
             in_contact,
             store_healthy: self.store_probe.healthy_for(now),
             store_answering: self.store_probe.answering_for(),
+            store_latency: self.store_probe.latency(now),
             store_has_bandwidth: self.store_probe.has_bandwidth_for(),
             refused: peers.refused(),
             maybe_alive: late.into_iter().filter(|&other| !peers.seems_gone(other)).collect(),

@@ -1,28 +1,27 @@
 //! Probes the store, to tell a node that is cut off from it from a store that is slow for all.
 //!
-//! A probe is an empty PUT from the control pool, so it gets through when the node is short of CPU or
-//! the store of bandwidth. A node probes in two cases. If its own requests go unanswered, it reports
-//! itself as stalled only once the probes fail too. If another node reports a stall, this node seals
-//! it only once its own probes have shown that the store works.
+//! A probe is an empty PUT and a GET from the control pool, so it gets through when the node is short
+//! of CPU or the store of bandwidth. A node probes in two cases. If its own requests go unanswered, it
+//! reports itself as stalled only once the probes fail too. If another node reports a stall, this node
+//! seals it only once its own probes have shown that the store works.
 //!
 //! If several WALs lag, the store may be short of bandwidth. A few nodes then upload large probes too.
 
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::Heartbeats;
 use freshet_core::timing::{STORE_STALL_TIMEOUT, late_after};
 use freshet_host::Instant;
-use futures::future::join;
+use futures::future::join3;
 use parking_lot::Mutex;
 
 use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::timing::control::{
     BANDWIDTH_PROBE_INTERVAL, PROBE_STORE_AFTER_OWN_SILENCE, PROBE_STORE_AFTER_PEER_STALL_FOR,
-    STORE_PROBE_INTERVAL, STORE_PROBE_TIMEOUT,
+    SLOW_STORE_PROBE_TIMEOUT, STORE_PROBE_INTERVAL, STORE_PROBE_TIMEOUT,
 };
 
 /// How many nodes upload large probes, which add to the load of a store that may be short already.
@@ -42,19 +41,31 @@ pub(super) struct StoreProbe {
     large_probes: ProbeSeries,
 }
 
-/// The time that an unbroken series of successful probes covers.
+/// The time that an unbroken series of successful probes covers, and the highest latency in it.
 #[derive(Default)]
-struct ProbeSeries(Mutex<Option<(Instant, Instant)>>);
+struct ProbeSeries(Mutex<Option<(Range<Instant>, Duration)>>);
 
 impl ProbeSeries {
-    /// Extends the series by the time of a success, or ends it.
-    fn note(&self, success: Option<Range<Instant>>) {
+    /// Extends the series by the time of a success, or ends it. A new one begins once the store has
+    /// become much quicker, or the latency of an outage would count for as long as the series lasts.
+    fn note(&self, success: Option<Range<Instant>>, latency: Duration) {
         let mut series = self.0.lock();
-        *series = success.map(|it| (series.map_or(it.start, |(first, _)| first), it.end));
+        let is_alike = |(_, highest): &(_, _)| *highest < latency.max(STORE_STALL_TIMEOUT) * 2;
+        let earlier = series.take().filter(is_alike);
+        *series = success.map(|span| match earlier {
+            Some((earlier, highest)) => (earlier.start..span.end, highest.max(latency)),
+            None => (span, latency),
+        });
     }
 
     fn duration(&self) -> Duration {
-        self.0.lock().map_or(Duration::ZERO, |(first, last)| last - first)
+        self.0.lock().as_ref().map_or(Duration::ZERO, |(span, _)| span.end - span.start)
+    }
+
+    /// The probe that is still under way counts too, or the series would vouch for a store that is down.
+    fn latency(&self, now: Instant) -> Duration {
+        let series = self.0.lock();
+        series.as_ref().map_or(Duration::ZERO, |(span, highest)| (now - span.end).max(*highest))
     }
 }
 
@@ -103,8 +114,14 @@ impl StoreProbe {
         self.answered_probes.duration()
     }
 
+    /// The longest that a probe, or a step of the WAL, has taken in that time or since.
+    pub fn latency(&self, now: Instant) -> Duration {
+        self.answered_probes.latency(now)
+    }
+
     pub async fn run_forever(self: Arc<Self>) -> ! {
-        join(self.probe_forever(), self.probe_bandwidth_forever()).await.0
+        let bandwidth = self.probe_bandwidth_forever();
+        join3(self.probe_forever(), self.probe_patiently_forever(), bandwidth).await.0
     }
 
     async fn probe_bandwidth_forever(&self) -> ! {
@@ -114,42 +131,47 @@ impl StoreProbe {
             let must_probe = self.lags_seen_at.lock().is_some_and(is_recent);
             let probe = self.owner.wal.buckets.until_bandwidth_probed();
             let is_prompt = must_probe && host.timeout(STORE_PROBE_TIMEOUT, probe).await.is_some();
-            self.large_probes.note(is_prompt.then(|| host.now()..host.now()));
+            self.large_probes.note(is_prompt.then(|| host.now()..host.now()), Duration::ZERO);
             host.sleep(BANDWIDTH_PROBE_INTERVAL).await;
         }
     }
 
+    fn must_probe(&self) -> bool {
+        let is_recent = |at| self.context.host.now() - at < PROBE_STORE_AFTER_PEER_STALL_FOR;
+        self.stall_seen_at.lock().is_some_and(is_recent)
+            || self.owner.store_silence() > PROBE_STORE_AFTER_OWN_SILENCE
+    }
+
+    /// Sends probes that are soon given up, so that a lost one does not pass for a stall.
     async fn probe_forever(&self) -> ! {
-        let host = &self.context.host;
         loop {
-            let is_recent = |at| host.now() - at < PROBE_STORE_AFTER_PEER_STALL_FOR;
-            let must_probe = self.stall_seen_at.lock().is_some_and(is_recent)
-                || self.owner.store_silence() > PROBE_STORE_AFTER_OWN_SILENCE;
-            if must_probe {
-                self.probe().await;
-            } else {
-                self.note_health(false);
-                self.answered_probes.note(None);
-            }
-            host.sleep(STORE_PROBE_INTERVAL).await;
+            let is_healthy = self.must_probe()
+                && self.probe_within(STORE_PROBE_TIMEOUT).await
+                && self.owner.wal.step_lag() < STORE_PROBE_TIMEOUT;
+            self.note_health(is_healthy);
+            self.context.host.sleep(STORE_PROBE_INTERVAL).await;
         }
     }
 
-    async fn probe(&self) {
-        let NodeContext { host, bucket, .. } = &*self.context;
-        let wal = &self.owner.wal;
-        let sent = host.now();
-        let mut probes = pin!(join(bucket.probe(), wal.buckets.until_probed()));
-        let mut answer = host.timeout(STORE_PROBE_TIMEOUT, &mut probes).await;
-        self.note_health(answer == Some((true, ())) && wal.step_lag() < STORE_PROBE_TIMEOUT);
-        // A node that is probing for its own silence sends another instead, in case this one is lost.
-        if answer.is_none()
-            && self.owner.store_silence() < STORE_PROBE_TIMEOUT + PROBE_STORE_AFTER_OWN_SILENCE
-        {
-            answer = host.timeout(STORE_STALL_TIMEOUT - STORE_PROBE_TIMEOUT, probes).await;
+    /// Sends probes that wait for a slow store, and measures how slow it is.
+    async fn probe_patiently_forever(&self) -> ! {
+        let host = &self.context.host;
+        loop {
+            let sent = host.now();
+            let interval = host.sleep(STORE_PROBE_TIMEOUT);
+            let is_answered =
+                self.must_probe() && self.probe_within(SLOW_STORE_PROBE_TIMEOUT).await;
+            let latency = (host.now() - sent).max(self.owner.wal.step_lag());
+            self.answered_probes.note(is_answered.then(|| sent..host.now()), latency);
+            interval.await;
         }
-        let is_answered = answer == Some((true, ())) && wal.step_lag() < STORE_STALL_TIMEOUT;
-        self.answered_probes.note(is_answered.then(|| sent..host.now()));
+    }
+
+    async fn probe_within(&self, timeout: Duration) -> bool {
+        let NodeContext { host, bucket, .. } = &*self.context;
+        let log_buckets = self.owner.wal.buckets.until_probed();
+        let probes = join3(bucket.probe(), bucket.probe_reads(), log_buckets);
+        host.timeout(timeout, probes).await == Some((true, true, ()))
     }
 
     fn note_health(&self, is_healthy: bool) {

@@ -165,9 +165,12 @@ impl Owner {
         }
     }
 
-    /// For how long the main store, or a majority of the WAL's buckets, has answered no request.
+    /// For how long the main store, or a majority of the WAL's buckets, has answered no request. GETs or
+    /// PUTs alone count for as long as the WAL has been waiting too, since each acknowledgement needs both.
     pub fn store_silence(&self) -> Duration {
-        self.context.bucket.stalled().max(self.wal.buckets.stalled())
+        let bucket = &self.context.bucket;
+        let half = bucket.half_stalled().min(self.wal.step_lag());
+        bucket.stalled().max(half).max(self.wal.buckets.stalled())
     }
 
     /// Whether work is queueing for the node's threads, its WAL, or its loads of cold streams.

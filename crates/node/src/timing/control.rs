@@ -182,6 +182,8 @@ pub const STORE_PROBE_INTERVAL: Duration = scaled(STORE_STALL_TIMEOUT, 1, 8);
 pub const BANDWIDTH_PROBE_INTERVAL: Duration = scaled(STORE_STALL_TIMEOUT, 1, 2);
 /// How long a probe, or a write to the node's own WAL, may take for the store to count as healthy.
 pub const STORE_PROBE_TIMEOUT: Duration = scaled(STORE_STALL_TIMEOUT, 1, 2);
+/// How long a probe may take for the store to count as slow, and not as down. No call waits longer.
+pub const SLOW_STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 // A node's first probe has its answer before the node would report itself as stalled.
 const _: () = assert!(
     PROBE_STORE_AFTER_OWN_SILENCE.as_millis()

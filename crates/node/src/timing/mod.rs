@@ -29,9 +29,9 @@ use std::time::Duration;
 
 use freshet_admission::{MIN_RETRY_AFTER_S, Patience};
 use freshet_core::timing::{
-    LOST_HEARTBEAT_ALLOWANCE, RECOVERY_HEDGE_DELAY, RESTARTS_EXPECTED_WITHIN,
-    SLOW_STORE_STALL_TIMEOUT, STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT, WIDESPREAD_TROUBLE_TIMEOUT,
-    dead_after, heartbeat_interval, recently_alive_within, silent_after,
+    LOST_HEARTBEAT_ALLOWANCE, RECOVERY_HEDGE_DELAY, RESTARTS_EXPECTED_WITHIN, STORE_STALL_TIMEOUT,
+    WAL_STUCK_TIMEOUT, WIDESPREAD_TROUBLE_TIMEOUT, dead_after, heartbeat_interval,
+    recently_alive_within, silent_after, slow_store_stall_timeout,
 };
 
 use self::control::{
@@ -93,7 +93,7 @@ const fn assert_promises(nodes: usize) {
     assert!(failover(nodes, ms(silent_after(nodes))) < limit);
     assert!(failover(nodes, ms(PEER_UNREACHABLE_AFTER) + heartbeat) < limit);
     assert!(failover(nodes, 3 * ms(STORE_STALL_TIMEOUT) + heartbeat) < limit);
-    assert!(failover(nodes, ms(SLOW_STORE_STALL_TIMEOUT) + heartbeat) < limit);
+    assert!(failover(nodes, ms(slow_store_stall_timeout(STORE_STALL_TIMEOUT)) + heartbeat) < limit);
     assert!(failover(nodes, ms(WIDESPREAD_TROUBLE_TIMEOUT)) < limit);
 
     // A node that its peers cannot reach is taken to be isolated only if it is still heartbeating.

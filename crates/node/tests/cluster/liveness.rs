@@ -147,6 +147,16 @@ async fn a_node_whose_log_alone_is_stuck_loses_its_shards_in_time() {
     append(&others[0], &name, 0, "stored by the next owner").await;
 }
 
+async fn append_forever(rig: &Rig, node: &Node) {
+    let name = name_at(node);
+    create(node, &name).await;
+    let mut appends = Vec::new();
+    for counter in 0.. {
+        appends.push(node.call(name.clone(), stamped(counter, "x")));
+        rig.host.sleep(Duration::from_millis(100)).await;
+    }
+}
+
 /// How long one of three busy nodes keeps its shards once these `calls` of its hang, after the store
 /// has begun to take so long for each request. No node may be sealed before that, and no other after.
 async fn time_to_seal(latency: Duration, calls: &[&'static str]) -> Duration {
@@ -154,15 +164,7 @@ async fn time_to_seal(latency: Duration, calls: &[&'static str]) -> Duration {
     let nodes = [rig.start_faulty().await, rig.start_faulty().await, rig.start_faulty().await];
     let epochs = nodes.each_ref().map(|(node, _)| node.epoch().unwrap());
     let live = || epochs.map(|it| nodes[0].0.map().is_live(it));
-    let load = join_all(nodes.iter().map(async |(node, _)| {
-        let name = name_at(node);
-        create(node, &name).await;
-        let mut appends = Vec::new();
-        for counter in 0.. {
-            appends.push(node.call(name.clone(), stamped(counter, "x")));
-            rig.host.sleep(Duration::from_millis(100)).await;
-        }
-    }));
+    let load = join_all(nodes.iter().map(|(node, _)| append_forever(&rig, node)));
     let cut = async {
         for (_, faults) in &nodes {
             faults.delay_writes(latency);
@@ -192,9 +194,7 @@ async fn a_node_that_is_cut_from_a_slow_store_is_sealed() {
     }
 }
 
-/// This is what is open of bug 136.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "gave up waiting for a seal")]
 async fn a_node_that_is_cut_from_a_store_that_takes_over_a_second_is_sealed() {
     time_to_seal(Duration::from_millis(1500), &["put", "get", "list", "delete"]).await;
 }
@@ -204,6 +204,72 @@ async fn a_node_whose_reads_of_a_slow_store_hang_is_sealed() {
     for latency in [400, 800] {
         let took = time_to_seal(Duration::from_millis(latency), &["get"]).await;
         assert!(took < Duration::from_secs(8), "{took:?} at {latency} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_reads_or_writes_alone_hang_is_sealed_as_soon_as_one_that_is_cut_off() {
+    for (latency, limit) in [(0, 2), (400, 3), (800, 5), (1500, 6)] {
+        for calls in ["get", "put"] {
+            let took = time_to_seal(Duration::from_millis(latency), &[calls]).await;
+            assert!(took < Duration::from_secs(limit), "{took:?} for {calls} at {latency} ms");
+        }
+    }
+}
+
+/// Whether an append is answered in time that is sent as its owner's GETs begin to hang.
+async fn fails_over_in_time(latency: Duration) -> bool {
+    let rig = Rig::new();
+    let nodes = [rig.start_faulty().await, rig.start_faulty().await, rig.start_faulty().await];
+    let name = name_at(&nodes[2].0);
+    create(&nodes[0].0, &name).await;
+    for (_, faults) in &nodes {
+        faults.delay_writes(latency);
+        faults.delay_reads(latency);
+    }
+    let _hold = nodes[2].1.hold("get");
+    nodes[0].0.call(name, stamped(0, "x")).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_reads_of_a_slow_store_hang_loses_its_shards_in_time() {
+    assert!(fails_over_in_time(Duration::from_millis(400)).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 136")]
+async fn a_failover_takes_under_ten_seconds_on_a_store_that_takes_over_a_second() {
+    assert!(fails_over_in_time(Duration::from_millis(1500)).await, "bug 136");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_node_is_sealed_while_the_store_is_slow_or_down_for_all() {
+    // The nodes without appends know of the store by their probes alone.
+    for busy in [1, 3] {
+        let rig = Rig::new();
+        let nodes = [rig.start_faulty().await, rig.start_faulty().await, rig.start_faulty().await];
+        let members = nodes[2].0.map().members.clone();
+        let load = join_all(nodes[..busy].iter().map(|(node, _)| append_forever(&rig, node)));
+        let troubles = async {
+            for latency in [1500, 4000, 700, 8000, 2500, 1000, 0] {
+                for calls in [&["get"][..], &["put"], &["get", "put"]] {
+                    for (_, faults) in &nodes {
+                        faults.delay_writes(Duration::from_millis(latency));
+                        faults.delay_reads(Duration::from_millis(latency));
+                    }
+                    rig.host.sleep(Duration::from_secs(20)).await;
+                    let hold = |&calls| nodes.each_ref().map(|(_, faults)| faults.hold(calls));
+                    let _holds = Vec::from_iter(calls.iter().map(hold));
+                    rig.host.sleep(Duration::from_secs(12)).await;
+                    assert_eq!(nodes[2].0.map().members, members, "{calls:?} at {latency} ms");
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = troubles => {}
+            _ = load => unreachable!(),
+        }
     }
 }
 

@@ -103,7 +103,9 @@ impl LogStores {
 
     /// Whether the log bucket at `url` accepts [a probe](RetryingStore::probe).
     pub async fn probe(&self, url: &str) -> bool {
-        self.store(url).probe().await
+        let store = self.store(url);
+        let limit = timing::PROBE_TIMEOUT * timing::PROBE_ATTEMPTS;
+        store.host().timeout(limit, store.probe()).await == Some(true)
     }
 
     /// The cluster's folder in each log bucket that `map` knows of.

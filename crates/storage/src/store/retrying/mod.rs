@@ -21,9 +21,9 @@ use freshet_host::{Host, Instant};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use self::congestion::CongestionController;
 pub use self::congestion::LogCapacity;
 pub(crate) use self::congestion::Requesters;
+use self::congestion::{CongestionController, StoreRequest};
 pub use self::error::{ReadError, Unreadable};
 use self::failing::FailingKeys;
 pub use self::pages::ListingPages;
@@ -54,10 +54,23 @@ struct Landmark {
 struct StoreHealth {
     /// When the first request was sent since the store last answered any.
     waiting_since: Option<Instant>,
-    /// The same, but a 503 is no answer.
+    /// The same for GETs alone, and for PUTs alone.
+    reading_since: Option<Instant>,
+    writing_since: Option<Instant>,
+    /// Like `waiting_since`, but a 503 is no answer.
     unserved_since: Option<Instant>,
     /// How long a small GET is given before it is hedged.
     hedge_after: Duration,
+}
+
+impl StoreHealth {
+    fn waiting_for_like(&mut self, request: StoreRequest) -> Option<&mut Option<Instant>> {
+        match request {
+            StoreRequest::Get(_) | StoreRequest::GetUpTo(_) => Some(&mut self.reading_since),
+            StoreRequest::Put(_) => Some(&mut self.writing_since),
+            StoreRequest::Bulk => None,
+        }
+    }
 }
 
 impl RetryingStore {
@@ -65,6 +78,8 @@ impl RetryingStore {
     pub fn new(store: Arc<dyn Store>, host: Host) -> Self {
         let health = StoreHealth {
             waiting_since: None,
+            reading_since: None,
+            writing_since: None,
             unserved_since: None,
             hedge_after: timing::INITIAL_HEDGE_DELAY,
         };
@@ -113,6 +128,13 @@ impl RetryingStore {
         self.health.lock().waiting_since.map_or(Duration::ZERO, |since| self.host.now() - since)
     }
 
+    /// The same for all GETs or for all PUTs, either of which can hang while the others are answered.
+    pub fn half_stalled(&self) -> Duration {
+        let StoreHealth { reading_since, writing_since, .. } = *self.health.lock();
+        let since = reading_since.into_iter().chain(writing_since).min();
+        since.map_or(Duration::ZERO, |since| self.host.now() - since)
+    }
+
     /// How long the store has left all requests unanswered, or throttled them. A store that is down
     /// can answer 503 too.
     pub(crate) fn unserved(&self) -> Duration {
@@ -146,16 +168,19 @@ impl RetryingStore {
         }
     }
 
-    /// Runs `call`, and keeps [`Self::stalled`] and [`Self::unserved`] up to date. If `prompt`, a
-    /// healthy store answers the call quickly, so the wait counts as silence from the start.
-    /// Otherwise only a failure does.
+    /// Runs `call`, and keeps [`Self::stalled`] and the like up to date. A healthy store answers all
+    /// but a bulk `request` quickly, so the wait for those counts as silence from the start. Otherwise
+    /// only a failure does.
     async fn watch_for_silence<T>(
         &self,
-        prompt: bool,
+        request: StoreRequest,
         call: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, StoreError> {
-        if prompt {
+        if !matches!(request, StoreRequest::Bulk) {
             let mut health = self.health.lock();
+            if let Some(since) = health.waiting_for_like(request) {
+                since.get_or_insert(self.host.now());
+            }
             health.waiting_since.get_or_insert(self.host.now());
             health.unserved_since.get_or_insert(self.host.now());
         }
@@ -166,6 +191,9 @@ impl RetryingStore {
         let now = self.host.now();
         let mut health = self.health.lock();
         health.waiting_since = is_silence.then(|| health.waiting_since.unwrap_or(now));
+        if let Some(since) = health.waiting_for_like(request) {
+            *since = is_silence.then(|| since.unwrap_or(now));
+        }
         health.unserved_since = has_failed.then(|| health.unserved_since.unwrap_or(now));
         result
     }

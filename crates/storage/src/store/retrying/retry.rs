@@ -111,7 +111,7 @@ impl RetryingStore {
             future::pending().await
         };
         let sent = self.host.now();
-        let call = self.watch_for_silence(!matches!(request, StoreRequest::Bulk), call);
+        let call = self.watch_for_silence(request, call);
         let result = select(pin!(call), pin!(watch)).await.factor_first().0;
         permit.finish(result.as_ref().err());
         if hedge_after.is_some_and(|delay| self.host.now() - sent < delay) {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_core::{NodeEpoch, ObjectId, Timestamp};
 use freshet_host::ThreadPool;
-use futures::{StreamExt, stream};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, future, stream};
 use tokio::sync::oneshot;
 
 use super::congestion::StoreRequest;
@@ -135,22 +136,39 @@ impl RetryingStore {
     }
 
     /// Tests whether the store accepts writes now. It makes a few attempts, so that a store that
-    /// fails some requests at random still passes.
+    /// fails some requests at random still passes. A late attempt stays in flight, since the store may
+    /// only be slow, so the caller must set a limit.
     ///
     /// A store that throttles every attempt fails the test, although it is not
     /// [stalled](Self::stalled). Both keep nodes from being sealed: this node reports no stall of
     /// its own, and seals no other node, since the recovery would be throttled too.
     pub async fn probe(&self) -> bool {
-        const ATTEMPTS: usize = 3;
-        for _ in 0..ATTEMPTS {
-            let key = keys::probe(self.host.random());
-            let put = self.store.put(&key, Vec::new(), Put::Overwrite);
-            let put = self.watch_for_silence(true, put);
-            if self.host.timeout(timing::PROBE_TIMEOUT, put).await == Some(Ok(())) {
+        let put = async || {
+            self.store.put(&keys::probe(self.host.random()), Vec::new(), Put::Overwrite).await
+        };
+        self.probe_with(StoreRequest::Put(0), put).await
+    }
+
+    /// Tests in the same way whether the store answers reads, if only that an object is missing.
+    pub async fn probe_reads(&self) -> bool {
+        let get = async || self.store.get(&keys::probe(0), None).await.map(drop);
+        self.probe_with(StoreRequest::Get(0), get).await
+    }
+
+    async fn probe_with<F: Future<Output = Result<(), StoreError>>>(
+        &self,
+        request: StoreRequest,
+        call: impl Fn() -> F,
+    ) -> bool {
+        let is_served = |result: Result<(), StoreError>| !result.is_err_and(|it| it.is_failure());
+        let mut attempts = FuturesUnordered::new();
+        for _ in 0..timing::PROBE_ATTEMPTS {
+            attempts.push(self.watch_for_silence(request, call()).map(is_served));
+            if self.host.timeout(timing::PROBE_TIMEOUT, attempts.next()).await == Some(Some(true)) {
                 return true;
             }
         }
-        false
+        attempts.any(future::ready).await
     }
 
     /// Uploads about as much as a busy WAL has in one object, once, for the caller to time. The object
