@@ -51,7 +51,7 @@ a node's own older marker lacks a trimmed part of the WAL.
 That left the loss of a marker, its receipt and all of its node's WAL receipts. The node's WAL and runs were still there, but looked like what a finished node leaves until the next sweep.
 
 Now the data is its own witness. Each WAL object's header names the adoptions too. Each run object ends with a [label](../docs/formats.md#runs-and-checkpoints), which names its shards' stream epochs
-and how far its writer's WAL had got. A backup or a rebuild reads the last header of every WAL, and the label of every run that no root names. It demands roots that are at least that late, and WALs that are at least that long.
+and how far its writer's WAL had got. A backup or a rebuild reads the last header of every WAL that is ahead of its receipts, and the label of every run that no root names. It demands roots that are at least that late, and WALs that are at least that long.
 
 Markers that name the cluster's members were built first, and dropped. They showed that a writer had no marker, but not that its marker was an old one.
 
@@ -59,8 +59,10 @@ Markers that name the cluster's members were built first, and dropped. They show
 `a_wal_or_a_run_shows_a_lost_adoption_though_its_node_has_an_earlier_marker`, `a_run_shows_that_its_nodes_earlier_marker_lacks_a_trimmed_part_of_the_wal`, and for false alarms
 `objects_that_land_after_their_nodes_marker_was_swept_stop_no_backup_or_rebuild`.
 
+`a_copy_that_outlasts_compactions_a_split_and_a_failover_has_all_that_was_acknowledged` held up all reads of runs until one of a WAL had come, and so hung on a label's. Its holds now begin with the backup's first cut.
+
 **The cost.** WAL objects are at version 9, and take about five more bytes for each shard. A run object takes about 20 more for each table, and 20 besides.
-A backup or rebuild lists `log/` and `runs/`, and makes a GET for each WAL and each unnamed run.
+A backup or rebuild lists `log/`, `acks/` and `runs/`, and makes a GET for each unnamed run and at most one for each sound WAL.
 
 ## What is open
 

@@ -44,7 +44,9 @@ No fix is possible if the store forgets all of a writer's last requests. Take tw
 other, it acknowledges that append, as it must without the database, and dies, and the store then forgets whatever it was sent for it. The client was the writer's own, so no other node has heard of it.
 Bucket, database and survivors are the same in both. The first must be served within 10 s, and the second must be reported.
 
-That proof does not cover a store that loses objects, and never forgets a deletion. There a witness could be an object that is written ahead and *deleted* before the acknowledgement. It was not built:
+That proof does not cover a database that answers. Each acknowledgement could then wait for a heartbeat that tells of its batch, at the cost above. That has been begun, and neither finished nor measured.
+
+Nor does it cover a store that loses objects, and never forgets a deletion. There a witness could be an object that is written ahead and *deleted* before the acknowledgement. It was not built:
 the loss of one such object would stop sound shards, and a store with versions keeps a deletion as one more write.
 
 **Attempts to break the latest fix.** On real processes, a tester lost the last WAL object just after its acknowledgement and a kill, in the main store and in three log buckets, also at one write a second for each key.

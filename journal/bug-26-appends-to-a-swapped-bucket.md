@@ -82,15 +82,27 @@ The test is `no_node_acts_on_a_marker_for_whose_put_alone_the_bucket_was_swapped
 
 ## What is open
 
-An address that leads to two buckets at once: `no_append_is_acknowledged_while_the_address_leads_to_two_buckets_at_once`. The first look for the claim that goes astray stops the node, and if
+An address that leads to two buckets at once: `no_append_is_acknowledged_while_the_address_leads_to_two_buckets_at_once`, and
+`no_checkpoint_is_committed_while_the_address_leads_to_two_buckets_at_once`. The first look for the claim that goes astray stops the node, and if
 the receipt is in the right bucket, the loss is reported.
 
-PUTs and GETs cannot close that. Each names one key, so if all requests for a slot's key go to the other bucket, and the rest to the right one, every answer is as in a sound store. One history must
+PUTs and GETs of a new key cannot close that. Each names one key, so if all requests for a slot's key go to the other bucket, and the rest to the right one, every answer is as in a sound store. One history must
 acknowledge the append, and the other must not. Only a listing shows two keys in one answer, and listings may take seconds, where a tail is promised its record within two. In a bucket with a copy of
 the claim, not even a listing would differ.
 
-One case is open without such a proof: a swap that covers a WAL object's PUT and its read-back, and ends before the claim's GET arrives, although that was sent first. Closing it takes the third round trip.
+Two ways to use a listing were tried, as prototypes around the store of the tests of whole nodes. Both took the first object of a WAL's folder on trust.
+
+| Attempt | The append's test | The checkpoint's test | While listings of `log/` hang |
+|---|---|---|---|
+| After each PUT of a slot, a listing must show it beside an earlier object | Passes | The record is lost | No append is acknowledged |
+| Placeholders are put 128 to 192 slots ahead and listed. Objects and fences replace them with `If-Match`. | Passes | The record is lost | Appends stop after 190 batches, which is 4 s for a busy writer |
+
+Neither was kept, since neither saves the append: it is lost at its checkpoint instead. Runs and stream objects would need the same, and a stream object's key lies among millions by its hash, where no known object need be
+within one page. With placeholders, 9 of the other 86 tests of pairing, WAL damage and the database failed too. One was a rebuild that took them for proof of a gap, so every reader of a WAL would have to learn of them. They would double the WAL's PUTs,
+and need `If-Match` of every store. So this is no proof: a placeholder that the store copies from the claim would need no listing, and has not been tried.
+
+One more case is open: a swap that covers a WAL object's PUT and its read-back, and ends before the claim's GET arrives, although that was sent first. Closing it takes the third round trip.
 
 **Attempts to break the latest fix.** With 88 PUTs sent to another store under load and kills, a tester lost none of 2,656 appends. But a rebuild did not read its runs back, and lost 109 records to one stray PUT.
 It now replays until they and its fences read back: `a_rebuild_loses_nothing_if_the_bucket_is_swapped_for_its_put_alone` failed before. The tester also found [bug 151](bug-151-compaction-missed-its-own-deletion.md).
-The tester did not accept that two buckets at once cannot be told apart: placeholders could be verified ahead of time, and replaced with `If-Match`. That has not been tried.
+The placeholders above were that tester's idea.
