@@ -45,16 +45,18 @@ pub struct ClusterMap {
     unskipped: Vec<HashRange>,
     pub time: TimeSetting,
     ref_repair: Option<RefRepair>,
+    /// The position at which the latest repair began.
+    last_loss: Option<LogPosition>,
 }
 
 impl Versioned for ClusterMap {
-    const VERSION: u8 = 12;
+    const VERSION: u8 = 13;
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
         // Each version since 8 has added one field at the end. An empty list, like `None`, is one zero.
         let mut time = Vec::new();
         codec::encode(&TimeSetting::default(), &mut time);
-        let added: [&[u8]; 4] = [&[0], &[0], &time, &[0]];
+        let added: [&[u8]; 5] = [&[0], &[0], &time, &[0], &[0]];
         let missing = match version {
             8..Self::VERSION => added[usize::from(version - 8)..].concat(),
             _ => return Err(DecodeError::Version(version)),
@@ -93,6 +95,7 @@ impl ClusterMap {
     /// Begins a [repair](RefRepair), because the streams in `range` may have lost changes.
     fn require_ref_repair(&mut self, range: HashRange) {
         self.ref_repair.get_or_insert_default().add_loss(self.position, range);
+        self.last_loss = Some(self.position);
     }
 
     /// Makes the shards in these ranges [skip numbers](Self::must_skip_numbers).
@@ -170,6 +173,11 @@ impl ClusterMap {
     /// The repair of fork references, while one is unfinished.
     pub fn ref_repair(&self) -> Option<&RefRepair> {
         self.ref_repair.as_ref()
+    }
+
+    /// The position from which on no loss has undone any change, if one may have before.
+    pub fn last_loss(&self) -> Option<LogPosition> {
+        self.last_loss
     }
 
     /// The sealed nodes that await recovery, except where that is suspended or has found a gap.
@@ -518,8 +526,8 @@ mod tests {
         let mut map = after(&[1, 2]);
         let bytes = map.to_bytes();
         map.require_ref_repair(HashRange::ALL);
-        // The repair and each list take one byte, and the time seven.
-        for (version, missing_bytes) in [(8, 10), (9, 9), (10, 8), (11, 1)] {
+        // The last loss, the repair and each list take one byte, and the time seven.
+        for (version, missing_bytes) in [(8, 11), (9, 10), (10, 9), (11, 2), (12, 1)] {
             let old = [&[version], &bytes[1..bytes.len() - missing_bytes]].concat();
             assert_eq!(ClusterMap::from_bytes(&old).as_ref(), Ok(&map));
         }

@@ -8,9 +8,11 @@ use super::rules::{
 };
 use super::{
     Answer, Change, CohortChoice, Context, Create, Creation, Decision, Info, Op, Read, Refusal,
-    Start, StreamHead, Write,
+    Settings, Start, StreamHead, Write,
 };
-use crate::{BatchNo, LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
+use crate::{
+    BatchNo, LogPosition, LogicalTime, Seq, Span, StreamId, StreamName, Timestamp, stand_in,
+};
 
 /// Decides one step of creating, reading or cleaning up after a fork, as [`decide`]
 /// does for a client's op.
@@ -25,18 +27,25 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
         {
             refuse(Refusal::NotFound)
         }
-        ForkStep::AddRef { id, fork, since, point, .. } => add_ref(head, id, fork, since, point),
-        ForkStep::Create { id, lineage, create, at } => {
-            create_fork(head, id, lineage, create, at, context)
+        ForkStep::Resolve { seen, .. }
+        | ForkStep::DropRef { seen, .. }
+        | ForkStep::NarrowRef { seen, .. }
+            if has_missed_a_loss(seen, context) =>
+        {
+            refuse(Refusal::Unavailable)
         }
-        ForkStep::Resolve { id, since } => resolve(head, id, since, context),
-        ForkStep::DropRef { id } => drop_ref(head, id, context),
-        ForkStep::NarrowRef { id, records } => narrow_ref(head, id, records),
+        ForkStep::AddRef { id, fork, since, point, .. } => add_ref(head, id, fork, since, point),
+        ForkStep::Create { id, lineage, create, at, seen } => {
+            create_fork(head, id, lineage, create, at, seen, context)
+        }
+        ForkStep::Resolve { id, since, .. } => resolve(head, id, since, context),
+        ForkStep::DropRef { id, .. } => drop_ref(head, id, context),
+        ForkStep::NarrowRef { id, records, .. } => narrow_ref(head, id, records),
         ForkStep::RestoreRef { id, fork_ref, .. } => restore_ref(head, id, &fork_ref),
         ForkStep::ExtendLineage { id, distant } => extend_lineage(head, id, distant),
         ForkStep::ReadSource(source_range) => read_source(head, source_range, context),
-        ForkStep::RestoreRefInStandIn { source, id, fork_ref } => {
-            restore_ref_in_stand_in(head, source, id, &fork_ref, context)
+        ForkStep::RestoreRefInStandIn { source, id, fork_ref, .. } => {
+            restore_ref_in_stand_in(head, &source, id, &fork_ref, context)
         }
         ForkStep::ListRelatives { .. } | ForkStep::FindRoot if head.stored_settings().is_none() => {
             refuse(Refusal::NotFound)
@@ -50,6 +59,11 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
             Decision::Log(id, deletion(head, context), relatives(head, None, limit).into())
         }
     }
+}
+
+/// Whether a loss has come since the relay's map was at `seen`.
+fn has_missed_a_loss(seen: LogPosition, context: &Context) -> bool {
+    Some(seen) < context.last_loss
 }
 
 fn answer_with(reply: ForkReply) -> Decision {
@@ -118,13 +132,14 @@ fn add_ref(
 }
 
 /// Creates the fork, unless its name has been deleted since the probe: that may have been its
-/// abort.
+/// abort. Nor must a loss have come since, which may have taken its reference.
 fn create_fork(
     head: &StreamHead,
     id: StreamId,
     lineage: Lineage,
     Create { settings, bodies, closed }: Create,
     at: Timestamp,
+    seen: LogPosition,
     context: &Context,
 ) -> Decision {
     let (inherited, epoch) = (lineage.fork_ref.records.clone(), context.after.epoch);
@@ -135,7 +150,7 @@ fn create_fork(
         Decision::Answer(Ok(Answer::Created(info)))
     } else if may_have_been_deleted_since_sent(head, context) {
         refuse(Refusal::Unknown)
-    } else if lineage.fork_ref.since < cleared(head, context) {
+    } else if lineage.fork_ref.since < cleared(head, context) || has_missed_a_loss(seen, context) {
         refuse(Refusal::Unavailable)
     } else if head.stored_settings().is_some() {
         refuse(Refusal::Exists)
@@ -219,14 +234,16 @@ fn restore_ref(head: &StreamHead, id: StreamId, needed: &ForkRef) -> Decision {
 /// ID, so that an erasure which was planned before the loss finds it.
 fn restore_ref_in_stand_in(
     head: &StreamHead,
-    source: StreamId,
+    source: &Ancestor,
     id: StreamId,
     lost: &ForkRef,
     context: &Context,
 ) -> Decision {
     if head.stored_settings().is_none() {
-        let context = Context { call: source, first_sent: None, ..*context };
-        match decide(head, Op::Create(Create::default()), &context) {
+        let context = Context { call: source.id, first_sent: None, ..*context };
+        let content_type = stand_in::content_type_for(&source.name);
+        let settings = Settings { content_type, ..Settings::default() };
+        match decide(head, Op::Create(Create { settings, ..Create::default() }), &context) {
             Decision::Log(id, change, _) => {
                 Decision::Log(id, change, ForkReply::RefRestored.into())
             }

@@ -11,7 +11,7 @@ use super::{
     Ack, Answer, Append, Change, CohortChoice, Create, Creation, Info, Op, Outcome, ProducerState,
     Read, Refusal, Retention, Settings, SkippedTime, StreamHead, Write,
 };
-use crate::{LogicalTime, Seq, Span, StreamId, Timestamp};
+use crate::{LogPosition, LogicalTime, Seq, Span, StreamId, Timestamp};
 
 /// Everything that a decision depends on besides the head and the op.
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,6 +25,8 @@ pub struct Context<'a> {
     pub after: LogicalTime,
     /// A logical time after every deletion whose tombstone compaction has dropped from the shard.
     pub forgotten: LogicalTime,
+    /// For a step of a fork: the [last loss](crate::cluster::ClusterMap::last_loss) in the owner's map.
+    pub last_loss: Option<LogPosition>,
     /// The call's ID, which becomes the ID of any stream that the call creates. A resent op has the
     /// same ID, so a resent create recognizes the stream that its first attempt made.
     pub call: StreamId,

@@ -4,12 +4,14 @@ use freshet_core::listing::NameRange;
 use freshet_core::stream::fork::{Ancestor, Fork, ForkRef, ForkReply, ForkStep, Lineage};
 use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal};
 use freshet_core::{
-    HashSeed, LogicalTime, NodeEpoch, Seq, StreamId, StreamName, Timestamp, codec, stand_in,
+    HashSeed, LogPosition, LogicalTime, NodeEpoch, Seq, StreamId, StreamName, Timestamp, codec,
+    stand_in,
 };
 
 use crate::owner::{Owner, create, records};
 
 const ID: StreamId = StreamId { node: NodeEpoch(9), serial: 9 };
+const SEEN: LogPosition = LogPosition(0);
 
 fn reply(owner: &mut Owner, step: ForkStep) -> ForkReply {
     match owner.take(step) {
@@ -36,9 +38,14 @@ fn probe(owner: &mut Owner) -> (ForkStep, ForkStep) {
         sub_offset: 0,
         distant: Vec::new(),
     };
-    let creation =
-        ForkStep::Create { id: ID, lineage, create: Create::default(), at: Timestamp(0) };
-    (creation, ForkStep::Resolve { id: ID, since })
+    let creation = ForkStep::Create {
+        id: ID,
+        lineage,
+        create: Create::default(),
+        at: Timestamp(0),
+        seen: SEEN,
+    };
+    (creation, ForkStep::Resolve { id: ID, since, seen: SEEN })
 }
 
 pub fn fork_ref(source: StreamId, serial: u64) -> ForkStep {
@@ -47,7 +54,7 @@ pub fn fork_ref(source: StreamId, serial: u64) -> ForkStep {
 }
 
 pub fn drop_ref(serial: u64) -> ForkStep {
-    ForkStep::DropRef { id: StreamId { serial, ..ID } }
+    ForkStep::DropRef { id: StreamId { serial, ..ID }, seen: SEEN }
 }
 
 #[test]
@@ -118,6 +125,7 @@ fn a_narrowed_fork_ref_never_widens_again_and_stays_dropped() {
     let narrow = |start, end| ForkStep::NarrowRef {
         id: StreamId { serial: 0, ..ID },
         records: Vec::from([Seq(start)..Seq(end)]),
+        seen: SEEN,
     };
     let mut owner = Owner::with_stream(Expiry::Never);
     owner.append(records(5)).unwrap();

@@ -113,6 +113,7 @@ impl Owner {
             call: StreamId { node: NodeEpoch(1), serial: moment.batch.0 },
             first_sent,
             last_deletion: self.last_deletion,
+            last_loss: None,
             inline_producers: INLINE_PRODUCERS,
             producer_row: None,
         }

@@ -930,7 +930,6 @@ async fn assert_erasure_deletes_fork(node: &Node, source: StreamName, fork: Stre
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 107")]
 async fn an_erasure_deletes_a_fork_whose_creation_was_paused_across_a_repair() {
     let mut rig = Rig::new();
     let (node, doomed) = start_survivor_and_doomed(&mut rig).await;
@@ -943,7 +942,6 @@ async fn an_erasure_deletes_a_fork_whose_creation_was_paused_across_a_repair() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 107")]
 async fn an_erasure_deletes_a_fork_whose_references_check_was_paused_across_a_repair() {
     let mut rig = Rig::new();
     let (node, doomed) = start_survivor_and_doomed(&mut rig).await;

@@ -100,6 +100,24 @@ impl Lineage {
         self.distant = as_many_as_fit(self.distant.drain(..).chain(of_last.ancestors()));
     }
 
+    /// A lineage for the `ancestor` of this fork, which has lost its own. Its reference keeps the `needed`
+    /// records. Returns `None` if this names no ancestor beyond that one.
+    pub fn made_up_for(&self, ancestor: &Ancestor, needed: &ForkRef) -> Option<Self> {
+        let mut beyond = self.ancestors().skip_while(|it| it.id != ancestor.id).skip(1);
+        let Ancestor { name, id, fork_point } = beyond.next()?;
+        let inherited = ForkRef::new(ancestor.name.clone(), Seq(0)..fork_point, <_>::default());
+        let distant = Vec::from_iter(beyond);
+        Some(Self {
+            source: name,
+            stream: id,
+            fork_ref: inherited.narrowed_to(needed.ranges()),
+            depth: distant.len() as u8 + 1,
+            offset: fork_point,
+            sub_offset: 0,
+            distant,
+        })
+    }
+
     /// Divides inherited `records` among the ancestors that store them, nearest first. The last gets
     /// whatever is left, and may refer the reader further.
     pub fn locate(&self, records: Range<Seq>, since: Timestamp) -> Vec<(StreamName, SourceRange)> {

@@ -6,9 +6,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ancestor, ForkRef, Lineage, Relatives, SourceRange};
 use crate::stream::{Create, Info};
-use crate::{LogicalTime, Seq, StreamId, StreamName, Timestamp};
+use crate::{LogPosition, LogicalTime, Seq, StreamId, StreamName, Timestamp};
 
 /// A request to the owner of a fork's name, or to the owner of its source.
+///
+/// A loss can undo what an earlier step has answered. So the steps that act on such an answer have a fencing
+/// token, `seen`: the position of the relay's map before it asked. An owner that knows of a later loss refuses
+/// them. One that does not has yet to do its part in that loss's repair, which then mends what they have done.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ForkStep {
     /// Asks the fork's owner whether the name is free.
@@ -24,12 +28,12 @@ pub enum ForkStep {
     },
     /// Asks the fork's owner to create the fork, once the source's reference is durable. The fork's
     /// timestamps start no earlier than `at`.
-    Create { id: StreamId, lineage: Lineage, create: Create, at: Timestamp },
+    Create { id: StreamId, lineage: Lineage, create: Create, at: Timestamp, seen: LogPosition },
     /// Asks the fork's owner to confirm that the fork exists, or else to make sure that it never
     /// will.
-    Resolve { id: StreamId, since: LogicalTime },
+    Resolve { id: StreamId, since: LogicalTime, seen: LogPosition },
     /// Asks the source to drop a fork's reference, once the fork is [aborted](ForkReply::Aborted).
-    DropRef { id: StreamId },
+    DropRef { id: StreamId, seen: LogPosition },
     /// Asks a source for records on behalf of a fork, even if they are trimmed or soft-deleted.
     ReadSource(SourceRange),
     /// Asks for a stream's source, and for up to `limit` of the forks whose IDs come after `after`.
@@ -38,13 +42,18 @@ pub enum ForkStep {
     /// to `limit` of its forks.
     Erase { id: StreamId, limit: usize },
     /// Asks the source to keep, for the fork with this `id`, no records but [these](ForkReply::NeedsOnly).
-    NarrowRef { id: StreamId, records: Vec<Range<Seq>> },
+    NarrowRef { id: StreamId, records: Vec<Range<Seq>>, seen: LogPosition },
     /// Asks the `source` to add or widen the reference of the fork with this `id`, so that it keeps those of
-    /// these records that are left.
-    RestoreRef { source: StreamId, id: StreamId, fork_ref: ForkRef },
+    /// these records that are left. The owner must know of the `loss`, or it could take a late drop afterwards.
+    RestoreRef { source: StreamId, id: StreamId, fork_ref: ForkRef, loss: Option<LogPosition> },
     /// Asks the [stand-in](crate::stand_in) of a `source` that is gone for the same. The step does the next
     /// thing that is missing, and is repeated until the reference is [intact](ForkReply::RefIntact).
-    RestoreRefInStandIn { source: StreamId, id: StreamId, fork_ref: ForkRef },
+    RestoreRefInStandIn {
+        source: Ancestor,
+        id: StreamId,
+        fork_ref: ForkRef,
+        loss: Option<LogPosition>,
+    },
     /// Asks for the ID of the stream that an erasure of this name must begin with.
     FindRoot,
     /// Asks the fork with this `id` to name these `distant` ancestors, unless it names as many already.
@@ -94,12 +103,6 @@ impl ForkStep {
             self,
             Self::Probe | Self::ReadSource(_) | Self::ListRelatives { .. } | Self::FindRoot
         )
-    }
-
-    /// Whether the step must wait while references are repaired. An erasure counts on every fork to have its
-    /// reference, and a narrowing could undo a repair that it has not seen.
-    pub fn awaits_ref_repair(&self) -> bool {
-        matches!(self, Self::FindRoot | Self::Erase { .. } | Self::NarrowRef { .. })
     }
 
     /// The size in bytes of the records that the step would store.

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use freshet_admission::MemoryPool;
+use freshet_core::cluster::ClusterMap;
 use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::{
     self, Answer, Change, Context, Decision, Entry, Op, Outcome, Refusal, Shortage, SkippedTime,
@@ -86,6 +87,7 @@ impl Sequencer {
             floor: batch.floor(now),
             after: LogicalTime { epoch, batch: batch.number() + 1 },
             forgotten: shard.manifest.forgotten(),
+            last_loss: None,
             call: id,
             first_sent,
             last_deletion,
@@ -119,7 +121,8 @@ impl Sequencer {
             }
             CallKind::Fork(step) => {
                 read_source_step = matches!(*step, ForkStep::ReadSource(_)).then(|| step.clone());
-                stream::decide_fork_step(&stream.head, *step, &context)
+                let last_loss = self.context.map_watcher.peek(ClusterMap::last_loss);
+                stream::decide_fork_step(&stream.head, *step, &Context { last_loss, ..context })
             }
             CallKind::Unsubscribe => unreachable!("it needs no decision"),
         };
@@ -208,7 +211,17 @@ impl Sequencer {
 
     /// The owner decides this, since only its map is sure to show a loss in its shard.
     fn must_await_ref_repair(&self, step: &ForkStep) -> bool {
-        step.awaits_ref_repair() && self.context.map_watcher.peek(|map| map.ref_repair().is_some())
+        let map_watcher = &self.context.map_watcher;
+        match *step {
+            // An erasure counts on every fork to have its reference.
+            ForkStep::FindRoot | ForkStep::Erase { .. } => {
+                map_watcher.peek(|map| map.ref_repair().is_some())
+            }
+            ForkStep::RestoreRef { loss, .. } | ForkStep::RestoreRefInStandIn { loss, .. } => {
+                map_watcher.peek(|map| Some(map.position) < loss)
+            }
+            _ => false,
+        }
     }
 
     /// Reserves the memory that carrying out the decision takes, and returns whether there is enough.

@@ -118,6 +118,7 @@ impl ForkCreator {
         let id = self.calls.next_id();
         let check = ForkRefCheck { source: fork.source.clone(), fork: name.clone(), id, since };
         let guard = ForkRefGuard { context: &self.calls.context, check: Some(check) };
+        let seen = self.calls.context.map().position;
         let add_ref = ForkStep::AddRef { source: source.id, id, fork: name.clone(), since, point };
         let added = fork_step(&self.calls, requester, &fork.source, add_ref).await;
         let (fork_ref, depth, distant, at) = match added {
@@ -151,7 +152,7 @@ impl ForkCreator {
         add_unnamed_ancestors(&self.calls, requester, &mut lineage).await?;
         let bodies = fork.bodies_after(partial_record.as_ref());
         let create = Create { settings, bodies, closed: fork.closed };
-        let step = ForkStep::Create { id, lineage, create, at };
+        let step = ForkStep::Create { id, lineage, create, at, seen };
         let patient = Requester { patience: Patience::Waits, ..requester };
         match self.calls.submit(patient, name.clone(), step.into()).await {
             Ok(created) => {

@@ -10,14 +10,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot};
-use freshet_core::listing::{ListPage, MAX_LIMIT, NameRange};
+use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT, NameRange};
 use freshet_core::stream::Refusal;
 use freshet_core::stream::fork::{ForkRefCheck, ForkStep, Relatives};
 use freshet_core::{StreamId, StreamName, stand_in};
 use futures::future::{join_all, try_join_all};
 
 use super::ref_checks::drop_ref_unless_alive;
-use super::requests::relatives;
+use super::requests::{find_orphans, relatives};
 use crate::admission::Requester;
 use crate::relay::calls::CallTable;
 use crate::relay::list::ListClient;
@@ -74,8 +74,12 @@ impl Erasure<'_> {
         // Each name, with that of the stream to look for.
         let mut found =
             Vec::from_iter(streams.streams.into_iter().map(|it| (it.name.clone(), it.name)));
+        let source_of = |listed: &ListedStream| match stand_in::needs_whole_names(&names.prefix) {
+            true => stand_in::whole_source_of(listed),
+            false => stand_in::source_of(&listed.name),
+        };
         let stand_ins = stand_ins.streams.into_iter();
-        found.extend(stand_ins.filter_map(|it| Some((stand_in::source_of(&it.name)?, it.name))));
+        found.extend(stand_ins.filter_map(|it| Some((source_of(&it)?, it.name))));
         found.retain(|(name, _)| names.contains(name.as_str()));
         found.sort();
         if found.len() > MAX_LIMIT {
@@ -87,19 +91,24 @@ impl Erasure<'_> {
         Ok(ErasurePlan { streams: roots.await?.into_iter().flatten().collect(), next_after })
     }
 
-    /// The first page of stand-ins that gets beyond the start of `names`.
+    /// The first page of stand-ins that gets beyond the start of `names`. If their names are too short to
+    /// tell their sources' order, the page has all of them.
     async fn list_stand_ins(
         &self,
         lists: &ListClient,
         names: &NameRange,
     ) -> Result<ListPage, Refusal> {
         let mut range = stand_in::range_for(names);
+        let wants_all = stand_in::needs_whole_names(&names.prefix);
+        let mut streams = Vec::new();
         loop {
-            let page = lists.list_stored(self.requester, range.clone()).await?;
+            let mut page = lists.list_stored(self.requester, range.clone()).await?;
             let end = page.next_after.as_ref().map(stand_in::source_of);
-            if end.is_none_or(|end| end > names.after) {
+            if end.is_none_or(|end| !wants_all && end > names.after) {
+                page.streams.append(&mut streams);
                 return Ok(page);
             }
+            streams.extend(page.streams.into_iter().filter(|_| wants_all));
             range.after = page.next_after;
         }
     }
@@ -143,8 +152,9 @@ impl Erasure<'_> {
         let mut references = vec![Vec::<(Option<StreamName>, ForkRefCheck)>::new()];
         let mut generation = roots;
         while !generation.is_empty() {
+            let are_roots = references.len() == 1;
             let limit = Relatives::MAX_FORK_REFS.div_ceil(generation.len());
-            let deleted = generation.iter_mut().map(|stream| self.delete(stream, limit));
+            let deleted = generation.iter_mut().map(|stream| self.delete(stream, are_roots, limit));
             // One failure does not end the wait, or the other deletions could run after the answer.
             let deleted: Vec<_> = join_all(deleted).await.into_iter().collect::<Result<_, _>>()?;
             let mut checks = Vec::new();
@@ -154,7 +164,7 @@ impl Erasure<'_> {
                     continue;
                 };
                 page.deleted += u64::from(!is_soft_deleted);
-                if let Some(lineage) = lineage.filter(|_| references.len() == 1) {
+                if let Some(lineage) = lineage.filter(|_| are_roots) {
                     references[0].push((None, lineage.fork_ref.ref_check(&lineage.source, id)));
                 }
                 for (id, fork_ref) in fork_refs {
@@ -170,6 +180,8 @@ impl Erasure<'_> {
             references.push(checks);
         }
 
+        // The owners have seen the end of any repair, but this node may not have.
+        self.calls.context.map_watcher.wait_for(|map| map.ref_repair().is_none()).await;
         for checks in references.into_iter().rev() {
             let drop_ref = |check| drop_ref_unless_alive(self.calls, self.requester, check);
             let alive = try_join_all(checks.iter().map(|(_, check)| drop_ref(check))).await?;
@@ -187,6 +199,7 @@ impl Erasure<'_> {
     async fn delete(
         &self,
         stream: &mut Descendant,
+        is_root: bool,
         limit: usize,
     ) -> Result<Option<Relatives>, Refusal> {
         let step = ForkStep::Erase { id: stream.id, limit };
@@ -194,8 +207,16 @@ impl Erasure<'_> {
         if deleted.is_some() {
             return Ok(deleted);
         }
-        stream.name = self.stand_in_for(&stream.name);
-        self.relatives(&stream.name, step).await
+        let stand_in = self.stand_in_for(&stream.name);
+        let name = std::mem::replace(&mut stream.name, stand_in);
+        // A stand-in that is a root stands for every lost stream of its name.
+        if is_root && let Some(found) = self.relatives(&stream.name, step).await? {
+            return Ok(Some(found));
+        }
+        let id = stream.id;
+        let fork_refs = find_orphans(self.calls, self.requester, (&name, id), limit).await?;
+        let has_more = !fork_refs.is_empty();
+        Ok(Some(Relatives { id, is_soft_deleted: true, lineage: None, fork_refs, has_more }))
     }
 
     /// Takes a step that is answered with a stream's relatives. Returns `None` if the stream is gone.

@@ -5,18 +5,19 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use freshet_admission::Tenant;
+use freshet_core::LogPosition;
 use freshet_core::stream::Refusal;
 use freshet_core::stream::fork::{ForkRef, ForkRefCheck, ForkReply, ForkStep};
 use freshet_host::Event;
 use futures::future::{BoxFuture, join_all, try_join_all};
 
-use super::requests::{fork_step, relatives};
+use super::requests::{find_orphans, fork_step, relatives};
 use crate::admission::Requester;
 use crate::relay::calls::CallTable;
 use crate::timing::relay::{FORK_REF_CHECK_PAUSE, FORK_REF_CHECK_PAUSE_AFTER_FAILURE};
 
 const PARALLEL_CHECKS: usize = 64;
-/// How many references of a soft-deleted fork are listed at a time.
+/// How many references of a soft-deleted fork or a stand-in are listed at a time.
 const REFS_PER_PAGE: usize = 64;
 
 pub(crate) struct ForkRefChecker {
@@ -66,27 +67,69 @@ async fn check_ref(
     requester: Requester,
     check: &ForkRefCheck,
 ) -> Result<ForkReply, Refusal> {
-    let reply = drop_ref_if_gone(calls, requester, check).await?;
-    if let ForkReply::NeedsOnly(records) = &reply {
-        let narrow = ForkStep::NarrowRef { id: check.id, records: records.clone() };
-        fork_step(calls, requester, &check.source, narrow).await?;
+    let map = calls.context.map();
+    let seen = map.position;
+    let mut reply = resolve(calls, requester, check, seen).await?;
+    if let Some(repair) = map.ref_repair() {
+        // The repair may yet give the fork a reference that needs more, or a stand-in.
+        let may_be_lost = repair.is_affected(calls.context.hash(&check.fork));
+        match reply {
+            ForkReply::NeedsOnly(_) => return Err(Refusal::Unavailable),
+            ForkReply::Aborted if may_be_lost => return Err(Refusal::Unavailable),
+            _ => {}
+        }
+    }
+    if reply == ForkReply::Aborted && map.last_loss().is_some() {
+        // A lost fork's own forks may not name its source, so an erasure needs this reference to find them.
+        let lost = (&check.fork, check.id);
+        if !find_orphans(calls, requester, lost, REFS_PER_PAGE).await?.is_empty() {
+            reply = ForkReply::NeedsOnly(Vec::new());
+        }
+    }
+    match &reply {
+        ForkReply::Aborted => drop_ref(calls, requester, check, seen).await?,
+        ForkReply::NeedsOnly(records) => {
+            let narrow = ForkStep::NarrowRef { id: check.id, records: records.clone(), seen };
+            fork_step(calls, requester, &check.source, narrow).await?;
+        }
+        _ => {}
     }
     Ok(reply)
 }
 
-/// Like [`check_ref`], but narrows nothing.
+/// Like [`check_ref`], for a reference that a repair has just restored. It narrows nothing.
 pub(super) async fn drop_ref_if_gone(
     calls: &CallTable,
     requester: Requester,
     check: &ForkRefCheck,
 ) -> Result<ForkReply, Refusal> {
-    let &ForkRefCheck { id, since, .. } = check;
-    let reply = fork_step(calls, requester, &check.fork, ForkStep::Resolve { id, since }).await?;
+    let seen = calls.context.map().position;
+    let reply = resolve(calls, requester, check, seen).await?;
     if reply == ForkReply::Aborted {
-        fork_step(calls, requester, &check.source, ForkStep::DropRef { id }).await?;
-        calls.context.host.note(Event::ForkRefDropped);
+        drop_ref(calls, requester, check, seen).await?;
     }
     Ok(reply)
+}
+
+async fn resolve(
+    calls: &CallTable,
+    requester: Requester,
+    check: &ForkRefCheck,
+    seen: LogPosition,
+) -> Result<ForkReply, Refusal> {
+    let &ForkRefCheck { id, since, .. } = check;
+    fork_step(calls, requester, &check.fork, ForkStep::Resolve { id, since, seen }).await
+}
+
+async fn drop_ref(
+    calls: &CallTable,
+    requester: Requester,
+    check: &ForkRefCheck,
+    seen: LogPosition,
+) -> Result<(), Refusal> {
+    fork_step(calls, requester, &check.source, ForkStep::DropRef { id: check.id, seen }).await?;
+    calls.context.host.note(Event::ForkRefDropped);
+    Ok(())
 }
 
 /// Like [`check_ref`], but first does the same for the references of a fork that is soft-deleted. So

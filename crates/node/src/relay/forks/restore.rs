@@ -1,11 +1,11 @@
 //! Restoring the references that one fork needs, as a [repair](freshet_core::cluster::RefRepair) does for all.
 
 use freshet_core::stream::Refusal;
-use freshet_core::stream::fork::{Ancestor, ForkRef, ForkReply, ForkStep, Lineage, Relatives};
+use freshet_core::stream::fork::{Ancestor, ForkRef, ForkReply, ForkStep, Lineage};
 use freshet_core::{Seq, StreamId, StreamName, stand_in};
 
 use super::ref_checks::drop_ref_if_gone;
-use super::requests::{fork_step, relatives};
+use super::requests::{find, fork_step};
 use crate::admission::Requester;
 use crate::relay::calls::CallTable;
 
@@ -22,11 +22,13 @@ pub(crate) async fn restore_refs(
         fork_step(calls, requester, &lineage.fork_ref.fork, step).await?;
     }
     while let Some((ancestor, fork_ref)) = restore_ref(calls, requester, id, &lineage).await? {
-        let source = find(calls, requester, &ancestor.name, ancestor.id).await?;
-        let Some(Relatives { is_soft_deleted, lineage: Some(mut above), .. }) = source else {
+        let Some(source) = find(calls, requester, &ancestor.name, ancestor.id).await? else {
             break;
         };
-        if is_soft_deleted {
+        // A fork whose creation is lost no longer knows that it is one.
+        let above = source.lineage.or_else(|| lineage.made_up_for(&ancestor, &fork_ref));
+        let Some(mut above) = above else { break };
+        if source.is_soft_deleted {
             above.fork_ref = above.fork_ref.narrowed_to(fork_ref.ranges());
         }
         id = ancestor.id;
@@ -57,13 +59,14 @@ async fn restore_ref(
     id: StreamId,
     lineage: &Lineage,
 ) -> Result<Option<(Ancestor, ForkRef)>, Refusal> {
+    let loss = calls.context.map().last_loss();
     let mut fork_ref = lineage.fork_ref.clone();
     for ancestor in Vec::from_iter(lineage.ancestors()) {
         let Ancestor { name, id: source, fork_point } = ancestor.clone();
         if source != lineage.stream {
             fork_ref = fork_ref.narrowed_to(std::iter::once(Seq(0)..fork_point));
         }
-        let step = ForkStep::RestoreRef { source, id, fork_ref: fork_ref.clone() };
+        let step = ForkStep::RestoreRef { source, id, fork_ref: fork_ref.clone(), loss };
         let is_source_gone = match fork_step(calls, requester, &name, step).await {
             Ok(ForkReply::RefIntact) => return Ok(Some((ancestor, fork_ref))),
             Ok(_) => false,
@@ -81,7 +84,7 @@ async fn restore_ref(
         fork_ref.is_incomplete = true;
         let stand_in = stand_in::name_for(&name, calls.context.identity.seed);
         let empty = fork_ref.narrowed_to(std::iter::empty());
-        let step = ForkStep::RestoreRefInStandIn { source, id, fork_ref: empty };
+        let step = ForkStep::RestoreRefInStandIn { source: ancestor, id, fork_ref: empty, loss };
         while fork_step(calls, requester, &stand_in, step.clone()).await? != ForkReply::RefIntact {}
     }
     Ok(None)
@@ -101,19 +104,4 @@ pub(super) async fn add_unnamed_ancestors(
         lineage.extend(&of_last);
     }
     Ok(lineage.distant.len() > named)
-}
-
-/// The stream with this `name` and `id`, without its forks, unless it is gone.
-async fn find(
-    calls: &CallTable,
-    requester: Requester,
-    name: &StreamName,
-    id: StreamId,
-) -> Result<Option<Relatives>, Refusal> {
-    let step = ForkStep::ListRelatives { after: None, limit: 0 };
-    match relatives(calls, requester, name, step).await {
-        Ok(found) => Ok((found.id == id).then_some(found)),
-        Err(Refusal::NotFound) => Ok(None),
-        Err(refusal) => Err(refusal),
-    }
 }

@@ -11,6 +11,7 @@ use freshet_storage::Put;
 use freshet_storage::keys::WalKeys;
 use freshet_storage::lsm::Table;
 use freshet_storage::wal::{Contents, WalWindow, decode_batch, encode_batch};
+use futures::future::join_all;
 
 use super::{Block, Scene};
 use crate::backups::Vault;
@@ -231,15 +232,36 @@ async fn an_erasure_follows_the_reference_to_a_fork_that_was_lost_before_the_upg
     assert!(scene.is_erased(0).await && scene.is_erased(2).await);
 }
 
-/// Nothing that is stored links the two streams any more.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 107")]
 async fn an_erasure_deletes_a_fork_whose_source_was_lost_before_the_upgrade_and_is_forgotten() {
     let (scene, fork_ref) = Scene::with_a_chain_of_an_earlier_release().await;
     let scene = scene.lose_middle_fork(&fork_ref).await;
     scene.drop_stale_fork_refs().await;
     assert_eq!(scene.erase(0).await.unwrap().kept, []);
     assert!(scene.is_erased(2).await, "bug 107");
+}
+
+/// Nothing that is stored links the two streams any more.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 107")]
+async fn an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_with_its_fork_ref() {
+    let (scene, fork_ref) = Scene::with_a_chain_of_an_earlier_release().await;
+    let first_fork_ref = scene.manifest().await.tables().nth(1).unwrap().clone();
+    let at = first_fork_ref.offset + u64::from(first_fork_ref.directory);
+    scene.flip_bit(&first_fork_ref.object_key(), at).await;
+    let scene = scene.lose_middle_fork(&fork_ref).await;
+    assert_eq!(scene.erase(0).await.unwrap().kept, []);
+    assert!(scene.is_erased(2).await, "bug 107");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_reference_to_a_lost_fork_goes_with_its_stand_in() {
+    let (scene, fork_ref) = Scene::with_a_chain_of_an_earlier_release().await;
+    let scene = scene.lose_middle_fork(&fork_ref).await;
+    scene.delete(0).await;
+    scene.delete(2).await;
+    scene.rig.host.sleep(2 * scene.rig.config.reclaim_within).await;
+    assert!(scene.is_erased(0).await);
 }
 
 /// The source was deleted, so the salvage removes it with its only reference.
@@ -290,7 +312,6 @@ async fn a_stand_in_goes_with_its_last_fork() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 107")]
 async fn an_erasure_of_a_long_prefix_deletes_the_fork_of_a_lost_source() {
     let mut scene = Scene::new(|config| config.tuning.compaction_fan_in = 100).await;
     let shard = scene.shard();
@@ -313,4 +334,112 @@ async fn an_erasure_of_a_long_prefix_deletes_the_fork_of_a_lost_source() {
     assert_eq!(plan(482).await.len(), 1);
     streams.erase_roots(plan(483).await, &|_| true).await.unwrap();
     assert!(scene.is_erased(1).await, "bug 107");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_prefix_finds_a_stand_in_by_the_whole_name_of_its_source() {
+    let mut scene = Scene::new(|config| config.tuning.compaction_fan_in = 100).await;
+    let shard = scene.shard();
+    // The name is cut within a character.
+    let stem = format!("g{}", "é".repeat(252));
+    let mut long = (0..).map(|number| StreamName::new(&format!("{stem}{number:07}")).unwrap());
+    scene.names[0] = long.find(|it| shard.range.contains(scene.node.seed().hash(it))).unwrap();
+    create(&scene.node, &scene.names[0]).await;
+    scene.add_run(&[0], "old").await;
+    scene.fork(1, 0).await;
+    let fork_ref = scene.add_run(&[1], "own").await;
+    scene.delete(0).await;
+    scene.newest_table().await;
+    let scene = scene.damage(&fork_ref, Block::FirstRow).await;
+    scene.accept_loss().await;
+
+    let (streams, source) = (scene.node.streams(Tenant::DEFAULT), &scene.names[0]);
+    let plan = async |prefix: &str, after| {
+        let roots = streams.plan_erasure(prefix, after).await.unwrap().streams;
+        Vec::from_iter(roots.into_iter().map(|root| root.name))
+    };
+    for prefix in [&stem, source.as_str()] {
+        assert_eq!(plan(prefix, StreamName::new(&stem).ok()).await, std::slice::from_ref(source));
+        assert_eq!(plan(prefix, Some(source.clone())).await, []);
+    }
+    let with_hash = format!("{}{}", &stem[..481], scene.node.seed().hash(source));
+    for other in [format!("{stem}x"), with_hash] {
+        assert_eq!(plan(&other, None).await, []);
+    }
+}
+
+/// Stream 2 is a fork of 1, which is one of 0. Stream 1 loses its creation, and 0 its reference to that.
+async fn lose_creation_of_middle_fork() -> Scene {
+    let scene = Scene::before_a_fork().await;
+    scene.fork(1, 0).await;
+    let creation = scene.newest_table().await;
+    scene.fork(2, 1).await;
+    scene.add_run(&[2], "own").await;
+    let scene = scene.damage(&creation, Block::Index).await;
+    scene.accept_loss().await;
+    scene.until_repaired().await;
+    scene
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_deletes_a_fork_that_has_lost_its_creation_and_the_forks_that_tell_of_it() {
+    let scene = lose_creation_of_middle_fork().await;
+    assert_eq!(scene.erase(0).await.unwrap().deleted, 3);
+    assert!(scene.is_erased(0).await && scene.is_erased(1).await && scene.is_erased(2).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_keeps_what_it_inherits_through_one_that_has_lost_its_creation() {
+    let scene = lose_creation_of_middle_fork().await;
+    scene.delete(0).await;
+    scene.rig.host.sleep(2 * scene.rig.config.reclaim_within).await;
+    assert_eq!(scene.history(2).await, ["old-0", "own-2"]);
+    let vault = Vault::of(&scene.rig);
+    let (rig, node) = vault.restore(&vault.take().await).await;
+    let restored = Scene { rig, node, names: scene.names.clone() };
+    assert_eq!(restored.history(2).await, ["old-0", "own-2"]);
+
+    join_all([1, 2].map(|stream| scene.delete(stream))).await;
+    scene.rig.host.sleep(2 * scene.rig.config.reclaim_within).await;
+    assert!(scene.is_erased(0).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_spares_the_fork_of_another_lost_stream_with_the_name_of_a_lost_fork() {
+    let (scene, fork_ref) = Scene::with_a_chain_of_an_earlier_release().await;
+    let scene = scene.lose_middle_fork(&fork_ref).await;
+    scene.until_repaired().await;
+    create(&scene.node, &scene.names[1]).await;
+    scene.await_checkpoint().await;
+    scene.fork(3, 1).await;
+    scene.append(3, "unrelated").await;
+    scene.await_checkpoint().await;
+    let fork_ref = scene.manifest().await.tables().last().unwrap().clone();
+    let scene = scene.lose_middle_fork(&fork_ref).await;
+
+    assert_eq!(scene.erase(0).await.unwrap().kept, []);
+    assert!(scene.is_erased(0).await && scene.is_erased(2).await);
+    assert_eq!(scene.history(3).await, ["unrelated"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_reference_to_a_lost_fork_is_not_dropped_before_the_repair_has_made_its_stand_in() {
+    let (scene, fork_ref) = Scene::with_a_chain_of_an_earlier_release().await;
+    scene.delete(1).await;
+    scene.await_checkpoint().await;
+    let Scene { rig, node, names } = scene.damage(&fork_ref, Block::FirstRow).await;
+    drop(node);
+    let (node, faults) = rig.start_faulty().await;
+    let scene = Scene { rig, node, names };
+    scene.node.propose(Command::AcceptLoss(scene.shard().id())).await.unwrap();
+    scene.rig.until("the salvage", async || scene.node.map().ref_repair().is_some()).await;
+    // The repair waits for a checkpoint, and a deletion has its references checked at once.
+    let checkpoint = faults.hold("put runs/");
+    scene.delete(0).await;
+    scene.rig.host.sleep(Duration::from_secs(2)).await;
+    assert!(scene.node.map().ref_repair().is_some());
+    drop(checkpoint);
+    scene.until_repaired().await;
+    assert_eq!(scene.erase(0).await.unwrap().kept, []);
+    assert!(scene.is_erased(2).await);
 }
