@@ -79,7 +79,9 @@ async fn check(
     match head.origin {
         Origin::Created { .. } => findings.streams = (!head.is_soft_deleted()).into(),
         Origin::Deleted { .. } => return Ok(findings),
-        Origin::Earlier => findings.problems.push(format!("{name} was never created")),
+        Origin::Earlier | Origin::Continued { .. } => {
+            findings.problems.push(format!("{name} was never created"))
+        }
     }
     // A fork's earlier records are its source's to show, and a source may have gaps between
     // fork references.

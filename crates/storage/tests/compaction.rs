@@ -112,7 +112,7 @@ fn entry(stream: u64, record: u64) -> Entry {
         close: false,
         call: StreamId::default(),
     };
-    Entry { name: name(stream), stream: StreamId::default(), change: Change::Write(write) }
+    Entry::new(name(stream), StreamId::default(), Change::Write(write))
 }
 
 struct Fixture {

@@ -106,7 +106,7 @@ async fn a_compaction_outlasts_a_store_that_fails_for_half_a_minute() {
     let shards = &[Shard::new(range, StreamEpoch(1), Ownership::Free)];
     let name = StreamName::new("s").unwrap();
     let change = Change::Trim { before: Default::default(), at: Default::default() };
-    let batch = vec![Entry { name, stream: StreamId::default(), change }];
+    let batch = vec![Entry::new(name, StreamId::default(), change)];
     let lease = ObjectIdAllocator::new(NodeEpoch(1), 0).lease();
     let checkpoint =
         Checkpoint { seed, sizes, stream_object_bytes: usize::MAX, shards, end: BatchNo(1) };

@@ -95,7 +95,7 @@ async fn a_stream_object_stays_while_a_compaction_of_its_owner_can_commit_it() {
 async fn the_checkpoint_of_a_sealer_stays_exactly_until_the_seal_is_finished() {
     let (bucket, map) = (bucket_with(&[]).await, ClusterMap::default());
     let (name, change) = (StreamName::new("s").unwrap(), Change::Touch { at: Timestamp(0) });
-    let batches = [vec![Entry { name, stream: StreamId::default(), change }]];
+    let batches = [vec![Entry::new(name, StreamId::default(), change)]];
     let (seed, sizes, end) = (HashSeed(0), TableSizes::default(), BatchNo(4));
     let checkpoint =
         Checkpoint { seed, sizes, stream_object_bytes: usize::MAX, shards: map.shards(), end };
@@ -152,7 +152,7 @@ async fn slots_of_a_node_without_shards_stay_only_until_a_marker_shows_their_com
 async fn a_run_that_the_database_has_let_go_of_stays_while_a_root_refers_to_it() {
     let (bucket, map) = (bucket_with(&[]).await, ClusterMap::default());
     let (name, change) = (StreamName::new("s").unwrap(), Change::Touch { at: Timestamp(0) });
-    let batches = [vec![Entry { name, stream: StreamId::default(), change }]];
+    let batches = [vec![Entry::new(name, StreamId::default(), change)]];
     let (seed, sizes, end) = (HashSeed(0), TableSizes::default(), BatchNo(4));
     let checkpoint =
         Checkpoint { seed, sizes, stream_object_bytes: usize::MAX, shards: map.shards(), end };

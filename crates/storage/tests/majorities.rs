@@ -97,8 +97,7 @@ impl Zones {
     fn cut(&mut self, bytes: usize) -> SlotObject {
         let random = |_| char::from(b'a' + (host().random() % 26) as u8);
         let name = StreamName::new(&String::from_iter((0..bytes).map(random))).unwrap();
-        let entry =
-            Entry { name, stream: StreamId::default(), change: Change::Touch { at: Timestamp(0) } };
+        let entry = Entry::new(name, StreamId::default(), Change::Touch { at: Timestamp(0) });
         self.window.cut(encode_batch(&[entry]), false)
     }
 

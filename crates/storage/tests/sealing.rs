@@ -46,7 +46,7 @@ impl Writer {
         let (name, change) =
             (StreamName::new("s").unwrap(), Change::Touch { at: Timestamp(self.cut) });
         self.cut += 1;
-        self.window.cut(encode_batch(&[Entry { name, stream: StreamId::default(), change }]), false)
+        self.window.cut(encode_batch(&[Entry::new(name, StreamId::default(), change)]), false)
     }
 
     async fn write(&mut self, object: &SlotObject) -> Landing {

@@ -28,7 +28,7 @@ pub fn run(input: &[u8]) -> Option<()> {
             ForkStep::Fork(step) => {
                 let context = Context::default();
                 if let Decision::Log(stream, change, _) = decide_fork_step(&head, step, &context) {
-                    head.apply(&Entry { name: name.clone(), stream, change });
+                    head.apply(&Entry::new(name.clone(), stream, change));
                 }
             }
             ForkStep::Op(op, now, first_sent) => {
@@ -36,13 +36,13 @@ pub fn run(input: &[u8]) -> Option<()> {
                     Context { now, first_sent, inline_producers: 1, ..Context::default() };
                 let usage = StreamUsage { call: Use::Tail, ..StreamUsage::default() };
                 if let Some(change) = due_expiry_change(&head, usage, &context) {
-                    head.apply(&Entry { name: name.clone(), stream: head.id, change });
+                    head.apply(&Entry::new(name.clone(), head.id, change));
                 }
                 if let Some(change) = due_retention_trim(&head, head.next, &context) {
-                    head.apply(&Entry { name: name.clone(), stream: head.id, change });
+                    head.apply(&Entry::new(name.clone(), head.id, change));
                 }
                 if let Decision::Log(stream, change, _) = decide(&head, op, &context) {
-                    let entry = Entry { name: name.clone(), stream, change };
+                    let entry = Entry::new(name.clone(), stream, change);
                     assert_travels(&entry);
                     head.apply(&entry);
                     logged = Some(());

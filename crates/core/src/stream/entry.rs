@@ -7,18 +7,38 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::encoding::NamedFields;
 use super::fork::{ForkRef, Lineage};
 use super::{CohortChoice, ProducerId, ProducerState, Retention, Settings, Stamp, TailState};
 use crate::{LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
 
 /// One change to one stream, as the WAL stores it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub name: StreamName,
     pub stream: StreamId,
     pub change: Change,
+    /// A copy of the time in the stream's [creation](Creation::cleared), or else zero. It puts that time
+    /// in each of the stream's rows, so that it outlasts the loss of the first.
+    pub cleared: LogicalTime,
+}
+
+impl Serialize for Entry {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { name, stream, change, cleared } = self;
+        NamedFields { name: name.clone(), first: (stream, change), later: *cleared }
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Entry {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let NamedFields { name, first: (stream, change), later } =
+            NamedFields::deserialize(deserializer)?;
+        Ok(Self { name, stream, change, cleared: later })
+    }
 }
 
 /// What an entry does to its stream.
@@ -176,6 +196,11 @@ impl Change {
 }
 
 impl Entry {
+    /// An entry without a copy of its stream's [`cleared`](Self::cleared).
+    pub fn new(name: StreamName, stream: StreamId, change: Change) -> Self {
+        Self { name, stream, change, cleared: LogicalTime::default() }
+    }
+
     /// The entry's approximate size in memory, including everything that it points to.
     pub fn bytes(&self) -> usize {
         let fixed = size_of::<Self>() + self.name.as_str().len();

@@ -67,6 +67,10 @@ pub enum Origin {
     Deleted {
         cleared: LogicalTime,
     },
+    /// Like `Earlier`, with a [copy](Entry::cleared) of the time in the stream's creation.
+    Continued {
+        cleared: LogicalTime,
+    },
 }
 
 impl StreamHead {
@@ -76,6 +80,7 @@ impl StreamHead {
             *self = Self::default();
         }
         self.id = entry.stream;
+        self.note_cleared(entry.cleared);
         self.changed = self.changed.max(entry.change.reported_at().unwrap_or_default());
         let used_at = match &entry.change {
             Change::Write(write) => {
@@ -168,6 +173,7 @@ impl StreamHead {
             return;
         }
         self.id = newer.id;
+        self.note_cleared(newer.cleared().unwrap_or_default());
         self.first = self.first.max(newer.first);
         self.next = self.next.max(newer.next);
         self.closed |= newer.closed;
@@ -187,6 +193,12 @@ impl StreamHead {
         }
     }
 
+    fn note_cleared(&mut self, cleared: LogicalTime) {
+        if self.origin == Origin::Earlier && cleared != LogicalTime::default() {
+            self.origin = Origin::Continued { cleared };
+        }
+    }
+
     fn add_cohorts(&mut self, newer: Cohorts) {
         self.cohorts.absorb(newer, self.is_fresh_start());
         self.cohorts.trim(self.first);
@@ -197,12 +209,15 @@ impl StreamHead {
     pub fn after_lost_changes(&self, now: Timestamp) -> Self {
         let has_ended = self.closed || self.is_deleted();
         let next = if has_ended { Seq(0) } else { self.next.max(self.first) + SKIPPED_NUMBERS };
-        Self { id: self.id, next, touched: self.touched.max(now), ..Self::default() }
+        let touched = self.touched.max(now);
+        let mut delta = Self { id: self.id, next, touched, ..Self::default() };
+        delta.note_cleared(self.cleared().unwrap_or_default());
+        delta
     }
 
     /// Whether this delta replaces all earlier ones, because it has a creation or a deletion.
     pub fn is_fresh_start(&self) -> bool {
-        self.origin != Origin::Earlier
+        matches!(self.origin, Origin::Created { .. } | Origin::Deleted { .. })
     }
 
     /// Whether the delta ends with the stream deleted or soft-deleted.
@@ -224,7 +239,7 @@ impl StreamHead {
     pub(super) fn stored_settings(&self) -> Option<&Settings> {
         match &self.origin {
             Origin::Created { settings, .. } => Some(settings),
-            Origin::Earlier | Origin::Deleted { .. } => None,
+            Origin::Earlier | Origin::Continued { .. } | Origin::Deleted { .. } => None,
         }
     }
 
@@ -243,10 +258,12 @@ impl StreamHead {
         Activity { bytes: self.appended_bytes, changed: self.changed }
     }
 
-    /// A logical time after every deletion of this name, if the delta has a creation or a deletion.
+    /// A logical time after every deletion of this name, if the delta tells of one.
     pub fn cleared(&self) -> Option<LogicalTime> {
         match self.origin {
-            Origin::Created { cleared, .. } | Origin::Deleted { cleared } => Some(cleared),
+            Origin::Created { cleared, .. }
+            | Origin::Deleted { cleared }
+            | Origin::Continued { cleared } => Some(cleared),
             Origin::Earlier => None,
         }
     }

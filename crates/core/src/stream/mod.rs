@@ -10,6 +10,7 @@
 //! A head is only ever changed by applying entries, so replaying the WAL rebuilds it exactly.
 
 mod answer;
+mod encoding;
 mod entry;
 mod expiry;
 pub mod fork;

@@ -120,7 +120,7 @@ impl Owner {
     }
 
     fn log(&mut self, stream: StreamId, change: Change) {
-        let entry = Entry { name: StreamName::new("s").unwrap(), stream, change };
+        let entry = Entry::new(StreamName::new("s").unwrap(), stream, change);
         self.head.apply(&entry);
         self.rows.apply(&entry);
         self.log.push(entry);

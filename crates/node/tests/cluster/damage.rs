@@ -565,7 +565,6 @@ async fn a_salvage_that_loses_a_creation_tells_no_producer_that_its_stream_was_d
 
 /// The one row with the first stream's deletion and the second's creation is lost.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 126")]
 async fn a_late_append_for_a_stream_that_a_salvage_has_forgotten_reaches_no_later_one() {
     let scene = Scene::new(|config| config.tuning.compaction_fan_in = 100).await;
     let stream = scene.names[0].clone();
@@ -583,4 +582,20 @@ async fn a_late_append_for_a_stream_that_a_salvage_has_forgotten_reaches_no_late
     scene.accept_loss().await;
     _ = append_late(&scene).await;
     assert_eq!(scene.history(0).await, ["own-0"], "bug 126");
+}
+
+/// The row that is left has only a trim, and has been through a WAL's recovery.
+#[tokio::test(start_paused = true)]
+async fn a_salvage_that_loses_a_creation_keeps_the_time_of_the_names_last_deletion() {
+    let scene = Scene::new(|config| config.tuning.compaction_fan_in = 100).await;
+    let stream = scene.names[0].clone();
+    let (first, second) = (create(&scene.node, &stream), create(&scene.node, &stream));
+    futures::join!(first, scene.delete(0), second, scene.append(0, "old"));
+    let creation = scene.newest_table().await;
+    let looked_up = scene.node.call(stream.clone(), Op::LookUp).await.unwrap();
+    assert_ne!(looked_up, Answer::LookedUp { last_deletion: LogicalTime::default() });
+    scene.node.call(stream.clone(), Op::Trim { before: Seq(1) }).await.unwrap();
+    let scene = scene.damage(&creation, Block::FirstRow).await;
+    scene.accept_loss().await;
+    assert_eq!(scene.node.call(stream, Op::LookUp).await, Ok(looked_up));
 }

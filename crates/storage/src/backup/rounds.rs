@@ -282,7 +282,7 @@ impl BackupJob {
                 true => Change::SoftDelete { cleared, at: *time },
                 false => Change::Delete { cleared, at: *time },
             };
-            entries.push(Entry { name: fork.name.clone(), stream: fork.id, change });
+            entries.push(Entry::new(fork.name.clone(), fork.id, change));
             contents.streams -= u64::from(fork.is_visible);
         }
         self.cutter.add_checkpoint(node, shards, BatchRange { batches: vec![entries], end }).await;

@@ -71,7 +71,7 @@ impl LateWrites {
         let Some(at) = known.map(|&(_, time)| time).chain(now).max() else { return entries };
         let mut renewed = Vec::new();
         for entry in entries {
-            let Entry { name, stream, .. } = entry.clone();
+            let Entry { name, stream, cleared, .. } = entry.clone();
             let changes = match &entry.change {
                 Change::Write(write) if write.span.timestamp < at => {
                     self.count_from(stream, write, at)
@@ -95,6 +95,7 @@ impl LateWrites {
                 name: name.clone(),
                 stream,
                 change,
+                cleared,
             }));
         }
         renewed

@@ -14,7 +14,8 @@ use crate::{Unreadable, frame};
 
 const MAGIC: [u8; 3] = *b"FWL";
 const VERSION: u8 = b'9';
-/// The earlier ones differ only in lacking the adoptions, some kinds of entry and of cohort choice, and some fields of forks' links.
+/// The earlier ones differ only in lacking the adoptions, some kinds of entry and of cohort choice, and some fields of
+/// entries and of forks' links.
 const READABLE_VERSIONS: RangeInclusive<u8> = b'6'..=VERSION;
 /// The preamble holds those and the object's length. Its size is fixed and its checksum is its own,
 /// so that no flipped bit can make a whole object pass for a torn one.

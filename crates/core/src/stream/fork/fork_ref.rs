@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::encoding::EncodedLink;
 use super::kept::union;
+use crate::stream::encoding::NamedFields;
 use crate::{LogicalTime, Seq, StreamId, StreamName};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,7 +89,7 @@ impl ForkRef {
     }
 }
 
-type EncodedForkRef = EncodedLink<(Range<Seq>, LogicalTime), (Vec<Range<Seq>>, bool)>;
+type EncodedForkRef = NamedFields<(Range<Seq>, LogicalTime), (Vec<Range<Seq>>, bool)>;
 
 impl From<ForkRef> for EncodedForkRef {
     fn from(ForkRef { fork, records, since, gaps, is_incomplete }: ForkRef) -> Self {
@@ -99,7 +99,7 @@ impl From<ForkRef> for EncodedForkRef {
 
 impl From<EncodedForkRef> for ForkRef {
     fn from(encoded: EncodedForkRef) -> Self {
-        let EncodedLink { name, first: (records, since), later: (gaps, is_incomplete) } = encoded;
+        let NamedFields { name, first: (records, since), later: (gaps, is_incomplete) } = encoded;
         Self { fork: name, records, since, gaps, is_incomplete }
     }
 }

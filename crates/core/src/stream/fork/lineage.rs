@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::encoding::EncodedLink;
 use super::fork_ref::ForkRef;
+use crate::stream::encoding::NamedFields;
 use crate::{Seq, StreamId, StreamName, Timestamp};
 
 /// The most memory that a fork's distant ancestors take in its head. It has room for all of them unless
@@ -144,7 +144,7 @@ fn as_many_as_fit(ancestors: impl Iterator<Item = Ancestor>) -> Vec<Ancestor> {
     ancestors.take_while(fits).collect()
 }
 
-type EncodedLineage = EncodedLink<(StreamId, ForkRef, u8, Seq, u64), Vec<Ancestor>>;
+type EncodedLineage = NamedFields<(StreamId, ForkRef, u8, Seq, u64), Vec<Ancestor>>;
 
 impl From<Lineage> for EncodedLineage {
     fn from(lineage: Lineage) -> Self {
@@ -154,7 +154,7 @@ impl From<Lineage> for EncodedLineage {
 }
 
 impl From<EncodedLineage> for Lineage {
-    fn from(EncodedLink { name, first, later }: EncodedLineage) -> Self {
+    fn from(NamedFields { name, first, later }: EncodedLineage) -> Self {
         let (stream, fork_ref, depth, offset, sub_offset) = first;
         Self { source: name, stream, fork_ref, depth, offset, sub_offset, distant: later }
     }

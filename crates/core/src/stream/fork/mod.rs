@@ -17,7 +17,6 @@
 //! Only the loss of data can leave a fork without its reference. A [repair](crate::cluster::RefRepair)
 //! then adds the reference again, to a [stand-in](crate::stand_in) if the source is gone.
 
-mod encoding;
 mod fork_ref;
 mod kept;
 mod lineage;

@@ -260,7 +260,9 @@ impl Sequencer {
             // A fork is being deleted, so its source can drop the reference to it.
             self.context.ref_checks.push(lineage.fork_ref.ref_check(&lineage.source, id));
         }
-        let entry = Entry { name: stream.name.clone(), stream: id, change };
+        let cleared =
+            stream.head.cleared().filter(|_| !change.is_fresh_start()).unwrap_or_default();
+        let entry = Entry { name: stream.name.clone(), stream: id, change, cleared };
         stream.apply(&entry, batch.number(), self.context.hasher);
         batch.add_entry(stream.key, entry);
         if stream.head.is_soft_deleted() {

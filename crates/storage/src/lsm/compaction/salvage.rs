@@ -125,9 +125,10 @@ fn complete_unreferenced_deletion(stream: &mut ScannedStream, end: LogicalTime) 
 /// Makes up for what lost rows did to the head, and says what could not be known.
 fn repair_head(stream: &mut ScannedStream, doubt: LostRowEffects, now: Timestamp) -> Vec<String> {
     let (head, mut losses) = (&mut stream.head, Vec::new());
-    if head.origin == Origin::Earlier {
+    if !head.is_fresh_start() {
         // A time later than the true one would tell the stream's producers that it has been deleted.
-        head.origin = Origin::Created { settings: Settings::default(), cleared: doubt.cleared };
+        let cleared = head.cleared().unwrap_or(doubt.cleared);
+        head.origin = Origin::Created { settings: Settings::default(), cleared };
         head.forget_lineage();
         losses.push("lost its settings".to_owned());
     }

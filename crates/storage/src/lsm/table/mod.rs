@@ -65,12 +65,12 @@ pub struct Table {
 }
 
 impl Versioned for Table {
-    const VERSION: u8 = 8;
+    const VERSION: u8 = 9;
 
-    /// Version 7 differs only in lacking the later fields of forks' links, and version 6 also has no
-    /// [`Part::LaterExtents`].
+    /// Version 8 differs only in having no head that is `Continued`. Version 7 also lacks the later fields of
+    /// forks' links, and version 6 also has no [`Part::LaterExtents`].
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        if matches!(version, 6 | 7) {
+        if matches!(version, 6..=8) {
             codec::decode(bytes)
         } else {
             Err(DecodeError::Version(version))
