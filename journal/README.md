@@ -232,6 +232,9 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 11: a purge confirmed records that were still there](bug-11-purge-confirms-too-much.md): it settles fork references, sweeps retired log buckets, and a directory syncs its deletions.
 - [Bug 105](bug-105-deleted-fork-in-a-chain.md): the reference of a deleted fork is narrowed to what its own forks inherit.
 - [Bug 107](bug-107-erasure-misses-an-orphan.md), partly open: lost fork references are added again after an accepted loss, and erasures wait for that.
+- [Bug 156](bug-156-fork-without-a-lineage.md): that repair goes on past a fork that has lost its creation.
+- [Bug 157](bug-157-shared-stand-in.md): an erasure takes only its own descendants from a stand-in.
+- [Bug 162](bug-162-upgrade-without-a-snapshot.md): an upgrade begins that repair even if the map has no snapshot.
 - [Bug 147](bug-147-fork-past-a-gone-source.md): a fork whose source is gone keeps what it reads from further ancestors.
 - [Bug 132](bug-132-narrowed-for-a-lost-deletion.md): a reference is widened again when its fork's deletion has been lost.
 - [Bug 125](bug-125-gap-report-swept-early.md): a gap report stays until the skip of its resume is in the bucket.

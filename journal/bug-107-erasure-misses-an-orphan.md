@@ -12,7 +12,7 @@ reference if that is missing. The new reference keeps what the source still has.
 
 The source may be gone: lost whole, or deleted while it seemed to have no forks. Its name is then free, and may be in use again. So the reference goes to a *stand-in*, an empty,
 soft-deleted stream of the same name under `_freshet/lost/`, and also to the next ancestor. An erasure looks in that folder too. The last 30 bytes of the longest names do not fit
-there, so a prefix of over 482 bytes does not find the stand-in of a name of over 498, though the name itself does.
+there, so the stand-in keeps them in its content type, which a listing shows. A prefix of over 482 bytes reads all stand-ins that begin alike: `an_erasure_of_a_long_prefix_deletes_the_fork_of_a_lost_source`.
 
 Until every shard is done, owners refuse an erasure's lookups and deletions, and its relay waits. The relay's own map would not do: it may be older than the loss.
 
@@ -42,17 +42,22 @@ and `an_erasure_follows_the_reference_to_a_fork_that_was_lost_before_the_upgrade
 
 That costs the upgrade one write for each fork of a fork, and a call for each of its ancestors. An erasure makes one more call for each reference whose fork is gone.
 
-**What is left** is a B that is lost before C's head is extended, or together with that change. Once a check has dropped A's reference to B, nothing that is stored links C to A. C looks the same
-if B was a fork of another stream, and an erasure of A must then leave it. So no fix is possible from then on, and
-`an_erasure_deletes_a_fork_whose_source_was_lost_before_the_upgrade_and_is_forgotten` is expected to fail. A check could keep the reference while B has a stand-in, which was not built. Without that, an erasure that is
-cut short, or needs several passes for B's forks, can lose the trail too. An erasure of B's name always finds C.
+B may be lost before C's head is extended. A's reference to B is then the only link, and a check used to drop it. Now a check keeps it, without records, while B's stand-in has a fork that descends from B, and
+drops nothing while a repair may yet make that stand-in. The test is `an_erasure_deletes_a_fork_whose_source_was_lost_before_the_upgrade_and_is_forgotten`. In a cluster that has had a repair, each drop of a reference costs one more call.
 
-## What else is open
+## A paused relay
 
-The fix's author noticed two gaps, which tests have confirmed. Those are expected to fail. No fix has been tried.
+A relay that was paused between two steps, from before the loss until the repair had ended, acted on what the loss had undone. It created a fork whose reference was lost, or dropped the reference of one whose deletion was.
 
-- **A long prefix** misses a stand-in, as above: `an_erasure_of_a_long_prefix_deletes_the_fork_of_a_lost_source`. To search by the first 482 bytes would erase forks of other names too.
-  The stand-in would have to store its source's whole name.
-- **A relay that is paused** between two steps, from before the loss until the repair has ended, acts on what the loss has undone. It creates a fork whose reference is lost, or drops the reference of one whose deletion is:
-  `an_erasure_deletes_a_fork_whose_creation_was_paused_across_a_repair` and `an_erasure_deletes_a_fork_whose_references_check_was_paused_across_a_repair`. A late narrowing takes the same path.
-  Nothing then keeps that fork's inherited records either. A request's steps end with its 10 s, but a check in the background has no such limit. Each step would have to name the last repair that the one before had seen.
+Now such a step has a fencing token: the position of the relay's map before the step that it builds on. An owner that knows of a later loss refuses it. One that does not has yet to do its part of the repair.
+The tests are `an_erasure_deletes_a_fork_whose_creation_was_paused_across_a_repair` and `an_erasure_deletes_a_fork_whose_references_check_was_paused_across_a_repair`.
+That costs new versions of the map and the peer protocol, and a 503 for a fork whose creation spans the beginning of a repair.
+
+## What is left
+
+A loss can take both halves of a link. Two tests show it, and are expected to fail.
+
+- **A's reference to B, and B's creation,** while later rows of B survive and B has no fork to tell of A. B then looks like a stream that never was a fork, and an erasure of A must leave such streams:
+  `an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_its_fork_ref`. A copy of the source's name in every entry would mend that, for up to 512 bytes more with each append to a fork. It was not built.
+- **A's reference to B, and all of B,** before an earlier release's C has been given its ancestors. C looks the same if B was a fork of another stream, so no fix is possible:
+  `an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_with_its_fork_ref`. An erasure of B's name finds C.

@@ -58,7 +58,9 @@ async fn refuse_original_address(context: &NodeContext) {
 }
 
 async fn adopt_copies(context: &NodeContext) {
+    let original = context.metadata.snapshot(&Wanted::Epochs).await.pairing;
     context.claims.claim_bucket(Claimant::AdoptCopy).await;
+    context.log_upgrade(&original).await;
     // A bucket is not copied at one moment, so its reports and receipts may tell of batches that its
     // WALs lack. The heartbeats can still be believed, since the database is copied first.
     ProgressReport::delete_all(&context.bucket).await;

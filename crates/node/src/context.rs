@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use freshet_admission::Admission;
-use freshet_core::cluster::ClusterMap;
+use freshet_core::cluster::{ClusterMap, Command};
 use freshet_core::{NameHash, NodeEpoch, StreamName};
 use freshet_host::{Host, Task, ThreadPool};
 use freshet_meta::{Database, Pairing};
@@ -156,6 +156,14 @@ impl NodeContext {
     /// For how long the database has not answered this node's reads, heartbeats or commits.
     pub fn database_silence(&self) -> Duration {
         self.map_watcher.silence().max(self.metadata.write_silence())
+    }
+
+    /// Logs the upgrade of a cluster with this `pairing`, if an earlier release has created it. The map shows
+    /// that by itself only if it comes from a snapshot of that release, which a young cluster lacks.
+    pub async fn log_upgrade(&self, pairing: &Pairing) {
+        if pairing.life.is_none() && !self.map().has_repaired_all_refs() {
+            self.metadata.propose_with_retries(&Command::Upgraded).await;
+        }
     }
 
     pub fn hash(&self, name: &StreamName) -> NameHash {

@@ -204,6 +204,7 @@ impl Supervisor {
             log_buckets: log_buckets.clone(),
             sealed: false,
         };
+        context.log_upgrade(&context.claims.pairing()).await;
         let epoch = context.metadata.join(member).await;
         self.relay.peers.set_own_epoch(epoch);
         context.quarantine.set_epoch(epoch);

@@ -86,6 +86,9 @@ pub enum Command {
     /// The node has restored the references of the forks in these shards, in these epochs. It began with
     /// the map at `seen`.
     RefsRepaired { node: NodeEpoch, seen: LogPosition, shards: Vec<(HashRange, StreamEpoch)> },
+    /// The cluster was created by a release that repaired no references. Begins a repair of all, unless
+    /// there has been one.
+    Upgraded,
 }
 
 impl Versioned for Command {

@@ -47,16 +47,18 @@ pub struct ClusterMap {
     ref_repair: Option<RefRepair>,
     /// The position at which the latest repair began.
     last_loss: Option<LogPosition>,
+    /// Whether a repair of all references has begun, such as an upgrade needs.
+    has_repaired_all_refs: bool,
 }
 
 impl Versioned for ClusterMap {
     const VERSION: u8 = 13;
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        // Each version since 8 has added one field at the end. An empty list, like `None`, is one zero.
+        // Each version since 8 has added fields at the end. An empty list, like `None` and `false`, is one zero.
         let mut time = Vec::new();
         codec::encode(&TimeSetting::default(), &mut time);
-        let added: [&[u8]; 5] = [&[0], &[0], &time, &[0], &[0]];
+        let added: [&[u8]; 5] = [&[0], &[0], &time, &[0], &[0, 0]];
         let missing = match version {
             8..Self::VERSION => added[usize::from(version - 8)..].concat(),
             _ => return Err(DecodeError::Version(version)),
@@ -96,6 +98,7 @@ impl ClusterMap {
     fn require_ref_repair(&mut self, range: HashRange) {
         self.ref_repair.get_or_insert_default().add_loss(self.position, range);
         self.last_loss = Some(self.position);
+        self.has_repaired_all_refs |= range == HashRange::ALL;
     }
 
     /// Makes the shards in these ranges [skip numbers](Self::must_skip_numbers).
@@ -178,6 +181,10 @@ impl ClusterMap {
     /// The position from which on no loss has undone any change, if one may have before.
     pub fn last_loss(&self) -> Option<LogPosition> {
         self.last_loss
+    }
+
+    pub fn has_repaired_all_refs(&self) -> bool {
+        self.has_repaired_all_refs
     }
 
     /// The sealed nodes that await recovery, except where that is suspended or has found a gap.
@@ -392,6 +399,8 @@ impl ClusterMap {
                 }
                 self.ref_repair.take_if(|repair| !self.shards.iter().any(|it| repair.awaits(it)));
             }
+            Command::Upgraded if self.has_repaired_all_refs => {}
+            Command::Upgraded => self.require_ref_repair(HashRange::ALL),
             Command::Resume(node) => {
                 let stopped = self.shards.iter().filter(|shard| self.stop_reason(shard).is_some());
                 for range in Vec::from_iter(stopped.map(|shard| shard.range)) {
@@ -526,11 +535,22 @@ mod tests {
         let mut map = after(&[1, 2]);
         let bytes = map.to_bytes();
         map.require_ref_repair(HashRange::ALL);
-        // The last loss, the repair and each list take one byte, and the time seven.
-        for (version, missing_bytes) in [(8, 11), (9, 10), (10, 9), (11, 2), (12, 1)] {
+        // The time takes seven bytes, and each other field one.
+        for (version, missing_bytes) in [(8, 12), (9, 11), (10, 10), (11, 3), (12, 2)] {
             let old = [&[version], &bytes[1..bytes.len() - missing_bytes]].concat();
             assert_eq!(ClusterMap::from_bytes(&old).as_ref(), Ok(&map));
         }
+    }
+
+    #[test]
+    fn an_upgrade_has_all_fork_refs_repaired_once_though_the_log_has_a_salvage() {
+        let mut map = after(&[1]);
+        map.require_ref_repair(HashRange { start: NameHash(0), last: NameHash(1) });
+        map.apply(Command::Upgraded);
+        let repair = map.ref_repair().unwrap().clone();
+        assert!(repair.is_affected(NameHash(2)));
+        map.apply(Command::Upgraded);
+        assert_eq!(map.ref_repair(), Some(&repair));
     }
 
     #[test]

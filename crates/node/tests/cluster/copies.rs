@@ -82,7 +82,7 @@ impl Rig {
         self.config.database_addresses = vec![address.to_owned()];
     }
 
-    async fn pairing(&self) -> Pairing {
+    pub async fn pairing(&self) -> Pairing {
         self.database.metadata_snapshot(&Wanted::Epochs).await.unwrap().pairing
     }
 

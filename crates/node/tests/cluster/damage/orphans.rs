@@ -7,6 +7,7 @@ use freshet_core::cluster::Command;
 use freshet_core::erasure::ErasedPage;
 use freshet_core::stream::{Change, Entry, Op, Refusal, Write};
 use freshet_core::{Seq, StreamName};
+use freshet_meta::{Database, Pairing};
 use freshet_storage::Put;
 use freshet_storage::keys::WalKeys;
 use freshet_storage::lsm::Table;
@@ -225,6 +226,19 @@ async fn an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_after_
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_upgrade_of_a_cluster_without_a_snapshot_of_its_map_begins_a_repair() {
+    let (Scene { rig, node, names }, fork_ref) = Scene::with_a_chain_of_an_earlier_release().await;
+    drop(node);
+    let pairing = Pairing { life: None, ..rig.pairing().await };
+    rig.database.pair(pairing.claim.generation, &pairing).await.unwrap();
+    let scene = Scene { node: rig.start(1).await.remove(0), rig, names };
+    scene.until_repaired().await;
+    let scene = scene.lose_middle_fork(&fork_ref).await;
+    scene.until_repaired().await;
+    assert_eq!(scene.history(2).await, ["old-0", "1 lost"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_erasure_follows_the_reference_to_a_fork_that_was_lost_before_the_upgrade() {
     let (scene, fork_ref) = Scene::with_a_chain_of_an_earlier_release().await;
     let scene = scene.lose_middle_fork(&fork_ref).await;
@@ -386,6 +400,19 @@ async fn an_erasure_deletes_a_fork_that_has_lost_its_creation_and_the_forks_that
     let scene = lose_creation_of_middle_fork().await;
     assert_eq!(scene.erase(0).await.unwrap().deleted, 3);
     assert!(scene.is_erased(0).await && scene.is_erased(1).await && scene.is_erased(2).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 107")]
+async fn an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_its_fork_ref() {
+    let scene = Scene::before_a_fork().await;
+    scene.fork(1, 0).await;
+    let creation = scene.newest_table().await;
+    scene.add_run(&[1], "own").await;
+    let scene = scene.damage(&creation, Block::Index).await;
+    scene.accept_loss().await;
+    assert_eq!(scene.erase(0).await.unwrap().kept, []);
+    assert!(scene.is_erased(1).await, "bug 107");
 }
 
 #[tokio::test(start_paused = true)]
