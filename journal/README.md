@@ -238,7 +238,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 147](bug-147-fork-past-a-gone-source.md): a fork whose source is gone keeps what it reads from further ancestors.
 - [Bug 132](bug-132-narrowed-for-a-lost-deletion.md): a reference is widened again when its fork's deletion has been lost.
 - [Bug 125](bug-125-gap-report-swept-early.md): a gap report stays until the skip of its resume is in the bucket.
-- [Bug 126](bug-126-salvage-raised-a-fence.md), partly open: a salvage that lost a stream's creation told its producers that it had been deleted.
+- [Bug 126](bug-126-salvage-raised-a-fence.md): a salvage that lost a stream's creation told its producers that it had been deleted.
 - [Bug 64: purges hung, and a WAL stayed in a log bucket](bug-64-purges-hang.md): an idle owner commits its floor, a deleted bucket counts as swept, and log buckets are swept often.
 - [Bug 67: a tail outlived `expires_at`](bug-67-tail-outlives-expiry.md): a quiet tail reads again when that time has come.
 - [Bug 27: a tailed stream expired behind a broken link](bug-27-tailed-stream-behind-a-broken-link.md): the grace of readers lasts for as long as a live node cannot reach the owner. A stalled client behind a proxy can still lose its stream.

@@ -8,12 +8,14 @@ Found by a reviewer who read the code, and confirmed with a test.
 
 **The fix.** It takes the latest time that the older rows prove: that of a tombstone, or just after that which an earlier stream of the name had. So the producers of every stream that those rows know of are still refused.
 
-A deletion that no sound row tells of is undone, like whatever else only the lost part recorded. No time could do better. A producer that names the time T may belong to the stream that survives, or to one that was
-created and deleted just before it, in the same lost row. The surviving rows are the same in both cases.
-
 **The test** is `a_salvage_that_loses_a_creation_tells_no_producer_that_its_stream_was_deleted`, which failed without the fix.
 
 **Attempts to break it.** After a salvage had lost the creation of a reused name, a tester's producer stored its next append, and a late one for the earlier stream was refused.
 
-**What is open.** After such a salvage, a late append for an earlier stream of the name is stored if no sound row tells of that stream any more. To refuse it would refuse the surviving stream's
-producers in the other history above. `a_late_append_for_a_stream_that_a_salvage_has_forgotten_reaches_no_later_one` is expected to fail.
+**The second fix.** If no sound row told of the earlier stream any more, a late append for it was stored in the present one, and a late deletion deleted that. This entry used to argue that no fix was possible,
+since the surviving rows are the same whether or not there was such a stream. A tester pointed out that they need not be. Now every entry carries a copy of its stream's time, so every row has it, and the salvage takes it from there.
+The tests are `a_late_append_for_a_stream_that_a_salvage_has_forgotten_reaches_no_later_one`, which was expected to fail, and `a_salvage_that_loses_a_creation_keeps_the_time_of_the_names_last_deletion`.
+
+Rows from before this fix have no copy, and are judged as above. Release `070fa5e` gave out no such times, so no request can name a stream that it deleted.
+
+**Its cost.** Version 9 of WAL objects and tables. An entry takes 16 bytes more in memory. An entry or a row whose time is not zero takes a few bytes more, before compression.
