@@ -55,7 +55,7 @@ pub struct Pairing {
 }
 
 impl Versioned for Pairing {
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
         match version {
@@ -75,6 +75,8 @@ impl Versioned for Pairing {
                     lineage: None,
                 })
             }
+            // Its lineage was made of less, so the next node records that anew.
+            3 => Ok(Self { lineage: None, ..codec::decode(bytes)? }),
             _ => Err(DecodeError::Version(version)),
         }
     }

@@ -169,6 +169,15 @@ impl Postgres {
         Ok(Backup(name))
     }
 
+    /// The statements that restore the database, as `pg_dump` writes them.
+    pub async fn dump(&self) -> Result<String> {
+        let direct = url(self.port.address());
+        self.run("pg_dump", &["--dbname", &direct, "--inserts", "--file", "dump.sql"]).await?;
+        let dump = fs::read_to_string(self.dir.path().join("dump.sql"))?;
+        // The other lines are commands of `psql`, which it takes only from a file.
+        Ok(Vec::from_iter(dump.lines().filter(|line| !line.starts_with('\\'))).join("\n"))
+    }
+
     /// Restarts the server on `backup`, forgetting everything since.
     pub async fn restore(&mut self, backup: &Backup) -> Result<()> {
         self.remove_data()?;

@@ -230,7 +230,6 @@ impl Database for Postgres {
         self.padding.run(write).await.map(drop)
     }
 
-    /// A dump is restored into another server, another database, or at least a new table.
     async fn lineage(&self) -> Answered<Option<DatabaseLineage>> {
         let sql = "select has_function_privilege('pg_control_system()', 'execute')";
         let rows = self.bulk.read(sql, &[]).await?;
@@ -238,14 +237,9 @@ impl Database for Postgres {
             true => "(pg_control_system()).system_identifier",
             false => "0",
         };
-        let sql = format!(
-            "select hashtextextended(concat_ws('/', {server}, oid, 'freshet.cluster'::regclass::oid), 0)
-            from pg_database where datname = current_database()"
-        );
-        let rows = self.bulk.read(&sql, &[]).await?;
-        Ok(Some(DatabaseLineage(
-            get::<i64>(rows.first().ok_or_else(malformed)?, 0)?.cast_unsigned(),
-        )))
+        let hash =
+            self.durable.write(&format!(include_str!("lineage.sql"), server = server)).await?;
+        Ok(Some(DatabaseLineage(hash.parse::<i64>().map_err(|_| malformed())?.cast_unsigned())))
     }
 
     async fn time(&self) -> Answered<Timestamp> {

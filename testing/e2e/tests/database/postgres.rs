@@ -268,6 +268,28 @@ async fn a_lineage_outlasts_a_restart_and_is_not_copied() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dump_of_a_restored_dump_has_another_lineage_on_a_server_from_the_same_image()
+-> Result<()> {
+    let logs = TempDir::new()?;
+    let mut server = Postgres::start(&logs.path().join("log"), false).await?;
+    let image = server.backup().await?;
+    open(&server.url()).await?.identify(bytes("cluster")).await?;
+    let mut lineages = vec![open(&server.url()).await?.lineage().await?];
+    for _ in 0..3 {
+        let dump = server.dump().await?;
+        server.restore(&image).await?;
+        server.query(&dump).await?;
+        let db = open(&server.url()).await?;
+        let lineage = db.lineage().await?;
+        assert!(!lineages.contains(&lineage));
+        server.query("vacuum full").await?;
+        assert_eq!(db.lineage().await?, lineage);
+        lineages.push(lineage);
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn no_statement_is_compiled_however_costly_the_planner_thinks_it() -> Result<()> {
     let (server, _db, _logs) = start().await?;
