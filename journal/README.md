@@ -300,7 +300,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bugs 179 and 180](bug-179-costly-calls.md): calls whose work grew with their stream's waiting producers or forks stalled other tenants.
 - [Bugs 167 and 168](bug-167-shards-for-a-node-far-from-the-database.md): a node whose own way to the database is slow, or drops large packets, is given no shards.
 - [Bug 148](bug-148-stale-copy-of-an-answer.md): a page's copy of an answer adds tools' results, and takes nothing away.
-- [Bug 149](bug-149-closed-worker-went-on.md): `aclose()` ends an asyncio worker's loop. Short loops over one worker barely advance (open).
+- [Bug 149](bug-149-closed-worker-went-on.md): `aclose()` ends an asyncio worker's loop. Short loops over one worker advance, but for loops of one change (open).
 
 ### Handoffs and load
 

@@ -11,6 +11,9 @@
 
 **The cost.** None.
 
-**What is open.** Bug 128's fix has a second regression. Loops that each take a few changes from one `work()` begin at the saved position each time, and so barely advance.
-Python does not tell such a loop from one that has raised, whose change must come again. That fix stays, since the old bug passed over a change, and this one only repeats some.
-`test_short_loops_over_one_worker_get_through_all_changes` is expected to fail.
+**A second regression** of bug 128's fix: loops that each took a few changes from one `work()` began at the saved position each time, and so barely advanced. Now they share the filter of repeats, which notes
+a change only once the loop has asked for the next. It is forgotten if the group's generation shows that another worker has been given streams in between, as that one [may have gone back](bug-84-filter-outlived-a-share.md).
+The test is `test_a_short_loop_over_a_worker_repeats_only_the_last_change_of_the_loop_before`.
+
+**What is open.** A loop's last change comes again, so loops of one change do not advance. Python closes the generator in the same way whether `islice` is done with it or the loop has raised, and a change that has raised must come again.
+The old bug passed over a change, and this one only repeats some. `test_loops_of_one_change_over_one_worker_get_through_all_changes` is expected to fail.

@@ -190,13 +190,25 @@ class Plain(TestCase):
                     raise ZeroDivisionError
             until(lambda n=leaves: sum(b'"leave"' in body for body in network.requests) == n)
 
+    def test_a_short_loop_over_a_worker_repeats_only_the_last_change_of_the_loop_before(self):
+        client = self.enterContext(Freshet(URL, token=mint()))
+        for number in range(20):
+            client.create(f"brief/{number}")
+        changes = client.work("brief/", group="groups/brief")
+        loops = [[it.stream for it in itertools.islice(changes, 5)] for _ in range(4)]
+        self.assertEqual(len({stream for loop in loops for stream in loop[:-1]}), 16)
+
+        # Another worker goes back to the saved position, so this one must as well.
+        [taken] = itertools.islice(client.work("brief/", group="groups/brief"), 1)
+        self.assertIn(taken.stream, (it.stream for it in itertools.islice(changes, 20)))
+
     @expectedFailure
-    def test_short_loops_over_one_worker_get_through_all_changes(self):
+    def test_loops_of_one_change_over_one_worker_get_through_all_changes(self):
         client = self.enterContext(Freshet(URL, token=mint()))
         for number in range(20):
             client.create(f"short/{number}")
         changes = client.work("short/", group="groups/short")
-        seen = {it.stream for _ in range(4) for it in itertools.islice(changes, 5)}
+        seen = {it.stream for _ in range(20) for it in itertools.islice(changes, 1)}
         self.assertEqual(len(seen), 20, "bug 149")
 
     def test_a_renewal_that_is_not_answered_is_followed_by_another_within_the_lease(self):

@@ -31,7 +31,7 @@ from ._records import (
 from ._stream_queue import QueuedRecord, RecordSequence
 from ._tail import Delivery, OnEnd, Start, TailSources
 from ._work import AsyncWork
-from ._worker import GroupWorker
+from ._worker import GroupWorker, Progress
 
 _ABSENT = ("not_found", "gone")
 
@@ -208,7 +208,7 @@ class AsyncFreshet:
         `worker` is a name that no other running worker has, by default a random one. A worker that
         has died keeps its streams for `lease` seconds.
         """
-        return AsyncWork(partial(self._worker, prefix, group, worker, lease, options))
+        return AsyncWork(partial(self._worker, prefix, group, worker, lease, options, Progress()))
 
     async def close_stream(self, stream: str) -> None:
         """Ends a stream for good. Records that a producer has not yet stored are refused."""
@@ -232,9 +232,15 @@ class AsyncFreshet:
         return dispatcher
 
     def _worker(
-        self, prefix: str, group: str, name: str | None, lease: int, options: ChangeOptions
+        self,
+        prefix: str,
+        group: str,
+        name: str | None,
+        lease: int,
+        options: ChangeOptions,
+        progress: Progress,
     ) -> GroupWorker:
-        worker = GroupWorker(self._cluster, prefix, group, name, lease, options)
+        worker = GroupWorker(self._cluster, prefix, group, name, lease, options, progress)
         # The client may be closed before the event loop has closed the worker's generator.
         self._on_close.get().push_async_callback(worker.leave)
         return worker

@@ -60,23 +60,29 @@ class RepeatFilter:
         A repeat can go back to a stream that had the name earlier, and was never seen. The later
         stream is then given again, or the earlier would have the last word.
         """
-        deletion = f"{change.id}\n{change.stream}"
-        if self._get(deletion):
+        if self._get(_deletion_key(change)):
             return None
         if (seen := self._get(change.stream)) and seen.id == change.id:
             if not (change.deleted or change.next > seen.next or change.closed > seen.closed):
                 return None
             change.records[:] = [record for record in change.records if record.seq >= seen.next]
+        return change
+
+    def note(self, change: Change) -> None:
+        """Remembers a change that has been dealt with."""
         if len(self._recent) >= _FILTER_ENTRIES:
             self._older = self._recent
             self._recent = {}
         self._recent[change.stream] = _SeenChange(change.id, change.next, change.closed)
         if change.deleted:
-            self._recent[deletion] = self._recent[change.stream]
-        return change
+            self._recent[_deletion_key(change)] = self._recent[change.stream]
 
     def _get(self, key: str) -> _SeenChange | None:
         return self._recent.get(key) or self._older.get(key)
+
+
+def _deletion_key(change: Change) -> str:
+    return f"{change.id}\n{change.stream}"
 
 
 async def feed_events(
@@ -105,6 +111,7 @@ async def feed_events(
             if "change" in line:
                 if change := repeats.news(_decode_change(line["change"])):
                     yield change
+                    repeats.note(change)
             elif "position" in line:
                 body["from"] = line["position"]
                 yield line["position"]

@@ -26,6 +26,7 @@ from ._records import Headers, ListedStream, Record, StreamInfo, StreamSettings
 from ._stream_queue import QueuedRecord, RecordSequence
 from ._tail import OnEnd, Start, TailSources
 from ._work import Work
+from ._worker import Progress
 
 
 class Producer:
@@ -172,7 +173,7 @@ class Freshet:
         lease: int = _timing.DEFAULT_LEASE,
         **options: Unpack[ChangeOptions],
     ) -> Work:
-        join = partial(self._client._worker, prefix, group, worker, lease, options)
+        join = partial(self._client._worker, prefix, group, worker, lease, options, Progress())
         return Work(self._threads, join)
 
     def close_stream(self, stream: str) -> None:

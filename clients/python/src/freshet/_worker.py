@@ -14,6 +14,24 @@ from ._error import FreshetError
 from ._feed import Change, ChangeOptions, RepeatFilter, feed_events
 
 
+class Progress:
+    """What the loops over one `work` have dealt with, which may be more than a position can tell."""
+
+    def __init__(self) -> None:
+        self.repeats = RepeatFilter()
+        self._generation = 0
+
+    def begin_share(self, generation: int, had_share: bool) -> None:
+        """Forgets it all if another worker may have had these streams since, and gone back in them.
+
+        Whoever is given streams takes the group's next generation. So does a worker that joins,
+        and has to wait until the last loop's has left.
+        """
+        if had_share or generation - self._generation not in (0, 1):
+            self.repeats = RepeatFilter()
+        self._generation = generation
+
+
 class GroupWorker:
     def __init__(
         self,
@@ -23,7 +41,9 @@ class GroupWorker:
         name: str | None,
         lease: int,
         options: ChangeOptions,
+        progress: Progress,
     ) -> None:
+        self._progress = progress
         self._cluster = cluster
         self._prefix = prefix
         self._options = options
@@ -61,9 +81,7 @@ class GroupWorker:
                     await self._commit()
                     continue
                 options: ChangeOptions = {**self._options, "from_position": self._position}
-                # Nothing from an earlier share counts as seen: another worker may have gone back in
-                # it since.
-                events = feed_events(self._cluster, self._prefix, options, RepeatFilter())
+                events = feed_events(self._cluster, self._prefix, options, self._progress.repeats)
                 async with aclosing(events):
                     async for event in events:
                         if self._left.is_set():
@@ -103,6 +121,7 @@ class GroupWorker:
         self._must_commit = False
         if share["generation"] == self._generation and self._position is not None:
             return "kept"
+        self._progress.begin_share(share["generation"], had_share=self._position is not None)
         self._generation = share["generation"]
         self._position = share["position"]
         return "reassigned"
