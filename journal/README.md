@@ -175,7 +175,10 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 133](bug-133-stale-fork-stopped-an-overwrite.md): a refused overwrite has the stream's fork references checked.
 - [Bug 134](bug-134-overwrite-without-a-copy.md) and [bug 142](bug-142-tenants-created-again.md): an overwrite deletes and creates in one op, and first probes for what would be rejected.
 - [Bug 143](bug-143-locked-statement.md): a command gives up on a statement that waits for a lock.
-- [Bug 140](bug-140-prune-during-an-overwrite.md), partly open: an overwrite holds its backup against prunes.
+- [Bug 140](bug-140-prune-during-an-overwrite.md): an overwrite holds its backup against prunes, or else keeps a local copy of the stream that it replaces.
+- [Bug 158](bug-158-hold-during-a-prune.md): a held backup is found although a prune has taken it off the list.
+- [Bug 155](bug-155-suspended-overwrite.md): a run writes its note only if that is as it has read it.
+- [Bug 161](bug-161-earlier-releases-restore.md): a copy that began at another record is not taken for restored.
 - [Bug 141](bug-141-streams-named-like-a-note.md): a stream is not taken for a restore's note by its name alone.
 - [Bug 124](bug-124-overwrite-with-another-token.md): that also holds if the runs' tokens have different rights.
 - [Bug 94](bug-94-backup-clocks.md): a fast clock expires nothing in a restore, and a backup from the future gets its true time. If the cluster and its backups are both in directories, the machine's clock still counts (open).

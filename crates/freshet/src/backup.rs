@@ -97,7 +97,7 @@ impl BackupPlaceFlags {
 impl BackupChoiceFlags {
     pub async fn find(&self, backups: &BackupStore) -> anyhow::Result<Backup> {
         let at = self.at.map(|at| Timestamp(at.as_millisecond().max(0) as u64));
-        let backup = backups.find(at).await?;
+        let backup = backups.find_listed_or_held(at).await?;
         eprintln!("Using the backup of {}", show_time(backup.time));
         Ok(backup)
     }

@@ -1,5 +1,6 @@
 //! `freshet restore`: makes a new cluster out of a backup, or brings some of its streams into a running one.
 
+mod spool;
 mod unfinished;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,12 +11,14 @@ use freshet_client::{Client, ConditionalItem, Error, StreamName};
 use freshet_host::Host;
 use freshet_node::{
     ItemOutcome, NodeConfig, Rejection, StreamOutcome, StreamRestore, StreamSelection,
+    finish_spooled,
 };
 use freshet_storage::backup::{Backup, BackupHold, BackupProgress, BackupReader, BackupStore};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::json;
 
+use self::spool::SpoolFolder;
 use self::unfinished::UnfinishedRestore;
 use crate::backup::{
     BackupChoiceFlags, BackupPlaceFlags, describe_copy, host_on_all_cores, show_time,
@@ -72,15 +75,29 @@ struct StreamSelectionFlags {
 pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     let host = host_on_all_cores()?;
     let backups = flags.place.open(&host).await?;
-    let backup = flags.choice.find(&backups).await?;
     let StreamSelectionFlags { prefix, new_prefix, overwrite } = flags.streams;
     let Some(prefix) = prefix else {
+        let backup = flags.choice.find(&backups).await?;
         restore_cluster(host, &backups, &backup, &flags.locations).await?;
         let text = "The cluster is restored. Start its nodes with the same --sql and --store.";
         return flags.output.print(json!({"restored": backup.streams}), text);
     };
-    let client = flags.connection.open().await?;
     let new_prefix = new_prefix.unwrap_or_else(|| prefix.clone());
+    let spool_folder = SpoolFolder::of(&new_prefix);
+    // This comes first, since their backup may be gone.
+    if let Some(spool) = spool_folder.find()? {
+        let client = flags.connection.open().await?;
+        let report = |name: &StreamName, outcome| match outcome {
+            StreamOutcome::Failed(why) => {
+                eprintln!("not finished from its local copy: {name}: {why}")
+            }
+            _ => eprintln!("finished from its local copy: {name}"),
+        };
+        let finished = finish_spooled(&spool, async |items| send(&client, items).await, report);
+        finished.await.with_context(|| format!("cannot use {}", spool_folder.0.display()))?;
+    }
+    let backup = flags.choice.find(&backups).await?;
+    let client = flags.connection.open().await?;
     let new_id = overwrite.then(|| host.random());
     let mut note = UnfinishedRestore::begin(&client, &new_prefix, backup.time, new_id).await?;
     let restore_id = note.restore_id.unwrap_or_default();
@@ -88,8 +105,14 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     // This run also finishes those of narrower prefixes.
     let prefixes = BTreeSet::from_iter(note.prefixes().chain([new_prefix.as_str()]));
     let holds = Vec::from_iter(prefixes.into_iter().map(hold));
+    let mut spool = None;
     if overwrite && let Err(error) = hold(&new_prefix).take(&backups).await? {
-        eprintln!("Run no prune until this has finished, since it cannot hold its backup: {error}");
+        eprintln!(
+            "This cannot hold its backup against prunes, so it keeps a copy of each large stream in {} \
+             while it replaces that. If it is interrupted, run it again on this machine: {error}",
+            spool_folder.0.display()
+        );
+        spool = Some(spool_folder.create()?);
     }
     let mut restore = StreamRestore {
         now: note.cluster_time.unwrap_or(host.wall()),
@@ -102,6 +125,7 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
             restore_id: note.restore_id,
             surveys: note.surveys.clone(),
             notes: note.names().cloned().collect(),
+            spool,
         },
         send: |items| send(&client, items),
     };

@@ -5,10 +5,12 @@
 //! Nor could a second `--overwrite` tell what the first has restored, and clients have appended to since,
 //! from what it is to replace. For that, the note also outlasts a run that has skipped streams.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, bail, ensure};
 use freshet_client::{
-    Answer, Append, Bodies, Chunk, Client, Create, Error, Headers, Item, Op, Record, Refusal, Seq,
-    Start, StreamName, Timestamp,
+    Answer, Append, Bodies, Chunk, Client, ConditionalItem, Create, Error, Headers, Item, Op,
+    Record, Refusal, Seq, Start, StreamName, Timestamp,
 };
 use freshet_node::{StreamSelection, StreamSurvey};
 use futures::TryStreamExt;
@@ -23,6 +25,8 @@ const ADMIN_NOTES: &str = "_freshet/restores/";
 const FINISHED: &str = "finished";
 /// What a note begins with once only skipped streams remain. It then matters only to runs from the same backup.
 const SKIPPED: &str = "skipped ";
+const OVERTAKEN: &str = "this restore has been given up meanwhile, or another run has gone on with it. This \
+    run has changed no stream";
 
 pub struct UnfinishedRestore {
     /// The notes of narrower prefixes, and last its own. There are none if the token may leave none.
@@ -45,12 +49,15 @@ struct RestoreNote {
     prefix: String,
 }
 
+#[derive(PartialEq)]
 enum NoteWrite {
     Stored,
     /// The note exists, and is left as it is, since the token may not read it.
     Unreadable,
     /// A user's stream has the note's name.
     NameTaken,
+    /// The note has changed since this run read it.
+    Overtaken,
 }
 
 impl UnfinishedRestore {
@@ -67,6 +74,7 @@ impl UnfinishedRestore {
         let mut notes = Vec::new();
         let mut earlier_id = None;
         let mut surveys = Vec::new();
+        let mut texts = BTreeMap::new();
         for note in RestoreNote::overlapping(client, prefix).await.map_err(CommandFailure::from)? {
             let Some((text, _)) = note.read(client, &time).await.map_err(CommandFailure::from)?
             else {
@@ -98,14 +106,17 @@ impl UnfinishedRestore {
                     surveys.push(survey);
                 }
             }
+            texts.insert(note.name.clone(), text);
             notes.extend(is_covered.then_some(note));
         }
         let restore_id = earlier_id.unwrap_or(new_id);
         let heading = restore_id.map_or(time.clone(), |id| format!("{time} {id}"));
         let mut restore = Self { notes, heading, surveys, restore_id, cluster_time: None };
         for note in RestoreNote::of(prefix) {
-            match note.write_first(client, &time, &restore.text()).await {
+            let expected = texts.get(&note.name).map(String::as_str);
+            match note.write_first(client, &time, expected, &restore.text()).await {
                 Ok(NoteWrite::Stored) => {}
+                Ok(NoteWrite::Overtaken) => bail!(OVERTAKEN),
                 Ok(NoteWrite::Unreadable) if new_id.is_some() => bail!(
                     "an earlier run has left the note {0}, which this token may not read, so --overwrite \
                      would also replace what that run has restored. Use a token that may read it, or give \
@@ -117,6 +128,7 @@ impl UnfinishedRestore {
                 Err(error) => return Err(CommandFailure::from(error).into()),
             }
             let stored = note.read(client, &time).await.map_err(CommandFailure::from)?;
+            ensure!(stored.is_some() || !note.is_readable(client).await, OVERTAKEN);
             restore.cluster_time = stored.map(|(_, time)| time);
             restore.notes.retain(|it| it.name != note.name);
             restore.notes.push(note);
@@ -147,12 +159,20 @@ impl UnfinishedRestore {
         self.notes.last().is_some_and(|own| own.name.as_str().starts_with(ADMIN_NOTES))
     }
 
-    /// Adds a survey to its own note. No stream may be restored before.
+    /// Adds a survey to its own note. No stream may be restored before. Fails unless the note is as this run
+    /// has left it, since the survey may otherwise have counted what another run has restored.
     pub async fn add(&mut self, client: &Client, survey: StreamSurvey) -> anyhow::Result<()> {
+        let before = self.text();
         self.surveys.push(survey);
         let own = self.notes.last().context("the restore has no note")?;
-        own.write(client, &self.text()).await.map_err(CommandFailure::from)?;
+        let written = own.compare_and_write(client, self.time(), Some(&before), &self.text()).await;
+        ensure!(written.map_err(CommandFailure::from)? == NoteWrite::Stored, OVERTAKEN);
         Ok(())
+    }
+
+    /// The time of the backup.
+    fn time(&self) -> &str {
+        self.heading.split(' ').next().unwrap_or_default()
     }
 
     fn text(&self) -> String {
@@ -178,8 +198,7 @@ impl UnfinishedRestore {
         note: &RestoreNote,
         has_skipped: bool,
     ) -> Result<(), Error> {
-        let time = self.heading.split(' ').next().unwrap_or_default();
-        if let Some((text, _)) = note.read(client, time).await? {
+        if let Some((text, _)) = note.read(client, self.time()).await? {
             let skipped = text.strip_prefix(SKIPPED);
             let is_of_this = skipped.unwrap_or(&text).lines().next() == Some(&self.heading);
             if !is_of_this && (has_skipped || skipped.is_none()) {
@@ -286,32 +305,70 @@ impl RestoreNote {
         })
     }
 
-    /// Like [`Self::write`], but does not cover what an earlier run has noted unless it can be read.
+    /// Writes a run's first `text`, unless the note says anything but what the run has `expected` from reading it.
     async fn write_first(
         &self,
         client: &Client,
         time: &str,
+        expected: Option<&str>,
         text: &str,
     ) -> Result<NoteWrite, Error> {
-        let next = match self.create(client, text).await {
+        if expected.is_some() {
+            return self.compare_and_write(client, time, expected, text).await;
+        }
+        match self.create(client, text).await {
             Ok(None) => return Ok(NoteWrite::Stored),
-            Ok(Some(next)) => next,
+            Ok(Some(_)) => {}
             Err(Error::Refused(Refusal::Exists | Refusal::Gone)) => {
                 return Ok(NoteWrite::NameTaken);
             }
             Err(error) => return Err(error),
-        };
+        }
         match self.call(client, Op::read(Start::Oldest)).await {
             Ok(Answer::Read(chunk)) if !self.is_note(&chunk, time) => Ok(NoteWrite::NameTaken),
-            Ok(_) => self.append(client, text, next).await.map(|()| NoteWrite::Stored),
+            Ok(_) => self.compare_and_write(client, time, None, text).await,
             Err(Error::Rejected { status: 403, .. }) => Ok(NoteWrite::Unreadable),
             Err(error) => Err(error),
         }
     }
 
+    /// Appends `text` if the note says what is `expected`, and still does when the append arrives.
+    async fn compare_and_write(
+        &self,
+        client: &Client,
+        time: &str,
+        expected: Option<&str>,
+        text: &str,
+    ) -> Result<NoteWrite, Error> {
+        let write = async {
+            let (Answer::LookedUp { last_deletion }, Answer::Found(info)) =
+                (self.call(client, Op::LookUp).await?, self.call(client, Op::Inspect).await?)
+            else {
+                return Err(Refusal::Unavailable.into());
+            };
+            if self.read(client, time).await?.map(|(found, _)| found).as_deref() != expected {
+                return Ok(NoteWrite::Overtaken);
+            }
+            let item = Item { name: self.name.clone(), op: note_append(text, info.next)? };
+            let item = ConditionalItem { item, last_deletion: Some(last_deletion) };
+            client.batch_with_conditions([item]).await.remove(0).map(|_| NoteWrite::Stored)
+        };
+        match write.await {
+            Err(Error::Refused(
+                Refusal::NotFound | Refusal::DeletedSince { .. } | Refusal::NotNext { .. },
+            )) => Ok(NoteWrite::Overtaken),
+            written => written,
+        }
+    }
+
+    async fn is_readable(&self, client: &Client) -> bool {
+        let read = self.call(client, Op::read(Start::Oldest)).await;
+        !matches!(read, Err(Error::Rejected { status: 403, .. }))
+    }
+
     async fn write(&self, client: &Client, text: &str) -> Result<(), Error> {
         let Some(next) = self.create(client, text).await? else { return Ok(()) };
-        self.append(client, text, next).await
+        self.call(client, note_append(text, next)?).await.map(drop)
     }
 
     /// Creates the note with this text. If it exists, this returns the number of its next record.
@@ -321,12 +378,6 @@ impl RestoreNote {
             Answer::Found(info) => Ok(Some(info.next)),
             _ => Ok(None),
         }
-    }
-
-    async fn append(&self, client: &Client, text: &str, next: Seq) -> Result<(), Error> {
-        let append =
-            Append { bodies: note_record(text)?, if_next: Some(next), ..Append::default() };
-        self.call(client, Op::Append(append)).await.map(drop)
     }
 
     async fn remove(&self, client: &Client) -> Result<(), Error> {
@@ -340,6 +391,10 @@ impl RestoreNote {
     async fn call(&self, client: &Client, op: Op) -> Result<Answer, Error> {
         client.batch(vec![Item { name: self.name.clone(), op }]).await.remove(0)
     }
+}
+
+fn note_append(text: &str, next: Seq) -> Result<Op, Error> {
+    Ok(Op::Append(Append { bodies: note_record(text)?, if_next: Some(next), ..Append::default() }))
 }
 
 fn note_record(text: &str) -> Result<Bodies, Error> {

@@ -11,7 +11,9 @@ use freshet_core::batch::{self, ConditionalItem, Invalid, Item};
 use freshet_core::stream::{Answer, Append, Op, Outcome, ProducerId, Refusal, Stamp};
 use freshet_core::{Bodies, LogicalTime, Seq, StreamName};
 use freshet_storage::ReadError;
-use freshet_storage::backup::{BackupReader, SavedStream};
+use freshet_storage::backup::{
+    BackupReader, SavedStream, Spool, SpoolError, SpooledCopy, SpooledOp,
+};
 
 use super::survey::StreamSurvey;
 
@@ -46,6 +48,8 @@ pub(super) enum CopyError {
     Read(#[from] ReadError),
     #[error(transparent)]
     Invalid(#[from] Invalid),
+    #[error("the live stream is left as it is, since the backup is not held and {0}")]
+    Spool(#[from] SpoolError),
 }
 
 pub(super) struct StreamCopy {
@@ -59,6 +63,9 @@ pub(super) struct StreamCopy {
     written: CopyPosition,
     /// What is left to send of the ops that show whether the cluster will take the copy.
     probes: Vec<Op>,
+    /// Where its ops are kept, if the backup is not held.
+    spooled: Option<SpooledCopy>,
+    has_spooled: bool,
 }
 
 /// What is known of a stream that may be in the copy's way.
@@ -126,11 +133,35 @@ impl StreamCopy {
         first: Seq,
         producer: ProducerId,
         overwrite: bool,
+        spool: Option<&Spool>,
     ) -> Self {
         let written = CopyPosition::at(first);
         let step = if overwrite { CopyStep::LookUp } else { CopyStep::Write };
         let live = LiveStream::Kept;
-        Self { saved, name, first, producer, live, step, written, probes: Vec::new() }
+        let spooled = spool.map(|spool| spool.copy_of(&name, &producer));
+        let probes = Vec::new();
+        Self {
+            saved,
+            name,
+            first,
+            producer,
+            live,
+            step,
+            written,
+            probes,
+            spooled,
+            has_spooled: false,
+        }
+    }
+
+    /// Removes what it has spooled, unless that may be needed to finish the stream.
+    pub async fn end(&self, outcome: &StreamOutcome) {
+        let is_unfinished =
+            matches!(outcome, StreamOutcome::Failed(_)) && self.live == LiveStream::Replaced;
+        if let Some(spooled) = self.spooled.as_ref().filter(|_| self.has_spooled && !is_unfinished)
+        {
+            spooled.remove().await;
+        }
     }
 
     pub async fn next_item(&mut self, reader: &BackupReader) -> Result<ConditionalItem, CopyError> {
@@ -324,19 +355,26 @@ impl StreamCopy {
         Ok(Bodies::from_records(records).expect("each was a record before"))
     }
 
-    /// Makes every op of the copy, so that no live stream is deleted for one that cannot be made.
+    /// Makes and spools every op of the copy, so that no live stream is deleted for one that cannot be made.
     /// Returns probes: ops that change nothing, and that a node rejects if it would reject the copy, for
     /// the size of a record or for the token's rights.
     async fn rehearse(&mut self, reader: &BackupReader) -> Result<Vec<Op>, CopyError> {
         self.written = CopyPosition::at(self.first);
         let mut skip = None;
         let mut largest = Bodies::default();
+        let mut import = None;
+        let mut index = 0;
         while !self.is_complete() {
             let op = self.next_write(reader).await?;
             batch::check_op(&op)?;
+            if !matches!(op, Op::Import(_)) {
+                index += 1;
+                self.spool(index, || op.clone()).await?;
+            }
             match op {
                 Op::Skip(_) => skip = Some(Op::Skip(Seq(0)..Seq(0))),
                 // The first append needs no probe, since it goes with the deletion.
+                Op::Import(append) => import = Some(append),
                 Op::Append(Append { bodies, .. }) => {
                     let size = |one: &Bodies| one.records().map(|record| record.size()).max();
                     largest = bodies.split().chain([largest]).max_by_key(size).unwrap_or_default();
@@ -344,12 +382,21 @@ impl StreamCopy {
                 _ => {}
             }
         }
+        if let Some(import) = import.filter(|_| index > 0) {
+            self.spool(0, || Op::Import(import)).await?;
+        }
         self.written = CopyPosition::at(self.first);
         let never_next = Some(Seq(u64::MAX));
         let append = (!largest.is_empty()).then(|| {
             Op::Append(Append { bodies: largest, if_next: never_next, ..Append::default() })
         });
         Ok(skip.into_iter().chain(append).collect())
+    }
+
+    async fn spool(&mut self, index: u64, op: impl FnOnce() -> Op) -> Result<(), SpoolError> {
+        let Some(spooled) = &self.spooled else { return Ok(()) };
+        self.has_spooled = true;
+        spooled.write(index, &SpooledOp { name: self.name.clone(), op: op() }).await
     }
 }
 

@@ -5,6 +5,7 @@
 //! stored, and can tell a stream that it has begun from one that belongs to somebody else.
 
 mod copy;
+mod redo;
 mod survey;
 
 use std::collections::VecDeque;
@@ -16,12 +17,13 @@ use freshet_core::stream::{
     due_retention_trim,
 };
 use freshet_core::{Record, StreamName, Timestamp};
-use freshet_storage::backup::{Backup, BackupError, BackupReader, SavedStream};
+use freshet_storage::backup::{Backup, BackupError, BackupReader, SavedStream, Spool};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use self::copy::StreamCopy;
 pub use self::copy::{ItemOutcome, Rejection, StreamOutcome};
+pub use self::redo::finish_spooled;
 pub use self::survey::StreamSurvey;
 
 /// The most shards whose streams are restored at once.
@@ -46,6 +48,8 @@ pub struct StreamSelection {
     pub surveys: Vec<StreamSurvey>,
     /// The streams in which this restore is noted. No stream is restored under one of their names.
     pub notes: Vec<StreamName>,
+    /// Where to keep the copy of a live stream before that is replaced, if a prune may take the backup.
+    pub spool: Option<Spool>,
 }
 
 impl StreamSelection {
@@ -182,7 +186,7 @@ where
 
     /// Begins the copy of a stream from the backup, which was `taken` at that time.
     fn begin(&self, saved: SavedStream, taken: Timestamp) -> Result<StreamCopy, StreamOutcome> {
-        let StreamSelection { overwrite, restore_id, .. } = &self.selection;
+        let StreamSelection { overwrite, restore_id, spool, .. } = &self.selection;
         // An expiry or a trim is logged only once somebody looks, so the backup may lack one that was due.
         let head = &saved.head;
         let is_fixed = head.settings().is_some_and(|it| matches!(it.expiry, Expiry::At(_)));
@@ -199,9 +203,11 @@ where
         let name = self.selection.new_name(&saved.name)?;
         let Timestamp(time) = self.backup.time;
         let suffix = restore_id.map(|id| format!("-{id}")).unwrap_or_default();
-        let producer = format!("restore-{time}-{}{suffix}", head.id);
+        // A run that began at another record has cut its appends elsewhere, so they are no duplicates of these.
+        let start = if first == head.first { String::new() } else { format!("-from-{}", first.0) };
+        let producer = format!("restore-{time}-{}{suffix}{start}", head.id);
         let producer = ProducerId::new(&producer).expect("it is short");
-        Ok(StreamCopy::new(saved, name, first, producer, *overwrite))
+        Ok(StreamCopy::new(saved, name, first, producer, *overwrite, spool.as_ref()))
     }
 
     /// Sends the next op of the first few streams, and puts back those that have more.
@@ -224,14 +230,19 @@ where
                         group.push(copy);
                     }
                     Err(error) => {
-                        report(&copy.saved.name, StreamOutcome::Failed(error.to_string()))
+                        let outcome = StreamOutcome::Failed(error.to_string());
+                        copy.end(&outcome).await;
+                        report(&copy.saved.name, outcome);
                     }
                 }
             }
         }
         for (mut copy, outcome) in group.into_iter().zip((self.send)(items).await?) {
             match copy.note_answer(outcome, &self.selection.surveys) {
-                Some(outcome) => report(&copy.saved.name, outcome),
+                Some(outcome) => {
+                    copy.end(&outcome).await;
+                    report(&copy.saved.name, outcome);
+                }
                 None => waiting.push_front(copy),
             }
         }

@@ -8,12 +8,17 @@ use std::time::Duration;
 use freshet_core::batch::{ConditionalItem, Item, check_op};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{
-    Answer, Append, ContentType, Create, Expiry, Info, Op, Refusal, Retention, Settings, Start,
+    Answer, Append, ContentType, Create, Expiry, Info, Op, ProducerId, Refusal, Retention,
+    Settings, Stamp, Start,
 };
 use freshet_core::{Bodies, Headers, Record, Seq, StreamName};
 use freshet_host::{Host, RealMachine};
-use freshet_node::{ItemOutcome, Node, StreamOutcome, StreamRestore, StreamSelection};
-use freshet_storage::backup::{Backup, BackupError, BackupReader, BackupStore, prune};
+use freshet_node::{
+    ItemOutcome, Node, StreamOutcome, StreamRestore, StreamSelection, finish_spooled,
+};
+use freshet_storage::backup::{
+    Backup, BackupError, BackupReader, BackupStore, Spool, SpoolError, prune,
+};
 use freshet_storage::{ObjectStoreBackend, Put};
 use futures::FutureExt;
 use futures::future::join_all;
@@ -32,6 +37,7 @@ pub fn select(new_prefix: &str, overwrite: bool) -> StreamSelection {
         restore_id: None,
         surveys: Vec::new(),
         notes: Vec::new(),
+        spool: None,
     }
 }
 
@@ -264,6 +270,27 @@ async fn what_had_expired_before_the_backup_stays_away() {
     restore(node, (&vault, &backup), select("streams/", true)).await;
     assert_eq!(read_all(node, &name(0)).await, Ok(Vec::new()));
     assert_eq!(read_all(node, &name(1)).await, Ok(Vec::new()));
+}
+
+/// An earlier release began with the records whose trim was due.
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_began_at_another_record_is_not_taken_for_restored() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let settings = Settings { retention: Retention::from_secs(3).ok(), ..Settings::default() };
+    let bodies = Bodies::one(b"old").unwrap();
+    let create = Op::Create(Create { settings, bodies: bodies.clone(), closed: false });
+    let Ok(Answer::Created(info)) = node.call(name(0), create).await else { panic!() };
+    rig.host.sleep(Duration::from_secs(6)).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+
+    let producer = ProducerId::new(&format!("restore-{}-{}", backup.time.0, info.id)).unwrap();
+    let stamp = Some(Stamp { producer, epoch: 0, counter: 0 });
+    let import = Append { bodies, stamp, or_create: Some(Expiry::Never), ..Append::default() };
+    node.call(renamed(0), Op::Import(import)).await.unwrap();
+    let outcomes = restore(node, (&vault, &backup), select("again/", false)).await;
+    assert_eq!(outcomes[&name(0)], StreamOutcome::NameTaken);
 }
 
 #[tokio::test(start_paused = true)]
@@ -499,23 +526,67 @@ async fn forks_that_were_deleted_just_before_a_crash_stop_only_one_overwrite() {
     assert_eq!(overwrite().await[&name(0)], StreamOutcome::Restored);
 }
 
+/// Runs an overwrite that has a spool in place of a hold, and kills it at the append that replaces the live stream.
+async fn kill_at_replacement(
+    rig: &Rig,
+    node: &Node,
+    from: (&Vault, &Backup),
+    is_sent: bool,
+) -> Spool {
+    let spool = Spool(rig.empty_beside().store);
+    let send_until_replaced = async |items: Vec<ConditionalItem>| {
+        let replaces = items.iter().any(|it| matches!(it.item.op, Op::Replace(_)));
+        let outcomes = if is_sent || !replaces { send(node, items).await } else { Vec::new() };
+        if replaces { Err(BackupError::NoCluster) } else { Ok(outcomes) }
+    };
+    let selection = StreamSelection { spool: Some(spool.clone()), ..select("streams/", true) };
+    restore_through(send_until_replaced, node, from, selection).await.unwrap_err();
+    spool
+}
+
+async fn finish(node: &Node, spool: &Spool) -> Vec<StreamOutcome> {
+    let mut outcomes = Vec::new();
+    let send = async |items| Ok::<_, SpoolError>(send(node, items).await);
+    finish_spooled(spool, send, |_, outcome| outcomes.push(outcome)).await.unwrap();
+    outcomes
+}
+
+async fn is_empty(spool: &Spool) -> bool {
+    spool.0.list("", "".."~").await.unwrap().is_empty()
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 140")]
 async fn an_overwrite_that_may_not_hold_its_backup_can_be_finished_after_a_prune() {
     let rig = Rig::new();
     let (node, vault, backup) = spoiled_stream(&rig).await;
-    // It is killed once the stream's first append has replaced the live one.
-    let send_until_replaced = async |items: Vec<ConditionalItem>| {
-        let replaces = items.iter().any(|it| matches!(it.item.op, Op::Replace(_)));
-        let outcomes = send(&node, items).await;
-        if replaces { Err(BackupError::NoCluster) } else { Ok(outcomes) }
-    };
-    let from = (&vault, &backup);
-    restore_through(send_until_replaced, &node, from, select("streams/", true)).await.unwrap_err();
+    let spool = kill_at_replacement(&rig, &node, (&vault, &backup), true).await;
     rig.host.sleep(Duration::from_secs(1)).await;
     vault.take().await;
     prune(&vault.backups, |_, _| false).await.unwrap();
+    assert!(vault.backups.find(Some(backup.time)).await.is_err());
 
-    let is_whole = read_all(&node, &name(0)).await.unwrap().len() >= 3;
-    assert!(is_whole || vault.backups.find(Some(backup.time)).await.is_ok(), "bug 140");
+    assert_eq!(finish(&node, &spool).await, [StreamOutcome::Restored]);
+    assert_eq!(read_all(&node, &name(0)).await.unwrap(), vec!["x".repeat(600_000); 3]);
+    assert!(is_empty(&spool).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spooled_copy_goes_to_no_stream_but_the_one_that_it_has_begun() {
+    let rig = Rig::new();
+    let (node, vault, backup) = spoiled_stream(&rig).await;
+    let spool = kill_at_replacement(&rig, &node, (&vault, &backup), false).await;
+    assert_eq!(finish(&node, &spool).await, []);
+    assert_eq!(read_all(&node, &name(0)).await.unwrap().len(), 4);
+    let selection = StreamSelection { spool: Some(spool.clone()), ..select("streams/", true) };
+    restore(&node, (&vault, &backup), selection).await;
+    assert!(is_empty(&spool).await);
+
+    let (node, vault, backup) = spoiled_stream(&rig.empty_beside()).await;
+    let spool = kill_at_replacement(&rig, &node, (&vault, &backup), true).await;
+    node.call(name(0), Op::Delete).await.unwrap();
+    assert_eq!(finish(&node, &spool).await, []);
+    assert_eq!(read_all(&node, &name(0)).await, Err(Refusal::NotFound));
+    create(&node, &name(0)).await;
+    assert_eq!(finish(&node, &spool).await, []);
+    assert_eq!(read_all(&node, &name(0)).await.unwrap(), [""; 0]);
 }

@@ -19,6 +19,7 @@ mod reader;
 mod restore;
 mod rounds;
 mod shard;
+mod spool;
 mod store;
 
 pub use error::BackupError;
@@ -29,4 +30,5 @@ pub use reader::{BackupReader, SavedStream};
 pub use restore::{fill_bucket, verify};
 pub use rounds::{BackupSource, take};
 pub use shard::EarlierCopies;
+pub use spool::{Spool, SpoolError, SpooledCopy, SpooledOp};
 pub use store::{Backup, BackupStore};

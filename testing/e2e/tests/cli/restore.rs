@@ -1,8 +1,14 @@
 //! Streams are brought back from a backup, and a restore that did not end is not mistaken for one that did.
 
-use tempfile::TempDir;
+use std::sync::Arc;
 
-use crate::shell::{start, succeeded};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
+
+use crate::shell::{PATIENCE, failed, finish, start, succeeded};
 
 #[tokio::test]
 async fn a_restore_from_a_later_backup_does_not_pass_over_an_unfinished_one() {
@@ -274,5 +280,114 @@ async fn a_prune_spares_the_backup_of_an_overwrite_until_that_has_finished() {
     assert!(shell.feed(&overwrite, "").await.status.success());
     assert_eq!(shell.text("read orders/1").await, "1\n");
     assert_eq!(shell.json("backup prune --keep 1").await["backups"], 1);
+    cluster.stop().await.unwrap();
+}
+
+/// Starts a proxy to the node at `url`, which passes on no bytes with this `text` until `resume` is true.
+/// Returns its URL, and what it notifies once it holds some. In the node's map, it puts its own address.
+async fn hold_at(
+    url: &str,
+    text: &'static str,
+    resume: watch::Receiver<bool>,
+) -> (String, Arc<Notify>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let own = listener.local_addr().unwrap().to_string();
+    let proxy = (format!("http://{own}"), Arc::new(Notify::new()));
+    let (node, held) = (url.replace("http://", ""), proxy.1.clone());
+    tokio::spawn(async move {
+        loop {
+            let (mut from_client, mut to_client) = listener.accept().await.unwrap().0.into_split();
+            let (mut from_node, mut to_node) =
+                TcpStream::connect(&node).await.unwrap().into_split();
+            let (held, mut resume) = (held.clone(), resume.clone());
+            let (node, own) = (node.clone(), own.clone());
+            tokio::spawn(async move {
+                let mut bytes = vec![0; 1 << 16];
+                while let Ok(length @ 1..) = from_node.read(&mut bytes).await {
+                    let address = |it: &[u8]| it == node.as_bytes();
+                    while let Some(at) = bytes[..length].windows(node.len()).position(address) {
+                        bytes[at..at + node.len()].copy_from_slice(own.as_bytes());
+                    }
+                    _ = to_client.write_all(&bytes[..length]).await;
+                }
+            });
+            tokio::spawn(async move {
+                let mut bytes = vec![0; 1 << 16];
+                while let Ok(length @ 1..) = from_client.read(&mut bytes).await {
+                    if String::from_utf8_lossy(&bytes[..length]).contains(text) {
+                        held.notify_one();
+                        _ = resume.wait_for(|&resume| resume).await;
+                    }
+                    _ = to_node.write_all(&bytes[..length]).await;
+                }
+            });
+        }
+    });
+    proxy
+}
+
+#[tokio::test]
+async fn an_overwrite_that_is_held_up_at_its_note_replaces_nothing_that_another_run_has_restored() {
+    // Its first record, while another run fails. Then its survey, while another run finishes.
+    for (text, other_finishes) in [("freshet-restore-note", false), ("highest_serials", true)] {
+        let (cluster, mut shell) = start(1).await;
+        let folder = TempDir::new().unwrap();
+        let backups = folder.path().to_str().unwrap();
+        shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+        for stream in ["orders/1", "orders/2"] {
+            succeeded(shell.feed(&format!("append {stream} --create"), "1\n").await);
+        }
+        assert!(cluster.back_up(backups).await.unwrap().status.success());
+        if !other_finishes {
+            shell.text("create shared/1 --fork-of orders/1").await;
+        }
+        let overwrite = "restore --prefix orders/ --overwrite";
+        let (resume, resumed) = watch::channel(false);
+        let (proxy, held) = hold_at(&cluster.state().nodes[0].url, text, resumed).await;
+        let run = shell.spawn(&format!("{overwrite} --server {proxy}"));
+        timeout(PATIENCE, held.notified()).await.unwrap();
+
+        assert_eq!(shell.feed(overwrite, "").await.status.success(), other_finishes);
+        succeeded(shell.feed("append orders/2", "2\n").await);
+        resume.send(true).unwrap();
+        failed(finish(run).await, 1, "another run has gone on with it");
+        assert_eq!(shell.text("read orders/2").await, "1\n2\n");
+        assert_eq!(shell.text("ls _freshet/restores/").await.is_empty(), other_finishes);
+        cluster.stop().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn an_overwrite_that_may_not_hold_its_backup_finishes_a_stream_from_its_local_copy() {
+    let (cluster, mut shell) = start(1).await;
+    let (folder, state) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    shell.variables.push(("XDG_STATE_HOME", state.path().to_str().unwrap().to_owned()));
+    // The last record is in an append of its own, and is too small to be sent as a probe.
+    let large = format!("{}\n", "1".repeat((1 << 20) - 10));
+    for (line, record) in
+        [(" --create --type text", &*large), ("", &large), ("", "the last record\n")]
+    {
+        succeeded(shell.feed(&format!("append orders/1{line}"), record).await);
+    }
+    let records = shell.text("read orders/1").await;
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    succeeded(shell.feed("append orders/1", "spoiled\n").await);
+    let holds = folder.path().join("backup-holds");
+    std::os::unix::fs::symlink(folder.path().join("nowhere/holds"), &holds).unwrap();
+
+    let overwrite = "restore --prefix orders/ --overwrite";
+    let (_resume, resumed) = watch::channel(false);
+    let (proxy, held) = hold_at(&cluster.state().nodes[0].url, "the last record", resumed).await;
+    let mut run = shell.spawn(&format!("{overwrite} --server {proxy}"));
+    timeout(PATIENCE, held.notified()).await.unwrap();
+    run.kill().await.unwrap();
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    assert_eq!(shell.json("backup prune --keep 1").await["backups"], 1);
+    assert!(shell.text("read orders/1").await.len() < records.len());
+
+    shell.refuses(overwrite, 1, "finished from its local copy: orders/1").await;
+    assert!(shell.text("read orders/1").await == records);
     cluster.stop().await.unwrap();
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use freshet_core::Timestamp;
 use freshet_host::{Host, RealMachine};
 use freshet_meta::Incarnation;
-use freshet_storage::backup::{self, Backup, BackupError, BackupStore, EarlierCopies};
+use freshet_storage::backup::{self, Backup, BackupError, BackupHold, BackupStore, EarlierCopies};
 use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -371,4 +371,34 @@ async fn a_backup_with_a_fast_clock_stops_no_later_one_if_its_store_has_a_clock(
     later_vault.backups = BackupStore::new(without_clock, rig.host.clone());
     let later = later_vault.take().await;
     assert_eq!(vault.backups.find(None).await.unwrap(), later);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_is_held_while_a_prune_takes_it_off_the_list_is_found_again() {
+    let rig = churning();
+    let node = &rig.start(1).await[0];
+    let vault = Vault::of(&rig);
+    let unconfirmed = vault.take().await;
+    fill(node, 8, 20).await;
+    let held = vault.take().await;
+    rig.host.sleep(Duration::from_secs(20)).await;
+    vault.take().await;
+    let hold = |backup: &Backup| BackupHold::new(backup.clone(), 1, "streams/", rig.host.wall());
+
+    let deletion = vault.own_faults.hold("delete");
+    let (pruned, ()) = tokio::join!(backup::prune(&vault.backups, |_, _| false), async {
+        deletion.caught(1).await;
+        hold(&held).take(&vault.backups).await.unwrap().unwrap();
+        drop(deletion);
+    });
+    assert_eq!(pruned.unwrap().backups, 2);
+    backup::prune(&vault.backups, |_, _| false).await.unwrap();
+    let find = async |backup: &Backup| vault.backups.find_listed_or_held(Some(backup.time)).await;
+    assert_eq!(find(&held).await.unwrap(), held);
+    hold(&held).take(&vault.backups).await.unwrap().unwrap();
+    vault.verify(&held).await.unwrap();
+
+    assert!(hold(&unconfirmed).take(&vault.backups).await.is_err());
+    hold(&held).release(&vault.backups).await;
+    assert!(find(&unconfirmed).await.is_err() && find(&held).await.is_err());
 }
