@@ -178,6 +178,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 140](bug-140-prune-during-an-overwrite.md): an overwrite holds its backup against prunes, or else keeps a local copy of the stream that it replaces.
 - [Bug 158](bug-158-hold-during-a-prune.md): a held backup is found although a prune has taken it off the list.
 - [Bug 155](bug-155-suspended-overwrite.md): a run writes its note only if that is as it has read it.
+- [Bug 170](bug-170-forged-note.md): the records of a restore's note are signed.
 - [Bug 161](bug-161-earlier-releases-restore.md): a copy that began at another record is not taken for restored.
 - [Bug 141](bug-141-streams-named-like-a-note.md): a stream is not taken for a restore's note by its name alone.
 - [Bug 124](bug-124-overwrite-with-another-token.md): that also holds if the runs' tokens have different rights.

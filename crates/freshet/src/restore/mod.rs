@@ -1,5 +1,6 @@
 //! `freshet restore`: makes a new cluster out of a backup, or brings some of its streams into a running one.
 
+mod signature;
 mod spool;
 mod unfinished;
 
@@ -18,6 +19,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::json;
 
+use self::signature::NoteKey;
 use self::spool::SpoolFolder;
 use self::unfinished::UnfinishedRestore;
 use crate::backup::{
@@ -99,7 +101,9 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     let backup = flags.choice.find(&backups).await?;
     let client = flags.connection.open().await?;
     let new_id = overwrite.then(|| host.random());
-    let mut note = UnfinishedRestore::begin(&client, &new_prefix, backup.time, new_id).await?;
+    let key = NoteKey::new(&backups.secret().await?);
+    let mut note =
+        UnfinishedRestore::begin(&client, &key, &new_prefix, backup.time, new_id).await?;
     let restore_id = note.restore_id.unwrap_or_default();
     let hold = |prefix: &str| BackupHold::new(backup.clone(), restore_id, prefix, host.wall());
     // This run also finishes those of narrower prefixes.

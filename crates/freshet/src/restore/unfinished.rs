@@ -9,13 +9,14 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, bail, ensure};
 use freshet_client::{
-    Answer, Append, Bodies, Chunk, Client, ConditionalItem, Create, Error, Headers, Item, Op,
-    Record, Refusal, Seq, Start, StreamName, Timestamp,
+    Answer, Append, Bodies, Chunk, Client, ConditionalItem, Create, Error, Item, Op, Refusal, Seq,
+    Start, StreamName, Timestamp,
 };
 use freshet_node::{StreamSelection, StreamSurvey};
 use futures::TryStreamExt;
 use serde_json::json;
 
+use super::signature::NoteKey;
 use crate::backup::show_time;
 use crate::cli::CommandFailure;
 
@@ -47,6 +48,16 @@ struct RestoreNote {
     name: StreamName,
     /// What the names of the streams that are being restored begin with.
     prefix: String,
+    key: NoteKey,
+}
+
+/// The record of a note that counts.
+struct NoteRecord {
+    text: String,
+    /// When the note was last written.
+    written: Timestamp,
+    /// Whether an admin has written it, or somebody who can read these backups.
+    is_trusted: bool,
 }
 
 #[derive(PartialEq)]
@@ -66,6 +77,7 @@ impl UnfinishedRestore {
     /// the restore gets only if this is its first run.
     pub async fn begin(
         client: &Client,
+        key: &NoteKey,
         prefix: &str,
         time: Timestamp,
         new_id: Option<u64>,
@@ -75,11 +87,10 @@ impl UnfinishedRestore {
         let mut earlier_id = None;
         let mut surveys = Vec::new();
         let mut texts = BTreeMap::new();
-        for note in RestoreNote::overlapping(client, prefix).await.map_err(CommandFailure::from)? {
-            let Some((text, _)) = note.read(client, &time).await.map_err(CommandFailure::from)?
-            else {
-                continue;
-            };
+        let overlapping = RestoreNote::overlapping(client, key, prefix).await;
+        for note in overlapping.map_err(CommandFailure::from)? {
+            let found = note.read(client, &time).await.map_err(CommandFailure::from)?;
+            let Some(NoteRecord { text, is_trusted, .. }) = found else { continue };
             let skipped = text.strip_prefix(SKIPPED);
             let mut lines = skipped.unwrap_or(&text).lines();
             let heading = lines.next().unwrap_or_default();
@@ -87,6 +98,12 @@ impl UnfinishedRestore {
             let id = id.parse().ok();
             let is_covered = note.prefix.starts_with(prefix);
             let is_over = skipped.is_some() && !(is_covered && noted == time);
+            ensure!(
+                is_over || is_trusted,
+                "the note {0} is not from a restore of these backups. If it is from one of another cluster's, or \
+                 from an earlier release, finish that. Otherwise remove it with `freshet rm {0}`",
+                note.name
+            );
             ensure!(
                 is_over || noted == time,
                 "a restore of '{}' from the backup of {noted} is unfinished, so later backups may have only a \
@@ -112,7 +129,7 @@ impl UnfinishedRestore {
         let restore_id = earlier_id.unwrap_or(new_id);
         let heading = restore_id.map_or(time.clone(), |id| format!("{time} {id}"));
         let mut restore = Self { notes, heading, surveys, restore_id, cluster_time: None };
-        for note in RestoreNote::of(prefix) {
+        for note in RestoreNote::of(prefix, key) {
             let expected = texts.get(&note.name).map(String::as_str);
             match note.write_first(client, &time, expected, &restore.text()).await {
                 Ok(NoteWrite::Stored) => {}
@@ -129,7 +146,7 @@ impl UnfinishedRestore {
             }
             let stored = note.read(client, &time).await.map_err(CommandFailure::from)?;
             ensure!(stored.is_some() || !note.is_readable(client).await, OVERTAKEN);
-            restore.cluster_time = stored.map(|(_, time)| time);
+            restore.cluster_time = stored.map(|it| it.written);
             restore.notes.retain(|it| it.name != note.name);
             restore.notes.push(note);
             return Ok(restore);
@@ -198,7 +215,7 @@ impl UnfinishedRestore {
         note: &RestoreNote,
         has_skipped: bool,
     ) -> Result<(), Error> {
-        if let Some((text, _)) = note.read(client, self.time()).await? {
+        if let Some(NoteRecord { text, .. }) = note.read(client, self.time()).await? {
             let skipped = text.strip_prefix(SKIPPED);
             let is_of_this = skipped.unwrap_or(&text).lines().next() == Some(&self.heading);
             if !is_of_this && (has_skipped || skipped.is_none()) {
@@ -213,28 +230,31 @@ impl UnfinishedRestore {
 }
 
 impl RestoreNote {
-    fn parse(name: StreamName) -> Option<Self> {
+    fn parse(name: StreamName, key: &NoteKey) -> Option<Self> {
         let own = name.as_str().strip_prefix(ADMIN_NOTES).unwrap_or(name.as_str());
         let prefix = own.strip_suffix(StreamSelection::NOTE_SUFFIX)?.to_owned();
-        Some(Self { name, prefix })
+        Some(Self { name, prefix, key: key.clone() })
     }
 
     /// The places for the note of `prefix`: an admin's, and any other token's.
-    fn of(prefix: &str) -> impl Iterator<Item = Self> + use<> {
+    fn of(prefix: &str, key: &NoteKey) -> Vec<Self> {
         let own = format!("{prefix}{}", StreamSelection::NOTE_SUFFIX);
         let names = [format!("{ADMIN_NOTES}{own}"), own];
-        names.into_iter().filter_map(|name| Self::parse(StreamName::new(&name).ok()?))
+        names
+            .into_iter()
+            .filter_map(|name| Self::parse(StreamName::new(&name).ok()?, key))
+            .collect()
     }
 
     /// The places for the notes of `prefix` and of wider ones, and the notes of narrower ones.
-    async fn overlapping(client: &Client, prefix: &str) -> Result<Vec<Self>, Error> {
+    async fn overlapping(client: &Client, key: &NoteKey, prefix: &str) -> Result<Vec<Self>, Error> {
         let ends = prefix.char_indices().map(|(at, _)| at).chain([prefix.len()]);
-        let mut notes = Vec::from_iter(ends.flat_map(|end| Self::of(&prefix[..end])));
+        let mut notes = Vec::from_iter(ends.flat_map(|end| Self::of(&prefix[..end], key)));
         for folder in [format!("{ADMIN_NOTES}{prefix}"), prefix.to_owned()] {
             let mut listing = client.list_all(&folder);
             loop {
                 match listing.try_next().await {
-                    Ok(Some(listed)) => notes.extend(Self::parse(listed.name)),
+                    Ok(Some(listed)) => notes.extend(Self::parse(listed.name, key)),
                     Ok(None) | Err(Error::Rejected { status: 403, .. }) => break,
                     Err(error) => return Err(error),
                 }
@@ -245,17 +265,13 @@ impl RestoreNote {
         Ok(notes)
     }
 
-    /// What the note says to a run from the backup of this `time`, and when it was last written. That is
+    /// What the note says to a run from the backup of this `time`. That is
     /// nothing if it is absent, void or a user's stream, or the token may not read it.
     ///
     /// Its last record counts, unless that is about the skipped streams of another backup. Then an
-    /// earlier one about this backup still does.
-    async fn read(
-        &self,
-        client: &Client,
-        time: &str,
-    ) -> Result<Option<(String, Timestamp)>, Error> {
-        let mut found = None;
+    /// earlier one about this backup still does. And no record that is not trusted displaces one that is.
+    async fn read(&self, client: &Client, time: &str) -> Result<Option<NoteRecord>, Error> {
+        let mut found: Option<NoteRecord> = None;
         let mut about_this_backup = None;
         let mut from = Start::Oldest;
         loop {
@@ -274,20 +290,27 @@ impl RestoreNote {
                 Err(error) => return Err(error),
             };
             for span in &chunk.spans {
-                for record in span.bodies.records() {
+                for (record, seq) in span.bodies.records().zip(span.first.0..) {
+                    let is_trusted = self.name.as_str().starts_with(ADMIN_NOTES)
+                        || self.key.has_signed(&self.name, Seq(seq), &record);
+                    if !is_trusted && found.as_ref().is_some_and(|it| it.is_trusted) {
+                        continue;
+                    }
                     let text = String::from_utf8_lossy(record.body).into_owned();
                     let counts = match text.strip_prefix(SKIPPED) {
                         Some(skipped) if skipped.starts_with(time) => {
-                            Some(about_this_backup.insert(text).clone())
+                            Some(about_this_backup.insert((text, is_trusted)).clone())
                         }
-                        Some(_) => about_this_backup.clone().or(Some(text)),
+                        Some(_) => about_this_backup.clone().or(Some((text, is_trusted))),
                         None if text == FINISHED => {
                             about_this_backup = None;
                             None
                         }
-                        None => Some(text),
+                        None => Some((text, is_trusted)),
                     };
-                    found = counts.map(|text| (text, span.timestamp));
+                    let written = span.timestamp;
+                    found =
+                        counts.map(|(text, is_trusted)| NoteRecord { text, written, is_trusted });
                 }
             }
             if chunk.is_up_to_date() {
@@ -346,10 +369,10 @@ impl RestoreNote {
             else {
                 return Err(Refusal::Unavailable.into());
             };
-            if self.read(client, time).await?.map(|(found, _)| found).as_deref() != expected {
+            if self.read(client, time).await?.map(|found| found.text).as_deref() != expected {
                 return Ok(NoteWrite::Overtaken);
             }
-            let item = Item { name: self.name.clone(), op: note_append(text, info.next)? };
+            let item = Item { name: self.name.clone(), op: self.append(text, info.next)? };
             let item = ConditionalItem { item, last_deletion: Some(last_deletion) };
             client.batch_with_conditions([item]).await.remove(0).map(|_| NoteWrite::Stored)
         };
@@ -368,12 +391,12 @@ impl RestoreNote {
 
     async fn write(&self, client: &Client, text: &str) -> Result<(), Error> {
         let Some(next) = self.create(client, text).await? else { return Ok(()) };
-        self.call(client, note_append(text, next)?).await.map(drop)
+        self.call(client, self.append(text, next)?).await.map(drop)
     }
 
     /// Creates the note with this text. If it exists, this returns the number of its next record.
     async fn create(&self, client: &Client, text: &str) -> Result<Option<Seq>, Error> {
-        let create = Create { bodies: note_record(text)?, ..Create::default() };
+        let create = Create { bodies: self.record(text, Seq(0))?, ..Create::default() };
         match self.call(client, Op::Create(create)).await? {
             Answer::Found(info) => Ok(Some(info.next)),
             _ => Ok(None),
@@ -391,13 +414,13 @@ impl RestoreNote {
     async fn call(&self, client: &Client, op: Op) -> Result<Answer, Error> {
         client.batch(vec![Item { name: self.name.clone(), op }]).await.remove(0)
     }
-}
 
-fn note_append(text: &str, next: Seq) -> Result<Op, Error> {
-    Ok(Op::Append(Append { bodies: note_record(text)?, if_next: Some(next), ..Append::default() }))
-}
+    fn append(&self, text: &str, next: Seq) -> Result<Op, Error> {
+        let bodies = self.record(text, next)?;
+        Ok(Op::Append(Append { bodies, if_next: Some(next), ..Append::default() }))
+    }
 
-fn note_record(text: &str) -> Result<Bodies, Error> {
-    let headers = Headers::new([StreamSelection::NOTE_HEADER]).expect("it is short and plain");
-    Ok(Bodies::from_records([Record { headers, body: text.as_bytes() }].into_iter())?)
+    fn record(&self, text: &str, seq: Seq) -> Result<Bodies, Error> {
+        Ok(Bodies::from_records([self.key.record(&self.name, seq, text)].into_iter())?)
+    }
 }

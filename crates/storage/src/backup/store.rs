@@ -120,6 +120,13 @@ impl BackupStore {
         Err(BackupError::NoBackup)
     }
 
+    /// Bytes that are the same for all backups of one cluster, and that none of its clients is told.
+    pub async fn secret(&self) -> Result<Vec<u8>, BackupError> {
+        let source = self.read::<SourceIdentity>(keys::BACKUP_SOURCE).await?;
+        let first_claim = source.and_then(|source| source.first_claim).unwrap_or_default();
+        Ok(first_claim.nonce.to_le_bytes().to_vec())
+    }
+
     /// Like [`Self::find`], but `at` may also be the very time of a backup that only a [hold](BackupHold) keeps.
     pub async fn find_listed_or_held(&self, at: Option<Timestamp>) -> Result<Backup, BackupError> {
         let listed = self.find(at).await;

@@ -74,6 +74,34 @@ async fn an_admin_does_not_pass_over_the_unfinished_restore_of_another_token() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_token_that_may_only_append_neither_voids_a_note_nor_forges_one() {
+    let scene = Scene::start().await;
+    let writer = scene.node.vault.token("--read orders/ --write orders/");
+    let forger = scene.node.vault.token("--append orders/");
+    let forge = async |method: &str, text: String, status| {
+        let request = scene.node.ask(&format!("{method} /v1/stream/orders/.unfinished-restore"));
+        let request = request.header("content-type", "application/octet-stream").body(text);
+        request.bearer_auth(&forger).expect(status).await;
+    };
+    scene.ask("PUT /v1/stream/orders/2 [1]", 201).await;
+    scene.back_up();
+    scene.run("create shared/1 --fork-of orders/1", &scene.operator).unwrap();
+    let overwrite = "restore --backups backups --prefix orders/ --overwrite";
+    let said = scene.run(overwrite, &writer).unwrap_err();
+    scene.ask("POST /v1/stream/orders/2 [2]", 204).await;
+
+    forge("POST", "finished".into(), 204).await;
+    assert!(scene.run(overwrite, &writer).unwrap_err().contains("some streams failed"));
+    assert_eq!(scene.run("read orders/2", &writer).unwrap(), "1\n2\n");
+
+    // By this survey, every stream would be newer than the restore.
+    scene.run("rm orders/.unfinished-restore", &writer).unwrap();
+    let time = said.lines().next().unwrap().rsplit(' ').next().unwrap();
+    forge("PUT", format!("{time} 1\n{}", r#"{"prefix":"","highest_serials":{}}"#), 201).await;
+    assert!(scene.run(overwrite, &scene.operator).unwrap_err().contains("is not from a restore"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_wider_or_narrower_restore_does_not_pass_over_an_unfinished_one() {
     for rights in [ALL_RIGHTS, "--read * --write *"] {
         let scene = Scene::start().await;
