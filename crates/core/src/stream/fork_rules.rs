@@ -7,12 +7,10 @@ use super::rules::{
     check_last_deletion, cleared, decide, deletion, may_have_been_deleted_since_sent, refuse,
 };
 use super::{
-    Answer, Change, CohortChoice, Context, Create, Creation, Decision, Info, Op, Read, Refusal,
-    Settings, Start, StreamHead, Write,
+    Answer, Change, CohortChoice, ContentType, Context, Create, Creation, Decision, Info, Op, Read,
+    Refusal, Settings, Start, StreamHead, Write,
 };
-use crate::{
-    BatchNo, LogPosition, LogicalTime, Seq, Span, StreamId, StreamName, Timestamp, stand_in,
-};
+use crate::{BatchNo, LogPosition, LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
 
 /// Decides one step of creating, reading or cleaning up after a fork, as [`decide`]
 /// does for a client's op.
@@ -44,8 +42,8 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
         ForkStep::RestoreRef { id, fork_ref, .. } => restore_ref(head, id, &fork_ref),
         ForkStep::ExtendLineage { id, distant } => extend_lineage(head, id, distant),
         ForkStep::ReadSource(source_range) => read_source(head, source_range, context),
-        ForkStep::RestoreRefInStandIn { source, id, fork_ref, .. } => {
-            restore_ref_in_stand_in(head, &source, id, &fork_ref, context)
+        ForkStep::RestoreRefInStandIn { source, content_type, id, fork_ref, .. } => {
+            restore_ref_in_stand_in(head, source, content_type, id, &fork_ref, context)
         }
         ForkStep::ListRelatives { .. } | ForkStep::FindRoot if head.stored_settings().is_none() => {
             refuse(Refusal::NotFound)
@@ -234,14 +232,14 @@ fn restore_ref(head: &StreamHead, id: StreamId, needed: &ForkRef) -> Decision {
 /// ID, so that an erasure which was planned before the loss finds it.
 fn restore_ref_in_stand_in(
     head: &StreamHead,
-    source: &Ancestor,
+    source: StreamId,
+    content_type: ContentType,
     id: StreamId,
     lost: &ForkRef,
     context: &Context,
 ) -> Decision {
     if head.stored_settings().is_none() {
-        let context = Context { call: source.id, first_sent: None, ..*context };
-        let content_type = stand_in::content_type_for(&source.name);
+        let context = Context { call: source, first_sent: None, ..*context };
         let settings = Settings { content_type, ..Settings::default() };
         match decide(head, Op::Create(Create { settings, ..Create::default() }), &context) {
             Decision::Log(id, change, _) => {

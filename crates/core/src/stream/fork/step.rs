@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{Ancestor, ForkRef, Lineage, Relatives, SourceRange};
-use crate::stream::{Create, Info};
+use crate::stream::{ContentType, Create, Info};
 use crate::{LogPosition, LogicalTime, Seq, StreamId, StreamName, Timestamp};
 
 /// A request to the owner of a fork's name, or to the owner of its source.
@@ -49,7 +49,8 @@ pub enum ForkStep {
     /// Asks the [stand-in](crate::stand_in) of a `source` that is gone for the same. The step does the next
     /// thing that is missing, and is repeated until the reference is [intact](ForkReply::RefIntact).
     RestoreRefInStandIn {
-        source: Ancestor,
+        source: StreamId,
+        content_type: ContentType,
         id: StreamId,
         fork_ref: ForkRef,
         loss: Option<LogPosition>,

@@ -84,7 +84,9 @@ async fn restore_ref(
         fork_ref.is_incomplete = true;
         let stand_in = stand_in::name_for(&name, calls.context.identity.seed);
         let empty = fork_ref.narrowed_to(std::iter::empty());
-        let step = ForkStep::RestoreRefInStandIn { source: ancestor, id, fork_ref: empty, loss };
+        let content_type = stand_in::content_type_for(&name);
+        let step =
+            ForkStep::RestoreRefInStandIn { source, content_type, id, fork_ref: empty, loss };
         while fork_step(calls, requester, &stand_in, step.clone()).await? != ForkReply::RefIntact {}
     }
     Ok(None)

@@ -5,8 +5,8 @@ use std::time::Duration;
 use freshet_admission::Tenant;
 use freshet_core::cluster::Command;
 use freshet_core::erasure::ErasedPage;
-use freshet_core::stream::{Change, Entry, Op, Refusal, Write};
-use freshet_core::{Seq, StreamName};
+use freshet_core::stream::{Append, Change, Entry, Op, Refusal, Write};
+use freshet_core::{Bodies, Seq, StreamName};
 use freshet_meta::{Database, Pairing};
 use freshet_storage::Put;
 use freshet_storage::keys::WalKeys;
@@ -17,7 +17,7 @@ use futures::future::join_all;
 use super::{Block, Scene};
 use crate::backups::Vault;
 use crate::rebuild::lose_and_rebuild;
-use crate::rig::{Rig, create};
+use crate::rig::{Rig, create, name};
 
 impl Scene {
     /// Stream 0 has a record. No compaction falls due.
@@ -459,8 +459,16 @@ async fn the_reference_to_a_lost_fork_is_not_dropped_before_the_repair_has_made_
     let (node, faults) = rig.start_faulty().await;
     let scene = Scene { rig, node, names };
     scene.node.propose(Command::AcceptLoss(scene.shard().id())).await.unwrap();
-    scene.rig.until("the salvage", async || scene.node.map().ref_repair().is_some()).await;
-    // The repair waits for a checkpoint, and a deletion has its references checked at once.
+    // The repair waits for a checkpoint of these appends, and a deletion has its references checked at once.
+    let is_elsewhere = |it: &StreamName| !scene.shard().range.contains(scene.node.seed().hash(it));
+    let other = (1000..).map(name).find(is_elsewhere).unwrap();
+    create(&scene.node, &other).await;
+    let append = Append { bodies: Bodies::one(b"other").unwrap(), ..Append::default() };
+    let is_salvaged = async || {
+        scene.node.call(other.clone(), Op::Append(append.clone())).await.unwrap();
+        scene.node.map().ref_repair().is_some()
+    };
+    scene.rig.until("the salvage", is_salvaged).await;
     let checkpoint = faults.hold("put runs/");
     scene.delete(0).await;
     scene.rig.host.sleep(Duration::from_secs(2)).await;
