@@ -9,7 +9,8 @@ use freshet_client::Timestamp;
 use freshet_host::{Host, RealMachine};
 use freshet_storage::RetryingStore;
 use freshet_storage::backup::{
-    self, Backup, BackupProgress, BackupSource, BackupStore, CopyCounts, EarlierCopies, Pruned,
+    self, Backup, BackupHold, BackupProgress, BackupSource, BackupStore, CopyCounts, EarlierCopies,
+    Pruned,
 };
 use serde_json::json;
 
@@ -97,7 +98,7 @@ impl BackupPlaceFlags {
 impl BackupChoiceFlags {
     pub async fn find(&self, backups: &BackupStore) -> anyhow::Result<Backup> {
         let at = self.at.map(|at| Timestamp(at.as_millisecond().max(0) as u64));
-        let backup = backups.find_listed_or_held(at).await?;
+        let backup = BackupHold::find_listed_or_held(backups, at).await?;
         eprintln!("Using the backup of {}", show_time(backup.time));
         Ok(backup)
     }

@@ -55,8 +55,20 @@ impl BackupHold {
         })
     }
 
+    /// Like [`BackupStore::find`], but `at` may also be the very time of a backup that only a hold keeps.
+    pub async fn find_listed_or_held(
+        store: &BackupStore,
+        at: Option<Timestamp>,
+    ) -> Result<Backup, BackupError> {
+        let listed = store.find(at).await;
+        let Some(at) = at.filter(|&at| !listed.as_ref().is_ok_and(|it| it.time == at)) else {
+            return listed;
+        };
+        Self::find_backup(store, at, store.bucket.host().wall()).await?.map_or(listed, Ok)
+    }
+
     /// The backup of this `time`, if it has a confirmed hold that has not lapsed by `now`.
-    pub(super) async fn find_backup(
+    async fn find_backup(
         store: &BackupStore,
         time: Timestamp,
         now: Timestamp,

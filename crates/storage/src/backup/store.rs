@@ -11,7 +11,6 @@ use freshet_meta::BucketClaim;
 use serde::{Deserialize, Serialize};
 
 use super::error::BackupError;
-use super::hold::BackupHold;
 use crate::markers::{MarkedShard, MarkerBody, ProgressMarker};
 use crate::store::retrying::READS_BEFORE_DAMAGE;
 use crate::{Put, RetryingStore, Store, StorePriority, claim, frame, keys, timing};
@@ -125,15 +124,6 @@ impl BackupStore {
         let source = self.read::<SourceIdentity>(keys::BACKUP_SOURCE).await?;
         let first_claim = source.and_then(|source| source.first_claim).unwrap_or_default();
         Ok(first_claim.nonce.to_le_bytes().to_vec())
-    }
-
-    /// Like [`Self::find`], but `at` may also be the very time of a backup that only a [hold](BackupHold) keeps.
-    pub async fn find_listed_or_held(&self, at: Option<Timestamp>) -> Result<Backup, BackupError> {
-        let listed = self.find(at).await;
-        let Some(at) = at.filter(|&at| !listed.as_ref().is_ok_and(|it| it.time == at)) else {
-            return listed;
-        };
-        BackupHold::find_backup(self, at, self.bucket.host().wall()).await?.map_or(listed, Ok)
     }
 
     /// Reads an entry of the list, unless it has been pruned or is a torn upload. Any other that ends too

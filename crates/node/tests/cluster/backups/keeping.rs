@@ -393,7 +393,9 @@ async fn a_backup_that_is_held_while_a_prune_takes_it_off_the_list_is_found_agai
     });
     assert_eq!(pruned.unwrap().backups, 2);
     backup::prune(&vault.backups, |_, _| false).await.unwrap();
-    let find = async |backup: &Backup| vault.backups.find_listed_or_held(Some(backup.time)).await;
+    let find = async |backup: &Backup| {
+        BackupHold::find_listed_or_held(&vault.backups, Some(backup.time)).await
+    };
     assert_eq!(find(&held).await.unwrap(), held);
     hold(&held).take(&vault.backups).await.unwrap().unwrap();
     vault.verify(&held).await.unwrap();
