@@ -236,6 +236,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 11: a purge confirmed records that were still there](bug-11-purge-confirms-too-much.md): it settles fork references, sweeps retired log buckets, and a directory syncs its deletions.
 - [Bug 105](bug-105-deleted-fork-in-a-chain.md): the reference of a deleted fork is narrowed to what its own forks inherit.
 - [Bug 107](bug-107-erasure-misses-an-orphan.md), partly open: lost fork references are added again after an accepted loss, and erasures wait for that.
+- [Bug 181](bug-181-forks-behind-a-kept-one.md): an erasure goes on past the forks that its token may not delete.
 - [Bug 156](bug-156-fork-without-a-lineage.md): that repair goes on past a fork that has lost its creation.
 - [Bug 157](bug-157-shared-stand-in.md): an erasure takes only its own descendants from a stand-in.
 - [Bug 162](bug-162-upgrade-without-a-snapshot.md): an upgrade begins that repair even if the map has no snapshot.

@@ -50,11 +50,11 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
         }
         ForkStep::ListRelatives { after, limit } => answer_with(relatives(head, after, limit)),
         ForkStep::FindRoot => answer_with(relatives(head, None, 0)),
-        ForkStep::Erase { limit, .. } if head.is_soft_deleted() => {
-            answer_with(relatives(head, None, limit))
+        ForkStep::Erase { after, limit, .. } if head.is_soft_deleted() => {
+            answer_with(relatives(head, after, limit))
         }
-        ForkStep::Erase { id, limit } => {
-            Decision::Log(id, deletion(head, context), relatives(head, None, limit).into())
+        ForkStep::Erase { id, after, limit } => {
+            Decision::Log(id, deletion(head, context), relatives(head, after, limit).into())
         }
     }
 }

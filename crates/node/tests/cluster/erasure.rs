@@ -111,6 +111,28 @@ async fn a_fork_that_the_client_may_not_delete_stays_and_its_source_is_reported(
 }
 
 #[tokio::test(start_paused = true)]
+async fn forks_that_the_client_may_not_delete_hide_no_others_from_an_erasure() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    // With this many roots, a pass looks at two forks of each.
+    let roots = Vec::from_iter((0..500).map(|n| named(&format!("alice/{n}"))));
+    join_all(roots.iter().map(|root| create(node, root))).await;
+    let mut doomed = Vec::new();
+    for n in 0..6 {
+        fork(node, &format!("bob/{n}"), "alice/0").await;
+        fork(node, &format!("between/{n}"), "alice/0").await;
+        fork(node, &format!("bob/far/{n}"), &format!("between/{n}")).await;
+        doomed.push(format!("shared/{n}"));
+        fork(node, &doomed[n], "alice/0").await;
+    }
+    let kept = soon(erase(node, "alice/", |fork| !fork.as_str().starts_with("bob/"))).await;
+    assert_eq!(kept, [named("alice/0")]);
+    assert_erased(node, &doomed).await;
+    assert_eq!(node.call(named("between/5"), Op::Inspect).await, Err(Refusal::Gone));
+    assert!(node.call(named("bob/far/5"), Op::Inspect).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_erasure_whose_node_dies_at_any_step_is_completed_through_another() {
     for milliseconds in (0..200).step_by(20) {
         let rig = Rig::new();

@@ -39,8 +39,8 @@ pub enum ForkStep {
     /// Asks for a stream's source, and for up to `limit` of the forks whose IDs come after `after`.
     ListRelatives { after: Option<StreamId>, limit: usize },
     /// Deletes the stream with this `id`, unless it is soft-deleted already. Asks for its source and up
-    /// to `limit` of its forks.
-    Erase { id: StreamId, limit: usize },
+    /// to `limit` of the forks whose IDs come after `after`.
+    Erase { id: StreamId, after: Option<StreamId>, limit: usize },
     /// Asks the source to keep, for the fork with this `id`, no records but [these](ForkReply::NeedsOnly).
     NarrowRef { id: StreamId, records: Vec<Range<Seq>>, seen: LogPosition },
     /// Asks the `source` to add or widen the reference of the fork with this `id`, so that it keeps those of

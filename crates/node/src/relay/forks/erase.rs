@@ -6,7 +6,7 @@
 //!
 //! A source that has been lost is erased through its [stand-in](stand_in).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot};
@@ -41,6 +41,17 @@ struct Descendant {
     name: StreamName,
     id: StreamId,
 }
+
+/// A stream that a pass has deleted, with some of its references.
+struct DeletedSource {
+    stream: Descendant,
+    checks: Vec<ForkRefCheck>,
+    has_more: bool,
+}
+
+/// For a stream, by its root and its ID, the last of its forks that must stay: the client may not delete
+/// that fork, or one that descends from it. Later passes go on from there.
+type Cursors = BTreeMap<(StreamName, StreamId), StreamId>;
 
 impl Erasure<'_> {
     /// Runs an erasure. One that fails may have deleted some streams, so its outcome is unknown.
@@ -131,11 +142,13 @@ impl Erasure<'_> {
         let root = |ErasureRoot { name, id }| Descendant { root: name.clone(), name, id };
         let mut roots = Vec::from_iter(roots.into_iter().map(root));
         let mut page = ErasedPage::default();
+        let mut cursors = Cursors::new();
         while !roots.is_empty() {
-            let unfinished = self.pass(roots.clone(), &mut page).await?;
+            let unfinished = self.pass(roots.clone(), &mut cursors, &mut page).await?;
             roots.retain(|root| unfinished.contains(&root.name));
         }
-        page.kept.sort();
+        page.kept = Vec::from_iter(cursors.into_keys().map(|(root, _)| root));
+        page.kept.dedup();
         Ok(page)
     }
 
@@ -144,79 +157,108 @@ impl Erasure<'_> {
     async fn pass(
         &self,
         roots: Vec<Descendant>,
+        cursors: &mut Cursors,
         page: &mut ErasedPage,
     ) -> Result<BTreeSet<StreamName>, Refusal> {
-        let mut memory = self.calls.memory().charge(self.requester.tenant, 0);
-        let mut unfinished = BTreeSet::new();
-        // For each generation, the references to its streams, each with the root that it descends from.
-        let mut references = vec![Vec::<(Option<StreamName>, ForkRefCheck)>::new()];
+        let cursor_bytes = cursors.len() * BYTES_PER_STREAM;
+        let mut memory = self.calls.memory().charge(self.requester.tenant, cursor_bytes);
+        let mut refs_to_roots = Vec::new();
+        let mut generations = Vec::new();
         let mut generation = roots;
         while !generation.is_empty() {
-            let are_roots = references.len() == 1;
+            let are_roots = generations.is_empty();
             let limit = Relatives::MAX_FORK_REFS.div_ceil(generation.len());
-            let deleted = generation.iter_mut().map(|stream| self.delete(stream, are_roots, limit));
+            let deleted = generation.iter_mut().map(|stream| {
+                let after = cursors.get(&(stream.root.clone(), stream.id)).copied();
+                self.delete(stream, are_roots, after, limit)
+            });
             // One failure does not end the wait, or the other deletions could run after the answer.
             let deleted: Vec<_> = join_all(deleted).await.into_iter().collect::<Result<_, _>>()?;
-            let mut checks = Vec::new();
+            let mut sources = Vec::new();
             for (stream, deleted) in std::mem::take(&mut generation).into_iter().zip(deleted) {
-                let Some(Relatives { id, is_soft_deleted, lineage, fork_refs, .. }) = deleted
-                else {
-                    continue;
-                };
+                let Relatives { id, is_soft_deleted, lineage, fork_refs, has_more } = deleted;
                 page.deleted += u64::from(!is_soft_deleted);
                 if let Some(lineage) = lineage.filter(|_| are_roots) {
-                    references[0].push((None, lineage.fork_ref.ref_check(&lineage.source, id)));
+                    refs_to_roots.push(lineage.fork_ref.ref_check(&lineage.source, id));
                 }
+                let mut checks = Vec::new();
                 for (id, fork_ref) in fork_refs {
-                    let root = stream.root.clone();
-                    unfinished.insert(root.clone());
-                    checks.push((Some(root.clone()), fork_ref.ref_check(&stream.name, id)));
+                    checks.push(fork_ref.ref_check(&stream.name, id));
                     if (self.may_delete)(&fork_ref.fork) {
+                        let root = stream.root.clone();
                         generation.push(Descendant { root, name: fork_ref.fork, id });
                     }
                 }
+                memory.resize(memory.bytes() + checks.len() * BYTES_PER_STREAM);
+                sources.push(DeletedSource { stream, checks, has_more });
             }
-            memory.resize(memory.bytes() + checks.len() * BYTES_PER_STREAM);
-            references.push(checks);
+            generations.push(sources);
         }
 
         // The owners have seen the end of any repair, but this node may not have.
         self.calls.context.map_watcher.wait_for(|map| map.ref_repair().is_none()).await;
-        for checks in references.into_iter().rev() {
+        let unfinished = self.drop_refs(generations, cursors).await?;
+        let drop_ref = |check| drop_ref_unless_alive(self.calls, self.requester, check);
+        try_join_all(refs_to_roots.iter().map(drop_ref)).await?;
+        Ok(unfinished)
+    }
+
+    /// Drops the references to the forks that are gone, and moves the cursors past those that must stay.
+    /// Returns the roots that need another pass.
+    async fn drop_refs(
+        &self,
+        generations: Vec<Vec<DeletedSource>>,
+        cursors: &mut Cursors,
+    ) -> Result<BTreeSet<StreamName>, Refusal> {
+        let mut unfinished = BTreeSet::new();
+        // The streams that have forks left, but only ones that must stay.
+        let mut staying = BTreeSet::new();
+        for sources in generations.into_iter().rev() {
             let drop_ref = |check| drop_ref_unless_alive(self.calls, self.requester, check);
-            let alive = try_join_all(checks.iter().map(|(_, check)| drop_ref(check))).await?;
-            for ((root, check), is_alive) in checks.into_iter().zip(alive) {
-                let is_in_the_way = is_alive && !(self.may_delete)(&check.fork);
-                page.kept
-                    .extend(root.filter(|_| is_in_the_way).and_then(|it| unfinished.take(&it)));
+            let checks = Vec::from_iter(sources.iter().flat_map(|source| &source.checks));
+            let mut alive = try_join_all(checks.into_iter().map(drop_ref)).await?.into_iter();
+            for DeletedSource { stream, checks, has_more } in sources {
+                let key = (stream.root.clone(), stream.id);
+                let mut is_settled = true;
+                for (check, _) in checks.iter().zip(&mut alive).filter(|&(_, is_alive)| is_alive) {
+                    is_settled &= !(self.may_delete)(&check.fork) || staying.contains(&check.id);
+                    if is_settled {
+                        cursors.insert(key.clone(), check.id);
+                    }
+                }
+                if is_settled && !has_more && cursors.contains_key(&key) {
+                    staying.insert(stream.id);
+                } else if !checks.is_empty() {
+                    unfinished.insert(stream.root);
+                }
             }
         }
         Ok(unfinished)
     }
 
-    /// Deletes a stream, and returns its source and up to `limit` of its forks. One that is not under its
-    /// name may have a stand-in, and is then given that one's name.
+    /// Deletes a stream, and returns its source and up to `limit` of the forks after `after`. One that is not
+    /// under its name may have a stand-in, and is then given that one's name.
     async fn delete(
         &self,
         stream: &mut Descendant,
         is_root: bool,
+        after: Option<StreamId>,
         limit: usize,
-    ) -> Result<Option<Relatives>, Refusal> {
-        let step = ForkStep::Erase { id: stream.id, limit };
-        let deleted = self.relatives(&stream.name, step.clone()).await?;
-        if deleted.is_some() {
+    ) -> Result<Relatives, Refusal> {
+        let id = stream.id;
+        let step = ForkStep::Erase { id, after, limit };
+        if let Some(deleted) = self.relatives(&stream.name, step.clone()).await? {
             return Ok(deleted);
         }
         let stand_in = self.stand_in_for(&stream.name);
         let name = std::mem::replace(&mut stream.name, stand_in);
         // A stand-in that is a root stands for every lost stream of its name.
         if is_root && let Some(found) = self.relatives(&stream.name, step).await? {
-            return Ok(Some(found));
+            return Ok(found);
         }
-        let id = stream.id;
-        let fork_refs = find_orphans(self.calls, self.requester, (&name, id), limit).await?;
+        let fork_refs = find_orphans(self.calls, self.requester, (&name, id), after, limit).await?;
         let has_more = !fork_refs.is_empty();
-        Ok(Some(Relatives { id, is_soft_deleted: true, lineage: None, fork_refs, has_more }))
+        Ok(Relatives { id, is_soft_deleted: true, lineage: None, fork_refs, has_more })
     }
 
     /// Takes a step that is answered with a stream's relatives. Returns `None` if the stream is gone.

@@ -82,7 +82,7 @@ async fn check_ref(
     if reply == ForkReply::Aborted && map.last_loss().is_some() {
         // A lost fork's own forks may not name its source, so an erasure needs this reference to find them.
         let lost = (&check.fork, check.id);
-        if !find_orphans(calls, requester, lost, REFS_PER_PAGE).await?.is_empty() {
+        if !find_orphans(calls, requester, lost, None, REFS_PER_PAGE).await?.is_empty() {
             reply = ForkReply::NeedsOnly(Vec::new());
         }
     }

@@ -61,12 +61,13 @@ pub(super) async fn find(
     }
 }
 
-/// Some of the forks that the stand-in for `name` holds for the lost stream with this `id`, and at most
-/// `limit`. It may also hold those of other streams that have had the name, so each fork is asked.
+/// Some of the forks that the stand-in for `name` holds for the lost stream with this `id`: at most `limit`,
+/// whose IDs come after `after`. It may also hold those of other streams that have had the name, so each fork is asked.
 pub(super) async fn find_orphans(
     calls: &CallTable,
     requester: Requester,
     (name, id): (&StreamName, StreamId),
+    mut after: Option<StreamId>,
     limit: usize,
 ) -> Result<Vec<(StreamId, ForkRef)>, Refusal> {
     let stand_in = stand_in::name_for(name, calls.context.identity.seed);
@@ -75,7 +76,6 @@ pub(super) async fn find_orphans(
         let descends = lineage.is_some_and(|it| it.ancestors().any(|ancestor| ancestor.id == id));
         Ok::<_, Refusal>(descends.then_some((fork, fork_ref)))
     };
-    let mut after = None;
     loop {
         let step = ForkStep::ListRelatives { after, limit };
         let page = match relatives(calls, requester, &stand_in, step).await {
