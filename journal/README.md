@@ -303,6 +303,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 183](bug-183-trim-of-a-later-stream.md): `freshet trim --keep` could trim a later stream.
 - [Bug 178](bug-178-skipped-records-were-trimmed.md): a reader whose `since` lies ahead is told how far its tail has got.
 - [Bugs 179 and 180](bug-179-costly-calls.md): calls whose work grew with their stream's waiting producers or forks stalled other tenants.
+- [Bug 187](bug-187-many-readers-of-small-appends.md): the readers of one stream share a bound on their buffered updates.
+- [Bug 190](bug-190-skip-in-doubt.md): a skip that a dead owner had stored was reported as not done.
 - [Bugs 167 and 168](bug-167-shards-for-a-node-far-from-the-database.md): a node whose own way to the database is slow, or drops large packets, is given no shards.
 - [Bug 148](bug-148-stale-copy-of-an-answer.md): a page's copy of an answer adds tools' results, and takes nothing away.
 - [Bug 149](bug-149-closed-worker-went-on.md): `aclose()` ends an asyncio worker's loop. Short loops over one worker advance, but for loops of one change (open).

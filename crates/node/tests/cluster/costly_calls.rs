@@ -1,13 +1,14 @@
 //! Calls whose work must not grow with what their stream holds, since each is charged as one call and is
 //! decided under a lock that other tenants need.
 
-use freshet_core::stream::Op;
 use freshet_core::stream::fork::Fork;
+use freshet_core::stream::{Op, Start};
+use freshet_host::Event;
 use freshet_node::Node;
 use futures::future::{join, join_all};
 
 use crate::producers::by;
-use crate::rig::{Rig, create, name, soon};
+use crate::rig::{Rig, create, name, soon, stamped};
 
 /// The CPU time of this thread, which runs all nodes, in hundredths of a second. A busy machine adds little.
 fn cpu_time() -> u64 {
@@ -52,4 +53,21 @@ async fn a_deletion_that_forks_prevent_costs_no_more_for_thousands_of_them() {
         assert!(forks.iter().all(Result::is_ok));
     }
     assert_first_stream_costs_no_more(node, Op::DeleteUnlessForked).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_readers_of_one_stream_are_passed_few_updates_before_they_must_catch_up_by_reading() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    let mut tails = Vec::from_iter((0..1000).map(|_| node.tail(name(0), Start::Oldest)));
+    join_all(tails.iter_mut().map(|tail| tail.next())).await;
+    for (round, counters) in [(1, 0..100), (2, 100..200)] {
+        let end = counters.end;
+        join_all(counters.map(|counter| node.call(name(0), stamped(counter, "x")))).await;
+        assert_eq!(rig.host.count(Event::ReaderLagged), round * 1000);
+        for chunk in join_all(tails.iter_mut().map(|tail| tail.next())).await {
+            assert_eq!(chunk.map(|it| it.start.0..it.end().0), Ok(end - 100..end));
+        }
+    }
 }

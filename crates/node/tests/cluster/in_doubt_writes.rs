@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use freshet_core::cluster::Plan;
 use freshet_core::stream::{Answer, Append, Create, Expiry, Op, Outcome, Refusal, Start};
-use freshet_core::{Bodies, Seq};
+use freshet_core::{Bodies, Seq, StreamName};
+use freshet_node::Node;
 use futures::future::join_all;
 use tokio::io::AsyncWriteExt;
 
@@ -165,13 +166,22 @@ async fn an_append_is_not_sent_again_to_an_owner_that_lives_on() {
 /// The outcomes of ordered calls on a new name, whose owner stores what it takes and dies unheard.
 async fn through_a_crash<const N: usize>(ops: [Op; N]) -> (Vec<Outcome>, Vec<String>) {
     let rig = Rig::new();
+    let (outcomes, relay, name) = outcomes_through_a_crash(&rig, ops).await;
+    (outcomes, read_all(&relay, &name).await.unwrap())
+}
+
+/// Also returns the node that is left, and the stream's name.
+async fn outcomes_through_a_crash<const N: usize>(
+    rig: &Rig,
+    ops: [Op; N],
+) -> (Vec<Outcome>, Node, StreamName) {
     let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
     let (name, ordered_calls) = (name_at(&owner), relay.ordered_calls());
     let (_unconfirmed, stored) = (faults.hold("sql catch up"), faults.hold_answers("put log/"));
     let calls = ops.map(|op| ordered_calls.call(name.clone(), op));
     stored.caught(1).await;
     drop(owner);
-    (join_all(calls).await, read_all(&relay, &name).await.unwrap())
+    (join_all(calls).await, relay, name)
 }
 
 fn create_with(body: &str) -> Op {
@@ -201,6 +211,13 @@ async fn a_trim_that_may_be_in_the_log_is_neither_refused_nor_done_behind_later_
     let (outcomes, records) = through_a_crash(ops).await;
     assert!(matches!(outcomes[..], [Ok(_), Err(Refusal::Unknown), Ok(_)]), "{outcomes:?}");
     assert_eq!(records, ["b"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_skip_that_may_be_in_the_log_is_not_refused() {
+    let ops = [create_with("a"), Op::Skip(Seq(1)..Seq(5)), plain("b")];
+    let (outcomes, ..) = outcomes_through_a_crash(&Rig::new(), ops).await;
+    assert!(matches!(outcomes[..], [Ok(_), Err(Refusal::Unknown), Ok(_)]), "{outcomes:?}");
 }
 
 /// The bodies that a read gave.

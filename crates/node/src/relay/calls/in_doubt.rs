@@ -70,7 +70,7 @@ struct WalSuffix {
     first_batch: BatchNo,
     /// By stream and call ID, which is the order in which each relay submitted them.
     writes: BTreeMap<(StreamName, StreamId), LoggedWrite>,
-    /// The batch of each stream's latest trim or deletion. Those entries carry no call ID, so they
+    /// The batch of each stream's latest trim, skip or deletion. Those entries carry no call ID, so they
     /// may be from any call.
     removals: BTreeMap<StreamName, BatchNo>,
 }
@@ -194,7 +194,10 @@ impl WalSuffix {
                     let logged = LoggedWrite { records, closed: write.close };
                     self.writes.insert((name, write.call), logged);
                 }
-                Change::Trim { .. } | Change::Delete { .. } | Change::SoftDelete { .. } => {
+                Change::Trim { .. }
+                | Change::Skip { .. }
+                | Change::Delete { .. }
+                | Change::SoftDelete { .. } => {
                     self.removals.insert(name, batch);
                 }
                 _ => {}
@@ -210,7 +213,13 @@ impl WalSuffix {
         let was_removed = self.removals.get(&call.name).is_some_and(|&batch| batch >= sent.batch);
         let is_removal = matches!(
             call.kind,
-            CallKind::Do(Op::Trim { .. } | Op::Delete | Op::DeleteUnlessForked | Op::Replace(_))
+            CallKind::Do(
+                Op::Trim { .. }
+                    | Op::Skip(_)
+                    | Op::Delete
+                    | Op::DeleteUnlessForked
+                    | Op::Replace(_)
+            )
         );
         match self.writes.range(key(call.id)..=key(last_call)).next() {
             Some(((_, id), LoggedWrite { records, closed })) if *id == call.id => {

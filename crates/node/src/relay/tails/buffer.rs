@@ -12,6 +12,17 @@ use crate::peer::wire::Update;
 /// A reader that is further behind than this catches up by reading instead.
 const MAX_BUFFERED_BYTES: usize = 1 << 20;
 
+/// An update is counted against memory once, but takes a place in each reader's buffer. So a stream's
+/// readers share this many places.
+const PLACES_PER_STREAM: usize = 4096;
+/// The places that a reader has however many share the stream. They are part of what a tail is charged.
+const MIN_PLACES_PER_READER: usize = 32;
+
+/// How many updates each of so many `readers` of one stream may be behind.
+pub(super) fn places_per_reader(readers: usize) -> usize {
+    (PLACES_PER_STREAM / readers).max(MIN_PLACES_PER_READER)
+}
+
 /// An update, counted against memory once for all the readers that have yet to take it.
 pub(super) struct SharedUpdate {
     pub update: Update,
@@ -39,9 +50,10 @@ struct UpdateBufferState {
 
 impl UpdateBuffer {
     /// Adds an update and returns true, or marks a gap if the reader is too far behind.
-    pub fn push(&self, update: &Arc<SharedUpdate>, bytes: usize) -> bool {
+    pub fn push(&self, update: &Arc<SharedUpdate>, bytes: usize, places: usize) -> bool {
         let mut state = self.0.lock();
-        let has_room = !state.has_gap && state.bytes < MAX_BUFFERED_BYTES;
+        let has_room =
+            !state.has_gap && state.bytes < MAX_BUFFERED_BYTES && state.updates.len() < places;
         if has_room {
             state.updates.push(update.clone());
             state.bytes += bytes;
@@ -59,7 +71,7 @@ impl UpdateBuffer {
         unlock_and_wake(state);
     }
 
-    /// Starts buffering afresh. To be called before a read, which covers whatever has been missed.
+    /// Starts buffering afresh.
     pub fn reset(&self) {
         let mut state = self.0.lock();
         *state = UpdateBufferState { has_ttl: state.has_ttl, ..UpdateBufferState::default() };

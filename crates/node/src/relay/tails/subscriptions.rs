@@ -12,7 +12,7 @@ use hashbrown::HashTable;
 use parking_lot::Mutex;
 use slab::Slab;
 
-use super::buffer::{SharedUpdate, UpdateBuffer};
+use super::buffer::{SharedUpdate, UpdateBuffer, places_per_reader};
 use crate::context::NodeContext;
 use crate::peer::wire::Update;
 use crate::relay::calls::CallTable;
@@ -36,6 +36,8 @@ struct Subscription {
     name: StreamName,
     key: StreamKey,
     readers: Slab<Arc<UpdateBuffer>>,
+    /// The readers that are offered updates. One that has fallen behind costs nothing until it reads again.
+    listening: BTreeSet<usize>,
 }
 
 /// A reader of a stream with a TTL, whose owner may no longer know of it.
@@ -67,8 +69,24 @@ impl Subscriptions {
         let key = self.context.hasher.key(name, hash);
         let mut stripe = self.stripes.lock(hash);
         let entry = stripe.entry(key.table_hash, |it| it.name == *name, |it| it.key.table_hash);
-        let new = || Subscription { name: name.clone(), key, readers: Slab::with_capacity(1) };
+        let new = || Subscription {
+            name: name.clone(),
+            key,
+            readers: Slab::with_capacity(1),
+            listening: BTreeSet::new(),
+        };
         entry.or_insert_with(new).into_mut().readers.insert(buffer)
+    }
+
+    /// Has a reader's buffer start afresh. To be called before a read, which covers whatever has been missed.
+    pub(super) fn listen(&self, name: &StreamName, hash: NameHash, index: usize) {
+        let key = self.context.hasher.key(name, hash);
+        let mut stripe = self.stripes.lock(hash);
+        let subscription = stripe
+            .find_mut(key.table_hash, |it| it.name == *name)
+            .expect("a subscription lasts as long as its readers");
+        subscription.readers[index].reset();
+        subscription.listening.insert(index);
     }
 
     /// Removes a reader, and ends the subscription if it was the last.
@@ -79,6 +97,7 @@ impl Subscriptions {
             unreachable!("a subscription lasts as long as its readers");
         };
         entry.get_mut().readers.remove(index);
+        entry.get_mut().listening.remove(&index);
         if entry.get().readers.is_empty() {
             // The lock is still held, so that the next reader's subscription is sent after this.
             self.calls.unsubscribe(entry.remove().0.name, hash);
@@ -95,14 +114,17 @@ impl Subscriptions {
         let update = memory.map(|_memory| Arc::new(SharedUpdate { update, _memory }));
         let hash = self.context.hash(name);
         let key = self.context.hasher.key(name, hash);
-        let stripe = self.stripes.lock(hash);
-        let Some(subscription) = stripe.find(key.table_hash, |it| it.name == *name) else { return };
-        for (_, buffer) in &subscription.readers {
+        let mut stripe = self.stripes.lock(hash);
+        let subscription = stripe.find_mut(key.table_hash, |it| it.name == *name);
+        let Some(Subscription { readers, listening, .. }) = subscription else { return };
+        let places = places_per_reader(readers.len());
+        listening.retain(|&index| {
+            let buffer = &readers[index];
             if link.is_tail_link() && buffer.is_on_main_link() {
-                continue;
+                return true;
             }
             let is_buffered = match &update {
-                Some(update) => buffer.push(update, bytes),
+                Some(update) => buffer.push(update, bytes, places),
                 None => {
                     buffer.mark_gap();
                     false
@@ -111,7 +133,8 @@ impl Subscriptions {
             if !is_buffered {
                 self.context.host.note(Event::ReaderLagged);
             }
-        }
+            is_buffered
+        });
     }
 
     /// Tells the readers of some streams that they may have missed updates. Each then reads again,

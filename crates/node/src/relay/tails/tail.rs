@@ -271,7 +271,7 @@ impl Tail {
 
     /// Starts a read that also subscribes. Once the tail has met a stream, it reads no other.
     fn subscribe(&mut self, from: Start) -> CallFuture {
-        self.buffer.reset();
+        self.subscriptions.listen(&self.name, self.hash, self.index);
         self.is_caught_up = false;
         let read = Read { from, stream: self.info.as_ref().map(|info| info.id) };
         let as_of = self.records_before.as_deref().filter(|_| matches!(from, Start::Time(_)));

@@ -1,0 +1,13 @@
+# Bug 187: many readers of many small appends exhausted a node
+
+**How it showed.** Found by a tester. 6,000 tails of one stream and batches of 10,000 small appends to it took a node with `--memory 256MiB` to 620 MiB.
+Other tenants waited for 8 to 11 s, and once the node was sealed.
+
+**The cause.** An update was counted against memory once, but each reader's buffer held a pointer to it, and up to 8,000 such. Every update was also offered to every reader,
+even to those that had fallen behind and would take none.
+
+**The fix.** A stream's readers share 4,096 places in their buffers, and each has at least 32. A reader that has fallen behind is offered nothing until it reads again.
+
+**The test** is `many_readers_of_one_stream_are_passed_few_updates_before_they_must_catch_up_by_reading`, which fails without the fix.
+
+**The cost.** Where a stream has over 128 readers on a node, a burst of over 32 appends can make each of them read from the owner once.
