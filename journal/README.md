@@ -218,6 +218,9 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 36: three ways past a revocation or a refusal](bug-36-past-a-revocation.md)
 - [Bug 58: a subscription on a standby that was cut off sent no wakes](bug-58-cut-off-dispatcher.md)
 - [Bug 86: a claim hid records from a subscription](bug-86-claim-hid-records.md)
+- [Bug 184](bug-184-odd-subjects.md): some subjects could not be suspended or revoked.
+- [Bugs 185 and 186](bug-185-restored-subscriptions.md): a restored subscription is paused until its `PUT` is repeated.
+- [Bug 188](bug-188-unclaimed-wake.md): a pull-wake that nobody claims is sent again.
 - [Bug 21: a restored cluster accepted a later position of the original](bug-21-positions-after-a-restore.md)
 - [Bug 31: a forged feed position aborted a node](bug-31-forged-positions.md)
 

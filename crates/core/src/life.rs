@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 /// A random secret that identifies one life of a cluster.
 ///
@@ -20,6 +21,13 @@ impl ClusterLife {
     pub fn to_bytes(self) -> [u8; 16] {
         let [low, high] = self.0.map(u128::from);
         (high << 64 | low).to_le_bytes()
+    }
+
+    /// A number that tells lives apart, and may be stored where clients read it.
+    pub fn fingerprint(self) -> u64 {
+        let digest =
+            Sha256::new_with_prefix("fingerprint").chain_update(self.to_bytes()).finalize();
+        u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes"))
     }
 }
 

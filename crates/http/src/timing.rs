@@ -178,6 +178,9 @@ pub const DEFAULT_WAKE_LEASE: Duration = Duration::from_secs(30);
 /// stored, and the node that ends the lease may have another clock.
 pub const WAKE_LEASE_GRACE: Duration = Duration::from_secs(1);
 
+/// How long a pull-wake waits for a claim before a new one is appended.
+pub const UNCLAIMED_WAKE_LASTS: Duration = Duration::from_secs(60);
+
 /// The protocol's bounds for the exponential backoff after a wake could not be delivered.
 pub const MIN_WAKE_RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub const MAX_WAKE_RETRY_PAUSE: Duration = Duration::from_secs(60);

@@ -10,7 +10,7 @@ use freshet_core::listing::ListPage;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Outcome, Refusal, Start};
 use freshet_core::timing::STORE_STALL_TIMEOUT;
-use freshet_core::{HashSeed, LogPosition, NodeEpoch, StreamName, Timestamp};
+use freshet_core::{ClusterLife, HashSeed, LogPosition, NodeEpoch, StreamName, Timestamp};
 use freshet_host::{Host, Network, Task, ThreadPool};
 use freshet_meta::{Database, Unavailable};
 use freshet_storage::Store;
@@ -172,6 +172,11 @@ impl Node {
 
     pub fn seed(&self) -> HashSeed {
         self.supervisor.context.identity.seed
+    }
+
+    /// `None` for a cluster from before there were lives.
+    pub fn life(&self) -> Option<ClusterLife> {
+        self.supervisor.context.claims.pairing().life
     }
 
     /// The key that maps subjects to tenants. It is derived from the cluster's secret, because a

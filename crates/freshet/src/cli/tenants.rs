@@ -86,7 +86,7 @@ pub struct UsageFlags {
 pub async fn tenant(TenantFlags { command, format, admin }: TenantFlags) -> Result<()> {
     let admin = AdminClient::new(admin)?;
     let post = async |subject: &str, action: &str| {
-        admin.change_settings(Method::POST, &["tenants", subject, action], "").await
+        admin.change_settings(Method::POST, &["tenant", action], subject, "").await
     };
     match command {
         TenantCommand::Ls => {
@@ -104,14 +104,14 @@ pub async fn tenant(TenantFlags { command, format, admin }: TenantFlags) -> Resu
             } = flags;
             let limits =
                 SubjectLimits { operations_per_s, bytes_in_per_s, bytes_out_per_s, connections };
-            let path = ["tenants", &flags.subject, "limits"];
-            admin.change_settings(Method::PUT, &path, &json!(limits).to_string()).await
+            let body = json!(limits).to_string();
+            admin.change_settings(Method::PUT, &["tenant", "limits"], &flags.subject, &body).await
         }
         TenantCommand::Revoke { subject } => post(&subject, "revoke").await,
         TenantCommand::Suspend { subject } => post(&subject, "suspend").await,
         TenantCommand::Resume { subject } => post(&subject, "resume").await,
         TenantCommand::Forget { subject } => {
-            admin.change_settings(Method::DELETE, &["tenants", &subject], "").await
+            admin.change_settings(Method::DELETE, &["tenant"], &subject, "").await
         }
     }
 }

@@ -52,6 +52,11 @@ impl AdminServer {
             .route("/tenants/{subject}/revoke", post(tenants::revoke))
             .route("/tenants/{subject}/suspend", post(tenants::suspend))
             .route("/tenants/{subject}/resume", post(tenants::resume))
+            .route("/tenant", delete(tenants::forget))
+            .route("/tenant/limits", put(tenants::limit))
+            .route("/tenant/revoke", post(tenants::revoke))
+            .route("/tenant/suspend", post(tenants::suspend))
+            .route("/tenant/resume", post(tenants::resume))
             .fallback((StatusCode::NOT_FOUND, NO_SUCH_PATH));
         let tenants = port.keyring.as_ref().and_then(|keyring| keyring.tenants());
         handler::serve(port, routes, AdminState { tenants, ..self.0 }).await;

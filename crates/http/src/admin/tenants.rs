@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::Bytes;
-use axum::extract::{Path, Query, State};
+use axum::extract::{FromRequestParts, Path, Query, State};
+use axum::{Json, RequestPartsExt};
 use freshet_core::{Seq, Timestamp};
 use http::StatusCode;
+use http::request::Parts;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -18,9 +19,32 @@ use crate::tenancy::{DEFAULT_SUBJECT, SettingsChange, change_settings, settings_
 /// The query of a change.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct ChangeCondition {
+struct SettingsQuery {
+    subject: Option<String>,
+    position: Option<Seq>,
+}
+
+/// Whose settings a request changes. `/tenant/revoke?subject={subject}` is the same as
+/// `/tenants/{subject}/revoke`, and so on, since no URL's path can have the subjects `.` and `..`.
+pub struct ChangeTarget {
+    subject: String,
     /// The change gets 412 unless the settings are still at this [`position`].
     position: Option<Seq>,
+}
+
+impl FromRequestParts<AdminState> for ChangeTarget {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(head: &mut Parts, _: &AdminState) -> Result<Self, ApiError> {
+        let in_path =
+            head.extract::<Option<Path<String>>>().await.map_err(ApiError::bad_request)?;
+        let Query(SettingsQuery { subject, position }) =
+            head.extract().await.map_err(ApiError::bad_request)?;
+        let subject = in_path.map(|Path(subject)| subject).xor(subject).ok_or_else(|| {
+            ApiError::bad_request("name the subject once, in the path or as `?subject=`")
+        })?;
+        Ok(Self { subject, position })
+    }
 }
 
 /// `GET /tenants-position`: a number that rises with each change of any subject's settings.
@@ -37,24 +61,22 @@ pub async fn list(State(admin): State<AdminState>) -> Result<Json<Value>, ApiErr
 /// `PUT /tenants/{subject}/limits`: replaces the subject's limits.
 pub async fn limit(
     State(admin): State<AdminState>,
-    Path(subject): Path<String>,
-    Query(condition): Query<ChangeCondition>,
+    ChangeTarget { subject, position }: ChangeTarget,
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
     let limits = Some(serde_json::from_slice(&body).map_err(ApiError::bad_request)?);
-    change(&admin, condition, SettingsChange { subject, limits, ..SettingsChange::default() }).await
+    change(&admin, position, SettingsChange { subject, limits, ..SettingsChange::default() }).await
 }
 
 /// `POST /tenants/{subject}/revoke`: ends every token that the subject has been issued so far.
 pub async fn revoke(
     State(admin): State<AdminState>,
-    Path(subject): Path<String>,
-    Query(condition): Query<ChangeCondition>,
+    ChangeTarget { subject, position }: ChangeTarget,
 ) -> Result<StatusCode, ApiError> {
     let (next_second, wait) = revocation_time(admin.node()?.latest_time().await);
     let second_is_over = sleep(wait);
     let revocation = SettingsChange { revoked_before: Some(next_second), ..change_of(subject)? };
-    let status = change(&admin, condition, revocation).await?;
+    let status = change(&admin, position, revocation).await?;
     second_is_over.await;
     Ok(status)
 }
@@ -73,29 +95,25 @@ fn revocation_time(now: Timestamp) -> (u64, Duration) {
 /// `POST /tenants/{subject}/suspend`: refuses all of the subject's tokens, new ones too.
 pub async fn suspend(
     State(admin): State<AdminState>,
-    Path(subject): Path<String>,
-    Query(condition): Query<ChangeCondition>,
+    ChangeTarget { subject, position }: ChangeTarget,
 ) -> Result<StatusCode, ApiError> {
-    change(&admin, condition, SettingsChange { suspended: Some(true), ..change_of(subject)? }).await
+    change(&admin, position, SettingsChange { suspended: Some(true), ..change_of(subject)? }).await
 }
 
 /// `POST /tenants/{subject}/resume`: ends a suspension.
 pub async fn resume(
     State(admin): State<AdminState>,
-    Path(subject): Path<String>,
-    Query(condition): Query<ChangeCondition>,
+    ChangeTarget { subject, position }: ChangeTarget,
 ) -> Result<StatusCode, ApiError> {
-    change(&admin, condition, SettingsChange { suspended: Some(false), ..change_of(subject)? })
-        .await
+    change(&admin, position, SettingsChange { suspended: Some(false), ..change_of(subject)? }).await
 }
 
 /// `DELETE /tenants/{subject}`: forgets the subject's limits, revocation and suspension.
 pub async fn forget(
     State(admin): State<AdminState>,
-    Path(subject): Path<String>,
-    Query(condition): Query<ChangeCondition>,
+    ChangeTarget { subject, position }: ChangeTarget,
 ) -> Result<StatusCode, ApiError> {
-    change(&admin, condition, SettingsChange::to(&subject, Default::default())).await
+    change(&admin, position, SettingsChange::to(&subject, Default::default())).await
 }
 
 /// An empty change of one real subject.
@@ -108,9 +126,9 @@ fn change_of(subject: String) -> Result<SettingsChange, ApiError> {
 
 async fn change(
     admin: &AdminState,
-    condition: ChangeCondition,
+    position: Option<Seq>,
     change: SettingsChange,
 ) -> Result<StatusCode, ApiError> {
-    change_settings(admin.tenants()?, admin.node()?, change, condition.position).await?;
+    change_settings(admin.tenants()?, admin.node()?, change, position).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -18,6 +18,7 @@ use super::{Access, Keyring};
 use crate::error::ApiError;
 
 const MAX_TOKEN_BYTES: usize = 4 << 10;
+const _: () = assert!(MAX_TOKEN_BYTES <= crate::tenancy::MAX_SUBJECT_BYTES);
 
 /// Verifies the tokens of one port, and caches the results.
 pub struct Authenticator {

@@ -10,7 +10,7 @@ use super::access::VerifiedToken;
 use super::keys::{BadKeys, KeySet, SignedRights, TokenClaims};
 use super::provider::IdentityProvider;
 use crate::error::ApiError;
-use crate::tenancy::Tenants;
+use crate::tenancy::{DEFAULT_SUBJECT, Tenants};
 use crate::timing::ISSUER_CLOCK_LEEWAY;
 
 /// The trusted keys, and the rules for their tokens. It has no keys at first.
@@ -52,6 +52,10 @@ impl Keyring {
             self.check_signature(token)?;
         let tenant = subject.as_ref().map_or(Tenant::DEFAULT, |it| tenant_key.tenant_of(it));
         let subject = subject.unwrap_or_default();
+        if self.tenants.is_some() && subject == DEFAULT_SUBJECT {
+            let advice = "use a token with another subject than `*`, which could not be revoked";
+            return Err(ApiError::unauthorized(advice));
+        }
         Ok(VerifiedToken {
             issued_unix_s: issued_unix_s.unwrap_or(0),
             expires_unix_s: self.cap_expiry(issued_unix_s, expires_unix_s, now)?,

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::backlog::{ChangeBacklog, ObservedChanges};
 use super::config::{SubscriptionConfig, WakeDelivery};
 use super::service::{SubscriptionService, subscription_id};
-use super::state::{DispatcherId, SubscriptionState};
+use super::state::SubscriptionState;
 use super::store::{LoadedState, StateStream, WORKING_BYTES, inspect_tails};
 use super::wake_memory::until_evicted;
 use super::webhook::DeliveryError;
@@ -98,7 +98,7 @@ async fn next_change(store: StateStream<'_>, next: Seq, reload: &Notify) -> Resu
 }
 
 impl WakeDispatcher {
-    /// Runs until the subscription is deleted, or has another dispatcher.
+    /// Runs until the subscription is deleted or restored, or has another dispatcher.
     async fn run(mut self) {
         let service = self.service.clone();
         let name = self.name.clone();
@@ -106,7 +106,7 @@ impl WakeDispatcher {
             let store = StateStream { streams: service.node.streams(self.tenant), name: &name };
             let memory = self.reserve_memory().await;
             let outcome = match store.load().await {
-                Ok(Some(it)) if service.may_dispatch(&it.state) => self.step(it, memory).await,
+                Ok(Some(it)) if service.may_dispatch(&it) => self.step(it, memory).await,
                 Ok(_) if self.deregister() => return,
                 outcome => {
                     drop(memory);
@@ -147,8 +147,8 @@ impl WakeDispatcher {
         let service = self.service.clone();
         let name = self.name.clone();
         let store = StateStream { streams: service.node.streams(loaded.state.tenant), name: &name };
+        self.adopt(&mut loaded)?;
         let state = &mut loaded.state;
-        self.adopt(state)?;
         if service.check(state.creator.as_ref()).is_err() {
             return self.wait_while_revoked(store, loaded, memory).await;
         }
@@ -208,15 +208,15 @@ impl WakeDispatcher {
 
     /// Names this node as the state's dispatcher. The feed is kept only if the state was this one's already,
     /// and has all that this one has saved in it. After a loss of records, the state may be an older one.
-    fn adopt(&mut self, state: &mut SubscriptionState) -> Result<(), Refusal> {
-        let own =
-            Some(DispatcherId { node: self.service.node.epoch().ok_or(Refusal::Unavailable)? });
-        if (state.dispatcher, state.incarnation, state.feed_saves)
-            != (own, self.incarnation, self.feed_saves)
+    fn adopt(&mut self, loaded: &mut LoadedState) -> Result<(), Refusal> {
+        let earlier = loaded.state.dispatcher;
+        self.service.take_charge(loaded)?;
+        let state = &loaded.state;
+        if (earlier, state.incarnation, state.feed_saves)
+            != (state.dispatcher, self.incarnation, self.feed_saves)
         {
             self.close_feed();
         }
-        state.dispatcher = own;
         self.incarnation = state.incarnation;
         self.feed_saves = state.feed_saves;
         self.tenant = state.tenant;
@@ -277,7 +277,7 @@ impl WakeDispatcher {
         let query = FeedQuery { prefix: pattern.prefix().to_owned(), with_records: true };
         let from = state.position.clone().map_or(FeedStart::Start, FeedStart::Position);
         let opened = match streams.feed(query.clone(), from).await {
-            // The cluster has been restored from a backup, and no longer knows what was acknowledged.
+            // The subscription has been resumed in a restored cluster, which cannot use the position.
             Err(FeedError::BadPosition) => streams.feed(query, FeedStart::Start).await,
             opened => opened,
         };
@@ -334,7 +334,7 @@ impl WakeDispatcher {
 
     /// Resolves once the subscription has been deleted, or has another dispatcher.
     async fn replaced(&self, store: StateStream<'_>, loaded: &LoadedState) {
-        let identity = |it: &LoadedState| (it.state.incarnation, it.state.dispatcher);
+        let identity = |it: &LoadedState| (it.stream, it.state.incarnation, it.state.dispatcher);
         let mut next = loaded.next;
         loop {
             let change = next_change(store, next, &self.reload).await;
@@ -383,7 +383,10 @@ impl WakeDispatcher {
                 }
                 // A callback or a claim has shown that the wake arrived.
                 _ if state.wake.as_ref().is_some_and(|wake| wake.is_delivered) => {}
-                Ok(false) if state.config.wake_stream().is_some() => state.note_delivered(),
+                Ok(false) if state.config.wake_stream().is_some() => {
+                    state.note_delivered();
+                    state.await_claim(host.wall());
+                }
                 Ok(false) => {
                     state.note_delivered();
                     state.renew_lease(host.wall());

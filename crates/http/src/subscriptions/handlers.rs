@@ -17,10 +17,13 @@ use super::config::{
     MAX_EXPLICIT_STREAMS, MAX_TEXT_BYTES, SubscriptionConfig, WakeDelivery, check_named_streams,
 };
 use super::dispatcher::ensure_dispatcher;
+use super::home::{is_restored, own_home};
 use super::quota;
 use super::service::{SubscriptionService, subscription_id};
 use super::state::{MAX_LINKS, SubscriptionState, new_incarnation};
-use super::store::{LoadedState, MAX_SAVE_ATTEMPTS, StateStream, inspect_tails};
+use super::store::{
+    LoadedState, MAX_SAVE_ATTEMPTS, StateStream, inspect_tails, mark_in_use, records_since,
+};
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
 use crate::notation;
@@ -80,7 +83,7 @@ impl SubscriptionHandler<'_> {
             }
         }
         if self.store.load().await?.is_none() {
-            let state = self.first_state(config.clone(), root_url).await?;
+            let state = self.first_state(config.clone(), root_url.clone()).await?;
             self.access.check_unexpired()?;
             // In a task of its own, so that a client that goes away leaves no state without a dispatcher.
             let service = self.service.clone();
@@ -94,23 +97,30 @@ impl SubscriptionHandler<'_> {
                 quota::admit(&service, &name, &state).await.map(|()| Some(state))
             });
             if let Some(state) = creating.await.map_err(|_| Refusal::Unknown)?? {
-                return self.describe(StatusCode::CREATED, &state);
+                return self.describe(StatusCode::CREATED, &state, false);
             }
         }
-        self.confirm(&config).await
+        self.confirm(&config, &root_url).await
     }
 
     /// Answers a `PUT` of a subscription that exists. A working dispatcher is left alone.
-    async fn confirm(&self, config: &SubscriptionConfig) -> HandlerResult {
+    async fn confirm(&self, config: &SubscriptionConfig, root_url: &str) -> HandlerResult {
         for _ in 0..MAX_SAVE_ATTEMPTS {
             let mut loaded = self.try_load().await?.ok_or_else(quota::withdrawn)?;
+            let is_restored = is_restored(&self.service.node, &loaded);
             let state = &mut loaded.state;
             if state.config != *config {
                 return Ok(conflict(json!({ "code": "SUBSCRIPTION_ALREADY_EXISTS" })));
             }
-            if state.creator.is_none() || self.service.check(state.creator.as_ref()).is_err() {
+            if is_restored
+                || state.creator.is_none()
+                || self.service.check(state.creator.as_ref()).is_err()
+            {
                 state.creator = self.access.principal();
                 state.tenant = self.context.requester().tenant;
+            }
+            if is_restored {
+                self.resume_restored(&mut loaded, root_url).await?;
             }
             if !self.store.save(&mut loaded).await? {
                 continue;
@@ -119,12 +129,31 @@ impl SubscriptionHandler<'_> {
             if state.dispatcher.is_none() {
                 // This may be the retry of a creation whose outcome was unknown.
                 quota::admit(self.service, self.store.name, state).await?;
-            } else if self.service.may_dispatch(state) {
+            } else if self.service.may_dispatch(&loaded) {
                 ensure_dispatcher(self.service, self.store.name, state.tenant);
             }
-            return self.describe(StatusCode::OK, state);
+            return self.describe(StatusCode::OK, state, false);
         }
         Err(Refusal::Unavailable.into())
+    }
+
+    /// Makes a restored state this cluster's own. Its new incarnation fences the original's workers.
+    async fn resume_restored(
+        &self,
+        loaded: &mut LoadedState,
+        root_url: &str,
+    ) -> Result<(), Refusal> {
+        mark_in_use(self.store.streams).await?;
+        self.service.take_charge(loaded)?;
+        let state = &mut loaded.state;
+        state.incarnation = new_incarnation(state.tenant, self.service.node.host().random());
+        state.root_url = root_url.to_owned();
+        state.wake = None;
+        // A backup may have an earlier moment of a stream, which has since given acknowledged numbers out again.
+        for name in Vec::from_iter(state.links.keys().cloned()) {
+            state.rewind(&records_since(self.store.streams, name, loaded.saved_at).await?);
+        }
+        Ok(())
     }
 
     /// The state of a new subscription, with existing streams linked at their tails.
@@ -155,6 +184,7 @@ impl SubscriptionHandler<'_> {
         let explicit = inspect_tails(streams, config.streams.iter().cloned().collect()).await?;
         let mut state = SubscriptionState {
             incarnation: new_incarnation(tenant, host.random()),
+            home: Some(own_home(&self.service.node, None)),
             config,
             created_at: host.wall(),
             root_url,
@@ -177,7 +207,8 @@ impl SubscriptionHandler<'_> {
     }
 
     pub async fn show(&self) -> HandlerResult {
-        self.describe(StatusCode::OK, &self.load().await?.state)
+        let loaded = self.try_load().await?.ok_or_else(no_such_subscription)?;
+        self.describe(StatusCode::OK, &loaded.state, is_restored(&self.service.node, &loaded))
     }
 
     pub async fn delete(&self) -> HandlerResult {
@@ -297,7 +328,8 @@ impl SubscriptionHandler<'_> {
         report: &WakeReport,
     ) -> Result<Option<SubscriptionState>, ApiError> {
         for _ in 0..MAX_SAVE_ATTEMPTS {
-            let Some(mut loaded) = self.store.load().await? else { return Ok(None) };
+            let loaded = self.store.load().await?.filter(|it| !is_restored(&self.service.node, it));
+            let Some(mut loaded) = loaded else { return Ok(None) };
             let state = &mut loaded.state;
             let now = self.service.node.host().wall();
             state.expire_lease(now);
@@ -321,8 +353,13 @@ impl SubscriptionHandler<'_> {
         Err(Refusal::Unavailable.into())
     }
 
+    /// Loads a state in order to change it. A restored one must keep the time of its last save.
     async fn load(&self) -> Result<LoadedState, ApiError> {
-        self.try_load().await?.ok_or_else(|| ApiError::not_found("no subscription has this ID"))
+        let loaded = self.try_load().await?.ok_or_else(no_such_subscription)?;
+        if is_restored(&self.service.node, &loaded) {
+            return Err(ApiError::conflict("repeat the PUT of this restored subscription first"));
+        }
+        Ok(loaded)
     }
 
     /// Loads the state, if there is one, for a token that may read all of the subscription's streams.
@@ -334,7 +371,12 @@ impl SubscriptionHandler<'_> {
         Ok(Some(loaded))
     }
 
-    fn describe(&self, status: StatusCode, state: &SubscriptionState) -> HandlerResult {
+    fn describe(
+        &self,
+        status: StatusCode,
+        state: &SubscriptionState,
+        is_restored: bool,
+    ) -> HandlerResult {
         let id = subscription_id(self.store.name);
         let mut body = json!(state.config);
         body["id"] = json!(id);
@@ -342,7 +384,10 @@ impl SubscriptionHandler<'_> {
         body["streams"] = state.links.iter().map(|(name, it)| it.to_json(name, it.tail)).collect();
         body["wake_stream"] = json!(state.config.wake_stream());
         body["created_at"] = json!(notation::write_time(state.created_at));
-        let paused = self.service.check(state.creator.as_ref()).err();
+        let paused = match is_restored {
+            true => Some("the subscription has been restored or copied"),
+            false => self.service.check(state.creator.as_ref()).err(),
+        };
         let is_active = state.failures == 0 && paused.is_none();
         body["status"] = json!(if is_active { "active" } else { "failed" });
         if let Some(reason) = paused {
@@ -357,6 +402,10 @@ impl SubscriptionHandler<'_> {
         }
         Ok(json_response(status, &body))
     }
+}
+
+fn no_such_subscription() -> ApiError {
+    ApiError::not_found("no subscription has this ID")
 }
 
 fn conflict(error: Value) -> ResponseBuilder {

@@ -4,13 +4,15 @@
 //! A subscription's whole `state` is the last record of a stream of its own, and every change is a
 //! compare-and-swap on that stream (`store`). So any node can answer a `request`, with `handlers`.
 //! One node runs the subscription's `dispatcher`, which follows the change feed and sends the wakes.
-//! When that node is gone or `cut_off`, another takes over (`takeover`).
+//! When that node is gone or `cut_off`, another takes over (`takeover`). A restored copy
+//! is away from its `home`, and sends nothing by itself.
 
 mod backlog;
 mod config;
 mod cut_off;
 mod dispatcher;
 mod handlers;
+mod home;
 mod keys;
 mod pattern;
 mod quota;

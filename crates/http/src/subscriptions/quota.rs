@@ -11,7 +11,7 @@ use freshet_core::stream::Refusal;
 
 use super::dispatcher::ensure_dispatcher;
 use super::service::SubscriptionService;
-use super::state::{DispatcherId, SubscriptionState, is_incarnation_of};
+use super::state::{SubscriptionState, is_incarnation_of};
 use super::store::{
     MAX_SAVE_ATTEMPTS, MAX_SUBSCRIPTIONS, StateStream, incarnation_of, list_subscriptions,
 };
@@ -65,8 +65,7 @@ pub async fn admit(
             }
             continue;
         }
-        let node = service.node.epoch().ok_or(Refusal::Unavailable)?;
-        loaded.state.dispatcher = Some(DispatcherId { node });
+        service.take_charge(&mut loaded)?;
         let saved = store.save(&mut loaded).await;
         // A save that seems to have failed may have named this node.
         ensure_dispatcher(service, name, state.tenant);

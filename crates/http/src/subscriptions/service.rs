@@ -4,14 +4,17 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use freshet_core::StreamName;
+use freshet_core::stream::Refusal;
 use freshet_node::Node;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::cut_off::CutOffNodes;
+use super::home::{is_restored, own_home};
 use super::keys::SubscriptionKeys;
-use super::state::SubscriptionState;
+use super::state::DispatcherId;
+use super::store::LoadedState;
 use super::webhook::{WebhookSender, WebhookTargets};
 use crate::auth::SUBSCRIPTION_PREFIX;
 use crate::tenancy::{Principal, Tenants};
@@ -57,12 +60,24 @@ impl SubscriptionService {
     }
 
     /// Whether the subscription is this node's, or has no dispatcher on a node that can do the work.
-    pub(super) fn may_dispatch(&self, state: &SubscriptionState) -> bool {
-        let Some(other) = state.dispatcher.map(|it| it.node) else { return true };
+    /// No node may dispatch a restored one.
+    pub(super) fn may_dispatch(&self, loaded: &LoadedState) -> bool {
+        if is_restored(&self.node, loaded) {
+            return false;
+        }
+        let Some(other) = loaded.state.dispatcher.map(|it| it.node) else { return true };
         let own = self.node.epoch();
         own == Some(other)
             || !self.node.map().is_live(other)
             || self.cut_off.contains(other) && own.is_some_and(|it| !self.cut_off.suspects(it))
+    }
+
+    /// Names this node as the state's dispatcher, and the state's stream as its home.
+    pub(super) fn take_charge(&self, loaded: &mut LoadedState) -> Result<(), Refusal> {
+        let node = self.node.epoch().ok_or(Refusal::Unavailable)?;
+        loaded.state.dispatcher = Some(DispatcherId { node });
+        loaded.state.home = Some(own_home(&self.node, Some(loaded.stream)));
+        Ok(())
     }
 }
 

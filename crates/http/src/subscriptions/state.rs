@@ -11,7 +11,9 @@ use serde_json::{Value, json};
 use super::config::SubscriptionConfig;
 use crate::offset::Offset;
 use crate::tenancy::Principal;
-use crate::timing::{MAX_WAKE_RETRY_PAUSE, MIN_WAKE_RETRY_PAUSE, WAKE_LEASE_GRACE};
+use crate::timing::{
+    MAX_WAKE_RETRY_PAUSE, MIN_WAKE_RETRY_PAUSE, UNCLAIMED_WAKE_LASTS, WAKE_LEASE_GRACE,
+};
 
 /// The most links in the state. A pattern may match any number of streams: a link with nothing
 /// pending makes room for another, since the feed says where a stream's new records begin.
@@ -21,6 +23,8 @@ pub const MAX_LINKS: usize = 256;
 pub struct SubscriptionState {
     /// A number that tells this subscription from earlier ones with the same ID: see [`new_incarnation`].
     pub incarnation: u64,
+    /// `None` in a state from before this was recorded.
+    pub home: Option<StateHome>,
     pub config: SubscriptionConfig,
     pub created_at: Timestamp,
     /// The URL of `__ds/`, as the creator reached it.
@@ -45,6 +49,16 @@ pub struct SubscriptionState {
     /// The deliveries that have failed in a row.
     pub failures: u32,
     pub next_attempt_at: Timestamp,
+}
+
+/// Where a state was written, which tells it from a restored copy.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateHome {
+    /// The fingerprint of the cluster's life. It changes with a restore of the cluster or `adopt-copy`,
+    /// and not with a failover or a rebuild.
+    pub life: Option<u64>,
+    /// The ID of the state's stream, which changes with a restore by prefix. The first record cannot know it.
+    pub stream: Option<StreamId>,
 }
 
 /// A node runs at most one dispatcher for a subscription, so the node names it.
@@ -83,6 +97,7 @@ pub struct OpenWake {
     pub holder: Option<String>,
     /// Whose token made that claim.
     pub claimant: Option<Principal>,
+    /// For a pull-wake without a holder, when it is given up for a new one.
     pub lease_ends_at: Option<Timestamp>,
 }
 
@@ -164,6 +179,14 @@ impl SubscriptionState {
         self.links.entry(name.clone()).or_insert(at_tail).is_explicit = true;
     }
 
+    /// Moves a cursor back to `seen.first`, and its tail to the stream's.
+    pub fn rewind(&mut self, seen: &TailObservation) {
+        if let Some(link) = self.links.get_mut(&seen.name).filter(|it| it.stream == seen.stream) {
+            link.acked = link.acked.min(seen.first);
+            link.tail = link.tail.min(seen.tail);
+        }
+    }
+
     pub fn unlink(&mut self, name: &StreamName) {
         match self.links.get_mut(name) {
             Some(link) if self.config.matches(name) => link.is_explicit = false,
@@ -238,8 +261,14 @@ impl SubscriptionState {
         self.wake.iter_mut().for_each(|wake| wake.lease_ends_at = Some(ends_at));
     }
 
+    /// Gives a pull-wake an end, since its record may be trimmed, or read by a worker that then fails.
+    pub fn await_claim(&mut self, now: Timestamp) {
+        self.wake.iter_mut().for_each(|wake| wake.lease_ends_at = Some(now + UNCLAIMED_WAKE_LASTS));
+    }
+
+    /// A delivered wake without an end is an unclaimed one of an older release.
     pub fn expire_lease(&mut self, now: Timestamp) {
-        self.wake.take_if(|wake| wake.lease_ends_at.is_some_and(|end| end <= now));
+        self.wake.take_if(|wake| wake.lease_ends_at.map_or(wake.is_delivered, |end| end <= now));
     }
 
     /// The time until a lease runs out or a wake is due, if either lies ahead.

@@ -2,7 +2,7 @@
 
 use freshet_core::listing::ListedStream;
 use freshet_core::stream::{Answer, Append, ContentType, Create, Info, Op, Refusal, Start};
-use freshet_core::{Bodies, Seq, StreamName};
+use freshet_core::{Bodies, Seq, StreamId, StreamName, Timestamp};
 use freshet_node::Streams;
 use futures::future::try_join_all;
 
@@ -34,6 +34,10 @@ pub struct LoadedState {
     pub state: SubscriptionState,
     /// The number of the record that replaces this state.
     pub next: Seq,
+    /// The ID of the stream that it was read from.
+    pub stream: StreamId,
+    /// When the record that it was read from was stored.
+    pub saved_at: Timestamp,
     record: Vec<u8>,
     content_type: ContentType,
 }
@@ -58,7 +62,7 @@ impl LoadedState {
 impl StateStream<'_> {
     /// Returns false if the subscription exists.
     pub async fn create(self, state: &SubscriptionState) -> Result<bool, Refusal> {
-        self.streams.call(in_use_marker(), Op::Create(Create::default())).await?;
+        mark_in_use(self.streams).await?;
         let bodies = bodies(&encode(state));
         let create = Create { settings: content_type(state).into(), bodies, closed: false };
         match self.streams.call(self.name.clone(), Op::Create(create)).await {
@@ -69,8 +73,8 @@ impl StateStream<'_> {
     }
 
     pub async fn load(self) -> Result<Option<LoadedState>, Refusal> {
-        let (record, info) = match self.last_record().await {
-            Ok((_, info)) if info.closed => return Ok(None),
+        let (record, saved_at, info) = match self.last_record().await {
+            Ok((.., info)) if info.closed => return Ok(None),
             Ok(found) => found,
             Err(Refusal::NotFound | Refusal::Gone) => return Ok(None),
             // Later saves have overtaken the read.
@@ -81,19 +85,28 @@ impl StateStream<'_> {
             Refusal::Damaged(format!("delete {}, which is no subscription: {error}", self.name))
         })?;
         let content_type = info.settings.content_type;
-        Ok(Some(LoadedState { state, next: info.next, record, content_type }))
+        Ok(Some(LoadedState {
+            state,
+            next: info.next,
+            stream: info.id,
+            saved_at,
+            record,
+            content_type,
+        }))
     }
 
-    /// The last record that is not lost, and the state of the stream when that was read.
-    async fn last_record(self) -> Result<(Vec<u8>, Info), Refusal> {
+    /// The last record that is not lost, its time, and the state of the stream when that was read.
+    async fn last_record(self) -> Result<(Vec<u8>, Timestamp, Info), Refusal> {
         let mut from = Start::Last(1);
         let mut record = Vec::new();
+        let mut saved_at = Timestamp::default();
         loop {
             from = match self.streams.call(self.name.clone(), Op::read(from)).await {
                 Ok(Answer::Read(chunk)) => {
                     record = chunk.bodies().last().map_or(record, <[u8]>::to_vec);
+                    saved_at = chunk.spans.last().map_or(saved_at, |span| span.timestamp);
                     if chunk.is_up_to_date() {
-                        return Ok((record, chunk.info));
+                        return Ok((record, saved_at, chunk.info));
                     }
                     Start::At(chunk.end())
                 }
@@ -170,13 +183,17 @@ pub async fn list_subscriptions(streams: Streams<'_>) -> Result<Vec<ListedStream
     }
 }
 
+pub async fn mark_in_use(streams: Streams<'_>) -> Result<(), Refusal> {
+    streams.call(in_use_marker(), Op::Create(Create::default())).await.map(drop)
+}
+
 /// Creates [`IN_USE_MARKER`] again if it has been lost to damage while subscriptions exist.
 pub async fn repair_in_use_marker(streams: Streams<'_>) -> Result<(), Refusal> {
     let mut after = None;
     loop {
         let page = streams.list(SUBSCRIPTION_PREFIX, after, 1).await?;
         if !page.streams.is_empty() {
-            return streams.call(in_use_marker(), Op::Create(Create::default())).await.map(drop);
+            return mark_in_use(streams).await;
         }
         after = page.next_after;
         if after.is_none() {
@@ -200,6 +217,21 @@ pub async fn inspect_tails(
         Ok(TailObservation { name, stream, first: tail, tail })
     };
     try_join_all(names.into_iter().map(inspect)).await
+}
+
+/// Finds the records that a stream has got from `time` on. If the first of them is lost, it is all records.
+pub async fn records_since(
+    streams: Streams<'_>,
+    name: StreamName,
+    time: Timestamp,
+) -> Result<TailObservation, Refusal> {
+    let first = match streams.call(name.clone(), Op::read(Start::Time(time))).await {
+        Ok(Answer::Read(chunk)) => chunk.start,
+        Ok(_) => return Err(Refusal::Unavailable),
+        Err(Refusal::NotFound | Refusal::Gone | Refusal::Lost { .. }) => Seq(0),
+        Err(refusal) => return Err(refusal),
+    };
+    Ok(TailObservation { first, ..inspect_tails(streams, vec![name]).await?.remove(0) })
 }
 
 /// The type names the incarnation, so that a late save cannot land in a later subscription with the

@@ -94,7 +94,7 @@ async fn take_over(service: &Arc<SubscriptionService>) -> Result<usize, Refusal>
     let subscriptions = names.len();
     let check = |name| async move {
         match (StateStream { streams, name: &name }).load().await {
-            Ok(Some(loaded)) if service.may_dispatch(&loaded.state) => {
+            Ok(Some(loaded)) if service.may_dispatch(&loaded) => {
                 ensure_dispatcher(service, &name, loaded.state.tenant);
             }
             Ok(_) => {}

@@ -29,7 +29,9 @@ pub(crate) use self::registry::Principal;
 pub use self::registry::Tenants;
 pub use self::settings::SubjectLimits;
 pub(crate) use self::settings::{DEFAULT_SUBJECT, SettingsChange};
-pub(crate) use self::settings_log::{SETTINGS_STREAM, change_settings, settings_position};
+pub(crate) use self::settings_log::{
+    MAX_SUBJECT_BYTES, SETTINGS_STREAM, change_settings, settings_position,
+};
 pub use self::usage_log::{USAGE_STREAM, UsageRecord, record_usage_now};
 use crate::timing::LAST_USAGE_TIMEOUT;
 

@@ -3,8 +3,8 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use freshet_core::Seq;
 use freshet_core::stream::{Answer, Append, Op, Refusal, Start};
+use freshet_core::{Bodies, Seq};
 use freshet_node::Node;
 use tokio::time::{sleep, timeout};
 
@@ -16,13 +16,14 @@ use crate::timing::{APPLY_SETTINGS_TIMEOUT, SYSTEM_STREAM_RETRY_PAUSE};
 
 pub const SETTINGS_STREAM: &str = "_freshet/tenants";
 const SETTINGS_LOG: SystemStream = SystemStream { name: SETTINGS_STREAM, retention_s: None };
-/// Every node holds all settings in memory, at some 200 bytes each, so these two bound them.
+/// Every node holds all settings in memory, at some 200 bytes each besides the subject.
 const MAX_SUBJECTS: usize = 100_000;
-const MAX_SUBJECT_BYTES: usize = 256;
+/// No token is longer, so every token's subject can be revoked.
+pub const MAX_SUBJECT_BYTES: usize = 4 << 10;
 /// The log is compacted when it has this many records more than twice the subjects.
 const COMPACTION_SLACK: usize = 100;
-/// The most records in one append of a compaction, which keeps it under the size limit.
-const RECORDS_PER_APPEND: usize = 4_000;
+/// The most bytes of a record besides its subject, of which JSON may make six bytes for each.
+const MAX_SETTINGS_BYTES: usize = 512;
 
 /// Keeps the settings up to date. While that fails, the last ones stay in force.
 pub(super) async fn follow_forever(tenants: Arc<Tenants>, node: Node) -> Infallible {
@@ -100,10 +101,16 @@ async fn compact_if_due(tenants: &Tenants, node: &Node) -> Result<(), Refusal> {
         Vec::from_iter(table.0.iter().map(|(subject, &it)| SettingsChange::to(subject, it)))
     });
     let mut end = log.next;
-    for part in snapshot.chunks(RECORDS_PER_APPEND) {
+    for part in snapshot.chunks(records_per_append(&snapshot)) {
         end = append(node, Append { if_next: Some(end), ..SETTINGS_LOG.append_of(part) }).await?;
     }
     SETTINGS_LOG.call(node, Op::Trim { before: log.next }).await.map(drop)
+}
+
+/// How many of these changes fit in one append, whichever they are.
+fn records_per_append(changes: &[SettingsChange]) -> usize {
+    let longest = changes.iter().map(|it| it.subject.len()).max().unwrap_or_default();
+    (Bodies::MAX_APPEND_BYTES / (6 * longest + MAX_SETTINGS_BYTES)).min(4_000)
 }
 
 /// Returns the end of the appended records.

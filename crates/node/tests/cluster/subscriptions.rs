@@ -1,16 +1,85 @@
-//! Subscriptions get a new dispatcher when theirs is lost.
+//! Subscriptions get a new dispatcher when theirs is lost, and a restored one waits for its `PUT`.
 
 use std::time::Duration;
 
-use freshet_core::StreamName;
-use freshet_core::stream::{ContentType, Create, Op};
+use freshet_core::stream::{Append, ContentType, Create, Op};
+use freshet_core::{Bodies, Seq, StreamName};
 use freshet_http::{AllowedHosts, AllowedOrigins, Port, WebhookTargets};
-use serde_json::json;
+use freshet_node::{Adoption, Node, StreamSelection, adopt};
+use hyper::Request;
+use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
-use crate::http::put;
+use crate::backups::Vault;
+use crate::http::{get, json_of, put, send};
+use crate::rebuild::lose_and_rebuild;
+use crate::restored_streams::{restore, select};
 use crate::rig::{Rig, append, create, name, read_all};
+
+const PATH: &str = "/v1/stream/__ds/subscriptions/s";
+const STATE: &str = "_freshet/subscriptions/s";
+
+fn wake_stream() -> StreamName {
+    StreamName::new("wakes").unwrap()
+}
+
+fn config() -> Value {
+    json!({"type": "pull-wake", "pattern": "streams/*", "wake_stream": wake_stream()})
+}
+
+/// Creates a stream, and a subscription to it. No dispatcher runs until [`wakes_after`].
+async fn subscribe(node: &Node) {
+    create(node, &name(0)).await;
+    let wakes = Create { settings: ContentType::JSON.into(), ..Create::default() };
+    node.call(wake_stream(), Op::Create(wakes)).await.unwrap();
+    assert_eq!(put(node, PATH, config()).await.status(), 201);
+}
+
+/// Lets the node dispatch for so long, and counts what the wake stream then has.
+async fn wakes_after(node: &Node, seconds: u64) -> usize {
+    let port = Port {
+        listener: TcpListener::bind("127.0.0.1:0").await.unwrap(),
+        tls: None,
+        keyring: None,
+        origins: AllowedOrigins::Any,
+        hosts: AllowedHosts::Any,
+    };
+    let closing = CancellationToken::new();
+    let _ends_dispatchers = closing.clone().drop_guard();
+    let serving = freshet_http::serve(port, node.clone(), WebhookTargets::Public, closing);
+    node.host().timeout(Duration::from_secs(seconds), serving).await;
+    read_all(node, &wake_stream()).await.unwrap().len()
+}
+
+/// Expects no wake for a pending record until the `PUT` is repeated, and then one.
+async fn expect_pause_until_put(node: &Node) {
+    assert_eq!(wakes_after(node, 40).await, 0);
+    let shown = json_of(get(node, PATH).await).await;
+    assert!(shown["status"] == "failed" && shown["paused"].is_string(), "{shown}");
+    let request = Request::put(PATH).header("host", "copy").body(config().to_string());
+    assert_eq!(json_of(send(node, request.unwrap()).await).await["status"], "active");
+    assert_eq!(wakes_after(node, 40).await, 1);
+    assert_eq!(stored_state(node).await["root_url"], "http://copy/v1/stream/__ds/");
+}
+
+async fn stored_state(node: &Node) -> Value {
+    let states = read_all(node, &StreamName::new(STATE).unwrap()).await.unwrap();
+    serde_json::from_str(states.last().unwrap()).unwrap()
+}
+
+async fn change_stored_state(node: &Node, change: impl FnOnce(&mut Value)) {
+    let mut state = stored_state(node).await;
+    change(&mut state);
+    let incarnation = state["incarnation"].as_u64().unwrap();
+    let content_type = format!("application/vnd.freshet.subscription.{incarnation:016x}+json");
+    let append = Append {
+        content_type: ContentType::new(&content_type).unwrap(),
+        bodies: Bodies::one(state.to_string().as_bytes()).unwrap(),
+        ..Append::default()
+    };
+    node.call(StreamName::new(STATE).unwrap(), Op::Append(append)).await.unwrap();
+}
 
 /// A salvage can lose the empty stream that tells a failover to look for subscriptions.
 #[tokio::test(start_paused = true)]
@@ -19,25 +88,111 @@ async fn a_subscription_gets_a_dispatcher_although_the_sign_of_any_is_lost() {
     let node = rig.start(1).await.remove(0);
     create(&node, &name(0)).await;
     let wakes = Create { settings: ContentType::JSON.into(), ..Create::default() };
-    node.call(name(1), Op::Create(wakes)).await.unwrap();
-    let config = json!({"type": "pull-wake", "streams": [name(0)], "wake_stream": name(1)});
-    assert_eq!(put(&node, "/v1/stream/__ds/subscriptions/s", config).await.status(), 201);
+    node.call(wake_stream(), Op::Create(wakes)).await.unwrap();
+    let config = json!({"type": "pull-wake", "streams": [name(0)], "wake_stream": wake_stream()});
+    assert_eq!(put(&node, PATH, config).await.status(), 201);
     let sign = StreamName::new("_freshet/subscriptions").unwrap();
     node.call(sign.clone(), Op::Delete).await.unwrap();
     drop(node);
 
     let node = rig.start(1).await.remove(0);
     append(&node, &name(0), 0, "job").await;
-    let port = Port {
-        listener: TcpListener::bind("127.0.0.1:0").await.unwrap(),
-        tls: None,
-        keyring: None,
-        origins: AllowedOrigins::Any,
-        hosts: AllowedHosts::Any,
-    };
-    let serving =
-        freshet_http::serve(port, node.clone(), WebhookTargets::Public, CancellationToken::new());
-    rig.host.timeout(Duration::from_secs(310), serving).await;
-    assert_eq!(read_all(&node, &name(1)).await.unwrap().len(), 1);
+    assert_eq!(wakes_after(&node, 310).await, 1);
     assert!(node.call(sign, Op::Inspect).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_cluster_sends_no_wake_until_the_put_is_repeated() {
+    for is_from_older_release in [false, true] {
+        let rig = Rig::new();
+        let original = rig.start(1).await.remove(0);
+        subscribe(&original).await;
+        if is_from_older_release {
+            change_stored_state(&original, |state| state["home"] = Value::Null).await;
+        }
+        append(&original, &name(0), 0, "job").await;
+        let vault = Vault::of(&rig);
+        let (_restored, node) = vault.restore(&vault.take().await).await;
+        expect_pause_until_put(&node).await;
+        assert_eq!(wakes_after(&original, 40).await, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_adopted_copy_sends_no_wake_until_the_put_is_repeated() {
+    let rig = Rig::new();
+    let original = rig.start(1).await.remove(0);
+    subscribe(&original).await;
+    append(&original, &name(0), 0, "job").await;
+    let mut copy = rig.copy().await;
+    copy.config.bucket_name = "copy".to_owned();
+    let Rig { host, store, log_stores, database, config, .. } = &copy;
+    let opener = log_stores.opener();
+    adopt(host.clone(), store.clone(), opener, database.clone(), config.clone(), Adoption::Copies)
+        .await
+        .unwrap();
+    expect_pause_until_put(&copy.start(1).await[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_subscription_that_is_restored_by_prefix_resumes_though_it_names_a_live_node() {
+    let rig = Rig::new();
+    let nodes = rig.start(2).await;
+    let coordinator = nodes.iter().position(|it| it.epoch() == it.map().coordinator()).unwrap();
+    subscribe(&nodes[1 - coordinator]).await;
+    let node = &nodes[coordinator];
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    for stream in [STATE, "_freshet/subscriptions"] {
+        node.call(StreamName::new(stream).unwrap(), Op::Delete).await.unwrap();
+    }
+    let prefix = "_freshet/subscriptions/";
+    let selection = StreamSelection { prefix: prefix.to_owned(), ..select(prefix, false) };
+    restore(node, (&vault, &backup), selection).await;
+    append(node, &name(0), 0, "job").await;
+    expect_pause_until_put(node).await;
+}
+
+/// A backup may have a later moment of the subscription than of its stream.
+#[tokio::test(start_paused = true)]
+async fn a_restored_cursor_beyond_its_streams_tail_skips_no_record() {
+    let rig = Rig::new();
+    let original = rig.start(1).await.remove(0);
+    subscribe(&original).await;
+    change_stored_state(&original, |state| {
+        for field in ["acked", "tail"] {
+            state["links"][name(0).as_str()][field] = json!(Seq(5));
+        }
+    })
+    .await;
+    let vault = Vault::of(&rig);
+    let (_restored, node) = vault.restore(&vault.take().await).await;
+    append(&node, &name(0), 0, "job").await;
+    assert_eq!(put(&node, PATH, config()).await.status(), 200);
+    assert_eq!(wakes_after(&node, 40).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_pauses_no_subscription() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    subscribe(&node).await;
+    drop(node);
+    lose_and_rebuild(&rig).await;
+    let node = rig.start(1).await.remove(0);
+    append(&node, &name(0), 0, "job").await;
+    assert_eq!(wakes_after(&node, 40).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pull_wake_that_nobody_claims_is_sent_again() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    subscribe(&node).await;
+    append(&node, &name(0), 0, "job").await;
+    assert_eq!(wakes_after(&node, 40).await, 1);
+    assert_eq!(wakes_after(&node, 40).await, 2);
+    // An older release left such a wake open without an end.
+    change_stored_state(&node, |state| state["wake"]["lease_ends_at"] = Value::Null).await;
+    assert_eq!(wakes_after(&node, 20).await, 3);
 }

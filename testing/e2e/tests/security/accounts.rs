@@ -304,3 +304,29 @@ async fn a_node_that_cannot_read_the_revocations_takes_only_the_commands_that_re
     ));
     node.ready().await;
 }
+
+#[tokio::test]
+async fn every_subject_that_a_node_accepts_can_be_suspended_and_revoked() {
+    let node = Node::start(&format!("{AUTH} --tenants")).await;
+    let operator = node.vault.token("--admin --subject operator");
+    let run = |line: &str, subject: &str| {
+        let output = node.vault.command(line).arg(subject).output().unwrap();
+        assert!(output.status.success(), "{line} {subject:?}: {output:?}");
+        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+    };
+    let token_of = |subject| run("token --read s --subject", subject);
+    let inspect = |token: &str| node.ask("HEAD /v1/stream/s").bearer_auth(token);
+    let admin = node.address(ADMIN);
+    let bystander = token_of("ab");
+    let longest = "é".repeat(1_300);
+    for subject in ["a\tb", "a\nb", ".", "..", "", "a+b c&d=%41/?#", &longest] {
+        let token = token_of(subject);
+        for (order, status) in [("suspend", 401), ("resume", 404), ("revoke", 401), ("forget", 404)]
+        {
+            run(&format!("tenant {order} --admin http://{admin} --token {operator}"), subject);
+            inspect(&token).expect(status).await;
+            inspect(&bystander).expect(404).await;
+        }
+    }
+    inspect(&token_of("*")).expect(401).await;
+}

@@ -73,6 +73,11 @@ const ADMIN_ROUTES: &[Route] = &[
     ("POST /tenants/a/suspend", "--admin", 409),
     ("POST /tenants/a/resume", "--admin", 409),
     ("DELETE /tenants/a", "--admin", 409),
+    ("PUT /tenant/limits?subject=a {}", "--admin", 409),
+    ("POST /tenant/revoke?subject=a", "--admin", 409),
+    ("POST /tenant/suspend?subject=a", "--admin", 409),
+    ("POST /tenant/resume?subject=a", "--admin", 409),
+    ("DELETE /tenant?subject=a", "--admin", 409),
     ("GET /a/route/of/the/future", "--admin", 404),
 ];
 

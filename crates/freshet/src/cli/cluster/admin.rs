@@ -73,7 +73,7 @@ impl AdminClient {
     /// Gives an order that a later one may reverse. It goes first to the node that answered last, and to
     /// no other once an answer is lost. So if it succeeds, no frozen node still holds a copy.
     pub async fn order(&self, path: &[&str]) -> Result<()> {
-        let answer = self.ask_any(Method::POST, path, None, "", LateCopy::UndoesLaterOrders);
+        let answer = self.ask_any(Method::POST, path, &[], "", LateCopy::UndoesLaterOrders);
         body_of(answer.await?).map(drop)
     }
 
@@ -115,11 +115,17 @@ impl AdminClient {
 
     /// Changes a subject's settings. A node that does not answer may still carry its request out later,
     /// so each request holds only for the position that the settings had before it was sent.
-    pub async fn change_settings(&self, method: Method, path: &[&str], body: &str) -> Result<()> {
+    pub async fn change_settings(
+        &self,
+        method: Method,
+        path: &[&str],
+        subject: &str,
+        body: &str,
+    ) -> Result<()> {
         loop {
-            let query = format!("position={}", self.get(&["tenants-position"]).await?);
-            match self.ask_any(method.clone(), path, Some(&query), body, LateCopy::Harmless).await?
-            {
+            let position = self.get(&["tenants-position"]).await?.to_string();
+            let query = [("subject", subject), ("position", &position)];
+            match self.ask_any(method.clone(), path, &query, body, LateCopy::Harmless).await? {
                 (StatusCode::PRECONDITION_FAILED, _) => {}
                 answer => return body_of(answer).map(drop),
             }
@@ -127,7 +133,7 @@ impl AdminClient {
     }
 
     pub async fn call(&self, method: Method, path: &[&str], body: &str) -> Result<String> {
-        body_of(self.ask_any(method, path, None, body, LateCopy::Harmless).await?)
+        body_of(self.ask_any(method, path, &[], body, LateCopy::Harmless).await?)
     }
 
     /// Tries each node in turn.
@@ -135,7 +141,7 @@ impl AdminClient {
         &self,
         method: Method,
         path: &[&str],
-        query: Option<&str>,
+        query: &[(&str, &str)],
         body: &str,
         late_copy: LateCopy,
     ) -> Result<(StatusCode, String)> {
@@ -181,16 +187,19 @@ impl AdminClient {
         Err(CommandFailure::unanswered(&errors, "--admin").into())
     }
 
+    /// A path loses its tabs and line breaks, and its segments `.` and `..`. So free text goes in `query`.
     async fn ask(
         &self,
         base: &str,
         method: Method,
         path: &[&str],
-        query: Option<&str>,
+        query: &[(&str, &str)],
         body: &str,
     ) -> Result<(StatusCode, String)> {
         let mut url = Url::parse(base)?;
-        url.set_query(query);
+        if !query.is_empty() {
+            url.query_pairs_mut().extend_pairs(query);
+        }
         url.path_segments_mut().ok().context("it is no URL")?.pop_if_empty().extend(path);
         let response = self.http.request(method, url).body(body.to_owned()).send().await?;
         Ok((response.status(), response.text().await?))
