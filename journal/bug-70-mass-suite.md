@@ -11,6 +11,30 @@ Found in the review of `070fa5e` that listed bugs 1 to 78.
 | A request takes over 2 s, 13 to 35 s after a zone was lost | In seed 0 it is one request, while shards move after the zone's return. The store is busy for half of the time, and for a moment appends are refused. That keeps P4's 10 s, but not the suite's 2 s. | `no_request_is_slow_ten_seconds_after_a_large_cluster_has_lost_a_zone` |
 | With three log buckets, the load is too much before any trouble | It takes 81 to 91% of the cores, where the suite allows 80. [Three copies cost more CPU](three-zones.md#open-the-simulation-at-peak-fails-with-three-buckets). | `a_cluster_with_three_log_buckets_carries_the_peak_load` |
 
+## Partly fixed: slow requests as shards move
+
+With [the receipts](bug-25-lost-end-of-a-wal.md), all of the first six seeds of the lost zone failed, each with dozens of slow requests. A trace showed handoffs from nodes whose cores were full.
+
+| Cause | Fix | Test |
+|---|---|---|
+| The zone is lost while the cluster is still adding writers. The first ones kept over twice their load through the pause after the failover, and then gave it up at the usual pace. | Moves from a writer with half as much again as both its share and `--writer-load` are neither put off nor paced. | `only_a_writer_far_above_both_its_share_and_its_load_is_relieved_at_once` |
+| Moves were paced by new owner, so a node released its shards one by one, with a checkpoint each. | They are paced by old owner, the busiest first. | `the_moves_that_may_go_at_one_time_are_those_of_the_busiest_owner` |
+| After each release a node read every node's marker. That was as many bytes as its checkpoints and compactions wrote. | It reads those of the new owners. | `a_node_that_has_released_a_shard_reads_no_bystanders_marker` |
+| Those checkpoints made the compactions of many shards due together. | They go one by one, until a tier is a quarter over its fan-in. | `a_full_tier_can_wait_until_it_has_grown_by_a_quarter` |
+| The checkpoint that closed shards wait for had the class of any other. | It has that of a recovery. | Only the seeds below |
+
+With all five, 2 of 18 seeds failed, with nine slow requests between them, the longest of 2.2 s. A shard was closed for at most 1.9 s, where it had been 3.3. Without the first, 11 of 12 failed, and without the second 4 of 9.
+In its final form, beside other bugs' fixes, 4 of 12 seeds failed. Real nodes were not measured.
+
+**What failed.** The first fix made 4 of 18 restarts of all end with 14 to 30 writers, where 8 were enough. The nodes had died in the burst that follows a move, and their last heartbeats showed it for as long as
+the next coordinator looked. A sealed node now counts with its average: `a_burst_in_a_sealed_nodes_last_heartbeat_does_not_count_as_demand`.
+In one such seed the small node below had 30 writers to recover, which took it 7 s, and its reads missed their 10 s. That would be so whenever all 30 nodes are writers, and has no test. With the average, none of 24 seeds had over 10 writers.
+
+**The cost.** While an overloaded writer is relieved, more requests wait for a handoff at one time. A shard can have 24 runs of a tier before it must be compacted, not 19.
+
+**What is left.** The balancer gathers the shards on writers that the suite's load then keeps at 80 to 98% of their cores. A handoff from one takes a flush, a checkpoint, a marker and cold loads,
+one after the other, and now and then that comes to 2 s. [Bug 71's test](bug-71-loosened-tests.md) gives each writer a quarter more.
+
 ## Fixed: thousands of cold reads on a small node
 
 **How it showed.** One node of 64 MiB replaces 30, and 3,000 cold streams were not all read back within 10 s. The node had its shards after 4 s.
@@ -23,8 +47,10 @@ about eight runs, so a group took 250 KB for six to twelve reads. A shard had se
 **Tests.** `one_small_node_that_replaces_thirty_serves_a_read_of_every_stream_within_ten_seconds` passes its 24 seeds. In four that were timed, the read-back
 took 6.2 to 6.5 s, and two of them had missed the 10 s. Groups of twice the size gained nothing more. `reads_of_one_shard_share_a_turn_though_their_first_blocks_differ` is the unit's test.
 
-Since the fix of [bug 152](bug-152-confirmations-swamped-a-store.md), seed 13 fails before it gets to the reads: a request that came 19 s after the restart of all nodes took over 2 s. That looks like the slow request
-that is still open, but was not traced. So the test is expected to fail again, with its body unchanged, and only its first 13 seeds now judge the reads.
+For a time the test was marked as expected to fail, since seed 13 had a slow request after the restart, before it got to the reads. Somebody else checked that mark.
+It was described truly, but was looser than the test: no seed from the first slow request on judged the reads, and a slow request in every seed would have satisfied it.
+It also rested on one seed, which the next change to the node sent another way. So the mark is gone. That slow request was not traced, and none of 18 seeds has shown it since.
+They found that running a known issue's seeds side by side is as strict as before: the seeds, their order and the check of the symptom are the same.
 
 **Attempts to break it.** A tester judged the test's 24 seeds, in place of 4, to be no looser.
 

@@ -3,10 +3,12 @@
 //! Placement is greedy, by the load model: the heaviest shard goes first, to the node that would
 //! then be least loaded. That is the longest-processing-time rule of scheduling.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::num::NonZero;
 
 use super::load_model::{LoadModel, NodeLoad};
-use super::{ClusterMap, Heartbeats, NewOwner, Plan, PlanChange, Shard};
+use super::{ClusterMap, Heartbeat, Heartbeats, NewOwner, Plan, PlanChange, Shard};
 use crate::NodeEpoch;
 
 /// A shard is split when its load passes this fraction of a node's fair load, which leaves each
@@ -126,10 +128,45 @@ pub fn can_wait(
         && (is_failing_over || is_behind(owner) || matches!(plan, Plan::Move(to) if is_behind(to)))
 }
 
+/// Takes out the changes to the shards of overloaded writers, which must be neither put off nor paced:
+/// all streams of such a node are slow until it is relieved. It has half as much traffic again as both
+/// its share among the `writers` and the `writer_load`. A draining node has no share, and keeps its pace.
+pub fn take_urgent(
+    map: &ClusterMap,
+    heartbeats: &Heartbeats,
+    writers: &BTreeSet<NodeEpoch>,
+    writer_load: NonZero<u32>,
+    changes: &mut Vec<PlanChange>,
+) -> Vec<PlanChange> {
+    if map.is_failing_over() {
+        return Vec::new();
+    }
+    let weight_of = |node: &NodeEpoch| map.members.get(node).map_or(0, |it| u64::from(it.weight));
+    let total = heartbeats.values().map(traffic_of).sum::<u64>();
+    let weights = writers.iter().map(weight_of).sum::<u64>().max(1);
+    let is_urgent = |change: &mut PlanChange| {
+        let weight = map.shard_of(change.range.start).owner().as_ref().map_or(0, weight_of);
+        let limit = (total * weight / weights).max(writer_load.get().into()) * 3 / 2;
+        weight > 0 && owners_traffic(map, heartbeats, change) > limit
+    };
+    changes.extract_if(.., is_urgent).collect()
+}
+
+/// The requests a second of the node whose shard is to change.
+fn owners_traffic(map: &ClusterMap, heartbeats: &Heartbeats, change: &PlanChange) -> u64 {
+    let owner = map.shard_of(change.range.start).owner();
+    owner.and_then(|owner| heartbeats.get(&owner)).map_or(0, traffic_of)
+}
+
+fn traffic_of(heartbeat: &Heartbeat) -> u64 {
+    heartbeat.report.loads.iter().map(|load| u64::from(load.ops_per_s)).sum()
+}
+
 /// Removes the moves that would put too much traffic in transit, so that a node that joins takes on
 /// its load gradually. Shards without traffic always move, and so does one shard if no other is
-/// moving.
+/// moving. The busiest owner's shards go first, and so together: each release costs it a checkpoint.
 pub fn pace(map: &ClusterMap, heartbeats: &Heartbeats, changes: &mut Vec<PlanChange>) {
+    changes.sort_by_cached_key(|change| Reverse(owners_traffic(map, heartbeats, change)));
     let loads = heartbeats.values().flat_map(|heartbeat| &heartbeat.report.loads);
     let loads: BTreeMap<_, _> = loads.map(|load| (load.shard, u64::from(load.ops_per_s))).collect();
     let traffic = |shard, plan| match plan {

@@ -52,11 +52,14 @@ impl Demand {
         owners.retain(|node| map.is_live(*node) || recovering.contains(node));
         let reports = owners.iter().filter_map(|node| Some(&heartbeats.get(node)?.report));
         let loads = reports.clone().flat_map(|report| &report.loads);
-        let in_writers = |ops_per_s: fn(&ShardLoad) -> u32| {
+        let in_writers = |ops_per_s: &dyn Fn(&ShardLoad) -> u32| {
             loads.clone().map(ops_per_s).map(f64::from).sum::<f64>() / f64::from(writer_load.get())
         };
-        let latest = in_writers(|load| load.latest_ops_per_s);
-        let average = in_writers(|load| load.ops_per_s);
+        // A sealed node's last sample never changes, so a burst in it would pass for a lasting load.
+        let is_live = |shard| map.shard_of(shard).owner().is_some_and(|node| map.is_live(node));
+        let latest =
+            in_writers(&|it| if is_live(it.shard) { it.latest_ops_per_s } else { it.ops_per_s });
+        let average = in_writers(&|it| it.ops_per_s);
         let behind = reports.filter(|report| report.behind).count();
         let owned = map.shards().iter().filter_map(Shard::owner).filter(|it| owners.contains(it));
         (loads.count() == owned.count()).then(|| Self {

@@ -1,9 +1,10 @@
 //! Placement comes to rest, near balance, without moving much more than it must.
 
 use std::iter::repeat_n;
+use std::num::NonZero;
 
-use freshet_core::cluster::placement::{choose_owners, pace, plan_changes};
-use freshet_core::cluster::{Command, NewOwner, Plan, PlanChange, RecoveryOutcome};
+use freshet_core::cluster::placement::{choose_owners, pace, plan_changes, take_urgent};
+use freshet_core::cluster::{Command, NewOwner, Plan, PlanChange, RecoveryOutcome, writers};
 use freshet_core::{NameHash, NodeEpoch};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -233,6 +234,34 @@ fn new_owners_that_are_chosen_at_once_for_a_hundred_nodes_are_not_the_same_few()
     assert!(fleet.map.shards().iter().all(|shard| shard.owner().is_some()));
     let heaviest = fleet.levels().into_values().fold(0.0, f64::max);
     assert!(heaviest < 2.0, "a node has {heaviest} of its share");
+}
+
+#[test]
+fn only_a_writer_far_above_both_its_share_and_its_load_is_relieved_at_once() {
+    let mut fleet = Fleet { writers: Some(3), even_ops_per_s: 3000.0, ..Fleet::default() };
+    fleet.join([1; 8]);
+    fleet.settle();
+    fleet.writers = Some(8);
+    fleet.settle_until(|orders| orders.iter().any(|it| matches!(it.plan, Some(Plan::Move(_)))));
+    let is_urgent = |writers, writer_load| {
+        let (load, mut orders) = (NonZero::new(writer_load).unwrap(), fleet.plan_changes());
+        let writers = writers::choose(&fleet.map, &fleet.fit(), writers);
+        !take_urgent(&fleet.map, &fleet.heartbeats(), &writers, load, &mut orders).is_empty()
+    };
+    assert_eq!([is_urgent(8, 400), is_urgent(8, 1000), is_urgent(3, 400)], [true, false, false]);
+}
+
+#[test]
+fn the_moves_that_may_go_at_one_time_are_those_of_the_busiest_owner() {
+    let mut fleet = Fleet { even_ops_per_s: 100_000.0, ..Fleet::of([1; 16]) };
+    fleet.writers = Some(4);
+    let busiest = fleet.map.shard_of(fleet.plan_changes().last().unwrap().range.start).clone();
+    fleet.hot.push((busiest.id(), 3000));
+    let mut orders = fleet.plan_changes();
+    pace(&fleet.map, &fleet.heartbeats(), &mut orders);
+    let is_from_busiest =
+        |it: &PlanChange| fleet.map.shard_of(it.range.start).owner() == busiest.owner();
+    assert!(orders.len() > 1 && orders.iter().all(is_from_busiest), "{orders:?}");
 }
 
 #[test]

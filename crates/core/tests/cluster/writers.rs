@@ -142,6 +142,17 @@ fn the_demand_is_unknown_during_a_failover_but_not_while_shards_are_stopped() {
 }
 
 #[test]
+fn a_burst_in_a_sealed_nodes_last_heartbeat_does_not_count_as_demand() {
+    let mut fleet = Fleet { even_ops_per_s: 3000.0, ..three_zones(3) };
+    let (mut heartbeats, dead) = (fleet.heartbeats(), fleet.map.owners().pop_first().unwrap());
+    let loads = &mut heartbeats.get_mut(&dead).unwrap().report.loads;
+    loads.iter_mut().for_each(|load| load.latest_ops_per_s *= 10);
+    fleet.map.apply(Command::Seal(dead));
+    let demand = Demand::measure(&fleet.map, &heartbeats, NonZero::new(100).unwrap()).unwrap();
+    assert!(demand.latest < 31.0, "{demand:?}");
+}
+
+#[test]
 fn a_writer_that_drains_is_replaced_from_its_zone() {
     let mut fleet = three_zones(3);
     let node = *fleet.map.owners().first().unwrap();

@@ -87,11 +87,20 @@ pub(super) fn is_balanced(map: &ClusterMap, heartbeats: &Heartbeats, writers: us
 }
 
 /// Removes the changes that would start more moves than the nodes or the database can take at once.
-pub(super) fn limit_rate(map: &ClusterMap, heartbeats: &Heartbeats, changes: &mut Vec<PlanChange>) {
-    // Cancellations sort first. Moves are grouped by new owner, since adopting many shards at once
+/// The `urgent` ones are added, and limited only for the database's sake.
+pub(super) fn limit_rate(
+    map: &ClusterMap,
+    heartbeats: &Heartbeats,
+    changes: &mut Vec<PlanChange>,
+    urgent: Vec<PlanChange>,
+) {
+    // Among equally busy owners, moves are grouped by new owner, since adopting many shards at once
     // costs the same as adopting one.
     changes.sort_by_key(|change| change.plan);
     placement::pace(map, heartbeats, changes);
+    changes.extend(urgent);
+    // Cancellations sort first.
+    changes.sort_by_key(|change| change.plan);
     let cancellations = changes.partition_point(|change| change.plan.is_none());
     let planned = map.shards().iter().filter(|shard| shard.plan.is_some()).count();
     changes.truncate(cancellations + MAX_PLANS.saturating_sub(planned));

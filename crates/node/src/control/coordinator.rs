@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use freshet_core::cluster::failure_detector::heartbeat_interval;
-use freshet_core::cluster::writers::{Demand, FAILOVER_SPREAD, WriterCount};
-use freshet_core::cluster::{ClusterMap, Command};
+use freshet_core::cluster::failure_detector::{fit_nodes, heartbeat_interval};
+use freshet_core::cluster::writers::{self, Demand, FAILOVER_SPREAD, WriterCount};
+use freshet_core::cluster::{ClusterMap, Command, placement};
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::Event;
 use futures::future::join;
@@ -102,8 +102,12 @@ impl Coordinator {
         let heartbeats = self.failure_detector.heartbeats();
         let writers = self.context.config.writers(wanted);
         let mut changes = balancer::rebalance(map, &heartbeats, writers)?;
+        let urgent = self.context.config.writer_load.map_or_else(Vec::new, |load| {
+            let writers = writers::choose(map, &fit_nodes(map, &heartbeats), writers);
+            placement::take_urgent(map, &heartbeats, &writers, load, &mut changes)
+        });
         pause.apply(map, &heartbeats, writers, now, &mut changes);
-        balancer::limit_rate(map, &heartbeats, &mut changes);
+        balancer::limit_rate(map, &heartbeats, &mut changes, urgent);
         (!changes.is_empty()).then_some(Command::ChangePlans(changes))
     }
 

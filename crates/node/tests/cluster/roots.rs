@@ -51,6 +51,20 @@ async fn a_shard_that_moves_while_the_markers_are_read_has_its_root_at_its_new_o
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_has_released_a_shard_reads_no_bystanders_marker() {
+    let rig = Rig::new();
+    let (others, (old_owner, faults)) = (rig.start(2).await, rig.start_faulty().await);
+    let (new_owner, bystander) = (&others[0], &others[1]);
+    rig.host.sleep(Duration::from_secs(30)).await;
+    let earlier = faults.calls("get marks/").len();
+    move_shard(&rig, &name_at(&old_owner), new_owner).await;
+    rig.host.sleep(Duration::from_secs(3)).await;
+    let reads = faults.calls("get marks/").split_off(earlier);
+    assert!(reads.contains(&format!("get {}", marker_of(&rig, new_owner).await)), "{reads:?}");
+    assert!(!reads.contains(&format!("get {}", marker_of(&rig, bystander).await)), "{reads:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_loss_of_a_new_owners_marker_is_noticed_although_the_old_owner_is_idle() {
     let rig = Rig::new();
     let old_owner = rig.start(1).await.remove(0);

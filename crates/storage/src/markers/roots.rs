@@ -61,6 +61,15 @@ impl Roots {
         }
     }
 
+    /// Reads the latest markers of `nodes` alone. Others may have later roots, so the result is good only
+    /// for what it [supersedes](Self::supersede).
+    pub async fn read_of(bucket: &RetryingStore, nodes: &BTreeSet<NodeEpoch>) -> Self {
+        let listed = ProgressMarker::list(bucket).await;
+        let markers_of = |node| listed.iter().filter(|it| it.node == node).copied().collect();
+        let latest = nodes.iter().map(|&node| read_latest(bucket, markers_of(node)));
+        Self::of(join_all(latest).await.into_iter())
+    }
+
     /// Like [`Self::read`], for a backup or a rebuild, which have no database to say who owned a shard
     /// last. A range whose latest marker is lost gets no root, even if an older marker has it.
     pub async fn read_checked(bucket: &RetryingStore) -> Self {

@@ -174,9 +174,7 @@ fn no_request_is_slow_ten_seconds_after_a_large_cluster_has_lost_a_zone() {
     assert_eq!(failure, None, "bug 70");
 }
 
-/// The reads are in time. But in seed 13 the restart before them shows bug 70's slow request.
 #[test]
-#[should_panic(expected = "after it took over 2s")]
 fn one_small_node_that_replaces_thirty_serves_a_read_of_every_stream_within_ten_seconds() {
     let failure = first_failure(24, &["could not be read back"], async |_| {
         let workload = start(mass_plan(MassFailure::RestartOfAll));

@@ -17,7 +17,7 @@ use freshet_meta::{Commit, TableRow};
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{Run, WrittenTable};
 use freshet_storage::wal::UncommittedCheckpoint;
-use freshet_storage::{ObjectIdLease, keys};
+use freshet_storage::{ObjectIdLease, StorePriority, keys};
 use parking_lot::Mutex;
 
 use super::gc::GarbageCollector;
@@ -146,7 +146,9 @@ impl Checkpointer {
             shards: &shards,
             end: input.end,
         };
-        let write = || checkpoint.write(&context.bucket, &lease, &input.batches);
+        let is_handoff = self.shards.current().shards.iter().any(|it| it.is_closing);
+        let priority = if is_handoff { StorePriority::Recovery } else { StorePriority::Checkpoint };
+        let write = || checkpoint.write_as(priority, &context.bucket, &lease, &input.batches);
         let written = context.bucket_check.check_uploading(&lease, write).await;
         let tables = written.expect("a shard is released only with all of its entries");
         WrittenCheckpoint { input, tables, keeps_room: false, lease }

@@ -45,14 +45,18 @@ struct RunReservation {
 }
 
 impl RunReservation {
-    /// Whether there is room for this compaction. Shards that were last rewritten together fall due
-    /// together. While there is time they go one by one, which keeps the node's memory level.
+    /// Whether there is room for this compaction. Shards that were last compacted together fall due
+    /// together. While there is time they go one by one, which keeps the node's memory and load level.
     /// Clients' changes are waiting for a salvage, so it queues only behind other salvages.
     fn fits_beside(&self, running: &[Self], can_wait: bool) -> bool {
         let rivals = running.iter().filter(|other| other.is_salvage || !self.is_salvage);
-        let large = rivals.clone().filter(|other| other.is_large).count();
-        let max_large = if can_wait { 1 } else { PARALLEL_LARGE_COMPACTIONS };
-        rivals.count() < PARALLEL_COMPACTIONS && (!self.is_large || large < max_large)
+        let alike = rivals.clone().filter(|other| other.is_large == self.is_large).count();
+        let max_alike = match (can_wait, self.is_large) {
+            (true, _) => 1,
+            (false, true) => PARALLEL_LARGE_COMPACTIONS,
+            (false, false) => PARALLEL_COMPACTIONS,
+        };
+        rivals.count() < PARALLEL_COMPACTIONS && alike < max_alike
     }
 }
 

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use freshet_core::ObjectId;
+use freshet_core::cluster::Shard;
+use freshet_core::{NodeEpoch, ObjectId};
 use freshet_host::Event;
 use freshet_meta::{MetadataSnapshot, Wanted};
 use freshet_storage::gc::{orphaned_stream_objects, stream_object_pages};
@@ -182,7 +183,7 @@ impl GarbageCollector {
                 sets.changed().await;
             }
             self.context.host.sleep(delay).await;
-            let roots = Roots::read(&self.context.bucket).await;
+            let roots = Roots::read_of(&self.context.bucket, &self.new_owners()).await;
             if !self.shards.current().also_marked.iter().any(|it| roots.supersede(it)) {
                 delay = (delay * 2).min(LONGEST_HANDOVER_CHECK_DELAY);
                 continue;
@@ -195,6 +196,15 @@ impl GarbageCollector {
             self.shards.change(hand_over, |_| {});
             self.prepare_deletion(BTreeSet::new()).await;
         }
+    }
+
+    /// The present owners of the shards that this node marks without owning them.
+    fn new_owners(&self) -> BTreeSet<NodeEpoch> {
+        let (map, set) = (self.context.map(), self.shards.current());
+        let is_marked = |shard: &&Shard| {
+            set.also_marked.iter().any(|it| it.range.overlap(shard.range).is_some())
+        };
+        map.shards().iter().filter(is_marked).filter_map(Shard::owner).collect()
     }
 
     /// Sweeps each owned shard when the schedule comes to it.

@@ -46,6 +46,17 @@ impl Checkpoint<'_> {
         lease: &Arc<ObjectIdLease>,
         batches: &[impl Borrow<Vec<Entry>>],
     ) -> Result<Vec<WrittenTable>, ForeignEntry> {
+        self.write_as(StorePriority::Checkpoint, bucket, lease, batches).await
+    }
+
+    /// The same with uploads of another class, for a checkpoint that clients are waiting for.
+    pub async fn write_as(
+        &self,
+        priority: StorePriority,
+        bucket: &RetryingStore,
+        lease: &Arc<ObjectIdLease>,
+        batches: &[impl Borrow<Vec<Entry>>],
+    ) -> Result<Vec<WrittenTable>, ForeignEntry> {
         let mut by_shard = vec![Vec::new(); self.shards.len()];
         let mut record_bytes = 0;
         for entry in batches.iter().flat_map(Borrow::borrow) {
@@ -63,7 +74,7 @@ impl Checkpoint<'_> {
         let is_large = record_bytes > self.sizes.object_bytes;
         let large_stream_bytes =
             is_large.then(|| self.stream_object_bytes.max(self.sizes.checkpoint_object_bytes()));
-        let bucket = bucket.with_priority(StorePriority::Checkpoint);
+        let bucket = bucket.with_priority(priority);
         let upload = |tables| {
             let upload = upload_together(bucket.clone(), lease.clone(), tables);
             bucket.host().spawn(ThreadPool::Compute, upload)

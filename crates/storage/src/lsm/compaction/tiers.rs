@@ -28,7 +28,7 @@ pub struct Tiers {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DueCompaction {
     pub runs: Range<usize>,
-    /// It only gives space back, and there is time for that yet.
+    /// There is time yet: its tier has only just filled, or it only gives space back and is not late.
     pub can_wait: bool,
 }
 
@@ -65,11 +65,10 @@ impl Tiers {
             runs: start..manifest.runs.len(),
             can_wait: reclaim_from(manifest, self.reclaim_within * 5 / 12, now).is_none(),
         });
+        let overfull = self.fan_in_of(manifest, first_idle) * 5 / 4;
         let tier = self.full_tier(manifest, first_idle);
-        reclaim
-            .into_iter()
-            .chain(tier.map(|runs| DueCompaction { runs, can_wait: false }))
-            .collect()
+        let tier = tier.map(|runs| DueCompaction { can_wait: runs.len() < overfull, runs });
+        reclaim.into_iter().chain(tier).collect()
     }
 
     /// The newest tier that has too many runs. As in RocksDB's universal compaction, a tier ends
@@ -162,6 +161,18 @@ mod tests {
         assert_eq!(due(2000, 19), None);
         assert_eq!(due(20_000, 6), Some(0..6));
         assert_eq!(due(20_000, 100), Some(0..24));
+    }
+
+    #[test]
+    fn a_full_tier_can_wait_until_it_has_grown_by_a_quarter() {
+        let (range, now) = (HashRange::ALL, Timestamp(0));
+        let writer = TableWriter::new(TableSizes::default());
+        let run = Run::new(vec![writer.finish(range, LogicalTime::default(), now).1]);
+        let can_wait = |runs| {
+            let due = TIERS.due(&Manifest { range, runs: vec![run.clone(); runs] }, 0, now);
+            due.first().map(|due| due.can_wait)
+        };
+        assert_eq!([19, 20, 24, 25].map(can_wait), [None, Some(true), Some(true), Some(false)]);
     }
 
     #[test]
