@@ -81,3 +81,9 @@ In a second round, on real processes, a tester began with data of `070fa5e`, and
 were whole, and all 16 with a latest marker removed were refused.
 
 **Attempts to break the adoptions in receipts.** With a marker and its receipt lost, after a kill and after a clean stop, with and without log buckets, a tester's 4 backups and 4 rebuilds were all refused. Through drains, joins and full stops, none of 28 backups and 4 rebuilds was refused wrongly.
+
+**Attempts to break the labels.** A tester found a false alarm that they had brought in. A node that replayed a dead node's WAL shard by shard labelled its runs with that WAL's end, as if it were its own.
+Backups then failed, and a rebuild asked for `--accept-loss`, on a sound bucket. Only a checkpoint of the node's own WAL now raises the label.
+The test is `a_node_that_has_replayed_a_long_deferred_log_is_not_thought_to_have_lost_its_own`.
+
+`nothing_is_copied_twice_even_after_a_kill_and_torn_copies_are_replaced` took the reads of labels for copies, and failed whenever its kill left an unnamed run. It now counts the reads of the runs that the backup has, and checks that it gains no other.

@@ -10,3 +10,6 @@ Found by a tester. A call is charged to its tenant by its size, and is decided u
 **The tests** are in [`costly_calls.rs`](../crates/node/tests/cluster/costly_calls.rs). Without the fixes, 10,000 calls took 12 s and 8 s of CPU, against 0.1 s for a plain stream.
 
 **The cost.** If a check of one of its references is queued for another reason, a deletion that stale references prevent may take one more attempt.
+
+**An attempt to break the fixes.** A tester got the same stall from 2,500 deletions and creations of a stream on which 4,000 appends waited, since each had them all decided again.
+An append now enters the buffer three times at most, and is then refused for its gap. The test is `an_append_waits_for_its_predecessor_through_few_creations_and_deletions_of_its_stream`.

@@ -70,8 +70,8 @@ impl ObjectIdAllocator {
 }
 
 impl ObjectIdLease {
-    /// Notes that a checkpoint is being made of the batches before `end`.
-    pub(crate) fn note_checkpoint(&self, end: BatchNo) {
+    /// Notes that a checkpoint is being made of the batches before `end` in the node's own WAL.
+    pub fn note_checkpoint(&self, end: BatchNo) {
         let mut state = self.object_ids.state.lock();
         state.wal_end = state.wal_end.map(|earlier| earlier.max(end));
     }

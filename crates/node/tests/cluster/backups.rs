@@ -362,11 +362,17 @@ async fn nothing_is_copied_twice_even_after_a_kill_and_torn_copies_are_replaced(
         vault.source_faults.calls("get streams/")[streams_read..],
         [format!("get {}", torn[1])]
     );
-    let reads = || ["get runs/", "get streams/"].map(|it| vault.source_faults.calls(it).len());
+    // Each backup reads the labels of the runs that the kill has left unnamed, and copies none of them.
+    let copied = vault.rig.keys("runs/").await;
+    let reads = || {
+        let reads_of = |key: &String| vault.source_faults.calls(&format!("get {key}")).len();
+        [copied.iter().map(reads_of).sum(), vault.source_faults.calls("get streams/").len()]
+    };
     let before = reads();
     rig.host.sleep(Duration::from_secs(1)).await;
     let second = vault.take().await;
     assert_eq!(reads(), before);
+    assert_eq!(vault.rig.keys("runs/").await, copied);
     assert_eq!(vault.backups.list().await.unwrap().len(), 2);
     vault.restore(&first).await;
     vault.verify(&second).await.unwrap();

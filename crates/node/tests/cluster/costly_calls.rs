@@ -1,8 +1,10 @@
 //! Calls whose work must not grow with what their stream holds, since each is charged as one call and is
 //! decided under a lock that other tenants need.
 
+use std::time::Duration;
+
 use freshet_core::stream::fork::Fork;
-use freshet_core::stream::{Op, Start};
+use freshet_core::stream::{Append, Create, Expiry, Op, Start};
 use freshet_host::Event;
 use freshet_node::Node;
 use futures::future::{join, join_all};
@@ -70,4 +72,17 @@ async fn many_readers_of_one_stream_are_passed_few_updates_before_they_must_catc
             assert_eq!(chunk.map(|it| it.start.0..it.end().0), Ok(end - 100..end));
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_waits_for_its_predecessor_through_few_creations_and_deletions_of_its_stream() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let Op::Append(append) = by(0, 1) else { unreachable!() };
+    let append = Append { or_create: Some(Expiry::Never), ..append };
+    let early = node.call(name(0), Op::Append(append));
+    let lives = (0..5).flat_map(|_| [Op::Create(Create::default()), Op::Delete]);
+    let since = rig.host.now();
+    let (early, _) = join(early, join_all(lives.map(|op| node.call(name(0), op)))).await;
+    assert!(early.is_err() && rig.host.now() - since < Duration::from_secs(1), "{early:?}");
 }

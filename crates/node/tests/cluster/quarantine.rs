@@ -17,6 +17,7 @@ use freshet_storage::{ListedObject, Put, Store, StoreError};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
+use crate::backups::Vault;
 use crate::faults::{Faults, Hold};
 use crate::rig::{Rig, SKIPPED, append, create, history, name, read_all, soon};
 use crate::short_store::ShortStore;
@@ -462,4 +463,30 @@ async fn two_deaths_by_chance_during_a_recovery_still_leave_a_failover_within_te
     cluster.append_to_bystanders(2).await;
     let outage = cluster.rig.host.now() - begun;
     assert!(outage < Duration::from_secs(10), "{outage:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_replayed_a_long_deferred_log_is_not_thought_to_have_lost_its_own() {
+    let mut rig = Rig::new();
+    let usual = std::mem::replace(&mut rig.config.checkpoint_every, Duration::from_secs(3600));
+    let first = rig.start(1).await.remove(0);
+    create(&first, &name(0)).await;
+    for counter in 0..100 {
+        append(&first, &name(0), counter, "old").await;
+    }
+    drop(first);
+    for _ in 0..2 {
+        drop(start_hanging_recoverer(&rig).await);
+    }
+    rig.config.checkpoint_every = usual;
+    let (node, faults) = rig.start_faulty().await;
+    until_all_are_served(&rig, &node, &[name(0)]).await;
+    let marker = faults.hold("put marks/");
+    append(&node, &name(0), 100, "new").await;
+    marker.caught(1).await;
+    drop(node);
+
+    let vault = Vault::of(&rig);
+    let (_restored, node) = vault.restore(&vault.take().await).await;
+    assert_eq!(read_all(&node, &name(0)).await.unwrap().len(), 101);
 }

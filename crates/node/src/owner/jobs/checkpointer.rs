@@ -139,6 +139,7 @@ impl Checkpointer {
         let shards: Vec<_> =
             self.shards.current().shards.iter().map(|it| it.as_shard(committer.epoch)).collect();
         let lease = committer.object_ids.lease();
+        lease.note_checkpoint(input.end);
         let checkpoint = Checkpoint {
             seed: context.identity.seed,
             sizes: context.config.sizes(),

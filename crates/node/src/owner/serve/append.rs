@@ -59,7 +59,7 @@ impl Sequencer {
             pending.responder.send_overloaded(Shortage::Link, host);
             return None;
         }
-        let PendingCall { call, deadline, mut responder, may_wait_for_predecessor, has_prefetched } =
+        let PendingCall { call, deadline, mut responder, reorder_waits_left, has_prefetched } =
             pending;
         let Call { id, name, epoch, first_sent, last_deletion, class, kind } = call;
         if matches!(kind, CallKind::Unsubscribe) {
@@ -183,7 +183,7 @@ impl Sequencer {
                 let retry = read_source_step.map_or(CallKind::Do(Op::Read(read)), CallKind::Fork);
                 return self.reader.read(shard, stream, read.from, info, retry, responder);
             }
-            Decision::OutOfOrder(_, gap) if !may_wait_for_predecessor => {
+            Decision::OutOfOrder(_, gap) if reorder_waits_left == 0 => {
                 self.answer_without_entry(stream, &mut batch, responder, Err(gap))
             }
             Decision::OutOfOrder(_, gap)
@@ -200,7 +200,7 @@ impl Sequencer {
                     call,
                     deadline,
                     responder,
-                    may_wait_for_predecessor,
+                    reorder_waits_left: reorder_waits_left - 1,
                     has_prefetched,
                 };
                 self.wait_for_predecessor(stream, stamp, pending);

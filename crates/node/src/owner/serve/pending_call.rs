@@ -15,8 +15,8 @@ pub(crate) struct PendingCall {
     /// For a change, the time from which its relay may have given up waiting.
     pub deadline: Option<OwnerTime>,
     pub responder: Responder,
-    /// Whether the call may wait in the reorder buffer. It is false once that wait has timed out.
-    pub may_wait_for_predecessor: bool,
+    /// How many more times the call may enter the reorder buffer. It is zero once a wait has timed out.
+    pub reorder_waits_left: u8,
     /// Whether its stream's head has been prefetched, while the call waited for its shard to arrive.
     pub has_prefetched: bool,
 }

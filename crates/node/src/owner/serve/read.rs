@@ -111,7 +111,7 @@ impl StreamReader {
             call,
             deadline: None,
             responder,
-            may_wait_for_predecessor: false,
+            reorder_waits_left: 0,
             has_prefetched: false,
         };
         Some(RunRead {

@@ -17,6 +17,10 @@ use crate::timing::owner::{REORDER_MAX_EXTENSION, REORDER_TIMEOUT};
 
 const MAX_APPENDS_PER_STREAM: usize = 4096;
 
+/// Each creation or deletion of a stream has all of its buffered appends decided again, and those may then
+/// wait anew. This allows for one of each, and keeps a batch of thousands from deciding them thousands of times.
+pub(super) const MAX_WAITS_PER_APPEND: u8 = 3;
+
 /// One stream's out-of-order appends, in each producer's order. A busy stream may have hundreds
 /// behind one slow request.
 #[derive(Default)]

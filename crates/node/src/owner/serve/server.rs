@@ -21,7 +21,7 @@ use super::presence::{PresenceTimers, RelayOutage};
 use super::producer_cache::ProducerCache;
 use super::read::{RunRead, StreamReader};
 use super::read_barrier::ReadBarrier;
-use super::reorder::ReorderDeadlines;
+use super::reorder::{MAX_WAITS_PER_APPEND, ReorderDeadlines};
 use super::resident::{ResidentStreams, StreamStripe};
 use super::stream::{ResidentStream, StripeEntry};
 use crate::context::NodeContext;
@@ -114,7 +114,7 @@ impl StreamServer {
             call,
             deadline,
             responder,
-            may_wait_for_predecessor: true,
+            reorder_waits_left: MAX_WAITS_PER_APPEND,
             has_prefetched: false,
         };
         self.dispatch(&mut self.streams.lock(hash), pending);

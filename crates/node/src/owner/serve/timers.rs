@@ -23,7 +23,7 @@ pub(crate) async fn run_reorder_timeouts(server: Arc<StreamServer>) {
         let stripe = &mut *server.streams.lock(hash);
         let stream = stripe.find(&name, context.hasher.key(&name, hash));
         if let Some(pending) = stream.and_then(|stream| stream.reorder_buffer.take(&append)) {
-            server.dispatch(stripe, PendingCall { may_wait_for_predecessor: false, ..pending });
+            server.dispatch(stripe, PendingCall { reorder_waits_left: 0, ..pending });
         }
     }
 }

@@ -79,7 +79,6 @@ impl Checkpoint<'_> {
             let upload = upload_together(bucket.clone(), lease.clone(), tables);
             bucket.host().spawn(ThreadPool::Compute, upload)
         };
-        lease.note_checkpoint(self.end);
         let mut uploads = Vec::new();
         let mut together = Vec::new();
         for (shard, entries) in self.shards.iter().zip(by_shard).filter(|(_, e)| !e.is_empty()) {
