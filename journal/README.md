@@ -153,9 +153,10 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 80](bug-80-copied-progress-reports.md): `adopt-copy` deletes the progress reports, which can be newer than a copy's WALs.
 - [Bug 93](bug-93-tools-over-a-reported-gap.md): a gap is reported in the bucket too, so that backups and rebuilds stop at it.
 - [Bug 81](bug-81-failover-in-a-flood.md): a failover is slow while appends fill the store's bandwidth (open).
+- [Bug 189](bug-189-recovery-on-a-narrow-store.md): a recovery reads a long WAL many times from a narrow store (open).
 - [Bugs 154 and 159](bug-154-commands-on-a-swapped-bucket.md): a rebuild, a backup and a prune believed a swapped bucket, and now confirm their requests by a landmark.
 - [Bug 151](bug-151-compaction-missed-its-own-deletion.md): a compaction took the uploads that it had deleted itself for missing.
-- [Bug 152](bug-152-confirmations-swamped-a-store.md): batches are cut further apart while their receipts and read-backs lag.
+- [Bug 152](bug-152-confirmations-swamped-a-store.md): while receipts and read-backs queue, batches are cut further apart, and hedges wait.
 
 ### Backups, restores and rebuilds
 

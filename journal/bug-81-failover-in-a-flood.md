@@ -17,6 +17,8 @@ did not fill it, and failovers took 1 to 5 s. It now gives a tenth. A tester jud
 | The recovery's uploads get its own priority, and lagging WALs take no heavy tenant's appends during a failover | 18 s to over 40 s | The WAL is too long even for a store that does little else. |
 | A lagging WAL checkpoints every second, and takes no heavy tenant's appends while a batch has been without a checkpoint for 3 s or a failover is under way | 4 to 8 s | A burst can no longer wait in memory. In `appends_beyond_the_stores_bandwidth_wait_if_their_clients_do`, this with the first attempt refused 1,221 of 2,000 appends. |
 | The same, but only after 12 s of lag | 4 to 11 s, and up to 15 s for a kill after 10 s | Appends stop while the checkpoints catch up. `appends_beyond_the_stores_bandwidth_are_refused_and_the_rest_stay_quick` failed in 11 of 30 runs. |
+| A WAL that has lagged for 2 s accepts less and less as its bytes without a checkpoint approach 2 s of its bandwidth. It checkpoints at a quarter of that, and takes nothing during a failover | At most 8.6 s, in 16 seeds | `appends_beyond_the_stores_bandwidth_wait_if_their_clients_do` refused 560 to 970 of 2,000 appends, and a flood got 40% less through. |
+| The same with 4 s for both | 5 s to over 30 s | That test failed 12 runs of 12. A WAL's lag comes and goes while its checkpoints starve, so the limit often did not begin. In one seed a healthy node was sealed. |
 
 So the two goals conflict as long as a recovery reads and uploads a WAL before its shards are served. What a writer accepts beyond the store's capacity for checkpoints
 is exactly what its failover must wait for.

@@ -8,15 +8,14 @@
 //! claim, and *then* by a look for what was written. A swap that covers the upload and the second look
 //! covers the first too, however brief it is.
 
-use std::pin::pin;
 use std::sync::Arc;
 
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::Host;
 use freshet_storage::timing::UNPACED_HEDGE_AFTER;
 use freshet_storage::wal::{WalBucket, WalBuckets};
-use freshet_storage::{ObjectIdLease, RetryingStore, claim, keys};
-use futures::future::{join, join_all, select};
+use freshet_storage::{ObjectIdLease, RetryingStore, UnpacedKind, claim, keys};
+use futures::future::{join, join_all};
 
 use super::claims::BucketClaims;
 use crate::fatal::{Fatal, FatalSignal, Mismatch};
@@ -45,20 +44,15 @@ impl BucketCheck {
 
     async fn check_at_once(&self) {
         let claim = self.claims.claim();
-        let quick = async {
-            match claim::is_in_at_once(&self.bucket, claim).await {
-                Some(true) => {}
-                Some(false) => {
-                    self.fatal.stop_node(Mismatch::WrongBucket(keys::claim(claim.generation))).await
-                }
-                None => self.check().await,
+        let first = async {
+            if !claim::is_in_at_once(&self.bucket, claim).await? {
+                self.fatal.stop_node(Mismatch::WrongBucket(keys::claim(claim.generation))).await
             }
+            Some(())
         };
-        let hedge = async {
-            self.host.sleep(UNPACED_HEDGE_AFTER).await;
-            self.check().await;
-        };
-        select(pin!(quick), pin!(hedge)).await;
+        self.bucket
+            .attempt_unpaced(UnpacedKind::Get, UNPACED_HEDGE_AFTER, first, self.check())
+            .await
     }
 
     /// Runs requests whose outcome counts only if they reached the cluster's bucket, such as reads

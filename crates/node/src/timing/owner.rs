@@ -13,9 +13,6 @@ pub const USUAL_STORE_BASELINE: Duration = Duration::from_millis(40);
 /// empty batch to carry it. On a busy node the next batch carries it anyway. This is beyond the
 /// latency of a healthy store's PUTs, so that few batches are hedged.
 pub const WAL_HEDGE_AFTER: Duration = Duration::from_millis(200);
-/// A batch that has landed in a usual store has its receipt and its checks within this time. If it takes
-/// longer, later batches are cut further apart.
-pub const LONGEST_USUAL_CONFIRMATION: Duration = Duration::from_millis(250);
 /// The shortest interval between batches when the store has no room for carry. An append then waits
 /// for the slowest of the PUTs ahead of it, so more PUTs would make it no quicker.
 pub const WAL_INTERVAL_WITHOUT_CARRY: Duration = Duration::from_millis(35);

@@ -11,7 +11,7 @@ use freshet_host::Event;
 use freshet_node::{Node, NodeConfig, Requester};
 use futures::future::join_all;
 
-use crate::rig::{Rig, create, impatient, name};
+use crate::rig::{Rig, create, impatient, name, name_at, owns};
 use crate::short_store::{Limits, ShortStore};
 
 const STREAMS: usize = 600;
@@ -210,6 +210,73 @@ async fn a_store_that_throttles_gets_little_more_than_it_allows() {
         assert!(short.log_puts < 20 * 50 * 6 / 5, "{} attempts", short.log_puts);
         assert!(short.latencies[short.latencies.len() / 2] < floor.p99() * 2);
     }
+}
+
+fn requests(per_s: u32) -> Limits {
+    Limits { requests_per_s: Some(per_s), ..Limits::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_serves_few_requests_gets_fewer_batches_and_every_append() {
+    let cluster = Cluster::start(Floor::PutAndGet).await;
+    cluster.load(requests(2000), 3).await;
+    let short = cluster.load_from(Requester::default(), requests(100), 15).await;
+    assert!(short.p99() < Duration::from_secs(5) && short.refused == 0, "{:?}", short.p99());
+    cluster.load(requests(2000), 8).await;
+    let after = cluster.load(requests(2000), 2).await;
+    assert!(after.p99() < Duration::from_millis(150) && after.refused == 0, "{:?}", after.p99());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failover_takes_under_ten_seconds_on_a_store_that_serves_few_requests() {
+    let mut cluster = Cluster::start(Floor::PutAndGet).await;
+    cluster.load(requests(2000), 3).await;
+    let doomed = cluster.nodes.pop();
+    let kill = async {
+        cluster.rig.host.sleep(Duration::from_secs(8)).await;
+        drop(doomed);
+    };
+    let (short, ()) =
+        futures::join!(cluster.load_from(Requester::default(), requests(120), 20), kill);
+    let slowest = short.latencies[short.latencies.len() - 1];
+    assert!(slowest < Duration::from_secs(10) && short.refused == 0, "{slowest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_stay_few_for_some_seconds_after_their_confirmations_have_queued() {
+    let cluster = Cluster::start(Floor::PutAndGet).await;
+    let load = |seconds| cluster.load_from(Requester::default(), Limits::default(), seconds);
+    let usual = load(2).await.log_puts;
+    cluster.load_from(Requester::default(), requests(100), 3).await;
+    let after = load(2).await.log_puts;
+    assert!(after < usual / 4, "{after} PUTs, against {usual}");
+    cluster.recovers().await;
+}
+
+/// The WAL's bytes need 3 s, and its objects are read side by side, so each GET outlasts its timeout.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 189")]
+async fn a_recovery_reads_a_long_wal_only_once_from_a_narrow_store() {
+    const APPEND_BYTES: usize = 100_000;
+    let mut rig = Rig::new();
+    rig.config = NodeConfig { checkpoint_every: Duration::from_secs(60), ..NodeConfig::default() };
+    let store = ShortStore::install(&mut rig);
+    let mut nodes = rig.start(2).await;
+    let (doomed, host) = (nodes.pop().unwrap(), &rig.host);
+    let stream = name_at(&doomed);
+    create(&doomed, &stream).await;
+    for _ in 0..60 {
+        let record =
+            Vec::from_iter((0..APPEND_BYTES / 8).flat_map(|_| host.random().to_le_bytes()));
+        let op = Op::Append(Append { bodies: Bodies::one(&record).unwrap(), ..Append::default() });
+        doomed.call(stream.clone(), op).await.unwrap();
+    }
+    let written = store.traffic.lock().log_bytes;
+    store.limits.lock().bytes_per_s = Some(written as f64 / 3.0);
+    drop(doomed);
+    rig.until("the failover", async || owns(&nodes[0], &stream)).await;
+    let read = store.traffic.lock().log_bytes_read;
+    assert!(read < written * 3 / 2, "bug 189: {read} bytes were read of {written}");
 }
 
 #[tokio::test(start_paused = true)]

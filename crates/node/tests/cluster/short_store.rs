@@ -26,13 +26,18 @@ pub struct Limits {
     /// The bandwidth, shared equally by all transfers, abandoned ones too.
     pub bytes_per_s: Option<f64>,
     pub log_puts_per_s: Option<u32>,
+    /// The store then serves one request at a time, abandoned ones too, and has no other latency.
+    pub requests_per_s: Option<u32>,
 }
 
 #[derive(Clone, Copy, Default)]
 pub struct Traffic {
     pub log_puts: u32,
     pub log_bytes: usize,
+    pub log_bytes_read: usize,
     transfers: u32,
+    /// When the requests so far will have been served, one at a time.
+    served_at: Instant,
     /// When the log's PUTs so far will have been paid for at their allowed rate.
     log_paid_at: Instant,
 }
@@ -53,6 +58,9 @@ impl ShortStore {
 
     async fn serve(&self, bytes: usize) {
         const STEP: Duration = Duration::from_millis(2);
+        if let Some(wait) = self.take_turn() {
+            return self.host.sleep(wait).await;
+        }
         let (host, limits, traffic) =
             (self.host.clone(), self.limits.clone(), self.traffic.clone());
         let (done, transferred) = tokio::sync::oneshot::channel();
@@ -69,6 +77,14 @@ impl ShortStore {
         let _ = transferred.await;
         let latency = Duration::from_millis(30) + self.host.part_of(Duration::from_millis(120));
         self.host.sleep(latency).await;
+    }
+
+    /// How long until one more request has been served, if the store serves one at a time.
+    fn take_turn(&self) -> Option<Duration> {
+        let per_s = self.limits.lock().requests_per_s?;
+        let (now, mut traffic) = (self.host.now(), self.traffic.lock());
+        traffic.served_at = traffic.served_at.max(now) + Duration::from_secs(1) / per_s;
+        Some(traffic.served_at - now)
     }
 
     fn admits_log_put(&self, bytes: usize) -> bool {
@@ -102,6 +118,9 @@ impl Store for ShortStore {
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
         let found = self.objects.get(key, range).await;
+        if key.starts_with(keys::LOG) {
+            self.traffic.lock().log_bytes_read += found.as_ref().map_or(0, Bytes::len);
+        }
         let is_check = key.starts_with(keys::CLAIMS) || key.starts_with(keys::LOG);
         if !(is_check && *self.has_instant_checks.lock()) {
             self.serve(found.as_ref().map_or(0, Bytes::len)).await;

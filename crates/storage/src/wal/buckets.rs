@@ -169,7 +169,8 @@ impl WalBuckets {
     /// How much of the WAL's traffic a majority can take. One congested bucket slows nothing down.
     pub fn log_capacity(&self) -> LogCapacity {
         self.slowest_of_best_majority(RetryingStore::log_capacity, |it| {
-            (it.wait, it.queueing_delay, Reverse(it.carried_batches), it.is_backed_up, it.baseline)
+            let delays = (it.wait, it.queueing_delay, it.confirmation_delay);
+            (delays, Reverse(it.carried_batches), it.is_backed_up, it.baseline)
         })
     }
 

@@ -11,18 +11,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::{Backoff, ThreadPool};
 use futures::StreamExt;
-use futures::future::{join_all, select};
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
 use super::{UndurableUntil, WalBucket, WalBuckets};
-use crate::{ListedObject, Put, RetryingStore, StorePriority, keys, timing};
+use crate::{ListedObject, Put, RetryingStore, StorePriority, UnpacedKind, keys, timing};
 
 /// How many receipts can stand for one batch.
 const SPAN: u64 = 8;
@@ -101,15 +100,9 @@ pub async fn write_receipt(
 
 /// The first attempt bypasses congestion control, since the batch has had its turn there.
 async fn write_to(bucket: RetryingStore, key: String, body: Bytes) -> bool {
-    let quick = async {
-        bucket.put_unpaced(&key, body.clone()).await.is_ok()
-            || take(&bucket, &key, body.clone()).await
-    };
-    let hedge = async {
-        bucket.host().sleep(timing::UNPACED_HEDGE_AFTER).await;
-        take(&bucket, &key, body.clone()).await
-    };
-    select(pin!(quick), pin!(hedge)).await.factor_first().0
+    let first = async { bucket.put_unpaced(&key, body.clone()).await.is_ok().then_some(true) };
+    let retried = take(&bucket, &key, body.clone());
+    bucket.attempt_unpaced(UnpacedKind::Put, timing::UNPACED_HEDGE_AFTER, first, retried).await
 }
 
 /// Fences the receipts that could stand for the batch `end`. Returns the end of the batches that those

@@ -29,8 +29,8 @@ use crate::context::NodeContext;
 use crate::peer::cut_schedule::CutSchedule;
 use crate::table_hash::StreamKey;
 use crate::timing::owner::{
-    BACKPRESSURE_UPDATE_INTERVAL, LONGEST_USUAL_CONFIRMATION, USUAL_STORE_BASELINE,
-    WAL_HEDGE_AFTER, WAL_INTERVAL_WITHOUT_CARRY, WAL_MAX_INTERVAL, WAL_TARGET_LAG,
+    BACKPRESSURE_UPDATE_INTERVAL, USUAL_STORE_BASELINE, WAL_HEDGE_AFTER,
+    WAL_INTERVAL_WITHOUT_CARRY, WAL_MAX_INTERVAL, WAL_TARGET_LAG,
 };
 
 /// A writer that has cut this many batches without being idle is likely to keep to its schedule, and
@@ -60,6 +60,7 @@ pub(crate) async fn run_writer(
             seed: context.host.random() as u32,
         },
         busy_cuts: 0,
+        last_cut: now,
         last_rescue: now,
         lag_limit: LagLimit::default(),
         carry_budget: CarryBudget::default(),
@@ -84,6 +85,7 @@ struct WalWriter<'a, F> {
     schedule: CutSchedule,
     /// How many batches have been cut since one was last due with nothing in it.
     busy_cuts: u32,
+    last_cut: Instant,
     /// When the oldest batch in flight was last sent again regardless of the limits on carry.
     last_rescue: Instant,
     lag_limit: LagLimit,
@@ -99,6 +101,9 @@ struct WriterConditions {
     has_backpressure: bool,
     /// The age at which a batch in flight is sent again.
     hedge_after: Duration,
+    /// The least time between two cuts. With it a writer has about one batch's confirmations in the queue
+    /// of a store that is short of requests.
+    pause: Duration,
     /// A batch is not durable although no PUT is in flight, as happens after a torn upload.
     is_stranded: bool,
     /// The next slot is too far beyond the last heartbeat or progress report for a recovery to find.
@@ -185,7 +190,8 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let lag = oldest.map_or(Duration::ZERO, |&(cut, _)| (now - cut).saturating_sub(transfer));
         let was_reached = self.wal.open_batch().has_reached_lag_limit();
         let allowed = self.lag_limit.update(now, lag, was_reached);
-        self.wal.limit_lag(allowed, self.in_flight.iter().map(|(_, batch)| batch));
+        let pause = capacity.confirmation_delay.min(WAL_MAX_INTERVAL);
+        self.wal.limit_lag(allowed, pause, self.in_flight.iter().map(|(_, batch)| batch));
 
         // A batch that is merely queued must not be hedged: that takes bandwidth the store lacks.
         let has_backpressure = allowed.is_some();
@@ -205,6 +211,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             lag,
             has_backpressure,
             hedge_after,
+            pause,
             is_stranded,
             is_out_of_reach,
         }
@@ -214,13 +221,12 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
     /// or the next slot may not be started yet.
     fn cut_due_at(&self, conditions: &WriterConditions) -> Option<Instant> {
         let is_awaited = self.in_flight.iter().any(|(_, batch)| !batch.is_empty());
+        let next_cut = self.schedule.next_cut.max(self.last_cut + conditions.pause);
         let due = match self.in_flight.back() {
             _ if !self.window.has_room() || conditions.is_out_of_reach => return None,
             _ if self.wal.has_full_batch() => conditions.now,
-            _ if conditions.is_stranded || self.wal.has_work() => self.schedule.next_cut,
-            Some((cut, _)) if is_awaited => {
-                self.schedule.next_cut.max(*cut + conditions.hedge_after)
-            }
+            _ if conditions.is_stranded || self.wal.has_work() => next_cut,
+            Some((cut, _)) if is_awaited => next_cut.max(*cut + conditions.hedge_after),
             _ => return None,
         };
         Some(due.max(conditions.now + conditions.capacity.wait))
@@ -231,6 +237,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let &WriterConditions { now, capacity, lag, hedge_after, is_stranded, .. } = conditions;
         let host = &self.context.host;
         let batch = self.wal.cut();
+        self.last_cut = now;
         if batch.is_empty() {
             host.note(Event::BatchHedged);
         }
@@ -262,7 +269,6 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
 
     fn schedule_next_cut(&mut self, conditions: &WriterConditions) {
         let interval = self.configured_interval().max(min_interval(&conditions.capacity));
-        let interval = interval.max(self.interval_for_confirmations(conditions));
         self.schedule.interval = interval;
         // Timers fire late. Counting from when this cut was due keeps the rate all the same.
         let earliest = Instant(conditions.now.0.saturating_sub(interval / 4));
@@ -271,15 +277,6 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         self.busy_cuts = self.busy_cuts.saturating_add(1);
         *self.wal.steady_schedule.lock() =
             (self.busy_cuts >= STEADY_AFTER_CUTS).then_some(self.schedule);
-    }
-
-    /// The shortest interval at which the store keeps up with the three requests that confirm each batch.
-    /// They bypass congestion control, so fewer batches are the only way to fewer of them.
-    fn interval_for_confirmations(&self, conditions: &WriterConditions) -> Duration {
-        let Some(&(_, landed_at, _)) = self.landed.front() else { return Duration::ZERO };
-        let usual = scale_to_store(LONGEST_USUAL_CONFIRMATION, &conditions.capacity);
-        let excess = (conditions.now - landed_at).saturating_sub(usual);
-        (excess / 2).min(WAL_MAX_INTERVAL)
     }
 
     /// The interval between batches that keeps to the configured rate of PUTs.

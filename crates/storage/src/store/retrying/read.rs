@@ -2,16 +2,14 @@
 //! hedged if somebody waits for it.
 
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::Timestamp;
 use freshet_host::Event;
-use futures::future::select;
 
-use super::congestion::StoreRequest;
+use super::congestion::{StoreRequest, UnpacedKind};
 use super::unreadable::get_if_present;
 use super::{ReadError, RetryingStore, Unreadable};
 use crate::{ListedObject, Store, StoreError, keys, timing};
@@ -77,20 +75,16 @@ impl RetryingStore {
 
     /// Whether the bucket has all `bytes` of an object, for a caller that must not queue behind others.
     pub async fn has_whole_at_once(&self, key: &str, bytes: u64) -> bool {
-        let quick = async {
+        let first = async {
             match self.get_unpaced(key, Some(bytes - 1..bytes)).await {
-                Ok(last) => !last.is_empty(),
-                Err(StoreError::NotFound) => false,
-                Err(_) => self.has_whole(key, bytes).await,
+                Ok(last) => Some(!last.is_empty()),
+                Err(StoreError::NotFound) => Some(false),
+                Err(_) => None,
             }
         };
-        let hedge = async {
-            // No later request stands in for this one, so it is hedged as soon as any GET is.
-            let delay = self.health.lock().hedge_after;
-            self.host.sleep(delay).await;
-            self.has_whole(key, bytes).await
-        };
-        select(pin!(quick), pin!(hedge)).await.factor_first().0
+        // No later request stands in for this one, so it is hedged as soon as any GET is.
+        let patience = self.health.lock().hedge_after;
+        self.attempt_unpaced(UnpacedKind::Get, patience, first, self.has_whole(key, bytes)).await
     }
 
     /// Reads a whole object, or at most its first `limit` bytes. `bytes` is a guess at its size.

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use freshet_host::Instant;
+
 use crate::timing;
 
 /// The latency of a request up to this size says little of bandwidth.
 const SMALL_BYTES: u64 = 256 << 10;
 const SAMPLES: usize = 16;
+const CURRENT_SAMPLES: usize = 3;
 
 pub(super) struct LatencyEstimator {
     /// A low estimate of the lower quartile of small requests. The minimum, which LEDBAT uses,
@@ -66,6 +69,42 @@ impl LatencyEstimator {
         self.baseline = (self.baseline + rise - fall)
             .min(quartile * 2)
             .clamp(timing::LOWEST_BASELINE, timing::HIGHEST_BASELINE);
+    }
+}
+
+/// The least of the last few latencies, like LEDBAT's current delay (RFC 6817). One straggler does not
+/// raise it, and one quick answer shows that a queue is gone.
+#[derive(Default)]
+pub(super) struct CurrentLatency([Duration; CURRENT_SAMPLES]);
+
+impl CurrentLatency {
+    pub fn get(&self) -> Duration {
+        self.0.into_iter().min().unwrap_or_default()
+    }
+
+    pub fn learn(&mut self, took: Duration) {
+        self.0.rotate_right(1);
+        self.0[0] = took.min(timing::LONGEST_DELAY_SAMPLE);
+    }
+}
+
+/// The highest recent delay, which fades over [`timing::DELAY_PEAK_FADES_IN`].
+#[derive(Default)]
+pub(super) struct DelayPeak {
+    delay: Duration,
+    at: Instant,
+}
+
+impl DelayPeak {
+    pub fn get(&self, now: Instant) -> Duration {
+        let faded = (now - self.at).div_duration_f64(timing::DELAY_PEAK_FADES_IN);
+        self.delay.mul_f64(1.0 - faded.min(1.0))
+    }
+
+    pub fn learn(&mut self, now: Instant, delay: Duration) {
+        if delay > self.get(now) {
+            *self = Self { delay, at: now };
+        }
     }
 }
 

@@ -1,0 +1,17 @@
+# Bug 189: a recovery reads a long WAL many times from a narrow store (open)
+
+Found by a tester, when `scripts/promise-check --only floods` left shards away for 60 and 115 s on a busy machine. It is at `070fa5e` too. Nothing was seen lost.
+
+**How it showed.** On an idle store of 30 MB/s, the failover of a writer with 173 MB of WAL took 95 s, and read 2.5 GB. If the other nodes were restarted meanwhile, it took 187 s, and read 5.6 GB.
+Unlike in [bug 81](bug-81-failover-in-a-flood.md), no append competes.
+
+**The causes**, from the logs and the code:
+
+- A WAL's objects are read side by side, and their sizes are unknown, so congestion control counts each as small. They share the link, all time out after about 1.2 s, and each is sent up to twice more.
+- A recovery that takes 1.5 s is hedged by another node, and later by a third. Each reads the whole WAL.
+- After two deaths among those nodes, the WAL is replayed shard by shard, and read once for each shard.
+
+**The test** is `a_recovery_reads_a_long_wal_only_once_from_a_narrow_store`, which is expected to fail. It shows the first cause alone.
+
+**No fix was built.** A longer timeout would slow every failover that loses a GET, since a node cannot tell a slow read from a lost one: the `Store` trait gives a body only once it is whole.
+The thing to try is a timeout that counts from the last byte received, and a hedge of a recovery only while that has made no progress.
