@@ -48,3 +48,6 @@ it takes two keys that are stale or silent to hide what the writer relies on, an
 on a longer gap. But no test was left with a gap of 40 and no report, so `a_gap_within_the_writers_reach_is_found_without_a_report_or_a_listing` now has that.
 
 **Attempts to break the receipts.** With 125 objects lost, no heartbeats or reports, and listings of 2 s, a tester saw the receipts alone stop the shards before any append. All 131 records came back with the objects.
+
+**A review of the changed tests.** A tester judged each as strict as before, but saw that `a_sweep_waits_for_an_audit_that_is_slow` no longer reached an audit: its recovery now waited for the held listing.
+It has the empty reports back, as the tester proposed, and checks that the recovery has ended.

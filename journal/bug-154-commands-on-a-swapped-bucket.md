@@ -19,3 +19,6 @@ and the five in `backups.rs` whose names have "swapped".
 
 **What is left.** As for nodes, an address that leads to two buckets at once can pass. And what a brief swap *finds* in another cluster's bucket is believed, as far as its checksums hold.
 Log buckets have their cookies, and their listings are not repeated.
+
+**Attempts to break it.** Under random swaps, a tester saw no wrong success in 27 backups, 100 prunes, 21 rebuilds and 34 restores. But a prune whose DELETE of the expired entries went astray deleted their objects, and left them listed.
+It now lists the entries again, and keeps whole any backup that is still there after three deletions. The test is `a_prune_leaves_no_gutted_backup_listed_though_its_store_was_swapped_for_one_deletion`.

@@ -10,3 +10,6 @@ When its response ended after a minute, it reconnected, got 410 and gave up, alt
 **The test** is `a_tail_from_a_time_to_come_gives_no_record_from_before_it_and_tells_how_far_it_is`, which fails without the fix.
 
 **The cost.** Such a reader gets an empty event or page for each early append.
+
+**An attempt to break it.** A tester found that a long-poll now ended at the first early append, and that its reader, which goes on by offset, then got the next early records.
+A poll now waits through empty chunks. The test is `a_long_poll_from_a_time_to_come_does_not_end_at_a_record_from_before_it`.

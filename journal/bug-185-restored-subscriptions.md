@@ -19,4 +19,4 @@ the fix. `a_rebuild_pauses_no_subscription` guards against too much.
 
 **What it leaves.** In a backup from an older release, a subscription without a pattern is not seen to be restored, and nor is any that is
 restored by prefix into its own cluster.
-Those states hold nothing to tell them by.
+Those states hold nothing to tell them by. `a_restored_cluster_sends_no_wake_for_an_older_releases_subscription_without_a_pattern` is expected to fail.

@@ -180,15 +180,15 @@ impl ReadRequest {
 /// says where the tail is.
 async fn long_poll(tail: &mut Tail, context: &RequestContext) -> Result<Chunk, Refusal> {
     let deadline = Instant::now() + LONG_POLL_TIMEOUT;
-    let first = tail.next().await?;
-    if !first.spans.is_empty() || first.is_final() {
-        return Ok(first);
+    let mut chunk = tail.next().await?;
+    while chunk.spans.is_empty() && !chunk.is_final() {
+        tokio::select! {
+            biased;
+            next = tail.next() => chunk = next?,
+            () = context.sleep_unless_closing(deadline) => break,
+        }
     }
-    tokio::select! {
-        biased;
-        next = tail.next() => next,
-        () = context.sleep_unless_closing(deadline) => Ok(first),
-    }
+    Ok(chunk)
 }
 
 /// A response with the headers that give the reader's position after this chunk.

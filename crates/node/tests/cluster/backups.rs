@@ -621,6 +621,21 @@ async fn a_backup_takes_no_wal_for_empty_because_the_bucket_was_swapped_while_it
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_prune_leaves_no_gutted_backup_listed_though_its_store_was_swapped_for_one_deletion() {
+    let rig = Rig::new();
+    create(&rig.start(1).await[0], &name(0)).await;
+    let vault = Vault::of(&rig);
+    vault.take().await;
+    rig.host.sleep(Duration::from_secs(10)).await;
+    let latest = vault.take().await;
+
+    let swap = vault.own_faults.swap_briefly("delete", "delete");
+    let ((), pruned) = tokio::join!(biased; swap, backup::prune(&vault.backups, |_, _| false));
+    assert_eq!(pruned.unwrap().backups, 1);
+    assert_eq!(vault.backups.list().await.unwrap(), [latest]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_prune_spares_a_kept_backup_though_its_store_was_swapped_for_one_listing() {
     let mut rig = Rig::new();
     rig.config.checkpoint_every = Duration::from_secs(3600);

@@ -415,6 +415,21 @@ async fn a_tail_from_a_time_to_come_gives_no_record_from_before_it_and_tells_how
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_poll_from_a_time_to_come_does_not_end_at_a_record_from_before_it() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let names = [name(0)];
+    for_each(node, &names, "create", json!({})).await;
+    let path = format!("/v1/stream/{}?live=long-poll&since=2999-01-01T00:00:00Z", name(0));
+    let early = async {
+        rig.host.sleep(SECOND).await;
+        for_each(node, &names, "append", json!({ "records": ["early"] })).await;
+    };
+    let (response, ()) = join(rig.host.timeout(3 * SECOND, get(node, &path)), early).await;
+    assert!(response.is_none());
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_event_source_that_reconnects_gets_no_record_from_before_its_time() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];

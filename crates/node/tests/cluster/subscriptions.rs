@@ -119,6 +119,23 @@ async fn a_restored_cluster_sends_no_wake_until_the_put_is_repeated() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 185")]
+async fn a_restored_cluster_sends_no_wake_for_an_older_releases_subscription_without_a_pattern() {
+    let rig = Rig::new();
+    let original = rig.start(1).await.remove(0);
+    create(&original, &name(0)).await;
+    let wakes = Create { settings: ContentType::JSON.into(), ..Create::default() };
+    original.call(wake_stream(), Op::Create(wakes)).await.unwrap();
+    let config = json!({"type": "pull-wake", "streams": [name(0)], "wake_stream": wake_stream()});
+    assert_eq!(put(&original, PATH, config).await.status(), 201);
+    change_stored_state(&original, |state| state["home"] = Value::Null).await;
+    append(&original, &name(0), 0, "job").await;
+    let vault = Vault::of(&rig);
+    let (_restored, node) = vault.restore(&vault.take().await).await;
+    assert_eq!(wakes_after(&node, 40).await, 0, "bug 185");
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_adopted_copy_sends_no_wake_until_the_put_is_repeated() {
     let rig = Rig::new();
     let original = rig.start(1).await.remove(0);

@@ -786,13 +786,14 @@ async fn a_backup_stops_at_a_loss_that_an_audit_has_reported_until_it_is_accepte
 
 #[tokio::test(start_paused = true)]
 async fn a_sweep_waits_for_an_audit_that_is_slow() {
-    let log = DeadLog::of(130, false).await;
+    let log = DeadLog::with_forgotten_reports(130).await;
     log.lose(6..76).await;
     let faults = log.faults();
     let listings = faults.hold("list log/1-");
     let new_owner = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
     let sweeps = || faults.calls("list runs/").len();
     log.rig.until("two sweeps", async || sweeps() >= 2).await;
+    assert!(!new_owner.map().members.contains_key(&log.node), "the recovery has not ended");
     assert_eq!(log.intact(76..131).await, 55);
 
     drop(listings);

@@ -61,6 +61,9 @@ pub struct Pruned {
     pub bytes: u64,
 }
 
+/// A backup whose entry is still listed after so many deletions is kept whole.
+const DELETION_ATTEMPTS: usize = 3;
+
 /// Deletes the backups that `is_kept` rejects, but never the latest, nor one that overlaps it in time,
 /// nor one that a restore [holds](super::BackupHold).
 /// `is_kept` is given each backup's age and the number of later ones. The age is by this machine's
@@ -111,7 +114,19 @@ async fn prune_confirmed(
     for torn in listed.iter().rev().filter(|key| !whole.contains(*key)) {
         bucket.delete(std::slice::from_ref(torn)).await;
     }
-    bucket.delete(&Vec::from_iter(expired.iter().map(|it| keys::backup(it.time)))).await;
+    // An entry whose deletion went to another bucket must not stay listed while its objects go.
+    let mut entries = Vec::from_iter(expired.iter().map(|it| keys::backup(it.time)));
+    for _ in 0..DELETION_ATTEMPTS {
+        bucket.delete(&entries).await;
+        let left = store.keys_in(keys::BACKUPS).await;
+        entries.retain(|key| left.contains(key));
+        if entries.is_empty() {
+            break;
+        }
+    }
+    let (undeleted, expired): (Vec<_>, Vec<_>) =
+        expired.into_iter().partition(|it| entries.contains(&keys::backup(it.time)));
+    kept.extend(undeleted);
 
     let runs = by_key(bucket.list_all(keys::RUNS).await);
     // A pending or held backup that lacks objects was overtaken by an earlier prune, and is never used.
