@@ -7,7 +7,7 @@ import sys
 import textwrap
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
-from unittest import IsolatedAsyncioTestCase, TestCase
+from unittest import IsolatedAsyncioTestCase, TestCase, expectedFailure
 
 import httpx
 import rig
@@ -152,6 +152,81 @@ class Plain(TestCase):
         self.client.close()
         self.assertEqual(receipt.result(0), 0)
         self.assertRegex(repr(late[0].exception()), "RuntimeError.*the client is closed")
+
+    def test_a_signals_handler_can_close_the_client_anywhere_in_an_append_or_a_flush(self):
+        run_program("""
+            import contextlib, faulthandler, httpx, itertools, sys
+            faulthandler.dump_traceback_later(55, exit=True)
+
+            def append_another(_):
+                with contextlib.suppress(RuntimeError):
+                    receipts.append(producer.append("signalled", 2))
+
+            # Stands in for a handler, which Python runs at calls and returns.
+            def close_at_a_call_or_return(frame, event, _):
+                global steps_left
+                steps_left -= 1
+                if steps_left == 0:
+                    with contextlib.suppress(freshet.FreshetError):
+                        client.close()
+
+            class Forbidding(httpx.AsyncBaseTransport):
+                async def handle_async_request(self, request):
+                    return httpx.Response(403)
+
+            for step in itertools.count(1):
+                client = freshet.Freshet(url, transport=Forbidding())
+                producer = client.producer(linger=0.02)
+                receipts = [producer.append("signalled", 0)]
+                receipts[0].add_done_callback(append_another)
+                steps_left = step
+                with contextlib.suppress(RuntimeError, freshet.FreshetError):
+                    sys.setprofile(close_at_a_call_or_return)
+                    receipts.append(producer.append("signalled", 1))
+                    producer.flush()
+                sys.setprofile(None)
+                with contextlib.suppress(freshet.FreshetError):
+                    client.close()
+                assert all(receipt.done() for receipt in receipts), step
+                if steps_left > 0:
+                    break
+        """)
+
+    def test_a_signal_during_the_closing_loses_no_record(self):
+        for place, handler in enumerate(["(client.close(), os._exit(0))", "sys.exit(0)"]):
+            run_program(f"""
+                import httpx, signal, sys, threading
+
+                class Signalling(httpx.AsyncHTTPTransport):
+                    async def handle_async_request(self, request):
+                        if b"append" in request.content:
+                            signal.pthread_kill(threading.main_thread().ident, signal.SIGTERM)
+                            await asyncio.sleep(0.5)
+                        return await super().handle_async_request(request)
+
+                signal.signal(signal.SIGTERM, lambda *_: {handler})
+                with freshet.Freshet(url, token=token, transport=Signalling()) as client:
+                    client.producer(create=True, linger=1).append("interrupted/{place}", 1)
+            """)
+            self.assertEqual(values(self.client.read(f"interrupted/{place}")), [1])
+
+    @expectedFailure
+    def test_a_signals_handler_can_close_the_client_inside_a_method_of_a_future(self):
+        ended = run_to_end("""
+            import faulthandler, sys
+            client = freshet.Freshet(url, token=token)
+            receipt = client.producer(create=True, linger=1).append("locked", 1)
+
+            def close_once_the_future_is_locked(frame, event, _):
+                if (event, frame.f_code.co_name) == ("return", "__enter__"):
+                    client.close()
+
+            faulthandler.dump_traceback_later(5, exit=True)
+            sys.setprofile(close_once_the_future_is_locked)
+            receipt.done()
+            sys.setprofile(None)
+        """)
+        self.assertEqual(ended.returncode, 0, "bug 174")
 
     def test_a_proxys_answer_is_never_taken_for_a_nodes(self):
         client = self.connect(patience=0)

@@ -88,8 +88,8 @@ class AsyncProducer:
         await self._dispatcher.flush(asyncio.current_task())
 
     async def _enqueue(self, record: QueuedRecord, sequence: RecordSequence | None = None) -> None:
-        while not self._dispatcher.try_reserve(record):
-            await self._dispatcher.wait_for_room()
+        await self._dispatcher.wait_for_room()
+        self._dispatcher.reserve(record)
         self._dispatcher.enqueue(record, sequence)
 
 

@@ -67,6 +67,10 @@ class FailureReport:
             self.error = error
 
 
+def _share_of(record: QueuedRecord) -> int:
+    return record.size + _RECORD_OVERHEAD_BYTES
+
+
 class Dispatcher:
     """Any thread may call `encode` and `try_reserve`. All else runs on the event loop."""
 
@@ -85,8 +89,11 @@ class Dispatcher:
         # The queues that may have something to send, in the order of their turns.
         self._due: OrderedDict[StreamQueue, None] = OrderedDict()
         self._unsettled: set[QueuedRecord] = set()
-        self._free_bytes = max(options.get("buffer_bytes", 64 << 20), 1)
-        self._free_bytes_lock = threading.Lock()
+        # The buffer's free room is the difference of two counters, so that the loop needs no lock.
+        # The first is the loop's: the buffer's size, and all that the loop has freed or taken since.
+        self._granted_bytes = max(options.get("buffer_bytes", 64 << 20), 1)
+        self._bytes_taken_by_threads = 0
+        self._taking = threading.RLock()
         # The failures of `append` since the last flush ended.
         self._unreported = FailureReport()
         # The same for each thread or task that has appended, since its own last flush.
@@ -128,15 +135,23 @@ class Dispatcher:
             receipt.set_result(outcome)
 
     def try_reserve(self, record: QueuedRecord) -> bool:
-        """Takes the record's share of the buffer, unless that is full."""
-        with self._free_bytes_lock:
-            if self._free_bytes <= 0:
+        """Takes the record's share of the buffer for another thread, unless that is full."""
+        share = _share_of(record)
+        with self._taking:
+            if self._is_full():
                 return False
-            self._free_bytes -= record.size + _RECORD_OVERHEAD_BYTES
+            self._bytes_taken_by_threads += share
             return True
 
+    def reserve(self, record: QueuedRecord) -> None:
+        """Takes the record's share of the buffer, even if that is full."""
+        self._granted_bytes -= _share_of(record)
+
+    def _is_full(self) -> bool:
+        return self._bytes_taken_by_threads >= self._granted_bytes
+
     async def wait_for_room(self) -> None:
-        while self._free_bytes <= 0:
+        while self._is_full():
             await self._call_finished.wait()
 
     def enqueue(self, record: QueuedRecord, sequence: RecordSequence | None = None) -> None:
@@ -189,8 +204,7 @@ class Dispatcher:
         if isinstance(outcome, FreshetError):
             for report in self._flushes:
                 report.add(outcome)
-        with self._free_bytes_lock:
-            self._free_bytes += record.size + _RECORD_OVERHEAD_BYTES
+        self._granted_bytes += _share_of(record)
         self._unsettled.discard(record)
         record.on_settled(outcome)
 

@@ -4,6 +4,8 @@ import asyncio
 import concurrent.futures.thread  # Once the program has begun to exit, this cannot be imported.
 import threading
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
+from contextlib import nullcontext, suppress
+from queue import SimpleQueue
 from typing import Any, TypeVar, TypeVarTuple
 
 from ._process import current_process
@@ -40,52 +42,101 @@ class _ExitProofLoop(asyncio.SelectorEventLoop):
 
 
 class LoopThread:
-    def __init__(self) -> None:
+    """Runs the work that it is handed until it is closed, and then `last_work`.
+
+    A signal's handler may call `close` while the thread that it has interrupted holds a lock. So the
+    loop takes none of the callers' locks, and they wait for it on a `SimpleQueue`, which is reentrant.
+    """
+
+    def __init__(self, last_work: Callable[[], Coroutine[Any, Any, None]]) -> None:
         self.loop = _ExitProofLoop()
         self._process = current_process()
-        self._thread = threading.Thread(target=self._serve, name="freshet", daemon=True)
+        self._thread = threading.Thread(
+            target=self._serve, args=[last_work], name="freshet", daemon=True
+        )
         self._stopping = asyncio.Event()
         self.is_closed = False
         # Held while work is handed to the loop, so that none arrives once nothing would finish it.
-        # Both locks are reentrant, since a signal's handler may call `close`.
         self._handing_over = threading.RLock()
-        self._closing = threading.RLock()
+        self._has_stopped = False
+        # Gets one item when the loop has stopped, which each waiter passes on to the next.
+        self._stopped: SimpleQueue[None] = SimpleQueue()
+        self._failure: BaseException | None = None
+        # Whether a call of `close` has seen the closing through.
+        self.is_finished = False
         self._thread.start()
 
-    def _serve(self) -> None:
-        # The runner cancels what is left at the end, which wakes the threads that wait for it.
-        with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
-            runner.run(self._stopping.wait())
+    def _serve(self, last_work: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        try:
+            # The runner cancels what is left at the end, which wakes the threads that wait for it.
+            with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
+                runner.run(self._stopping.wait())
+                runner.run(last_work())
+        except BaseException as error:  # noqa: BLE001
+            self._failure = error
+        self.is_closed = True
+        self._has_stopped = True
+        self._stopped.put(None)
 
-    def close(self, last_work: Callable[[], Coroutine[Any, Any, None]]) -> None:
-        """Refuses all further work, runs `last_work` behind what was accepted, and stops."""
-        with self._closing:
-            with self._handing_over:
-                if self.is_closed:
-                    return
-                self.is_closed = True
-            try:
-                _wait_for(asyncio.run_coroutine_threadsafe(last_work(), self.loop))
-            finally:
-                self.loop.call_soon_threadsafe(self._stopping.set)
-                self._thread.join()
+    def is_current(self) -> bool:
+        """Whether the caller is on the loop's thread, as a future's callback is."""
+        return threading.get_ident() == self._thread.ident
+
+    def close(self) -> None:
+        """Refuses all further work, and waits for `last_work`, which runs behind what was accepted.
+
+        Every call that waits raises its failure. The closing goes on if a call is interrupted.
+        """
+        if self.is_finished:
+            return
+        with self._handing_over:
+            self.is_closed = True
+        with suppress(RuntimeError):  # The loop has stopped already.
+            self.loop.call_soon_threadsafe(self._stopping.set)
+        if not self._has_stopped:
+            self._stopped.put(self._stopped.get())
+        self.is_finished = True
+        if self._failure:
+            raise self._failure
 
     def call_soon(self, callback: Callable[[*Arguments], None], *args: *Arguments) -> None:
-        with self._handing_over:
+        """Has the loop call `callback` before `last_work`, or raises."""
+        uncalled = [callback]
+        with nullcontext() if self.is_current() else self._handing_over:
             if self.is_closed:
                 raise RuntimeError(_CLOSED)
-            self.loop.call_soon_threadsafe(callback, *args)
+            with suppress(RuntimeError):
+                self.loop.call_soon_threadsafe(lambda: uncalled.pop()(*args))
+        # A handler may have closed the loop since the check.
+        if self.loop.is_closed() and uncalled:
+            raise RuntimeError(_CLOSED)
 
     def run(self, work: Coroutine[Any, Any, T]) -> T:
         if self._process != current_process():
             work.close()
             raise RuntimeError("this reading began before fork(); begin another in this process")
-        with self._handing_over:
-            if self.is_closed:
-                work.close()
-                raise RuntimeError(_CLOSED)
-            future = asyncio.run_coroutine_threadsafe(work, self.loop)
-        return _wait_for(future)
+        started: list[asyncio.Task[T]] = []
+        ended: SimpleQueue[asyncio.Task[T]] = SimpleQueue()
+
+        def start() -> None:
+            started.append(self.loop.create_task(work))
+            started[0].add_done_callback(ended.put)
+
+        try:
+            self.call_soon(start)
+        except RuntimeError:
+            work.close()
+            raise
+        try:
+            task = ended.get()
+        except BaseException:
+            # After Ctrl-C, the work is still going on.
+            with suppress(RuntimeError):
+                self.loop.call_soon_threadsafe(lambda: started[0].cancel())
+            raise
+        if task.cancelled():
+            raise concurrent.futures.CancelledError
+        return task.result()
 
     def iterate(self, items: AsyncGenerator[T, None]) -> Generator[T, None, None]:
         """Yields the items. If they are dropped unfinished, the event loop closes their generator."""
@@ -95,11 +146,3 @@ class LoopThread:
 
         while (item := self.run(next_item())) is not None:
             yield item
-
-
-def _wait_for(future: concurrent.futures.Future[T]) -> T:
-    try:
-        return future.result()
-    finally:
-        # After Ctrl-C, the work is still going on.
-        future.cancel()

@@ -70,9 +70,15 @@ class Producer:
         self._thread.run(self._dispatcher.flush(threading.current_thread()))
 
     def _enqueue(self, record: QueuedRecord, sequence: RecordSequence | None = None) -> None:
-        while not self._dispatcher.try_reserve(record):
-            self._thread.run(self._dispatcher.wait_for_room())
-        self._thread.call_soon(self._dispatcher.enqueue, record, sequence)
+        thread = self._thread
+        dispatcher = self._dispatcher
+        if thread.is_current():
+            # A future's callback cannot wait for room, which only its own thread would make.
+            dispatcher.reserve(record)
+        else:
+            while not dispatcher.try_reserve(record):
+                thread.run(dispatcher.wait_for_room())
+        thread.call_soon(dispatcher.enqueue, record, sequence)
 
 
 class Freshet:
@@ -87,7 +93,7 @@ class Freshet:
         transport: httpx.AsyncBaseTransport | None = None,
     ) -> None:
         self._client = AsyncFreshet(url, token=token, patience=patience, transport=transport)
-        self._threads = ProcessLocal(LoopThread)
+        self._threads = ProcessLocal(partial(LoopThread, self._client.aclose))
         # The thread is a daemon, so without this the end of the program would drop queued records.
         self._close_at_exit = atexit.register(partial(flush_at_exit, self.close))
 
@@ -106,9 +112,11 @@ class Freshet:
         if not self._threads.is_made():
             return
         try:
-            self._thread.close(self._client.aclose)
+            self._thread.close()
         finally:
-            atexit.unregister(self._close_at_exit)
+            # If this call was interrupted, the exit still has to wait for the flush.
+            if self._thread.is_finished:
+                atexit.unregister(self._close_at_exit)
 
     def producer(self, **options: Unpack[ProducerOptions]) -> Producer:
         return Producer(self._threads, ProcessLocal(partial(self._dispatcher, options)))
@@ -118,7 +126,9 @@ class Freshet:
         thread = self._thread
 
         def flush() -> None:
-            if not thread.is_closed:
+            if thread.is_closed:
+                thread.close()
+            else:
                 thread.run(dispatcher.flush())
 
         # A child of `multiprocessing` ends without `atexit`, but runs these.
