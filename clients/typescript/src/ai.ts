@@ -36,8 +36,17 @@ type PostedMessage<Message> = Message & {
   amends?: Amendment | Amendment[];
   /** Marks an answer behind which the page has dropped all, to regenerate it. */
   regenerates?: true;
+  /** The earlier answer that the page continues, instead of replying to this message. */
+  continues?: Message;
 };
 type Amendment = Pick<UIMessage, "id" | "parts">;
+
+/** The answer that a turn continues, if it does not begin a new one. */
+function continuedBy<Message extends UIMessage>(posted: PostedMessage<Message>) {
+  const { amends, regenerates, continues, ...message } = posted;
+  if (continues) return continues;
+  return posted.role === "assistant" && !regenerates ? (message as Message) : undefined;
+}
 
 /** How far a tool's call has got. All of its outcomes count alike. */
 function progressOf(state: string): number {
@@ -92,14 +101,17 @@ export async function storeAnswer(options: {
   const turn = await producer.append(stream, { message }, { sequence });
   // Every reader must give the answer the same ID, or it would be shown twice after a reload.
   // The SDK begins an answer afresh when its ID changes, so the first `start` has the last word.
-  let messageId = message.role === "assistant" ? message.id : generateId();
+  let messageId = continuedBy(message)?.id ?? generateId();
+  // A route does not know of an earlier answer that continues, and may give it the last one's ID.
+  const mayRename = !("continues" in message);
 
   async function* records(): AsyncGenerator<ChatRecord> {
     try {
       let isFirst = true;
       for await (const chunk of answer) {
         if (isFirst && chunk.type !== "start") yield { turn, chunk: { type: "start", messageId } };
-        if (isFirst && chunk.type === "start") messageId = chunk.messageId || messageId;
+        if (isFirst && chunk.type === "start" && mayRename)
+          messageId = chunk.messageId || messageId;
         isFirst = false;
         yield { turn, chunk: withMessageId(chunk, messageId) };
       }
@@ -175,18 +187,25 @@ export class FreshetChatTransport<
     const lastTurn = [...turns.keys()].at(-1);
     this.#turnsLeftOut.delete(chatId);
     for (const [turn, { posted, chunks, done }] of turns) {
-      const { amends = [], regenerates, ...fields } = posted;
+      const { amends = [], regenerates, continues, ...fields } = posted;
       const message = fields as Message;
       for (const copy of [amends].flat()) {
         const place = messages.findIndex(({ id }) => id === copy.id);
         if (place >= 0) messages[place] = withToolResults(messages[place]!, copy);
       }
-      put(message, regenerates || message.role !== "assistant");
+      if (continues) {
+        // The turn is not about the last message, of which the stream may have a later version.
+        const stored = messages.find(({ id }) => id === message.id);
+        put(continues);
+        put(stored ? withToolResults(stored, message) : message);
+      } else {
+        put(message, regenerates || message.role !== "assistant");
+      }
       if (turn === lastTurn && !done) {
         this.#turnsLeftOut.set(chatId, turn);
         continue;
       }
-      const answer = await assemble(message, chunks);
+      const answer = await assemble(continuedBy(posted), chunks);
       // An answer that was stored without an ID must not pass for a repeat of another such.
       if (answer) put({ ...answer, id: answer.id || `turn-${turn}` });
     }
@@ -206,6 +225,10 @@ export class FreshetChatTransport<
     if (amends.length > 0) messages.push({ ...messages.pop()!, amends });
     if (options.trigger === "regenerate-message" && messages.at(-1)?.role === "assistant") {
       messages.push({ ...messages.pop()!, regenerates: true });
+    }
+    const continues = messages.slice(0, -1).find(({ id }) => id === options.messageId);
+    if (options.trigger === "submit-message" && continues?.role === "assistant") {
+      messages.push({ ...messages.pop()!, continues });
     }
     const answer = await super.sendMessages({ ...options, messages });
     this.#storedProgress.set(options.chatId, progress);
@@ -263,9 +286,8 @@ export class FreshetChatTransport<
       let stall = setTimeout(giveUp, this.#stallMs);
       try {
         for await (const { seq, value } of this.#client.tail<ChatRecord>(stream, options)) {
-          if (seq === turn && "message" in value && value.message.role === "assistant") {
-            for (const chunk of messageChunks(value.message)) output.enqueue(chunk);
-          }
+          const continued = seq === turn && "message" in value && continuedBy(value.message);
+          if (continued) for (const chunk of messageChunks(continued)) output.enqueue(chunk);
           if ("message" in value || value.turn !== turn) continue;
           if ("done" in value) break;
           output.enqueue(isReplay ? withoutApproval(value.chunk) : value.chunk);
@@ -285,8 +307,11 @@ export class FreshetChatTransport<
   }
 }
 
-/** The answer that `chunks` make. One that follows an assistant's message continues that message. */
-async function assemble<Message extends UIMessage>(message: Message, chunks: UIMessageChunk[]) {
+/** The answer that `chunks` make, by themselves or as the rest of `continued`. */
+async function assemble<Message extends UIMessage>(
+  continued: Message | undefined,
+  chunks: UIMessageChunk[],
+) {
   // An older record's ID may change in mid-answer. Its page went on with the last.
   const id = chunks.flatMap((chunk) => (chunk.type === "start" && chunk.messageId) || []).at(-1);
   const stream = new ReadableStream<UIMessageChunk>({
@@ -295,7 +320,6 @@ async function assemble<Message extends UIMessage>(message: Message, chunks: UIM
       output.close();
     },
   });
-  const continued = message.role === "assistant" ? message : undefined;
   let answer: Message | undefined;
   for await (const state of readUIMessageStream({ message: continued, stream })) answer = state;
   return answer;

@@ -392,6 +392,51 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     assert.deepEqual(ids(await open("two-answers")), ["c"]);
   });
 
+  await t.test("a regeneration leaves the answer before it alone", async () => {
+    let mayFinish = false;
+    answers.push(say("a"), [{ type: "start", messageId: "b" }]);
+    answers.push(say("before ", () => until(() => mayFinish && "after")));
+    const chat = await open("answer-before");
+    await chat.sendMessage({ text: "Q" });
+    await chat.sendMessage();
+    const sent = chat.regenerate();
+    await until(() => chat.texts.includes("before "));
+    const resumed = await open("answer-before");
+    mayFinish = true;
+    await Promise.all([sent, resumed.resumeStream()]);
+    for (const each of [chat, resumed, await open("answer-before")]) {
+      assert.deepEqual(each.texts, ["Q", "a", "before after"]);
+    }
+  });
+
+  await t.test("an earlier answer that continues overwrites no later one", async () => {
+    // A route that has `originalMessages` names the last answer.
+    for (const messageId of [undefined, "last"]) {
+      const id = `continued-${messageId}`;
+      let mayFinish = false;
+      async function* named(messageId, answer) {
+        for await (const chunk of answer) {
+          yield chunk.type === "start" ? { ...chunk, messageId } : chunk;
+        }
+      }
+      const approval = { type: "tool-approval-request", toolCallId: "t", approvalId: "p" };
+      const slow = say("before ", () => until(() => mayFinish && "after"));
+      answers.push([callOfTool("t"), approval], named("last", say("b")), named(messageId, slow));
+      const chat = await open(id);
+      await chat.sendMessage({ text: "A" });
+      await chat.sendMessage({ text: "B" });
+      await chat.addToolApprovalResponse({ id: "p", approved: true });
+      const sent = chat.sendMessage();
+      await until(() => chat.texts.includes("before "));
+      const resumed = await open(id);
+      mayFinish = true;
+      await Promise.all([sent, resumed.resumeStream()]);
+      for (const each of [chat, resumed, await open(id)]) {
+        assert.deepEqual(each.texts, ["A", "before after", "B", "b"]);
+      }
+    }
+  });
+
   await t.test("a call that has failed keeps its input through two resumptions", async () => {
     answers.push([
       callOfTool("t"),
