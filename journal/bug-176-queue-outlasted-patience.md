@@ -8,8 +8,20 @@
 In TypeScript a `signal` ends the wait too.
 
 Rust had the same wait, beyond 1,024 requests to one node. There an attempt that had to wait fails unsent if the node has stopped answering, and its call is retried as usual.
-A node that goes on refusing slowly still holds that queue up.
 
 **The tests** are "calls that wait their turn at a silent node end with their patience" in each client, which fail without the fix, and "calls wait their turn beyond their patience while others succeed".
 
-**The cost.** None. A call can still outlast its patience by the attempt that it waits for, and by its own last one.
+**The cost.** A call can still outlast its patience by the attempt that it waits for, and by its own last one.
+
+## Backlogs that moved
+
+A tester found that both fixes failed calls of a backlog that moved. In Rust one broken connection turned all waiting attempts away, and those that had waited for their patience had no retry: 68,647 of 85,000.
+Now the patience of such a call runs from the client's last success. The test is `a_broken_request_fails_no_call_that_has_waited_in_a_moving_backlog`.
+
+In TypeScript a call handed its place over before its success was noted, so 2 of 300 failed. Now a call that seems stalled looks again after a turn of the event loop.
+The test is "a call that waits is sent if the one before it has only just succeeded".
+
+## What is left
+
+In Rust, a node that goes on refusing slowly counts as answering, so every call in its queue is sent, however long after its patience. A fix would pass each call's deadline down to the queue, and was not tried.
+`calls_that_wait_their_turn_at_a_node_that_refuses_slowly_end_with_their_patience` is expected to fail.

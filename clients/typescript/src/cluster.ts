@@ -132,6 +132,8 @@ export class Cluster {
     if (mustWait) await this.#waitForTurn(request.signal);
     else this.#calls++;
     try {
+      // The call that has handed its place over may have succeeded, which its caller has yet to note.
+      if (mustWait && backoff.isStalled) await sleep(0);
       if (mustWait && backoff.isStalled) {
         const message = "the call was not sent, since those before it got no further";
         throw new FreshetError({ code: "unavailable", message });

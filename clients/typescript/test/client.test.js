@@ -206,6 +206,12 @@ const cases = {
     await Promise.all(range(64 * 15).map(() => client.info("slow")));
   },
 
+  async "a call that waits is sent if the one before it has only just succeeded"({ connect }) {
+    const slow = () => sleep(1100).then(faults.answer([{ found: { next: 0 } }]));
+    const client = connect({ fetch: slow, patienceMs: 0 });
+    await Promise.all(range(65).map(() => client.info("slow")));
+  },
+
   async "a full buffer holds the writer back"({ client, plan }) {
     const { promise: released, resolve: release } = deferred();
     plan.push((forward) => released.then(forward));

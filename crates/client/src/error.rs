@@ -1,5 +1,7 @@
 //! Why a call failed, once the client has stopped trying.
 
+use std::fmt::Display;
+
 use freshet_core::batch::Invalid;
 use freshet_core::stream::Refusal;
 use freshet_core::{BadHeaders, BadName, RecordTooLarge};
@@ -26,9 +28,21 @@ pub enum Error {
     Rejected { status: u16, message: String },
 }
 
+/// How the text of [`Error::turned_away`] ends.
+const TURNED_AWAY: &str = "it did not answer earlier requests";
+
 impl Error {
     /// The change may or may not have been stored.
     pub const UNKNOWN: Self = Self::Refused(Refusal::Unknown);
+
+    /// The error of an attempt that has waited its turn at a node, and was not sent since that has failed.
+    pub(crate) fn turned_away(node: impl Display) -> Self {
+        Self::Unreachable(format!("{node}: {TURNED_AWAY}"))
+    }
+
+    pub(crate) fn is_turned_away(&self) -> bool {
+        matches!(self, Self::Unreachable(why) if why.ends_with(TURNED_AWAY))
+    }
 
     /// Whether the same call may well succeed later. A 404 that is not [`Refusal::NotFound`] is a
     /// proxy's, which may lack a route only during a deployment.

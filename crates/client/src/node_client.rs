@@ -233,8 +233,7 @@ impl NodeClient {
         if self.is_answering() {
             return Ok(turn);
         }
-        let why = format!("{}: it did not answer earlier requests", self.endpoint.address);
-        Err(RequestFailure { error: Error::Unreachable(why), in_doubt: false })
+        Err(RequestFailure { error: Error::turned_away(&self.endpoint.address), in_doubt: false })
     }
 
     async fn within<T, E: Display>(

@@ -25,14 +25,20 @@ const MAX_TOKENS: usize = 100 * RETRY_TOKENS;
 pub struct RetryBudget {
     tokens: Semaphore,
     next_free_retry: Mutex<Instant>,
+    last_success: Mutex<Option<Instant>>,
 }
 
 impl RetryBudget {
     pub fn new() -> Self {
-        Self { tokens: Semaphore::new(MAX_TOKENS), next_free_retry: Mutex::new(Instant::now()) }
+        Self {
+            tokens: Semaphore::new(MAX_TOKENS),
+            next_free_retry: Mutex::new(Instant::now()),
+            last_success: Mutex::new(None),
+        }
     }
 
     fn deposit(&self, tokens: usize) {
+        *self.last_success.lock() = Some(Instant::now());
         let room = MAX_TOKENS.saturating_sub(self.tokens.available_permits());
         self.tokens.add_permits(tokens.min(room));
     }
@@ -65,6 +71,7 @@ impl RetryBudget {
 pub struct CallBackoff {
     budget: Arc<RetryBudget>,
     pause: Duration,
+    patience: Duration,
     deadline: Instant,
     has_withdrawn: bool,
     has_corrected: bool,
@@ -76,6 +83,7 @@ impl CallBackoff {
         Self {
             budget,
             pause: timing::FIRST_RETRY_PAUSE,
+            patience,
             deadline,
             has_withdrawn: false,
             has_corrected: false,
@@ -86,8 +94,14 @@ impl CallBackoff {
     /// call's patience has run out.
     ///
     /// A call that is still waiting for the budget at its deadline makes a last attempt anyway, so
-    /// that it never fails for lack of tokens alone.
+    /// that it never fails for lack of tokens alone. For one that was turned away from a node's
+    /// queue, the patience runs from the client's last success: until then the queue was moving.
     pub async fn pause(&mut self, error: &Error) -> bool {
+        if error.is_turned_away()
+            && let Some(moved_at) = *self.budget.last_success.lock()
+        {
+            self.deadline = self.deadline.max(moved_at + self.patience.max(timing::SHORTEST_STALL));
+        }
         if Instant::now() >= self.deadline {
             return false;
         }

@@ -47,6 +47,9 @@ const _: () = assert!(FROZEN_AFTER.as_millis() < RESPONSE_TIMEOUT.as_millis());
 pub const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// The cap on that pause, so that a call goes through soon after a failover has ended.
 pub const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// The least time without any success after which a call that waited its turn fails unsent, however
+/// little patience it has.
+pub const SHORTEST_STALL: Duration = Duration::from_secs(1);
 /// How often one retry may go although the retry budget is empty, so that the client finds out when
 /// the cluster has recovered.
 pub const FREE_RETRY_EVERY: Duration = Duration::from_millis(100);

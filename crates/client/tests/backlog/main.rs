@@ -15,6 +15,8 @@ use self::node::{Call, Condition, MAX_STREAMS, Node};
 
 /// Long enough for the client to send whatever it is going to.
 const SETTLE: Duration = Duration::from_millis(200);
+/// How many requests the client lets wait for one node's answer.
+const UNANSWERED: usize = 1024;
 
 async fn producer(node: &Node, config: Config, max_in_flight: usize) -> Producer {
     let usual = ProducerConfig::of(ContentType::JSON);
@@ -129,7 +131,6 @@ async fn a_frozen_node_is_given_up_long_before_a_request_would_time_out() {
 
 #[tokio::test]
 async fn calls_that_wait_their_turn_at_a_silent_node_end_with_their_patience() {
-    const UNANSWERED: usize = 1024;
     let node = Node::start().await;
     let client = node.client(Config { patience: Duration::ZERO, ..Config::default() }).await;
     let stream = client.stream("a").unwrap();
@@ -138,6 +139,58 @@ async fn calls_that_wait_their_turn_at_a_silent_node_end_with_their_patience() {
     let results = join_all(appends).await;
     let unsent = results.iter().filter(|it| matches!(it, Err(Error::Unreachable(_))));
     assert_eq!(unsent.count(), 2 * UNANSWERED);
+}
+
+#[tokio::test]
+async fn a_broken_request_fails_no_call_that_has_waited_in_a_moving_backlog() {
+    let mut node = Node::start().await;
+    let patience = Duration::from_secs(3);
+    let stream = node.client(Config { patience, ..Config::default() }).await.stream("a").unwrap();
+    let appends = (0..UNANSWERED + 10).map(|_| {
+        let stream = stream.clone();
+        tokio::spawn(async move { stream.append(ContentType::JSON, &["1"]).await })
+    });
+    let appends = join_all(appends);
+    let mut held = Vec::new();
+    while held.len() < UNANSWERED {
+        held.push(node.next_call().await);
+    }
+    sleep(patience).await;
+    held.pop().unwrap().acknowledge();
+    let broken = node.next_call().await;
+    sleep(SETTLE).await;
+    drop(broken);
+    sleep(SETTLE).await;
+    held.into_iter().for_each(Call::acknowledge);
+    tokio::spawn(async move {
+        loop {
+            node.next_call().await.acknowledge();
+        }
+    });
+    let errors = Vec::from_iter(appends.await.into_iter().filter_map(|it| it.unwrap().err()));
+    assert_eq!(errors, [Error::UNKNOWN]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 176")]
+async fn calls_that_wait_their_turn_at_a_node_that_refuses_slowly_end_with_their_patience() {
+    let mut node = Node::start().await;
+    let client = node.client(Config { patience: Duration::ZERO, ..Config::default() }).await;
+    let stream = client.stream("a").unwrap();
+    let appends = (0..3 * UNANSWERED).map(|_| stream.append(ContentType::JSON, &["1"]));
+    let refusing = async {
+        for _ in 0..3 * UNANSWERED {
+            let call = node.next_call().await;
+            tokio::spawn(async {
+                sleep(Duration::from_millis(1500)).await;
+                call.refuse();
+            });
+        }
+    };
+    tokio::select! {
+        _ = join_all(appends) => {}
+        () = refusing => panic!("bug 176: every call was sent, the last long after its patience"),
+    }
 }
 
 #[tokio::test]
