@@ -32,10 +32,11 @@ coarser than a short retention's sixteenth, by a clock that may be wrong, and a 
 `a_slow_write_lasts_its_time_and_no_longer_after_a_rebuild_or_in_a_backup`.
 
 **A failover that delays the acknowledgement** was found by a tester too: the record was trimmed before its retry was answered. A batch beyond the last receipt was never acknowledged, and only its recovery makes it durable.
-So its writes count from the recovery, and those with a retention from when the fences are in: `a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement`.
+So its writes count from when the recovery's fences are in: `a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement`. At first only a retention waited for those, and a tester got a 404
+right after an acknowledgement, with a TTL of 3 s and fences that took 5 s: `a_stream_with_a_ttl_is_kept_though_a_failover_has_delayed_an_acknowledgement`.
 
-These two cost about 20 bytes in each receipt, and a listing and a GET beside a recovery's first reads, for which it waits up to 1 s. If an unacknowledged write has a retention, the checkpoint follows the fences
-and no longer overlaps them. If the writer was alive and acknowledged a batch during its recovery, that one lasts longer by as long as the fences took.
+These two cost about 20 bytes in each receipt, and a listing and a GET beside a recovery's first reads, for which it waits up to 1 s. If the WAL ends with an unacknowledged write, as a busy node's mostly does, the checkpoint follows the fences
+and no longer overlaps them, so the failover takes up to one more round trip to the store. If the writer was alive and acknowledged a batch during its recovery, that one lasts longer by as long as the fences took.
 
 **Listings and feeds** see only what is durable, so a slow write seems expired to them until its renewal is. But they only inspect such a stream, and the owner knows better:
 `a_slow_write_is_listed_though_its_renewal_is_not_durable_yet`.

@@ -174,6 +174,27 @@ async fn a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement() {
     assert_eq!(read_all(&relay, &name(0)).await.unwrap(), ["late"], "bug 23");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_stream_with_a_ttl_is_kept_though_a_failover_has_delayed_an_acknowledgement() {
+    let rig = Rig::new();
+    let (owner, owner_faults) = rig.start_faulty().await;
+    let (relay, relay_faults) = rig.start_faulty().await;
+    let shard = owner.seed().hash(&name(0));
+    owner.propose(Command::Pin { shard, node: owner.epoch() }).await.unwrap();
+    rig.until("the move", async || owns(&owner, &name(0))).await;
+    let settings = Settings { expiry: Expiry::Idle { seconds: 2 }, ..Settings::default() };
+    relay.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    let answer = owner_faults.hold_answers("put log/");
+    let failover = async {
+        answer.caught(1).await;
+        let _fences = relay_faults.hold("put log/");
+        drop(owner);
+        rig.host.sleep(Duration::from_secs(4)).await;
+    };
+    tokio::join!(relay.call(name(0), stamped(0, "late")), failover).0.unwrap();
+    assert_eq!(read_all(&relay, &name(0)).await.unwrap(), ["late"]);
+}
+
 /// The store and the database hold what they would if the owner had acknowledged the record before it died.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "bug 23")]

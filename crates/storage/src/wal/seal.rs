@@ -140,11 +140,11 @@ impl WalRecovery {
     }
 
     /// Adds the renewals that a batch may lack. Its retries cannot be acknowledged before the fences are in,
-    /// which may take long, so a retention waits for them.
+    /// which may take long, so its writes wait for them. A write does not say whether its stream has a TTL.
     async fn renew(&mut self, batch: BatchNo, entries: Vec<Entry>) -> Vec<Entry> {
         let is_unacknowledged = self.unacknowledged.is_some_and(|first| first <= batch);
-        let has_retention = |entry: &Entry| matches!(&entry.change, Change::Write(write) if write.cohort.retention().is_some());
-        if is_unacknowledged && entries.iter().any(has_retention) {
+        let is_write = |entry: &Entry| matches!(entry.change, Change::Write(_));
+        if is_unacknowledged && entries.iter().any(is_write) {
             self.finish_fences().await;
         }
         let now = is_unacknowledged.then(|| self.reader.buckets().host().wall());
