@@ -125,14 +125,11 @@ impl ClockReadings {
         ClockOrigin { earliest: middle(|it| it.earliest), latest: middle(|it| it.latest) }
     }
 
-    /// The time with which a new cluster begins. It takes the store's clock and one more to outvote an
-    /// earlier one, since a node and its database often share theirs.
+    /// The time with which a new cluster begins: the database's, unless both other clocks contradict it.
     pub fn first_time(&self) -> ClockOrigin {
-        let median = self.median();
-        let witness =
-            self.store.unwrap_or(if self.own.lead(median) < 0 { self.own } else { self.database });
-        let time = if witness.lead(median) < -millis(CLOCK_TOLERANCE) { witness } else { median };
-        if time.is_within(CLOCK_TOLERANCE, self.database) { self.database } else { time }
+        let is_outvoted =
+            self.store.is_some() && !self.median().is_within(CLOCK_TOLERANCE, self.database);
+        if is_outvoted { self.median() } else { self.database }
     }
 
     /// The cluster's time, if it has run steadily since `setting`, and was lately at `reached`.

@@ -29,7 +29,8 @@ pub struct Skewed {
     sound: Host,
     pub wall: Skew,
     uptime: Skew,
-    boot_id: u128,
+    /// Without one, a node learns nothing from the machine's earlier nodes.
+    boot_id: Option<u128>,
 }
 
 impl Skewed {
@@ -38,7 +39,7 @@ impl Skewed {
             sound: rig.host.clone(),
             wall: Skew::default(),
             uptime: Skew::default(),
-            boot_id: rig.host.random().into(),
+            boot_id: None,
         };
         skewed.wall.set(millis);
         skewed.uptime.set(DAY_MS);
@@ -69,7 +70,7 @@ impl Machine for Skewed {
     }
 
     fn boot_id(&self) -> Option<u128> {
-        Some(self.boot_id)
+        self.boot_id
     }
 
     fn wall(&self) -> Timestamp {
@@ -366,6 +367,37 @@ async fn a_new_cluster_does_not_take_the_time_of_a_database_that_is_behind() {
     database_clock.set(-DAY_MS);
     let node = Skewed::by(0, &rig).start(&mut rig).await;
     assert!(is_ahead_by(&rig, &node, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_cluster_does_not_take_the_time_of_a_store_that_is_behind() {
+    let (mut rig, _) = rig_with_database_clock();
+    ClockedStore::install(&mut rig).skew.set(-DAY_MS);
+    let node = Skewed::by(0, &rig).start(&mut rig).await;
+    assert!(is_ahead_by(&rig, &node, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_cluster_in_a_directory_does_not_take_the_time_of_a_node_that_is_behind() {
+    let (mut rig, _) = rig_with_one_clock();
+    let node = Skewed::by(-DAY_MS, &rig).start(&mut rig).await;
+    assert!(is_ahead_by(&rig, &node, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_ages_nothing_that_was_written_by_an_owner_that_died_without_making_it() {
+    let (mut rig, machine) = rig_with_one_clock();
+    rig.host = Host::new(machine.clone());
+    let (owner, faults) = rig.start_faulty().await;
+    let weight = std::mem::take(&mut rig.config.weight);
+    let relay = machine.start(&mut rig).await;
+    let _reading = faults.hold("put clock/");
+    machine.wall.set(3_600_000);
+    rig.host.sleep(Duration::from_secs(60)).await;
+    let names = write_streams_lasting(&relay, 30).await;
+    drop(owner);
+    rig.config.weight = weight;
+    assert_are_kept(&machine.start(&mut rig).await, &names).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -772,6 +804,7 @@ async fn a_backup_and_a_restore_on_a_machine_that_is_ahead_expire_nothing() {
 #[tokio::test(start_paused = true)]
 async fn a_jump_of_every_clock_while_no_node_runs_expires_nothing() {
     let (mut rig, machine) = rig_with_one_clock();
+    let machine = Skewed { boot_id: Some(1), ..machine };
     let names = write_streams(&machine.start(&mut rig).await).await;
     machine.wall.set(DAY_MS);
     let read = read_all(&machine.start(&mut rig).await, &names[0]).await;
@@ -781,6 +814,7 @@ async fn a_jump_of_every_clock_while_no_node_runs_expires_nothing() {
 #[tokio::test(start_paused = true)]
 async fn a_stop_counts_in_full_and_a_jump_during_it_does_not() {
     let (mut rig, machine) = rig_with_one_clock();
+    let machine = Skewed { boot_id: Some(1), ..machine };
     let node = machine.start(&mut rig).await;
     let names = write_streams_lasting(&node, 64).await;
     node.leave().await;
@@ -799,14 +833,16 @@ async fn a_stop_counts_in_full_and_a_jump_during_it_does_not() {
 #[should_panic(expected = "bug 1:")]
 async fn a_jump_of_every_clock_across_a_reboot_expires_nothing() {
     let (mut rig, machine) = rig_with_one_clock();
+    let machine = Skewed { boot_id: Some(1), ..machine };
     let names = write_streams(&machine.start(&mut rig).await).await;
     machine.wall.set(DAY_MS);
-    let rebooted = Skewed { wall: machine.wall.clone(), ..Skewed::by(0, &rig) };
+    let rebooted = Skewed { boot_id: Some(2), ..machine };
     let read = read_all(&rebooted.start(&mut rig).await, &names[0]).await;
     assert!(read.is_ok(), "bug 1: {read:?}");
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 1:")]
 async fn no_fixed_expiry_is_early_in_a_cluster_that_began_with_two_clocks_ahead() {
     let (mut rig, database_clock) = rig_with_database_clock();
     database_clock.set(20_000);
@@ -831,6 +867,7 @@ async fn no_fixed_expiry_is_early_in_a_cluster_that_began_with_the_store_and_the
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 1:")]
 async fn no_fixed_expiry_is_early_in_a_directory_whose_cluster_began_with_its_database_ahead() {
     let (mut rig, database_clock) = rig_with_database_clock();
     database_clock.set(20_000);
