@@ -44,17 +44,14 @@ A tester found the first five ways to expire streams early. Each test fails with
 
 The same tester found that one slow clock [left revoked tokens valid](bug-135-revocation-by-a-slow-clock.md) again.
 
-## The same boot, and a new cluster
-
-Two cases were left that could be told apart after all.
+## The same boot, and a late owner
 
 **All clocks jumped ahead while no node ran,** and the next node took that for time passing. Each node now notes in the bucket at what time of the cluster's its machine booted, under Linux's boot ID.
 A later node of that boot counts the uptime as one more pair of clocks, so the jump becomes a step, which ages nothing. The tests are `a_jump_of_every_clock_while_no_node_runs_expires_nothing` and
 `a_stop_counts_in_full_and_a_jump_during_it_does_not`. It costs a GET for each join, and a PUT for each boot, step back or second of drift. If a virtual machine is frozen with its uptime during a stop, that time ages nothing.
 
-**A new cluster** took the database's time unless both other clocks contradicted it, so a node and a database that were both ahead, as on one machine, made fixed expiries early. Now it takes the store's clock and one more
-to outvote an earlier one, and with a directory the earlier of two counts. The tests are `no_fixed_expiry_is_early_in_a_cluster_that_began_with_two_clocks_ahead` and `no_fixed_expiry_is_early_in_a_directory_whose_cluster_began_with_its_database_ahead`.
-The cost is that a slow store, or with a directory any slow clock, puts a new cluster's timestamps behind and makes its fixed expiries late, until it is corrected.
+**An owner that died without making a step** had gone on stamping with the old time, and only its own step would have recorded that. So the step aged what it wrote after the 10 s that nodes have.
+Now [its recovery records it](bug-160-as-of-across-a-step.md#attempts-to-break-it): `a_step_ages_nothing_that_was_written_by_an_owner_that_died_without_making_it`.
 
 ## What is left
 
@@ -62,8 +59,10 @@ The cost is that a slow store, or with a directory any slow clock, puts a new cl
   stopped for a day. The node reads the same rows, objects, clocks and uptime in both. It must keep a stream with a TTL of an hour in the first, and expire it in the second. So no fix is possible, and
   `a_jump_of_every_clock_across_a_reboot_expires_nothing` is expected to fail. The same goes for clocks that were all behind, and are corrected during such a stop.
 - **All of a node's clocks jump ahead while it runs,** or between two nodes of one boot. That looks like a machine that was frozen and has its clock set right. TTLs and retentions can wait, but a fixed expiry is due in one case and not in the other. It expires.
-- **A new cluster whose store is ahead together with one more clock** has early fixed expiries: `no_fixed_expiry_is_early_in_a_cluster_that_began_with_the_store_and_the_database_ahead` is expected to fail. It sees what it would with one slow
-  node or database, and then its timestamps should be right. Beginning with the earliest clock was tried, and failed the two tests of that. Judging only fixed expiries by that clock would serve both. It needs a new field in the setting, and was not built.
+- **A new cluster** takes the database's time, unless both other clocks contradict it. If that is ahead, fixed expiries are early, and the three tests named `no_fixed_expiry_is_early_in_…` are expected to fail.
+  The node sees what it would with one slow clock, and then its timestamps should be right. Beginning with the earliest clock failed the two tests of that. Beginning no later than the store's clock was built, and undone:
+  a tester showed that a store that was an hour slow then put the cluster behind, and a tail with `since` got none of 5 new records. `a_new_cluster_does_not_take_the_time_of_a_store_that_is_behind` and the test after it guard against that.
+  Judging only fixed expiries by the earliest clock would serve both. It needs a new field in the setting, and was not built.
 - **An earlier release** recorded no setting, in its cluster or its backups. Its deadlines count as if the clock that set them was right.
 
 ## What failed
@@ -87,6 +86,9 @@ Intervals, as in Spanner's TrueTime, were not built. With deadlines set by the l
 
 `crates/node/tests/cluster/clocks.rs`. The simulation allows the time an error of 8 s, which is the longest call to the database, however wrong the nodes' clocks, the database's or the
 store's are: `clocks_that_are_a_day_wrong_expire_nothing_early`, the two tests after it, and `--suite clocks`. A jump of the database's clock could also have [healthy nodes sealed](bug-103-clock-jump-seals-nodes.md).
+
+A rare seed fails with "outlasted its retention" after a rebuild. The stop then counts from the last setting or table, and a node whose clock is slow by less than that begins with it.
+That is the late expiry under [Cost](#cost), for which `check_ages` does not allow. With rebuilds under clocks that were up to 40 s wrong, 6 of 40 seeds failed so.
 
 A reviewer switched off three parts of the fix in turn. Nine of those cluster tests failed when a joining node took the database's time, four when skipped time was counted, and
 `what_a_step_has_skipped_ages_nothing_after_a_rebuild` when a rebuild ignored the bucket's copy of the setting.

@@ -17,3 +17,21 @@ It also did after a step forward that its node had made, and the owner had not.
 
 **What was considered.** A record from before a step back and one from after it can have the same timestamp, so the right start cannot always be found. Beginning early enough would skip nothing,
 but give more than `last` asks for, and needs a history of the steps. Timestamps could stand still after a step back, but TTLs count from them, and a time that was a year ahead would stop those for a year.
+
+## Attempts to break it
+
+A tester found two more ways.
+
+**Old records after a step back.** The clocks went back an hour, and 15 s later a tail with `last: 0` began while its owner was paused. It got all 50 old records, whose timestamps lay ahead.
+The owner now also refuses if the stream's last change is over 5 s ahead of its own time: `a_resumed_tail_takes_no_record_from_before_a_step_back_for_a_new_one`.
+So a start that is counted late fails on such a stream for as long as the step was large.
+
+**A late owner that dies.** An owner could not read the store's clock, and stamped with the old time for 14 s after a step forward. Only its own step would have recorded that, and it was killed first. The resumed tail skipped two records.
+Now a heartbeat names its node's last step. If that is not the cluster's, the node's recovery records a step of no length after the fences, before any shard has a new owner:
+`a_resumed_tail_skips_nothing_though_its_owner_died_without_making_a_step_of_the_time`. It costs heartbeat version 10, and one command in such a recovery.
+A recoverer that is late itself leaves that to its own step, and a late owner's handoff does not wait for its step. Neither was tested.
+
+## What is left
+
+A tail begins after a step back, and before the time has made up for it. If its start is counted only after that, it also gives the records from before the step whose timestamps are later than its beginning.
+It skips none. `a_resumed_tail_gives_no_old_records_once_the_time_has_made_up_for_a_step_back` is expected to fail. The setting would have to record the time that a step back has left. That needs new versions of the map, the commands and backups, and was not built.

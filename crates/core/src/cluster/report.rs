@@ -42,6 +42,8 @@ pub struct NodeReport {
     pub unrenewed: Vec<(BatchNo, Timestamp)>,
     /// How long the database took to answer the quicker of the node's last two heartbeats.
     pub database_round_trip: Duration,
+    /// The [last step](super::Moment::last_step) of the cluster's time that the node has made.
+    pub last_step: Timestamp,
 }
 
 impl NodeReport {
@@ -60,17 +62,18 @@ impl NodeReport {
 impl Versioned for NodeReport {
     /// No node starts beside one whose reports have another version. So raise this too for any
     /// release that cannot run beside the last.
-    const VERSION: u8 = 9;
+    const VERSION: u8 = 10;
 
-    /// Versions 8, 7 and 6 each lack one more of the last fields. After an upgrade, a killed node's last
+    /// Versions 9 to 6 each lack one more of the last fields. After an upgrade, a killed node's last
     /// report is still needed as the witness of where its WAL ends.
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        let Self { time, unrenewed, database_round_trip, .. } = Self::default();
+        let Self { time, unrenewed, database_round_trip, last_step, .. } = Self::default();
         let mut extended = bytes.to_vec();
         match version {
-            8 => codec::encode(&database_round_trip, &mut extended),
-            7 => codec::encode(&(unrenewed, database_round_trip), &mut extended),
-            6 => codec::encode(&(time, unrenewed, database_round_trip), &mut extended),
+            9 => codec::encode(&last_step, &mut extended),
+            8 => codec::encode(&(database_round_trip, last_step), &mut extended),
+            7 => codec::encode(&(unrenewed, database_round_trip, last_step), &mut extended),
+            6 => codec::encode(&(time, unrenewed, database_round_trip, last_step), &mut extended),
             _ => return Err(DecodeError::Version(version)),
         }
         codec::decode(&extended)

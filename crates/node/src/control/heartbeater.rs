@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::failure_detector::heartbeat_interval;
-use freshet_core::cluster::{ClusterMap, Heartbeats, NodeReport, ShardLoad};
+use freshet_core::cluster::{ClusterMap, Heartbeats, Moment, NodeReport, ShardLoad};
 use freshet_core::timing::WAL_STUCK_TIMEOUT;
 use freshet_host::{Instant, ThreadPool};
 use parking_lot::Mutex;
@@ -81,7 +81,7 @@ impl Heartbeater {
         let mut failing = self.context.log_stores.failing_requests();
         failing.extend(self.owner.wal.buckets.losses());
         // In this order, so that what the report does not call durable was not so at its time.
-        let time = self.context.host.wall();
+        let Moment { time, last_step } = self.context.clock.moment();
         let durable = self.owner.wal.durable();
         let [earlier_round_trip, round_trip] = *self.round_trips.lock();
         NodeReport {
@@ -98,6 +98,7 @@ impl Heartbeater {
             time,
             unrenewed: self.owner.wal.unrenewed(),
             database_round_trip: round_trip.min(earlier_round_trip),
+            last_step,
         }
     }
 

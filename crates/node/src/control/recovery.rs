@@ -54,6 +54,9 @@ async fn try_to_recover(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(
         replay_witnessed_wal(context, &map, row, wal, shards.clone()).await?
     };
 
+    if let Some(heartbeat) = heartbeats.get(&node) {
+        context.clock.record_missed_step(heartbeat.report.last_step).await;
+    }
     // A node that starts in a stopped cluster needs to know how late it is at least.
     if map.live().next().is_none()
         && let Some(time) = heartbeats.values().map(|heartbeat| heartbeat.report.time).max()

@@ -83,6 +83,32 @@ impl ClusterClock {
         Moment { time, last_step: skipped.until }
     }
 
+    /// Whether the timestamps of a stream that was last `changed` then can tell which of its records came
+    /// after `moment`. A change that lies ahead was stamped before a step back.
+    pub fn can_count_from(&self, moment: Moment, changed: Timestamp) -> bool {
+        let now = self.moment();
+        moment.is_comparable_with(now) && changed <= now.time + CLOCK_TOLERANCE
+    }
+
+    /// Records that a fenced node has used the old time until now, if its `last_step` is not the cluster's.
+    /// A node that is late for a step does so itself, unless it dies first.
+    pub async fn record_missed_step(&self, last_step: Timestamp) {
+        loop {
+            let mut next = self.map_watcher.peek(|map| map.time.clone());
+            let (now, skipped) = self.now_and_skipped();
+            // If this node is late too, its own step will cover both.
+            if skipped != next.skipped || last_step == skipped.until || now <= skipped.until {
+                return;
+            }
+            next.version += 1;
+            next.skipped.until = now + CLOCK_STEP_SPREAD;
+            next.reached = now;
+            if self.propose(None, &next).await {
+                return;
+            }
+        }
+    }
+
     /// Waits until the time has made every step that `map` knows of, as the previous owners of shards may have.
     pub async fn catch_up_with(&self, map: &ClusterMap) {
         until(&self.followed, |followed| (followed.version >= map.time.version).then_some(())).await

@@ -361,6 +361,54 @@ async fn a_resumed_tail_skips_nothing_though_its_owner_was_late_for_a_step_of_th
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_resumed_tail_skips_nothing_though_its_owner_died_without_making_a_step_of_the_time() {
+    for step_ms in [4000, 3_600_000] {
+        let (mut rig, machine) = rig_with_one_clock();
+        rig.host = Host::new(machine.clone());
+        let (owner, faults) = rig.start_faulty().await;
+        let weight = std::mem::take(&mut rig.config.weight);
+        let relay = machine.start(&mut rig).await;
+        let names = [name(0)];
+        for_each(&owner, &names, "create", json!({ "records": [0, 1] })).await;
+        let _reading = faults.hold("put clock/");
+        machine.wall.set(step_ms);
+        rig.host.sleep(SECOND * 15).await;
+        let as_of = beginning(&relay, &names[0]).await;
+        for_each(&owner, &names, "append", json!({ "records": [2, 3] })).await;
+        drop(owner);
+        rig.config.weight = weight;
+        let _new_owner = machine.start(&mut rig).await;
+        assert_eq!(resumed_start(&relay, &names[0], &as_of).await, "time_stepped");
+    }
+}
+
+/// What [`resumed_start`] gives `later`, for a tail that began 15 s after a step back of a minute. The stream
+/// has ten records from just before the step.
+async fn resumed_start_after_a_step_back(later: Duration) -> Value {
+    let (mut rig, machine) = rig_with_one_clock();
+    let node = machine.start(&mut rig).await;
+    let names = [name(0)];
+    for_each(&node, &names, "create", json!({ "records": Vec::from_iter(0..10) })).await;
+    machine.wall.set(-60_000);
+    rig.host.sleep(SECOND * 15).await;
+    let as_of = beginning(&node, &names[0]).await;
+    rig.host.sleep(later).await;
+    resumed_start(&node, &names[0], &as_of).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resumed_tail_takes_no_record_from_before_a_step_back_for_a_new_one() {
+    assert_eq!(resumed_start_after_a_step_back(SECOND * 2).await, "time_stepped");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 160")]
+async fn a_resumed_tail_gives_no_old_records_once_the_time_has_made_up_for_a_step_back() {
+    let start = resumed_start_after_a_step_back(SECOND * 60).await;
+    assert!(start == "time_stepped" || start == 9, "bug 160: it starts at {start}");
+}
+
 /// The node that tails hears of the failover later than the one that appends.
 #[tokio::test(start_paused = true)]
 async fn a_start_that_is_counted_late_skips_nothing_that_was_appended_after_the_tails_first_record()

@@ -111,7 +111,7 @@ impl Sequencer {
                 stream::decide(&stream.head, op, &Context { producer_row, ..context })
             }
             CallKind::Subscribe(_, Some(as_of))
-                if !as_of.is_comparable_with(self.context.clock.moment()) =>
+                if !self.context.clock.can_count_from(as_of, stream.head.changed) =>
             {
                 Decision::Answer(Err(Refusal::TimeStepped))
             }
