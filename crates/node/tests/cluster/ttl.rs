@@ -392,6 +392,16 @@ async fn a_stream_is_kept_until_its_reader_has_read_the_regular_end_of_its_event
     assert!(!exists(&node, &name(0)).await);
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 27")]
+async fn a_reader_of_events_that_stalls_for_five_minutes_keeps_its_stream() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let _client = ask_for_events(&node).await;
+    rig.host.sleep(Duration::from_secs(300)).await;
+    assert!(exists(&node, &name(0)).await, "bug 27");
+}
+
 /// The node sees what it would if the proxy's client had read the end and left.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "bug 27")]
