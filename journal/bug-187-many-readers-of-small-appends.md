@@ -11,3 +11,9 @@ even to those that had fallen behind and would take none.
 **The test** is `many_readers_of_one_stream_are_passed_few_updates_before_they_must_catch_up_by_reading`, which fails without the fix.
 
 **The cost.** Where a stream has over 128 readers on a node, a burst of over 32 appends can make each of them read from the owner once.
+
+**What failed.** That fix alone made it worse, as another tester showed: unread tails took the node to 2,438 MiB. All readers now caught up by reading, at once, and each read copied a span for every append,
+which was counted only by its records' bytes. So a tail counts its chunk's spans too, one that has lagged waits for a permit of its response before it reads, and a read of the runs takes 64 spans from memory at most.
+
+The first script, read and unread, now peaks at 87 MiB, and the other tenant waits 0.3 s. The test is `a_burst_of_tiny_appends_costs_little_more_under_thousands_of_tails_that_nobody_reads`.
+Thousands of readers with a connection each have no common permits, and were not tried.

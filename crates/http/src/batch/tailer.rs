@@ -106,6 +106,7 @@ impl StreamTailer {
         if let Some(chunk) = self.tail.next_pushed().await {
             return (self, Ok(chunk));
         }
+        self.permits = self.permits.max(self.tail.has_lagged().into());
         let host = self.group.node.host().clone();
         let read = async move {
             let chunk = match self.read().await.transpose() {
@@ -166,7 +167,8 @@ impl StreamTailer {
                 _ => self.tail.try_read().await?,
             };
             let Some(chunk) = chunk else { return Ok(None) };
-            let bytes = records::size(&chunk);
+            // The spans of a stream with tiny appends take far more memory than their records.
+            let bytes = records::size(&chunk) + size_of_val(&chunk.spans[..]);
             let needed =
                 bytes.saturating_sub(SMALL_BODY_BYTES).div_ceil(BYTES_PER_PERMIT).min(size);
             let lacking = needed.saturating_sub(self.permits);

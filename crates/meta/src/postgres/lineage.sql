@@ -18,8 +18,8 @@ begin
     execute format(
         'comment on type freshet.lineage is %L', to_regtype('freshet.lineage')::oid || '/' || md5(random() || ' ' || clock_timestamp())
     );
-exception when insufficient_privilege then
-    -- The rest of the lineage must do for a role that may not change the schema.
+exception when insufficient_privilege or raise_exception then
+    -- The rest of the lineage must do for a role that may not change the schema, by its rights or an event trigger.
 end $lineage$;
 
 select hashtextextended(concat_ws(

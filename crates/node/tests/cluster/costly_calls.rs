@@ -3,12 +3,15 @@
 
 use std::time::Duration;
 
+use freshet_core::Bodies;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Append, Create, Expiry, Op, Start};
 use freshet_host::Event;
 use freshet_node::Node;
 use futures::future::{join, join_all};
+use serde_json::json;
 
+use crate::http::post;
 use crate::producers::by;
 use crate::rig::{Rig, create, name, soon, stamped};
 
@@ -22,6 +25,7 @@ fn cpu_time() -> u64 {
 async fn cost_of(node: &Node, stream: usize, op: &Op) -> u64 {
     let before = cpu_time();
     join_all((0..10_000).map(|_| node.call(name(stream), op.clone()))).await;
+    node.host().sleep(Duration::from_millis(500)).await;
     cpu_time() - before
 }
 
@@ -37,6 +41,7 @@ async fn a_call_costs_no_more_while_thousands_of_producers_wait_for_their_predec
     join(create(node, &name(0)), create(node, &name(1))).await;
     let early = join_all((0..4000).map(|producer| node.call(name(0), by(producer, 1))));
     let others = async {
+        rig.host.sleep(Duration::from_millis(100)).await;
         assert_first_stream_costs_no_more(node, Op::Inspect).await;
         join_all((0..4000).map(|producer| node.call(name(0), by(producer, 0)))).await
     };
@@ -85,4 +90,17 @@ async fn an_append_waits_for_its_predecessor_through_few_creations_and_deletions
     let since = rig.host.now();
     let (early, _) = join(early, join_all(lives.map(|op| node.call(name(0), op)))).await;
     assert!(early.is_err() && rig.host.now() - since < Duration::from_secs(1), "{early:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_of_tiny_appends_costs_little_more_under_thousands_of_tails_that_nobody_reads() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    join(create(node, &name(0)), create(node, &name(1))).await;
+    let follows = json!(vec![json!({ "stream": name(0), "last": 0 }); 2000]);
+    let tails = join_all((0..8).map(|_| post(node, "/v1/tail", follows.clone()))).await;
+    assert!(tails.iter().all(|response| response.status() == 200));
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let append = Append { bodies: Bodies::one(b"x").unwrap(), ..Append::default() };
+    assert_first_stream_costs_no_more(node, Op::Append(append)).await;
 }

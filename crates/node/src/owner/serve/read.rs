@@ -20,6 +20,8 @@ use crate::peer::wire::{Call, CallKind};
 
 /// The most bytes that a read which begins in the runs takes from memory, in case it gets that far.
 const MAX_TOP_UP_BYTES: usize = 256 << 10;
+/// The same in spans, which are copied for each read and wait with it, charged to nobody.
+const MAX_TOP_UP_SPANS: usize = 64;
 
 pub(super) struct StreamReader {
     pub context: Arc<NodeContext>,
@@ -99,7 +101,8 @@ impl StreamReader {
         let memory_bytes = if needs_runs { max_bytes.min(MAX_TOP_UP_BYTES) } else { max_bytes };
         let recent = stream.recent.range(passed.min(visible)..visible).map(|(_, span)| span);
         let recent = recent.take_while(|span| !span.bodies.is_empty());
-        let recent = portion(recent, memory_bytes, |span| span.bytes());
+        let max_spans = if needs_runs { MAX_TOP_UP_SPANS } else { usize::MAX };
+        let recent = portion(recent, memory_bytes, |span| span.bytes()).take(max_spans);
         let recent = recent.filter_map(|span| span.clone().starting_at(from)).collect();
         if !needs_runs {
             self.answer_with_records(awaits_wal, responder, info, recent, limit);

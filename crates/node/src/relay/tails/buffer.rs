@@ -41,6 +41,8 @@ struct UpdateBufferState {
     bytes: usize,
     /// Whether updates may have been missed since the last read. If so, no more are buffered.
     has_gap: bool,
+    /// Whether that is because the reader was too far behind.
+    has_lagged: bool,
     waker: Option<Waker>,
     /// Whether the stream has a TTL, in which case its owner must always know of this reader.
     has_ttl: bool,
@@ -58,6 +60,7 @@ impl UpdateBuffer {
             state.updates.push(update.clone());
             state.bytes += bytes;
         } else {
+            state.has_lagged |= !state.has_gap;
             state.mark_gap();
         }
         unlock_and_wake(state);
@@ -94,6 +97,10 @@ impl UpdateBuffer {
 
     pub fn has_gap(&self) -> bool {
         self.0.lock().has_gap
+    }
+
+    pub fn has_lagged(&self) -> bool {
+        self.0.lock().has_lagged
     }
 
     pub fn has_ttl(&self) -> bool {

@@ -137,6 +137,11 @@ impl Tail {
         None
     }
 
+    /// Whether the tail has fallen behind the pushed updates, so that its next read may be large.
+    pub fn has_lagged(&self) -> bool {
+        self.buffer.has_lagged()
+    }
+
     /// Waits for updates. Gives `None` if they may have a gap, or if the stream's fixed time of expiry
     /// has come: an owner applies that only when a call arrives.
     async fn updates(&self) -> Option<BufferedUpdates> {
