@@ -44,3 +44,6 @@ But a dump passed for an original that had itself been restored from a dump, on 
 **The fix of that.** The lineage also has a random number, which is kept in the comment of a type beside that type's OID. The type is created after everything else, so a restore gives it another OID, and the number is then drawn anew.
 The test is `a_dump_of_a_restored_dump_has_another_lineage_on_a_server_from_the_same_image`. It costs version 4 of the pairing, a durable write wherever the lineage is read, and one start on which the lineage of version 3 is not compared.
 A role that may not create the type has the lineage as it was.
+
+**Attempts to break that.** A tester found that no node started if an event trigger forbade its role to change the schema. That error is now passed over too, and the test is
+`the_lineage_can_be_read_though_a_trigger_forbids_changes_to_the_schema`. The fix has also brought in [bug 191](bug-191-grant-changes-the-lineage.md).

@@ -1,5 +1,5 @@
 """TCP proxies that can be cut, as a process that takes JSON orders on its standard input.
-It opens the links whose names begin with its first argument, and records its own stalls in the folder that is its second.
+It opens the links whose names begin with its first argument, and records its own stalls in the folder that is its second, if any.
 
 A cut link holds its bytes and delivers them when it is mended, so writes also arrive very late.
 Cutting `store0` holds both directions, `store0>` only what is sent to it, and `store0<` only its answers.
@@ -21,8 +21,6 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from time import monotonic as now
-
-from rig.record import Recorder
 
 TICK = 0.05
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
@@ -105,8 +103,11 @@ async def carry(name, port, target, reader, writer):
     await asyncio.gather(forward(there, reader, far_writer, name), pump(back, far_reader, writer))
 
 
-async def record_stalls(recorder, kind):
+async def record_stalls(out, kind):
     """To the nodes, a proxy that is short of CPU is a partition that the check did not order."""
+    from rig.record import Recorder  # Without a folder, this file runs by itself.
+
+    recorder = Recorder(Path(out) / f"links-{kind}.jsonl")
     while True:
         t0 = now()
         await asyncio.sleep(TICK)
@@ -114,9 +115,9 @@ async def record_stalls(recorder, kind):
             recorder.note("proxy_stall", t0=t0, links=kind, lag=lag)
 
 
-async def main(kind, out):
+async def main(kind, out=None):
     servers = {}
-    _recording = asyncio.create_task(record_stalls(Recorder(Path(out) / f"links-{kind}.jsonl"), kind))
+    _recording = out and asyncio.create_task(record_stalls(out, kind))
     while line := await asyncio.to_thread(sys.stdin.readline):
         order = json.loads(line)
         state.update(order)

@@ -290,6 +290,38 @@ async fn a_dump_of_a_restored_dump_has_another_lineage_on_a_server_from_the_same
     Ok(())
 }
 
+/// A cluster's database, and the URL of a role that may use its schema but not change it.
+async fn start_with_restricted_role() -> Result<(Postgres, String, TempDir)> {
+    let logs = TempDir::new()?;
+    let server = Postgres::start(&logs.path().join("log"), false).await?;
+    open(&server.url()).await?.identify(bytes("cluster")).await?;
+    server
+        .query("create role restricted login in role pg_read_all_data, pg_write_all_data")
+        .await?;
+    let url = server.url().replace("//freshet", "//restricted");
+    Ok((server, url, logs))
+}
+
+#[tokio::test]
+async fn the_lineage_can_be_read_though_a_trigger_forbids_changes_to_the_schema() -> Result<()> {
+    let (server, url, _logs) = start_with_restricted_role().await?;
+    let forbid = "create function forbid() returns event_trigger language plpgsql as $$ begin raise 'no'; end $$;
+        create event trigger forbid on ddl_command_start execute function forbid()";
+    server.query(forbid).await?;
+    open(&url).await?.lineage().await?;
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 191")]
+async fn a_grant_to_the_nodes_role_does_not_change_the_lineage() {
+    let (server, url, _logs) = start_with_restricted_role().await.unwrap();
+    let db = open(&url).await.unwrap();
+    let before = db.lineage().await.unwrap();
+    server.query("grant create on schema freshet to restricted").await.unwrap();
+    assert_eq!(db.lineage().await.unwrap(), before, "bug 191");
+}
+
 #[tokio::test]
 async fn no_statement_is_compiled_however_costly_the_planner_thinks_it() -> Result<()> {
     let (server, _db, _logs) = start().await?;
