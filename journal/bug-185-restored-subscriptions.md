@@ -20,3 +20,6 @@ the fix. `a_rebuild_pauses_no_subscription` guards against too much.
 **What it leaves.** In a backup from an older release, a subscription without a pattern is not seen to be restored, and nor is any that is
 restored by prefix into its own cluster.
 Those states hold nothing to tell them by. `a_restored_cluster_sends_no_wake_for_an_older_releases_subscription_without_a_pattern` is expected to fail.
+
+**Attempts to break it.** A tester took five kinds of subscription through upgrades, failovers, rebuilds, restores and adoptions. None skipped a record or was paused wrongly.
+The tester showed what is left on real processes, and saw a way to fix it that has not been tried: a cluster of `070fa5e` has no life, so a state without a home in a cluster that has one was probably restored.

@@ -40,3 +40,21 @@ Creates, failovers and backups were not compared here. Each bug's entry says wha
 | | Requests to the log buckets, a month | $5,492 to $5,501 | **$10,479 to $10,528** |
 
 The requests are the receipts of [bug 25](bug-25-lost-end-of-a-wal.md) and the read-backs of bug 26. The look-up that [bug 46](bug-46-retry-undid-an-erasure.md) added to Freshet's producers was not measured.
+
+## The fixes up to bug 190
+
+`8f969802`, against `f10c2041`, in the same way. CPU is higher for both than in the table above, for a reason that was not found, so compare it only within this one.
+
+| Three nodes | | Before | After |
+|---|---|---|---|
+| `bench steady --warm-up 3s --duration 15s -- --threads 2` | Delivery p50, ms | 203, 206, 204 | 205, 206, 205 |
+| | p99, ms | 273, 280, 278 | 274, 275, 275 |
+| | CPU-seconds per million appends | 204, 217, 198 | 195, 204, 206 |
+| | Requests, a month | $3,356 to $3,372 | $3,388 to $3,404 |
+| `bench steady --warm-up 4s --duration 10s --log-stores 3` | Delivery p50, ms | 34, 36, 35 | 35, 36, 36 |
+| | p99, ms | 44, 49, 48 | 46, 51, 48 |
+| | CPU-seconds per million appends | 476, 585, 547 | 546, 607, 578 |
+| | Requests to the log buckets, a month | $10,430 to $10,491 | $10,387 to $10,452 |
+| | Requests to the main store, a month | $55 to $58 | **$168 to $174** |
+
+Latency has not changed. With log buckets, CPU was higher in each pair of runs, though by less than the runs differ. The added requests are probably the progress reports of [bug 7](bug-07-long-gaps.md).
