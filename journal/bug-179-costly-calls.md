@@ -13,3 +13,5 @@ Found by a tester. A call is charged to its tenant by its size, and is decided u
 
 **An attempt to break the fixes.** A tester got the same stall from 2,500 deletions and creations of a stream on which 4,000 appends waited, since each had them all decided again.
 An append now enters the buffer three times at most, and is then refused for its gap. The test is `an_append_waits_for_its_predecessor_through_few_creations_and_deletions_of_its_stream`.
+
+The tests of CPU time allow 15 times that of a plain stream, and half a second. With the fix the worse of them takes 5 times as much, which was too near their first limit, and without it 135 times.

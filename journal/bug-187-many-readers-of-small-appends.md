@@ -17,3 +17,4 @@ which was counted only by its records' bytes. So a tail counts its chunk's spans
 
 The first script, read and unread, now peaks at 87 MiB, and the other tenant waits 0.3 s. The test is `thousands_of_tails_that_lag_behind_a_burst_of_tiny_appends_take_turns_to_catch_up`.
 Thousands of readers with a connection each have no common permits, and were not tried.
+A tester then lost no record under lagging tails and faults, but saw a tail of several streams catch up on 600,000 tiny appends 30 to 80% more slowly, and one response end early, as it may when memory is short.
