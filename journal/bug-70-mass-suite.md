@@ -35,6 +35,32 @@ In one such seed the small node below had 30 writers to recover, which took it 7
 **What is left.** The balancer gathers the shards on writers that the suite's load then keeps at 80 to 98% of their cores. A handoff from one takes a flush, a checkpoint, a marker and cold loads,
 one after the other, and now and then that comes to 2 s. [Bug 71's test](bug-71-loosened-tests.md) gives each writer a quarter more.
 
+## Partly fixed: a wave of compactions after the trouble
+
+**How it showed.** CI's `a_cluster_at_peak_load_recovers_from_each_kind_of_trouble` failed in seed 2. Ten seconds after a pause, the median was 140 ms, where it had been 80.
+
+**Cause.** The moves to the node that had come back were over by then. But every checkpoint adds a run to all of a node's shards, and handoffs make extra ones, so the tiers of most shards
+filled within seconds. Three nodes ran their compactions one by one, but back to back, on cores that were already 70% busy.
+
+**Fix.** After a small compaction, a node's small ones that can wait do so for three times as long as it took, and at most a minute. Those of an overfull tier, a purge or a salvage
+do not wait, and nor do large ones.
+
+**Test.** That test, unchanged. The rest has no test of its own, and since any change sends a seed another way, one seed proves little. So `--suite peak` was compared over more:
+
+| Seeds | Failed before | Failed after | 95th percentile of the median after the trouble, over the quiet one |
+|---|---|---|---|
+| 0 to 279, on which the fix was chosen | 2, 9, 32 | 9 | 1.16 before, 1.12 after |
+| 1000 to 1174, run only afterwards | 1017, 1056, 1116 | 1056 | 1.25 before, 1.14 after |
+
+That is 6 of 455 against 2, which is too few to be sure of the rate. The three that failed by their median all pass. A trial in which large compactions rested too, and whose timers differed, failed seeds 9 and 254 of the first 280.
+
+**What is left.** Seeds 9 and 1056 have a p99 of just over 1 s, and had 0.89 and 0.99 s before their trouble. In seed 9, shards are still moving to the node that came back. Seed 1056 was not traced.
+So a change to the node can still make one of the test's seven seeds fail. Real nodes were not measured, and nobody has attacked the fix.
+
+**The cost.** A shard spends longer with 20 to 24 runs of a tier, which a cold read pays for.
+
+**Also tried.** A random delay four times as long did about as well over 105 seeds, but 31 compactions began in an overfull tier, against 6 with the rest and 1 with neither.
+
 ## Fixed: thousands of cold reads on a small node
 
 **How it showed.** One node of 64 MiB replaces 30, and 3,000 cold streams were not all read back within 10 s. The node had its shards after 4 s.

@@ -126,7 +126,10 @@ impl Compactor {
             for (shard, candidates) in due {
                 for (DueCompaction { runs, can_wait }, strategy) in candidates {
                     let reservation = self.reservation(shard, runs.clone());
-                    if reservation.fits_beside(&reserved, can_wait) {
+                    let rest = stagger.end_of_node_rest() - host.now();
+                    if can_wait && !reservation.is_large && !rest.is_zero() {
+                        sleep = sleep.min(rest);
+                    } else if reservation.fits_beside(&reserved, can_wait) {
                         reserved.push(reservation);
                         let shard = shard.clone();
                         let job = CompactionJob {
@@ -152,6 +155,9 @@ impl Compactor {
                     let epoch = reservation.epoch;
                     reserved.retain(|other| *other != reservation);
                     stagger.note_compacted(shard, begun, host.now());
+                    if !reservation.is_large {
+                        stagger.rest_node(begun, host.now());
+                    }
                     stagger.back_off_if(matches!(result, CompactionResult::Abandoned), shard, host);
                     match result {
                         CompactionResult::Done | CompactionResult::Abandoned => {}

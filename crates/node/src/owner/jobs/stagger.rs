@@ -13,6 +13,9 @@ use crate::timing::owner::{COMPACTION_BACKOFF_STEP, COMPACTION_MAX_STAGGER};
 /// A shard that is compacted only to check its forks again first rests for this many times as long
 /// as its last compaction took.
 const REST_BEFORE_FORK_CHECK: u32 = 9;
+/// After a small compaction, those that can wait do so for this many times as long as it took. Back to
+/// back, they would take what a busy node has to spare. Large ones are too slow to rest and be in time.
+const NODE_REST: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Stagger {
@@ -20,6 +23,7 @@ pub(super) struct Stagger {
     earliest_fork_checks: BTreeMap<NameHash, Instant>,
     /// The wait after each shard's next abandoned compaction, if its last was abandoned too.
     backoffs: BTreeMap<NameHash, Duration>,
+    end_of_node_rest: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -53,6 +57,16 @@ impl Stagger {
     pub fn note_compacted(&mut self, shard: NameHash, begun: Instant, now: Instant) {
         self.earliest_fork_checks.insert(shard, now + (now - begun) * REST_BEFORE_FORK_CHECK);
         self.shards.insert(shard, StaggerState::Resting(now));
+    }
+
+    /// When the node may begin its next small compaction that can wait.
+    pub fn end_of_node_rest(&self) -> Instant {
+        self.end_of_node_rest
+    }
+
+    /// Begins the rest that follows a small compaction.
+    pub fn rest_node(&mut self, begun: Instant, now: Instant) {
+        self.end_of_node_rest = now + ((now - begun) * NODE_REST).min(COMPACTION_MAX_STAGGER);
     }
 
     /// Delays the next compaction of a shard whose last ones were abandoned, for longer each time. One
