@@ -13,7 +13,9 @@ even to those that had fallen behind and would take none.
 **The cost.** Where a stream has over 128 readers on a node, a burst of over 32 appends can make each of them read from the owner once.
 
 **What failed.** That fix alone made it worse, as another tester showed: unread tails took the node to 2,438 MiB. All readers now caught up by reading, at once, and each read copied a span for every append,
-which was counted only by its records' bytes. So a tail counts its chunk's spans too, one that has lagged waits for a permit of its response before it reads, and a read of the runs takes 64 spans from memory at most.
+which was counted only by its records' bytes. So a tail counts its chunk's spans too, one that has lagged waits for a permit of its response before it reads, and a tail's read of the runs takes 64 spans from memory at most.
+At first that limit applied to every read. CI then saw the npm client, which makes one request with `live: false`, get 138 of a stream's 200 records.
+The test is `a_small_stream_is_read_in_one_response_though_many_appends_follow_its_checkpoint`.
 
 The first script, read and unread, now peaks at 87 MiB, and the other tenant waits 0.3 s. The test is `thousands_of_tails_that_lag_behind_a_burst_of_tiny_appends_take_turns_to_catch_up`.
 Thousands of readers with a connection each have no common permits, and were not tried.

@@ -541,3 +541,14 @@ async fn a_long_poll_that_names_no_record_is_not_refused_for_a_trim_while_it_wai
         assert_eq!(trim_under(node, 0, 2, get(node, &path)).await.status(), 200);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_small_stream_is_read_in_one_response_though_many_appends_follow_its_checkpoint() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    for_each(node, &[name(0)], "create", json!({ "records": [0] })).await;
+    rig.until_trimmed().await;
+    for_each(node, &vec![name(0); 200], "append", json!({ "records": [1] })).await;
+    let records = json_of(get(node, &format!("/v1/stream/{}", name(0))).await).await;
+    assert_eq!(records.as_array().unwrap().len(), 201);
+}

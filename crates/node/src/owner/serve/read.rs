@@ -20,7 +20,8 @@ use crate::peer::wire::{Call, CallKind};
 
 /// The most bytes that a read which begins in the runs takes from memory, in case it gets that far.
 const MAX_TOP_UP_BYTES: usize = 256 << 10;
-/// The same in spans, which are copied for each read and wait with it, charged to nobody.
+/// The same in spans for a tail's read. They are copied for each of a stream's tails, and charged to nobody.
+/// Other reads have no such limit, since the protocol's npm client may stop at its first response.
 const MAX_TOP_UP_SPANS: usize = 64;
 
 pub(super) struct StreamReader {
@@ -101,7 +102,7 @@ impl StreamReader {
         let memory_bytes = if needs_runs { max_bytes.min(MAX_TOP_UP_BYTES) } else { max_bytes };
         let recent = stream.recent.range(passed.min(visible)..visible).map(|(_, span)| span);
         let recent = recent.take_while(|span| !span.bodies.is_empty());
-        let max_spans = if needs_runs { MAX_TOP_UP_SPANS } else { usize::MAX };
+        let max_spans = if needs_runs && responder.is_tail { MAX_TOP_UP_SPANS } else { usize::MAX };
         let recent = portion(recent, memory_bytes, |span| span.bytes()).take(max_spans);
         let recent = recent.filter_map(|span| span.clone().starting_at(from)).collect();
         if !needs_runs {
