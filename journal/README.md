@@ -300,6 +300,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 172](bug-172-parts-before-the-start.md): a reload dropped the parts that came before an answer's `start`.
 - [Bug 173](bug-173-batch-overtook-a-doubt.md): a Rust batch stored one stream's appends out of order.
 - [Bug 174](bug-174-closing-from-another-thread.md): another thread can close a Python client or worker.
+- [Bug 193](bug-193-waiting-in-a-callback.md): a call that waited in a callback deadlocked the Python client.
 - [Bug 175](bug-175-result-for-an-earlier-answer.md): a reload lost a tool's result that was given to an earlier answer.
 - [Bug 176](bug-176-queue-outlasted-patience.md): calls that waited their turn outlasted their patience.
 - [Bug 177](bug-177-input-became-a-string.md): a second resumption turned a failed call's input into a string.

@@ -153,6 +153,65 @@ class Plain(TestCase):
         self.assertEqual(receipt.result(0), 0)
         self.assertRegex(repr(late[0].exception()), "RuntimeError.*the client is closed")
 
+    def test_a_call_that_would_wait_in_a_callback_raises_and_holds_up_no_record(self):
+        run_program("""
+            import faulthandler, threading
+            faulthandler.dump_traceback_later(30, exit=True)
+            is_added = threading.Event()
+            client = freshet.Freshet(url, token=lambda: is_added.wait() and token)
+            producer = client.producer(create=True)
+            errors = []
+
+            def call_back(receipt):
+                assert receipt.result() == 0
+                for call in (
+                    client.close,
+                    producer.flush,
+                    lambda: client.info("called back"),
+                    lambda: next(client.read("called back")),
+                    lambda: producer.append_all("called back", ["refused"]),
+                    lambda: producer.append("called back", 2).result(),
+                    lambda: producer.append("called back", 3).exception(),
+                ):
+                    try:
+                        call()
+                    except RuntimeError as error:
+                        errors.append(str(error))
+
+            producer.append("called back", 1).add_done_callback(call_back)
+            is_added.set()
+            producer.flush()
+            assert ["callback" in error for error in errors] == [True] * 7, errors
+            producer.append("called back", 4)
+        """)
+        self.assertEqual(values(self.client.read("called back")), [1, 2, 3, 4])
+
+    def test_a_callback_can_close_a_worker(self):
+        self.client.create("stopped/a")
+        run_program("""
+            import faulthandler, rig, time
+            faulthandler.dump_traceback_later(30, exit=True)
+
+            async def once_the_callback_is_added(forward):
+                while not receipts:
+                    await asyncio.sleep(0.01)
+                return await forward()
+
+            network = rig.FaultyTransport()
+            network.look_up_plan.append(once_the_callback_is_added)
+            client = freshet.Freshet(url, token=token, transport=network)
+            work = client.work("stopped/", group="groups/stopped")
+            receipts = []
+            for change in work:
+                receipt = client.producer().append("stopped/a", 1)
+                receipt.add_done_callback(lambda _: work.close())
+                receipts.append(receipt)
+                # The worker leaves though its loop is still at this change.
+                while not any(b'"leave"' in body for body in network.requests):
+                    time.sleep(0.01)
+            assert [receipt.result() for receipt in receipts] == [0]
+        """)
+
     def test_a_signals_handler_can_close_the_client_anywhere_in_an_append_or_a_flush(self):
         run_program("""
             import contextlib, faulthandler, httpx, itertools, sys

@@ -80,7 +80,13 @@ class LoopThread:
 
     def is_current(self) -> bool:
         """Whether the caller is on the loop's thread, as a future's callback is."""
-        return threading.get_ident() == self._thread.ident
+        # A later thread can get the same identifier.
+        return threading.get_ident() == self._thread.ident and not self._has_stopped
+
+    def check_may_wait(self) -> None:
+        """Raises if the caller would wait for the loop on the loop's own thread, and so for ever."""
+        if self.is_current():
+            raise RuntimeError("a callback cannot wait for its client; do this on another thread")
 
     def close(self) -> None:
         """Refuses all further work, and waits for `last_work`, which runs behind what was accepted.
@@ -89,6 +95,7 @@ class LoopThread:
         """
         if self.is_finished:
             return
+        self.check_may_wait()
         with self._handing_over:
             self.is_closed = True
         with suppress(RuntimeError):  # The loop has stopped already.
@@ -123,6 +130,7 @@ class LoopThread:
             started[0].add_done_callback(ended.put)
 
         try:
+            self.check_may_wait()
             self.call_soon(start)
         except RuntimeError:
             work.close()

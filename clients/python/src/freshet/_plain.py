@@ -22,6 +22,7 @@ from ._exit import flush_at_exit
 from ._feed import Change, ChangeOptions, RepeatFilter, feed_events
 from ._loop_thread import LoopThread
 from ._process import ProcessLocal
+from ._receipt import Receipt
 from ._records import Headers, ListedStream, Record, StreamInfo, StreamSettings
 from ._stream_queue import QueuedRecord, RecordSequence
 from ._tail import OnEnd, Start, TailSources
@@ -48,8 +49,7 @@ class Producer:
 
     def append(self, stream: str, value: Any, *, headers: Headers | None = None) -> Future[int]:
         """Queues a record. The future gives its number once it is durable."""
-        receipt: Future[int] = Future()
-        receipt.set_running_or_notify_cancel()
+        receipt = Receipt(self._thread)
         on_settled = partial(self._dispatcher.resolve, threading.current_thread(), receipt)
         self._enqueue(self._dispatcher.encode(stream, value, headers, on_settled))
         return receipt
@@ -57,6 +57,7 @@ class Producer:
     def append_all(
         self, stream: str, values: Iterable[Any], *, headers: Headers | None = None
     ) -> None:
+        self._thread.check_may_wait()
         sequence = RecordSequence()
         for value in values:
             if sequence.failure:

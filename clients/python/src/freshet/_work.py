@@ -42,7 +42,10 @@ class Work:
     def close(self) -> None:
         for worker in list(self._workers.get()):
             with self._unless_client_is_closed() as thread:
-                thread.run(worker.leave())
+                if thread.is_current():
+                    worker.begin_leaving()
+                else:
+                    thread.run(worker.leave())
         for changes in filter(None, [self._held, *self._in_loops]):
             # One that another thread is waiting for ends by itself, since its worker has left.
             with suppress(ValueError):

@@ -70,6 +70,7 @@ class GroupWorker:
         self._committing = asyncio.Lock()
         # The same for `_commit`, whose retries must not hold up the renewals in the background.
         self._joining = asyncio.Lock()
+        self._leaving: asyncio.Task[None] | None = None
 
     async def changes(self) -> AsyncGenerator[Change, None]:
         background_commits = asyncio.create_task(self._commit_until_left())
@@ -111,6 +112,11 @@ class GroupWorker:
             self._generation = None
             with suppress(FreshetError):
                 await self._cluster.call(request)
+
+    def begin_leaving(self) -> None:
+        """Like `leave`, for a callback on the event loop, which cannot wait for that."""
+        self._left.set()
+        self._leaving = self._leaving or asyncio.create_task(self.leave())
 
     async def _commit(self) -> Literal["kept", "reassigned", "left"]:
         """Joins, or saves the position. After `reassigned`, the feed must begin again."""
