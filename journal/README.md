@@ -297,6 +297,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 165](bug-165-feed-stopped-at-a-skip.md): feeds reported damage at skipped numbers.
 - [Bug 166](bug-166-repeated-tool-call-ids.md): a reload mixed up tool calls that had the same ID.
 - [Bug 171](bug-171-sequence-outlived-its-stream.md): `appendAll` undid an erasure, or went on in a later stream.
+- [Bug 194](bug-194-empty-queue-created-a-stream.md): a failed `appendAll` created its deleted stream again.
 - [Bug 172](bug-172-parts-before-the-start.md): a reload dropped the parts that came before an answer's `start`.
 - [Bug 173](bug-173-batch-overtook-a-doubt.md): a Rust batch stored one stream's appends out of order.
 - [Bug 174](bug-174-closing-from-another-thread.md): another thread can close a Python client or worker.

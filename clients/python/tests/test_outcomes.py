@@ -546,6 +546,35 @@ class Asyncio(IsolatedAsyncioTestCase):
         with fails_with("not_found"):
             await client.info("cleared/asyncio")
 
+    async def test_append_all_brings_no_stream_back_if_a_value_comes_during_its_look_up(self):
+        network = FaultyTransport()
+        client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint(), transport=network))
+        producer = client.producer(create=True, max_in_flight=1)
+        is_looking_up = asyncio.Event()
+        is_queued = asyncio.Event()
+
+        async def hold(forward):
+            is_looking_up.set()
+            await is_queued.wait()
+            return await forward()
+
+        async def interrupted():
+            yield "old"
+            await producer.flush()
+            await client.delete("emptied/a")
+            network.look_up_plan.append(hold)
+            yield "old"
+            await is_looking_up.wait()
+            yield "old"
+            is_queued.set()
+
+        with fails_with("not_found"):
+            await producer.append_all("emptied/a", interrupted())
+        # With one call in flight, this goes behind whatever else the producer sends.
+        await producer.append_all("emptied/b", [1])
+        with fails_with("not_found"):
+            await client.info("emptied/a")
+
     async def test_calls_that_wait_their_turn_at_a_silent_node_end_with_their_patience(self):
         async def silence(forward):
             await asyncio.sleep(2)

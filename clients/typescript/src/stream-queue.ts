@@ -83,9 +83,9 @@ export class StreamQueue {
     this.#records.push(record);
   }
 
-  /** Whether the stream's creation or look-up is to be sent now. */
+  /** Whether the stream's creation or look-up is to be sent now. An empty queue must create none. */
   beginOpening(): boolean {
-    const isDue = this.#opening === "due";
+    const isDue = this.#opening === "due" && !this.isEmpty;
     if (isDue) this.#opening = "sent";
     return isDue;
   }

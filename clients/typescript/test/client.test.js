@@ -189,6 +189,29 @@ const cases = {
     }
   },
 
+  async "appendAll brings no stream back if a value comes during its look-up"({ client, connect }) {
+    let isLookingUp = false;
+    let isQueued = false;
+    const holding = async (url, init) => {
+      if (isLookUp(init)) await until(() => (isLookingUp = true) && isQueued);
+      return fetch(url, init);
+    };
+    const producer = connect({ fetch: holding }).producer({ create: true, maxInFlight: 1 });
+    async function* interrupted() {
+      yield "old";
+      await producer.flush();
+      await client.delete("emptied/a");
+      yield "old";
+      await until(() => isLookingUp);
+      yield "old";
+      isQueued = true;
+    }
+    await assert.rejects(producer.appendAll("emptied/a", interrupted()), { code: "not_found" });
+    // With one call in flight, this goes behind whatever else the producer sends.
+    await producer.append("emptied/b", 1);
+    await assert.rejects(client.info("emptied/a"), { code: "not_found" });
+  },
+
   async "calls that wait their turn at a silent node end with their patience"({ connect }) {
     let sent = 0;
     const silent = () => sleep(1100, sent++).then(faults.loseRequest);

@@ -104,8 +104,8 @@ class StreamQueue:
         return []
 
     def begin_opening(self) -> bool:
-        """Whether the stream's creation or look-up is to be sent now."""
-        is_due = self._opening == "due"
+        """Whether the stream's creation or look-up is to be sent now. An empty queue must create none."""
+        is_due = self._opening == "due" and not self.is_empty
         if is_due:
             self._opening = "sent"
         return is_due
