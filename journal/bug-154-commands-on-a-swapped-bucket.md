@@ -17,6 +17,10 @@ and the five in `backups.rs` whose names have "swapped".
 
 **The cost.** The commands make two more GETs for each PUT, and each listing twice. A backup needs the cluster's first claim.
 
+**An old object of the same size** passed for the one that was written, since only its last byte was asked for. This was found by reading the code. With one PUT astray, `backup --recheck` succeeded and left a damaged stream object in the backup:
+`a_recheck_mends_a_backup_though_its_store_was_swapped_for_one_put` failed before. A prune's note and a rebuild's fence had the same check. The commands now compare every byte. So they download all that they upload, and hold each object twice meanwhile.
+Nodes still ask for the last byte, since they read back only keys that nobody else gives a body.
+
 **What is left.** As for nodes, an address that leads to two buckets at once can pass. And what a brief swap *finds* in another cluster's bucket is believed, as far as its checksums hold.
 Log buckets have their cookies, and their listings are not repeated.
 

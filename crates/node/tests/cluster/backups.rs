@@ -576,6 +576,25 @@ async fn a_backup_is_whole_though_its_store_was_swapped_for_one_put() {
     }
 }
 
+/// The damaged copy has the size of the sound one.
+#[tokio::test(start_paused = true)]
+async fn a_recheck_mends_a_backup_though_its_store_was_swapped_for_one_put() {
+    for puts_before in 0..2 {
+        let vault = Vault::of(&with_stream_objects().await);
+        vault.take().await;
+        flip_first_bit(&*vault.rig.store, &vault.rig.keys("streams/").await[0]).await;
+        let swap = async {
+            // The first PUT is conditional, and the second overwrites.
+            if puts_before > 0 {
+                vault.own_faults.hold_answers("put streams/").caught(puts_before).await;
+            }
+            vault.own_faults.swap_briefly("put streams/", "put streams/").await;
+        };
+        let ((), backup) = tokio::join!(biased; swap, vault.try_take(EarlierCopies::Recheck));
+        vault.verify(&backup.unwrap()).await.unwrap();
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_backup_fails_if_its_store_is_swapped_for_good() {
     let vault = Vault::of(&with_stream_objects().await);

@@ -38,18 +38,16 @@ impl RetryingStore {
     }
 
     /// Whether a write to `key` has reached the landmark's bucket, if this handle has a landmark. Without
-    /// `bytes`, an object of any size will do.
-    pub(super) async fn confirm_write(&self, key: &str, bytes: Option<u64>) -> bool {
+    /// a `body`, any object will do. All bytes are compared, since the key may have had an object of the same
+    /// size before, such as a damaged copy. A denial says nothing against the write.
+    pub(super) async fn confirm_write(&self, key: &str, body: Option<&[Bytes]>) -> bool {
         if !self.look_for_landmark().await {
             return true;
         }
-        Box::pin(async {
-            match bytes.filter(|&bytes| bytes > 0) {
-                Some(bytes) => self.has_whole(key, bytes).await,
-                None => !matches!(self.try_get(key, 1, Some(1)).await, Ok(None)),
-            }
-        })
-        .await
+        let bytes = body.map_or(1, |body| body.iter().map(|part| part.len() as u64).sum());
+        let limit = body.is_none().then_some(bytes);
+        let Ok(found) = Box::pin(self.try_get(key, bytes, limit)).await else { return true };
+        found.is_some_and(|found| body.is_none_or(|body| consists_of(&found, body)))
     }
 
     /// Makes a listing, and a second one if this handle has a landmark. Gives what either has, in order.
@@ -90,4 +88,9 @@ impl RetryingStore {
         }
         false
     }
+}
+
+fn consists_of(object: &[u8], parts: &[Bytes]) -> bool {
+    let rest = parts.iter().try_fold(object, |rest, part| rest.strip_prefix(&part[..]));
+    rest.is_some_and(<[u8]>::is_empty)
 }

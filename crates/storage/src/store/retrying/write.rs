@@ -31,7 +31,7 @@ impl RetryingStore {
         };
         loop {
             let is_stored = self.retry_forever(key, put_of(body), &call).await;
-            if self.confirm_write(key, is_stored.then_some(bytes_of(body))).await {
+            if self.confirm_write(key, is_stored.then_some(body)).await {
                 return is_stored;
             }
         }
@@ -60,7 +60,7 @@ impl RetryingStore {
         };
         let stored = loop {
             let stored = self.retry_forever("a new object", put_of(body), &mut call).await;
-            if self.confirm_write(&key_of(stored), Some(bytes_of(body))).await {
+            if self.confirm_write(&key_of(stored), Some(body)).await {
                 break stored;
             }
         };
