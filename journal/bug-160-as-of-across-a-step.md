@@ -31,7 +31,14 @@ Now a heartbeat names its node's last step. If that is not the cluster's, the no
 `a_resumed_tail_skips_nothing_though_its_owner_died_without_making_a_step_of_the_time`. It costs heartbeat version 10, and one command in such a recovery.
 A recoverer that is late itself leaves that to its own step, and a late owner's handoff does not wait for its step. Neither was tested.
 
+**Old records once the time had made up for the step.** A tail that began after a step back, and had its start counted only when the time had passed the old records again, got those too.
+A node now remembers the time that it has stepped back from. It refuses if the tail began before that time, and the stream's last change is no earlier than that beginning.
+`a_resumed_tail_gives_no_old_records_once_the_time_has_made_up_for_a_step_back` failed before. The cost is that such a start is refused even if all of the stream's records are from after the step.
+
 ## What is left
 
-A tail begins after a step back, and before the time has made up for it. If its start is counted only after that, it also gives the records from before the step whose timestamps are later than its beginning.
-It skips none. `a_resumed_tail_gives_no_old_records_once_the_time_has_made_up_for_a_step_back` is expected to fail. The setting would have to record the time that a step back has left. That needs new versions of the map, the commands and backups, and was not built.
+An owner whose process has started since the step does not know that time, and still gives the old records. It skips none.
+`a_resumed_tail_gets_no_old_records_from_an_owner_that_has_started_since_a_step_back` is expected to fail.
+
+The setting could record that time, with new versions of the map, the commands and backups. That was not built. Such an owner gives new records the timestamps that old ones may have, so it would have to refuse for both.
+`a_resumed_tail_skips_nothing_though_the_clusters_time_has_stepped_back` demands that it serves the new ones. To tell them apart, each record would have to name its step.

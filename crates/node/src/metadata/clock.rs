@@ -23,6 +23,7 @@ use freshet_host::{Host, watch};
 use freshet_meta::Wanted;
 use freshet_storage::{RetryingStore, time_setting};
 use futures::future::join3;
+use parking_lot::Mutex;
 
 use super::client::MetadataClient;
 use super::clock_readings::{ClockOrigin, ClockReadings, millis};
@@ -42,6 +43,8 @@ pub(crate) struct ClusterClock {
     map_watcher: Arc<MapWatcher>,
     /// The setting by which the host's time runs. The time steps only under this value's lock.
     followed: watch::Sender<TimeSetting>,
+    /// The latest time that any node can have had before the steps back that this one has made.
+    stepped_back_from: Mutex<Timestamp>,
 }
 
 /// The cluster's time, as one node knows it.
@@ -65,7 +68,13 @@ impl ClusterClock {
         metadata: Arc<MetadataClient>,
         map_watcher: Arc<MapWatcher>,
     ) -> Self {
-        Self { store, metadata, map_watcher, followed: watch::Sender::default() }
+        Self {
+            store,
+            metadata,
+            map_watcher,
+            followed: watch::Sender::default(),
+            stepped_back_from: Mutex::default(),
+        }
     }
 
     fn host(&self) -> &Host {
@@ -84,10 +93,12 @@ impl ClusterClock {
     }
 
     /// Whether the timestamps of a stream that was last `changed` then can tell which of its records came
-    /// after `moment`. A change that lies ahead was stamped before a step back.
+    /// after `moment`. A change that lies ahead was stamped before a step back, and so may be one that
+    /// the time has passed again since.
     pub fn can_count_from(&self, moment: Moment, changed: Timestamp) -> bool {
         let now = self.moment();
-        moment.is_comparable_with(now) && changed <= now.time + CLOCK_TOLERANCE
+        let is_ambiguous = moment.time <= changed.min(*self.stepped_back_from.lock());
+        moment.is_comparable_with(now) && changed <= now.time + CLOCK_TOLERANCE && !is_ambiguous
     }
 
     /// Records that a fenced node has used the old time until now, if its `last_step` is not the cluster's.
@@ -289,6 +300,11 @@ impl ClusterClock {
             time_setting::save_if_later(&self.store, &next).await;
         }
 
+        if time.origin - origin > millis(SMALLEST_CLOCK_STEP) {
+            let left = time.wall_origin() + self.host().uptime() + CLOCK_STEP_SPREAD;
+            let mut latest = self.stepped_back_from.lock();
+            *latest = left.max(*latest);
+        }
         let own_lead = readings.own.lead(bounds);
         *time = LocalTime { bounds, origin, own_lead, other_leads, ..*time };
         self.followed.send_modify(|followed| {

@@ -385,27 +385,37 @@ async fn a_resumed_tail_skips_nothing_though_its_owner_died_without_making_a_ste
 
 /// What [`resumed_start`] gives `later`, for a tail that began 15 s after a step back of a minute. The stream
 /// has ten records from just before the step.
-async fn resumed_start_after_a_step_back(later: Duration) -> Value {
+async fn resumed_start_after_a_step_back(later: Duration, is_restarted: bool) -> Value {
     let (mut rig, machine) = rig_with_one_clock();
-    let node = machine.start(&mut rig).await;
+    let mut node = machine.start(&mut rig).await;
     let names = [name(0)];
     for_each(&node, &names, "create", json!({ "records": Vec::from_iter(0..10) })).await;
     machine.wall.set(-60_000);
     rig.host.sleep(SECOND * 15).await;
     let as_of = beginning(&node, &names[0]).await;
+    if is_restarted {
+        node.leave().await;
+        node = machine.start(&mut rig).await;
+    }
     rig.host.sleep(later).await;
     resumed_start(&node, &names[0], &as_of).await
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_resumed_tail_takes_no_record_from_before_a_step_back_for_a_new_one() {
-    assert_eq!(resumed_start_after_a_step_back(SECOND * 2).await, "time_stepped");
+    assert_eq!(resumed_start_after_a_step_back(SECOND * 2, false).await, "time_stepped");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resumed_tail_gives_no_old_records_once_the_time_has_made_up_for_a_step_back() {
+    let start = resumed_start_after_a_step_back(SECOND * 60, false).await;
+    assert!(start == "time_stepped" || start == 9, "it starts at {start}");
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "bug 160")]
-async fn a_resumed_tail_gives_no_old_records_once_the_time_has_made_up_for_a_step_back() {
-    let start = resumed_start_after_a_step_back(SECOND * 60).await;
+async fn a_resumed_tail_gets_no_old_records_from_an_owner_that_has_started_since_a_step_back() {
+    let start = resumed_start_after_a_step_back(SECOND * 60, true).await;
     assert!(start == "time_stepped" || start == 9, "bug 160: it starts at {start}");
 }
 
