@@ -293,6 +293,28 @@ async fn no_append_is_acknowledged_from_a_bucket_that_was_swapped_for_its_put_al
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 26")]
+async fn no_append_is_lost_to_a_swap_that_ends_before_the_look_for_the_claim_arrives() {
+    let rig = without_checkpoints();
+    let (node, faults) = rig.start_faulty().await;
+    let name = write_a_record(&node).await;
+    rig.host.sleep(Duration::from_millis(100)).await;
+    let look = faults.hold("get claims/");
+    let _heartbeats = faults.hold("sql heartbeat");
+    faults.swap_store(empty_store());
+    let mend = async {
+        look.caught(1).await;
+        rig.host.sleep(Duration::from_millis(10)).await;
+        faults.swap_store(rig.store.clone());
+        drop(look);
+    };
+    tokio::join!(node.call(name.clone(), stamped(1, "astray")), mend).0.unwrap();
+    drop(node);
+    let read = read_all(&rig.try_start().await.unwrap(), &name).await;
+    assert!(read.as_ref().is_ok_and(|it| it == &["paid", "astray"]), "bug 26: {read:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_checkpoint_is_not_committed_if_the_bucket_is_swapped_for_its_put_alone() {
     let rig = Rig::new();
     let (node, faults) = rig.start_faulty().await;

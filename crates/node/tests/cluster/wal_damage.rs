@@ -594,6 +594,24 @@ async fn the_loss_of_the_last_object_together_with_all_of_its_witnesses_is_notic
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 25")]
+async fn the_loss_of_the_last_object_and_its_receipt_is_noticed_while_the_database_answers() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    create(&node, &name(0)).await;
+    rig.host.sleep(Duration::from_millis(1010)).await;
+    let written = async || [rig.keys(keys::LOG).await, rig.keys(keys::WAL_RECEIPTS).await].concat();
+    let before = written().await;
+    append(&node, &name(0), 0, "paid").await;
+    drop(node);
+    let mut lost = written().await;
+    lost.retain(|key| !before.contains(key));
+    rig.store.delete(&lost).await.unwrap();
+    let read = read_all(&rig.try_start().await.unwrap(), &name(0)).await;
+    assert_ne!(read, Ok(Vec::new()), "bug 25: the record is gone without a sign");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_gap_that_is_found_after_the_failover_stops_the_shards_and_is_never_swept() {
     let log = DeadLog::with_forgotten_reports(130).await;
     log.lose(6..76).await;
