@@ -41,6 +41,15 @@ and no longer overlaps them, so the failover takes up to one more round trip to 
 **Listings and feeds** see only what is durable, so a slow write seems expired to them until its renewal is. But they only inspect such a stream, and the owner knows better:
 `a_slow_write_is_listed_though_its_renewal_is_not_durable_yet`.
 
+**A slow receipt** has the time at which it was first sent. With the database away too, and the owner dead before its renewal, the write counted from then. So it did after a slow read-back or look for the claim.
+Now a batch with such writes is held back if the newest stored receipt or heartbeat was made over 1 s ago. The writer cuts another batch, empty if need be, and acknowledges once that one's receipt or a heartbeat is in.
+It keeps eight slots within its reach free for that. `a_record_is_kept_though_its_receipt_was_slow_and_no_heartbeat_tells_of_it` failed before.
+
+That test held up all later WAL objects, and demanded an acknowledgement. Now there must be none then, which is `a_write_whose_receipt_was_slow_is_not_acknowledged_while_nothing_can_tell_of_that`.
+In the first test, later PUTs take 50 ms instead, so that the renewal still dies with the owner.
+
+It costs two more round trips for that batch and those behind it, and only while neither heartbeats nor receipts get through within 1 s. No format has changed.
+
 **What is left.** A failover can come between the moment at which a write is durable and its acknowledgement. The owner may die just after its receipt, or the new owner be slow to serve after the recovery's fences.
 If that takes longer than the retention or TTL, there are three choices, and each breaks a promise:
 
@@ -52,9 +61,12 @@ If that takes longer than the retention or TTL, there are three choices, and eac
 
 So no fix keeps all three, and `a_record_is_kept_though_its_owner_died_between_its_receipt_and_its_acknowledgement` is expected to fail.
 
-That proof does not cover a receipt that is itself slow, and has the time at which it was first sent. If the database is away too, and the owner dies before its renewal is durable, the write counts from then:
-`a_record_is_kept_though_its_receipt_was_slow_and_no_heartbeat_tells_of_it` is expected to fail. So it does if the receipts' listing takes over 1 s. A new time in each retry would not help a request that hangs and then lands.
-The acknowledgement could wait for the renewal, which may be as slow again. Neither was built.
+A batch waits for one newer receipt only. If that is slow too, the write counts from when it was sent:
+`a_record_is_kept_though_two_receipts_in_a_row_were_slow_and_no_heartbeat_tells_of_it` is expected to fail. The store holds the same whether a receipt's answer was quick or slow.
+So a writer could only wait for a quick one, and would then acknowledge nothing on a slow store without the database, which
+`writes_with_deadlines_go_on_without_the_database_though_every_receipt_is_slow` forbids.
+
+A rebuild and a backup have no heartbeats, so they count from a slow receipt of a writer whose heartbeats were answered, if it died before its renewal. A recovery does without the receipts if their listing takes over 1 s.
 
 **Attempts to break it.** A tester found that the fix [renewed what a fork had inherited](bug-89-fork-renewed-inherited-records.md), and the case above.
 

@@ -71,7 +71,7 @@ impl Heartbeater {
                 is_settled |= (is_needed || now - begun >= probation)
                     && peers.link(self.owner.epoch).is_some()
                     && peers.has_tried_neighbours(&map);
-                self.send(&map, &self.report(&map, is_settled, now)).await;
+                self.send(&map, &self.report(&map, is_settled, now), now).await;
             }
             interval.await;
         }
@@ -111,13 +111,15 @@ impl Heartbeater {
         if is_excused { lag.min(WAL_STUCK_TIMEOUT) } else { lag }
     }
 
-    /// Sends one heartbeat. If that fails, returns only once the database answers again.
-    async fn send(&self, map: &ClusterMap, report: &NodeReport) {
+    /// Sends one heartbeat, whose report was `made` then. If that fails, returns only once the database answers
+    /// again.
+    async fn send(&self, map: &ClusterMap, report: &NodeReport, made: Instant) {
         let context = &self.context;
         if let Ok(round_trip) = context.metadata.write_heartbeat(self.owner.epoch, report).await {
             let mut round_trips = self.round_trips.lock();
             *round_trips = [round_trips[1], round_trip];
             self.owner.wal.note_witnessed(report.durable);
+            self.owner.wal.note_time_witnessed(made);
             let now = context.host.now();
             let mut contact = self.contact.lock();
             let unbroken = contact.filter(|it| now - it.last <= self.longest_gap(map));

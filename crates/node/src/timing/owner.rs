@@ -22,6 +22,9 @@ pub const WAL_MAX_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a written WAL object adds its size to the carry budget. It is short, so that the budget
 /// follows the store's present bandwidth.
 pub const CARRY_CREDIT_LIFETIME: Duration = Duration::from_secs(1);
+/// How old the time in the last receipt or heartbeat may be when a write with a TTL or a retention is
+/// acknowledged. If the owner then dies, they count from that time, and so end this much too early.
+pub const WITNESSED_TIME_MAX_AGE: Duration = Duration::from_secs(1);
 
 /// How long a heartbeat or a commit must go unanswered before the owner writes progress reports, and the
 /// time between those. Each of their keys then gets one write a second, which all stores allow.

@@ -7,6 +7,7 @@ use freshet_core::cluster::Command;
 use freshet_core::stream::{Answer, Create, Expiry, Op, Retention, Settings};
 use freshet_host::Instant;
 use freshet_node::Node;
+use futures::future::join_all;
 
 use crate::backups::Vault;
 use crate::rebuild::lose_and_rebuild;
@@ -132,9 +133,39 @@ async fn a_slow_record_is_kept_though_its_owner_dies_with_no_heartbeat_to_tell_o
     assert_eq!(read_all(&node.unwrap(), &name(0)).await.unwrap(), ["slow"], "bug 23");
 }
 
+/// Appends while the database is silent and the `slow` calls take 6 s. The owner dies as it answers, before
+/// its renewal can land. Returns the records that are left 6 s later.
+async fn records_after_a_slow_confirmation(settings: Settings, slow: &'static str) -> Vec<String> {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    let _heartbeats = faults.hold("sql heartbeat");
+    let outage = faults.hold(slow);
+    let mend = async {
+        rig.host.sleep(Duration::from_secs(6)).await;
+        faults.delay_writes(Duration::from_millis(50));
+        drop(outage);
+    };
+    tokio::join!(node.call(name(0), stamped(0, "slow")), mend).0.unwrap();
+    let six_seconds_later = rig.host.sleep(Duration::from_secs(6));
+    drop(node);
+
+    let (node, ()) = tokio::join!(rig.try_start(), six_seconds_later);
+    read_all(&node.unwrap(), &name(0)).await.unwrap_or_default()
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 23")]
 async fn a_record_is_kept_though_its_receipt_was_slow_and_no_heartbeat_tells_of_it() {
+    for settings in short_lived_settings() {
+        for slow in ["put acks/", "get claims/", "get log/"] {
+            let records = records_after_a_slow_confirmation(settings.clone(), slow).await;
+            assert_eq!(records, ["slow"], "{slow}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_whose_receipt_was_slow_is_not_acknowledged_while_nothing_can_tell_of_that() {
     let rig = Rig::new();
     let (node, faults) = rig.start_faulty().await;
     create(&node, 8).await;
@@ -146,11 +177,65 @@ async fn a_record_is_kept_though_its_receipt_was_slow_and_no_heartbeat_tells_of_
         faults.hold("put log/")
     };
     let (answer, _renewal) = tokio::join!(node.call(name(0), stamped(0, "slow")), mend);
+    assert!(answer.is_err(), "{answer:?}");
+}
+
+/// Meanwhile the writer fills all the slots that it may.
+#[tokio::test(start_paused = true)]
+async fn a_busy_writer_goes_on_after_slow_receipts_without_the_database() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, 3600).await;
+    let _heartbeats = faults.hold("sql heartbeat");
+    let outage = faults.hold("put acks/");
+    let appends = join_all((0..100).map(async |counter| {
+        rig.host.sleep(Duration::from_millis(40) * counter).await;
+        node.call(name(0), stamped(counter.into(), "slow")).await.unwrap();
+    }));
+    let mend = async {
+        rig.host.sleep(Duration::from_secs(6)).await;
+        drop(outage);
+    };
+    tokio::join!(appends, mend);
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_with_deadlines_go_on_without_the_database_though_every_receipt_is_slow() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, 3600).await;
+    let _heartbeats = faults.hold("sql heartbeat");
+    faults.delay_writes(Duration::from_millis(1200));
+    for counter in 0..5 {
+        node.call(name(0), stamped(counter, "slow")).await.unwrap();
+    }
+}
+
+/// The store holds what it would if the second receipt had been quick.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 23")]
+async fn a_record_is_kept_though_two_receipts_in_a_row_were_slow_and_no_heartbeat_tells_of_it() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, 4).await;
+    let _heartbeats = faults.hold("sql heartbeat");
+    let first = faults.hold("put acks/");
+    let mend = async {
+        rig.host.sleep(Duration::from_secs(2)).await;
+        let next_batch = faults.hold("put log/");
+        drop(first);
+        next_batch.caught(1).await;
+        let _second = faults.hold("put acks/");
+        drop(next_batch);
+        rig.host.sleep(Duration::from_secs(3)).await;
+        faults.hold("put log/")
+    };
+    let (answer, _renewal) = tokio::join!(node.call(name(0), stamped(0, "slow")), mend);
     answer.unwrap();
-    let six_seconds_later = rig.host.sleep(Duration::from_secs(6));
+    let three_seconds_later = rig.host.sleep(Duration::from_secs(3));
     drop(node);
 
-    let (node, ()) = tokio::join!(rig.try_start(), six_seconds_later);
+    let (node, ()) = tokio::join!(rig.try_start(), three_seconds_later);
     assert_eq!(read_all(&node.unwrap(), &name(0)).await.unwrap(), ["slow"], "bug 23");
 }
 

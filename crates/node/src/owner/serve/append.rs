@@ -264,6 +264,9 @@ impl Sequencer {
             stream.head.cleared().filter(|_| !change.is_fresh_start()).unwrap_or_default();
         let entry = Entry { name: stream.name.clone(), stream: id, change, cleared };
         stream.apply(&entry, batch.number(), self.context.hasher);
+        if matches!(entry.change, Change::Write(_)) && stream.head.next_deadline().is_some() {
+            batch.note_deadline();
+        }
         batch.add_entry(stream.key, entry);
         if stream.head.is_soft_deleted() {
             check_first_fork_ref(&self.context, stream);

@@ -78,6 +78,8 @@ pub(crate) struct WalBuffer {
     pub(super) witness_advanced: Notify,
     /// Notified when the writer is [short of a witness](Self::until_short_of_witness).
     witness_wanted: Notify,
+    /// When the newest receipt or heartbeat that is known to be stored was made.
+    pub(super) witnessed_time: Mutex<Instant>,
     /// The number of the first batch whose answers have not all been sent. It trails `durable`.
     acknowledged: AtomicU64,
     /// The latest renewals of deadlines, oldest first. It has all that are not durable.
@@ -149,6 +151,7 @@ impl WalBuffer {
             witnessed: AtomicU64::new(0),
             witness_advanced: Notify::new(),
             witness_wanted: Notify::new(),
+            witnessed_time: Mutex::default(),
             acknowledged: AtomicU64::new(0),
             renewals: Mutex::default(),
             oldest_in_flight_cut_at: Mutex::default(),
@@ -184,6 +187,12 @@ impl WalBuffer {
     pub fn note_witnessed(&self, durable: BatchNo) {
         self.witnessed.fetch_max(durable.0, Ordering::Relaxed);
         self.witness_advanced.notify_one();
+    }
+
+    /// Records that a recovery would learn which batches were not durable at the time `made`.
+    pub fn note_time_witnessed(&self, made: Instant) {
+        let mut latest = self.witnessed_time.lock();
+        *latest = made.max(*latest);
     }
 
     /// The first slot that a recovery might not look at, and that the writer must therefore not start.
@@ -491,6 +500,11 @@ impl OpenBatch<'_> {
         self.unsent.open.largest_entry_bytes = self.unsent.open.largest_entry_bytes.max(bytes);
         self.unsent.open.entries.push(entry);
         self.unsent.open.keys.push(key);
+    }
+
+    /// Notes that this batch has a write to a stream with a TTL or a retention.
+    pub fn note_deadline(&mut self) {
+        self.unsent.open.has_deadlines = true;
     }
 
     /// Holds an answer until this batch is durable.
