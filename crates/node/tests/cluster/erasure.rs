@@ -5,8 +5,9 @@ use std::time::Duration;
 use freshet_admission::Tenant;
 use freshet_core::cluster::{Plan, PurgeStage};
 use freshet_core::stream::fork::Fork;
-use freshet_core::stream::{Answer, Append, Op, Refusal};
+use freshet_core::stream::{Answer, Append, Create, Expiry, Op, Refusal, Settings};
 use freshet_core::{Bodies, LogPosition, NodeEpoch, ObjectId, Seq, StreamId, StreamName};
+use freshet_host::Event;
 use freshet_meta::{Database, Wanted};
 use freshet_node::Node;
 use freshet_storage::{Put, keys};
@@ -166,6 +167,35 @@ async fn keys_holding(rig: &Rig, secret: &[u8]) -> Vec<String> {
         }
     }
     holding
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_stream_leaves_the_bucket_in_time_though_its_run_is_compacted_with_newer_ones() {
+    let mut rig = Rig::new();
+    rig.config.reclaim_within = Duration::from_secs(12);
+    rig.config.stream_object_bytes = 1 << 30;
+    let node = rig.start(1).await.remove(0);
+    let shard = |name: &_| node.map().shard_of(node.seed().hash(name)).id();
+    let neighbour = (1..).map(name).find(|other| shard(other) == shard(&name(0))).unwrap();
+    // The shard's oldest run is so large that the later compactions of tiers leave it out.
+    let large = Vec::from_iter((0..500).flat_map(|_| secret(&rig)));
+    store(&node, neighbour.clone(), &large).await;
+    rig.host.sleep(rig.config.reclaim_within).await;
+
+    let secret = secret(&rig);
+    let lifetime = Duration::from_secs(1);
+    let settings = Settings { expiry: Expiry::At(rig.host.wall() + lifetime), ..<_>::default() };
+    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    store(&node, name(0), &secret).await;
+    let appends = async {
+        loop {
+            store(&node, neighbour.clone(), b"small").await;
+            rig.host.sleep(Duration::from_millis(100)).await;
+        }
+    };
+    rig.host.timeout(lifetime + rig.config.reclaim_within, appends).await;
+    assert!(rig.host.count(Event::Compacted) > 5);
+    assert_eq!(keys_holding(&rig, &secret).await, [""; 0]);
 }
 
 fn has_completed(node: &Node, id: LogPosition) -> bool {

@@ -318,8 +318,14 @@ impl<'a> Output<'a> {
         }
         let inputs = self.compaction.inputs.iter().flat_map(Run::tables);
         let obsoletes = inputs.filter_map(|table| table.obsoletes).min();
+        let first_written = self.compaction.inputs[0].tables()[0].written;
         for table in &mut self.output.tables {
-            table.obsoletes = obsoletes.filter(|_| !self.compaction.from_oldest);
+            // Only a compaction from the oldest run finds what has expired. Any other must not make
+            // that wait anew, as it would by giving the table a later time of writing.
+            let expired = table.expires.filter(|&expires| expires <= self.now);
+            let expired = expired.map(|expires| expires.max(first_written));
+            let dead_since = obsoletes.into_iter().chain(expired).min();
+            table.obsoletes = dead_since.filter(|_| !self.compaction.from_oldest);
             table.forgotten = self.forgotten;
             table.changes.forgotten = self.forgotten_at;
         }

@@ -49,7 +49,7 @@ pub struct Table {
     pub written: Timestamp,
     /// It lies in a checkpoint, beside other shards' tables.
     pub in_checkpoint: bool,
-    /// Since when its run has deleted or trimmed records that may still be stored.
+    /// Since when its run has deleted, trimmed or expired records that may still be stored.
     pub obsoletes: Option<Timestamp>,
     /// No stream that was created in it expires before this, and no cohort that began in it, and
     /// no tombstone that was kept for the change feed.
