@@ -7,7 +7,7 @@ use std::iter::once;
 use bytes::Bytes;
 use freshet_core::batch::Invalid;
 use freshet_core::stream::{Chunk, ContentType, Op};
-use freshet_core::{BadHeaders, Bodies, Headers, Record, RecordTooLarge, Span, portion};
+use freshet_core::{BadHeaders, Bodies, Headers, Record, RecordTooLarge, Span};
 use serde::Deserializer;
 use serde::de::{SeqAccess, Visitor};
 use serde_json::value::RawValue;
@@ -149,9 +149,12 @@ pub fn base64_size(record: &[u8]) -> usize {
 
 /// Truncates the chunk to [`MAX_NUMBERED_RECORDS`], and returns whether any records were removed.
 pub fn shorten(chunk: &mut Chunk) -> bool {
-    let fit =
-        portion(&chunk.spans, MAX_NUMBERED_RECORDS, |span| span.bodies.count() as usize).count();
-    chunk.spans.drain(fit..).count() > 0
+    let end = chunk.start + MAX_NUMBERED_RECORDS as u64;
+    let is_long = chunk.end() > end;
+    if is_long {
+        chunk.spans = chunk.spans.drain(..).map_while(|span| span.ending_at(end)).collect();
+    }
+    is_long
 }
 
 /// The body of a plain read: JSON records as an array, and any others concatenated.
@@ -234,8 +237,11 @@ pub mod testing {
 #[cfg(test)]
 mod tests {
     use bytes::Buf;
+    use freshet_core::{Seq, Timestamp};
     use http::StatusCode;
+    use proptest::collection::vec;
     use proptest::prelude::*;
+    use proptest::sample::select;
 
     use super::*;
 
@@ -291,6 +297,25 @@ mod tests {
     fn the_fullest_batch_of_the_npm_producer_fits() {
         let batch = format!("[{}0]", "0,".repeat((1 << 20) - 1));
         assert_eq!(records(batch.as_bytes()).unwrap().len(), 1 << 20);
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(32))]
+        #[test]
+        fn no_append_is_too_long_to_be_shortened(
+            mut chunk in testing::awkward_chunk(),
+            appends in vec(select(&[1, 2, (1 << 16) - 1, 1 << 16, 1 << 17]), 0..3),
+        ) {
+            (chunk.start, chunk.spans) = (Seq(7), Vec::new());
+            for count in appends {
+                let bodies = Bodies::new(&vec!["0"; count]).unwrap();
+                chunk.spans.push(Span { first: chunk.end(), timestamp: Timestamp(1), bodies });
+            }
+            let count = chunk.end() - chunk.start;
+            prop_assert_eq!(shorten(&mut chunk), count > 1 << 16);
+            prop_assert_eq!(chunk.end(), Seq(7) + count.min(1 << 16));
+            prop_assert_eq!(chunk.bodies().count() as u64, count.min(1 << 16));
+        }
     }
 
     #[test]
