@@ -312,7 +312,9 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 187](bug-187-many-readers-of-small-appends.md): the readers of one stream share a bound on their buffered updates.
 - [Bug 190](bug-190-skip-in-doubt.md): a skip that a dead owner had stored was reported as not done.
 - [Bug 191](bug-191-grant-changes-the-lineage.md): a grant to the nodes' role makes the database pass for a copy (open).
-- [Bug 192](bug-192-expired-bytes-reclaimed-late.md): an expired stream's bytes can outlast `--reclaim-within` (open).
+- [Bug 192](bug-192-expired-bytes-reclaimed-late.md): an expired stream's bytes outlasted `--reclaim-within`.
+- [Bug 197](bug-197-long-append-unreadable.md): one append of a million values could not be read with its numbers.
+- [Bug 198](bug-198-plain-reads-of-small-appends.md): plain reads of many small appends aborted a node.
 - [Bugs 167 and 168](bug-167-shards-for-a-node-far-from-the-database.md): a node whose own way to the database is slow, or drops large packets, is given no shards.
 - [Bug 148](bug-148-stale-copy-of-an-answer.md): a page's copy of an answer adds tools' results, and takes nothing away.
 - [Bug 149](bug-149-closed-worker-went-on.md): `aclose()` ends an asyncio worker's loop. Short loops over one worker advance, but for loops of one change (open).

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_core::Bodies;
 use freshet_core::stream::fork::Fork;
-use freshet_core::stream::{Append, Create, Expiry, Op, Start};
+use freshet_core::stream::{Answer, Append, Create, Expiry, Op, Start};
 use freshet_host::Event;
 use freshet_node::Node;
 use futures::future::{join, join_all};
@@ -106,4 +106,30 @@ async fn thousands_of_tails_that_lag_behind_a_burst_of_tiny_appends_take_turns_t
     rig.host.sleep(Duration::from_millis(500)).await;
     assert_eq!(rig.host.count(Event::Overloaded), 0);
     assert!(lines.next().await["read"].is_object());
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_wait_for_the_store_are_charged_for_the_recent_appends_that_they_hold() {
+    let mut rig = Rig::new();
+    (rig.config.stream_object_bytes, rig.config.memory_bytes) = (0, 128 << 20);
+    rig.config.reclaim_within = Duration::from_secs(3);
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let append = Append { bodies: Bodies::one(b"x").unwrap(), ..Append::default() };
+    node.call(name(0), Op::Append(append.clone())).await.unwrap();
+    rig.until("a stream object", async || rig.keys("streams/").await.len() == 1).await;
+
+    let (_checkpoints, gets) = (faults.hold("put runs/"), faults.hold("get streams/"));
+    join_all((0..3000).map(|_| node.call(name(0), Op::Append(append.clone())))).await;
+    let reads = join_all((0..500).map(|_| node.call(name(0), Op::read(Start::Oldest))));
+    let release = async {
+        gets.caught(1).await;
+        rig.host.sleep(Duration::from_millis(20)).await;
+        // If all of them waited, their lists of those appends would take 80 MiB.
+        assert!(rig.host.count(Event::Overloaded) > 0, "all reads were let in");
+        drop(gets);
+    };
+    for read in join(reads, release).await.0 {
+        assert!(matches!(read, Ok(Answer::Read(chunk)) if chunk.bodies().count() == 3001));
+    }
 }

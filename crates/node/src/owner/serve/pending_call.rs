@@ -51,10 +51,18 @@ impl PendingCall {
         })
     }
 
-    /// Reserves the memory that the call holds while it waits. If there is none, refuses the call.
-    pub fn reserve_or_refuse(mut self, memory: &Arc<MemoryPool>, host: &Host) -> Option<Self> {
-        if self.responder.memory.is_none() {
-            self.responder.memory = self.responder.class.try_take(memory, self.call.kind.bytes());
+    /// Reserves the memory that the call holds while it waits, and `extra_bytes` for what waits with it.
+    /// If there is none, refuses the call.
+    pub fn reserve_or_refuse(
+        mut self,
+        extra_bytes: usize,
+        memory: &Arc<MemoryPool>,
+        host: &Host,
+    ) -> Option<Self> {
+        if self.responder.memory.is_none() || extra_bytes > 0 {
+            let bytes = self.call.kind.bytes() + extra_bytes;
+            self.responder.memory = None;
+            self.responder.memory = self.responder.class.try_take(memory, bytes);
         }
         if self.responder.memory.is_some() || self.is_unsubscribe() {
             return Some(self);

@@ -20,7 +20,7 @@ use crate::peer::wire::{Call, CallKind};
 
 /// The most bytes that a read which begins in the runs takes from memory, in case it gets that far.
 const MAX_TOP_UP_BYTES: usize = 256 << 10;
-/// The same in spans for a tail's read. They are copied for each of a stream's tails, and charged to nobody.
+/// The same in spans for a tail's read. They are copied for each of a stream's tails, which may all read at once.
 /// Other reads have no such limit, since the protocol's npm client may stop at its first response.
 const MAX_TOP_UP_SPANS: usize = 64;
 
@@ -104,7 +104,7 @@ impl StreamReader {
         let recent = recent.take_while(|span| !span.bodies.is_empty());
         let max_spans = if needs_runs && responder.is_tail { MAX_TOP_UP_SPANS } else { usize::MAX };
         let recent = portion(recent, memory_bytes, |span| span.bytes()).take(max_spans);
-        let recent = recent.filter_map(|span| span.clone().starting_at(from)).collect();
+        let recent = Vec::from_iter(recent.filter_map(|span| span.clone().starting_at(from)));
         if !needs_runs {
             self.answer_with_records(awaits_wal, responder, info, recent, limit);
             return None;
@@ -118,8 +118,11 @@ impl StreamReader {
             reorder_waits_left: 0,
             has_prefetched: false,
         };
+        // The records are shared with the stream, but each read has its own list of their spans.
+        let top_up_bytes = recent.capacity() * size_of::<Span>();
+        let host = &self.context.host;
         Some(RunRead {
-            pending: pending.reserve_or_refuse(&self.waiting_memory, &self.context.host)?,
+            pending: pending.reserve_or_refuse(top_up_bytes, &self.waiting_memory, host)?,
             shard: shard.clone(),
             info,
             records: from..first_in_memory,

@@ -231,7 +231,7 @@ impl StreamServer {
     }
 
     fn reserve_or_refuse(&self, pending: PendingCall) -> Option<PendingCall> {
-        pending.reserve_or_refuse(&self.waiting_memory, &self.context.host)
+        pending.reserve_or_refuse(0, &self.waiting_memory, &self.context.host)
     }
 
     /// Decides a call, and then the appends in the reorder buffer that were waiting for it. If one
