@@ -6,8 +6,8 @@ So the reader never got past it. And 16 compressed reads of it took a node with 
 **The cause.** A response that gives each record its number has at most 65,536 of them, but it was cut only between appends. The fix of [bug 48](bug-48-burst-of-small-values.md) had made an append ten times longer.
 The response then had 57 MB, and was evicted as the heaviest holder of memory.
 
-**The fix.** The response is cut inside an append too. All its readers already went on after a shortened one.
+**The fix.** The response is cut inside an append too, and at 8 MiB of records, since a fork that begins inside a record can have 16 MiB in one span. All its readers already went on after a shortened one.
 
-**The test** is `no_append_is_too_long_to_be_shortened`, which fails without the fix.
+**The test** is `no_append_is_too_long_to_be_shortened`, which fails without the fix. `a_span_of_two_of_the_largest_records_is_shortened` is for the bytes. The tester's scripts now read all records, and the node peaks at 80 MiB.
 
 **The cost.** An append of over 65,536 records comes in several responses, and a shorter one can come in two.

@@ -7,6 +7,6 @@ Any tenant could do that.
 
 **The fix.** The read is charged for its list. One that finds no room is refused, and its relay sends it again.
 
-**The test** is `reads_that_wait_for_the_store_are_charged_for_the_recent_appends_that_they_hold`, which fails without the fix.
+**The test** is `reads_that_wait_for_the_store_are_charged_for_the_recent_appends_that_they_hold`, which fails without the fix. The tester's script now takes the node to 72 MiB.
 
 **The cost.** Fewer such reads wait for the store at a time.

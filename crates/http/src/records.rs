@@ -23,6 +23,9 @@ const MAX_RECORDS: usize = 1 << 20;
 /// The most records in a response that gives each its own number or time. Without a limit, a full
 /// chunk of the smallest records would grow twentyfold.
 const MAX_NUMBERED_RECORDS: usize = 1 << 16;
+/// The most bytes of records in such a response, whose escapes can double them. A fork that begins
+/// inside a record can have twice as many in one span.
+const MAX_NUMBERED_BYTES: usize = Bodies::MAX_RECORD_BYTES;
 /// Records of this size on average are not copied into a response. Beside them, a slice of a
 /// vectored write for each costs little time or memory.
 const LARGE_RECORD_BYTES: usize = 8 << 10;
@@ -147,9 +150,19 @@ pub fn base64_size(record: &[u8]) -> usize {
     record.len().div_ceil(3) * 4
 }
 
-/// Truncates the chunk to [`MAX_NUMBERED_RECORDS`], and returns whether any records were removed.
+/// Truncates the chunk to [`MAX_NUMBERED_RECORDS`] and [`MAX_NUMBERED_BYTES`], and returns whether any
+/// records were removed.
 pub fn shorten(chunk: &mut Chunk) -> bool {
-    let end = chunk.start + MAX_NUMBERED_RECORDS as u64;
+    let mut count = MAX_NUMBERED_RECORDS;
+    if size(chunk) > MAX_NUMBERED_BYTES {
+        let mut bytes = 0;
+        let fitting = chunk.records().take(count).take_while(|record| {
+            bytes += record.size();
+            bytes <= MAX_NUMBERED_BYTES
+        });
+        count = fitting.count().max(1);
+    }
+    let end = chunk.start + count as u64;
     let is_long = chunk.end() > end;
     if is_long {
         chunk.spans = chunk.spans.drain(..).map_while(|span| span.ending_at(end)).collect();
@@ -301,6 +314,15 @@ mod tests {
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(32))]
+        #[test]
+        fn a_span_of_two_of_the_largest_records_is_shortened(mut chunk in testing::awkward_chunk()) {
+            let record = vec![b'\n'; Bodies::MAX_RECORD_BYTES];
+            chunk.spans[0].bodies = Bodies::new(&[&record, &record]).unwrap();
+            prop_assert!(shorten(&mut chunk));
+            prop_assert_eq!(chunk.end(), chunk.start + 1);
+            prop_assert!(!shorten(&mut chunk));
+        }
+
         #[test]
         fn no_append_is_too_long_to_be_shortened(
             mut chunk in testing::awkward_chunk(),
