@@ -552,3 +552,17 @@ async fn a_group_goes_on_however_long_its_stream_has_become() {
     rig.until("a snapshot", async || group_length(node).await < 64).await;
     assert_eq!(commit(node, "first", Some(&joined)).await, joined);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_retentions_trim_is_not_reported_after_a_compaction() {
+    let mut rig = Rig::new();
+    rig.config.reclaim_within = Duration::from_secs(2);
+    let node = &rig.start(1).await[0];
+    let settings = Settings { retention: Retention::from_secs(10).ok(), ..Settings::default() };
+    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    append(node, &name(0), 0, "old").await;
+    rig.host.sleep(Duration::from_secs(5)).await;
+    let position = catch_up(node, FeedStart::Now).await.position;
+    rig.host.sleep(Duration::from_secs(15)).await;
+    assert_eq!(catch_up(node, position).await.changes, []);
+}

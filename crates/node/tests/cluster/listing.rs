@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_core::cluster::Plan;
 use freshet_core::stream::fork::Fork;
-use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal, Settings, Start};
+use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal, Retention, Settings, Start};
 use freshet_core::{Seq, StreamName};
 use freshet_node::Node;
 use futures::FutureExt;
@@ -159,4 +159,19 @@ async fn a_source_that_has_expired_unseen_is_left_out_and_its_fork_is_not() {
     node.fork(name(1), Fork { expiry: Some(Expiry::Never), ..Fork::of(name(0)) }).await.unwrap();
     rig.host.sleep(Duration::from_secs(5)).await;
     assert_eq!(list(node, "", 10).await.0, [name(1)]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 205")]
+async fn the_time_of_the_last_change_follows_a_retentions_trim() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let settings = Settings { retention: Retention::from_secs(3).ok(), ..Settings::default() };
+    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    append(node, &name(0), 0, "old").await;
+    let due = rig.host.wall() + Duration::from_secs(2);
+    rig.host.sleep(Duration::from_secs(5)).await;
+    let Ok(Answer::Found(info)) = node.call(name(0), Op::Inspect).await else { panic!() };
+    assert_eq!(info.first, Seq(1));
+    assert!(info.activity.unwrap().changed > due, "bug 205: the time is still the append's");
 }
