@@ -40,6 +40,7 @@ Take two histories, with the database silent and listings that take over 10 s. I
 No key that a recovery can know differs, and no peer survives. The first must be served within 10 s, and the second must not give numbers out again. So no fix is possible.
 
 The proof does not cover reports that are merely late while the database loses its last heartbeats. A writer whose heartbeats are answered does not wait for its reports, since one PUT that hangs would then hold up all of its appends.
+Waiting for [a heartbeat for each batch](bug-25-lost-end-of-a-wal.md#what-is-open) would help in neither case, since the database is silent in one and loses it in the other.
 
 **Attempts to break it.** A copy of a live bucket broke it: see [bug 80](bug-80-copied-progress-reports.md). Late and torn reports were only reasoned about:
 it takes two keys that are stale or silent to hide what the writer relies on, and then the listing and the audit remain.

@@ -44,7 +44,17 @@ No fix is possible if the store forgets all of a writer's last requests. Take tw
 other, it acknowledges that append, as it must without the database, and dies, and the store then forgets whatever it was sent for it. The client was the writer's own, so no other node has heard of it.
 Bucket, database and survivors are the same in both. The first must be served within 10 s, and the second must be reported.
 
-That proof does not cover a database that answers. Each acknowledgement could then wait for a heartbeat that tells of its batch, at the cost above. That has been begun, and neither finished nor measured.
+That proof does not cover a database that answers. `the_loss_of_the_last_object_and_its_receipt_is_noticed_while_the_database_answers` shows that case, and is expected to fail.
+In a prototype, each batch with a receipt called for a heartbeat at once, and was acknowledged when that was answered, or when the database had been silent for 250 ms. That test then passed, as did all others of whole nodes and the simulation's `peak::` tests.
+One client's appends, one after another on a paused clock, took 20 ms without it, whatever the database did:
+
+| Each call to the database | Median and longest append | Heartbeats a second, and without it |
+|---|---|---|
+| 1 ms | 20 and 24 ms | 51 and 10 |
+| 50 ms | 150 and 200 ms | 12 and 10 |
+| 200 ms | 20 and 273 ms | 2.6 and 2.5 |
+
+In the last row most appends did not wait, and so were not protected. It is not in use: it puts the database on every append's path, and has not been run on real nodes under load. It would report the loss, and not prevent it.
 
 Nor does it cover a store that loses objects, and never forgets a deletion. There a witness could be an object that is written ahead and *deleted* before the acknowledgement. It was not built:
 the loss of one such object would stop sound shards, and a store with versions keeps a deletion as one more write.

@@ -99,9 +99,34 @@ Two ways to use a listing were tried, as prototypes around the store of the test
 
 Neither was kept, since neither saves the append: it is lost at its checkpoint instead. Runs and stream objects would need the same, and a stream object's key lies among millions by its hash, where no known object need be
 within one page. With placeholders, 9 of the other 86 tests of pairing, WAL damage and the database failed too. One was a rebuild that took them for proof of a gap, so every reader of a WAL would have to learn of them. They would double the WAL's PUTs,
-and need `If-Match` of every store. So this is no proof: a placeholder that the store copies from the claim would need no listing, and has not been tried.
+and need `If-Match` of every store.
 
-One more case is open: a swap that covers a WAL object's PUT and its read-back, and ends before the claim's GET arrives, although that was sent first. Closing it takes the third round trip.
+**A copy within the store** names two keys too. After a PUT, the writer asks the store to copy the claim onto the object's key, unless that key is taken. SeaweedFS 4.48 and Azurite 3.35 tell all cases apart:
+
+| The bucket that gets the copy | It has the object | It lacks it |
+|---|---|---|
+| Has the claim | 412, or 409 | The copy is made |
+| Lacks the claim | 404 | 404 |
+
+A prototype confirmed WAL objects and uploads that way, on the store of the tests of whole nodes. Both tests of two buckets then passed, and the late look below got no acknowledgement. It was not kept:
+
+- It changes nothing if the other bucket has the claim too, as a replica or a copy for a move has. The append and the checkpoint were lost as before. No fix is possible then, since every answer is as in a sound store.
+- An object that went astray leaves the claim's bytes in its slot. So one stray PUT ended the epoch, and `no_append_is_acknowledged_from_a_bucket_that_was_swapped_for_its_put_alone` failed. One test of compactions and one of the quarantine failed too, and were not looked into.
+  So did seven in `congestion.rs`, whose store had to make the copy from a GET and a PUT.
+- It needs a store that looks for the source before it checks the condition, and that honours the condition on a copy. One that does not would replace acknowledged records with the claim. S3 and Google's store could not be tried.
+
+So this may still be the fix for a second bucket that is empty, at the price of one more write for each object, and a new demand on every store.
+
+One more case is open: a swap that covers a WAL object's PUT and its read-back, and ends before the claim's GET arrives, although that was sent first. The record is lost without a report if no heartbeat has told of it, and its owner dies before a checkpoint:
+`no_append_is_lost_to_a_swap_that_ends_before_the_look_for_the_claim_arrives` is expected to fail. Of PUTs and GETs that are sent together, any can arrive before the swap's end and the rest after it. So closing it takes the third round trip, which was built again in two ways.
+Both pass that test, and fail three others that must hold:
+
+| | One after the other | The same, with each GET sent twice and the first answer taken | Limit |
+|---|---|---|---|
+| p99 of appends on a healthy store | **334 ms** | Passes | 311 ms |
+| p99 on a store that serves 100 requests a second | Passes | **7.1 s** | 5 s |
+| Sealing a node that is cut from a store that takes 400 ms | **4.05 s** | **3.5 s** | 3 s |
+| The same if only its GETs hang | **3.65 s** | **3.4 s** | 3 s |
 
 **Attempts to break the latest fix.** With 88 PUTs sent to another store under load and kills, a tester lost none of 2,656 appends. But a rebuild did not read its runs back, and lost 109 records to one stray PUT.
 It now replays until they and its fences read back: `a_rebuild_loses_nothing_if_the_bucket_is_swapped_for_its_put_alone` failed before. The tester also found [bug 151](bug-151-compaction-missed-its-own-deletion.md).

@@ -53,7 +53,9 @@ That one's stream must expire, and the other's must not. So once a node ends a t
 That covers the regular end of server-sent events over HTTP/2, which leaves no stand-in: a library must read the connection for its other requests, and so takes the end whether or not its caller does.
 
 A client that is connected directly, and stalls, counts only until the node closes its idle connection. A tester's streams were there 150 s after their events began, and gone after 200 s.
-`a_reader_of_events_that_stalls_for_five_minutes_keeps_its_stream` is expected to fail. Keeping such connections for ever was not tried.
+`a_reader_of_events_that_stalls_for_five_minutes_keeps_its_stream` is expected to fail.
+Keeping such connections and their stand-ins for ever was tried. That test then passed. But a client that had read the end, and left its socket open, still had its stream of 4 s an hour later.
+So would one whose network is gone. The node gets no byte from any of the three, so one's stream cannot be kept while the others' expire. TCP's keep-alive would tell only the last apart.
 
 A node that is cut off could end no batch tail, and send its reads through the peer that reaches the owner. That has not been tried, since calls cannot take such a route.
 It would not help server-sent events, which the protocol has end within 70 s.
