@@ -302,6 +302,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 173](bug-173-batch-overtook-a-doubt.md): a Rust batch stored one stream's appends out of order.
 - [Bug 174](bug-174-closing-from-another-thread.md): another thread can close a Python client or worker.
 - [Bug 193](bug-193-waiting-in-a-callback.md): a call that waited in a callback deadlocked the Python client.
+- [Bug 195](bug-195-reserved-key.md): one valid JSON record turned its neighbours into bytes.
+- [Bug 196](bug-196-empty-token.md): a token function that gave nothing for a moment ended tails and producers.
 - [Bug 175](bug-175-result-for-an-earlier-answer.md): a reload lost a tool's result that was given to an earlier answer.
 - [Bug 176](bug-176-queue-outlasted-patience.md): calls that waited their turn outlasted their patience.
 - [Bug 177](bug-177-input-became-a-string.md): a second resumption turned a failed call's input into a string.

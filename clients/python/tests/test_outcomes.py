@@ -514,6 +514,11 @@ class Plain(TestCase):
             self.assertTrue([number.text, nested.text] == huge)
             self.assertEqual(parsed, usual)
 
+    def test_a_token_function_that_gives_nothing_or_a_word_for_a_while_is_retried(self):
+        for body in ("", "Error"):
+            answers = [mint()] + [body] * 10
+            self.connect(token=answers.pop, patience=10).create("after no token")
+
     def test_an_error_page_from_the_token_function_is_not_kept(self):
         answers = [mint(), "<html>\r\n502 Bad Gateway\r\n</html>"]
         self.connect(token=answers.pop, patience=10).create("after a bad token")

@@ -48,6 +48,8 @@ const MAX_RENEWALS = 3;
 
 /** What a bearer token is made of, by RFC 6750. */
 const TOKEN_SYNTAX = /^[\w.~+/-]*=*$/;
+/** The shape of the tokens that nodes take. A proxy may take others, and a cluster may need none. */
+const JWT_SYNTAX = /^[\w-]+\.[\w-]+\.[\w-]+$/;
 
 /** What a status means from anybody. A proxy answers 404 while it has no route, as in a deployment. */
 const CODES_BY_STATUS: Record<number, ErrorCode> = {
@@ -178,7 +180,12 @@ export class Cluster {
       try {
         return yield* this.#exchange(request, await token);
       } catch (error) {
-        if (!hasCode(error, "unauthorized") || renewals === maxRenewals) throw error;
+        if (!hasCode(error, "unauthorized") || maxRenewals === 0) throw error;
+        if (renewals === maxRenewals) {
+          if (JWT_SYNTAX.test((await token) ?? "")) throw error;
+          const message = "the token function failed: it gave no token";
+          throw new FreshetError({ code: "unavailable", message }, { cause: error });
+        }
         // Requests that were refused together share one renewal.
         if (this.#token === token) this.#token = undefined;
       }

@@ -637,6 +637,28 @@ const cases = {
     assert.equal(ids.at(-1), "1.1");
   },
 
+  async "a record with a key that the node's parser reserves is like any other"({ client }) {
+    const odd = { "$serde_json::private::RawValue": "1" };
+    const records = [1, odd, { note: [odd] }];
+    const producer = client.producer({ create: true });
+    await producer.appendAll("reserved/a", records, { headers: odd });
+    assert.deepEqual(await values(client.read("reserved/a")), records);
+    const fed = [];
+    for await (const change of client.feed("reserved/", { live: false }))
+      fed.push(...change.records);
+    assert.deepEqual(await values(fed), records);
+  },
+
+  async "a token function that gives nothing or a word for a while is retried"({
+    cluster,
+    connect,
+  }) {
+    for (const body of ["", "Error"]) {
+      const answers = [...range(10).map(() => body), cluster.token()];
+      await connect({ token: () => answers.shift() }).create("after no token");
+    }
+  },
+
   async "an error page from the token function is not kept"({ cluster, connect }) {
     const answers = ["<html>\r\n502 Bad Gateway\r\n</html>", cluster.token()];
     await connect({ token: () => answers.shift() }).create("after a bad token");

@@ -18,6 +18,7 @@ mod cluster_id;
 mod compression;
 mod error;
 mod header;
+mod json_text;
 mod notation;
 mod offset;
 mod openapi;
@@ -37,6 +38,7 @@ pub use auth::{
     AllowedHosts, AllowedOrigins, BadGrantRule, BadHost, BadKeys, BadOrigin, BadScope, Grant,
     GrantRule, IdentityProvider, Keyring, Scope, TokenClaims,
 };
+pub use json_text::JsonText;
 pub use port::Port;
 pub use router::{serve, serve_one};
 pub use subscriptions::WebhookTargets;

@@ -10,10 +10,10 @@ use freshet_core::stream::{Chunk, ContentType, Op};
 use freshet_core::{BadHeaders, Bodies, Headers, Record, RecordTooLarge, Span};
 use serde::Deserializer;
 use serde::de::{SeqAccess, Visitor};
-use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
 use crate::error::ApiError;
+use crate::json_text::JsonText;
 use crate::vectored::VectoredBytes;
 
 /// The most records in one body. Without a limit, splitting an array of one-digit numbers would
@@ -110,7 +110,7 @@ fn json_values(body: &[u8]) -> serde_json::Result<Values<'_>> {
         let values = parser.deserialize_seq(ArrayElements)?;
         parser.end().map(|()| values)
     } else {
-        serde_json::from_slice::<&RawValue>(body).map(|value| smallvec::smallvec![value.get()])
+        serde_json::from_slice::<JsonText<_>>(body).map(|value| smallvec::smallvec![value.text()])
     }
 }
 
@@ -127,13 +127,13 @@ impl<'a> Visitor<'a> for ArrayElements {
 
     fn visit_seq<A: SeqAccess<'a>>(self, mut array: A) -> Result<Values<'a>, A::Error> {
         let mut values = Values::new();
-        while let Some(value) = array.next_element::<&RawValue>()? {
+        while let Some(value) = array.next_element::<JsonText<_>>()? {
             if values.len() == MAX_RECORDS {
                 // Doubling for this last one would take 16 MiB more.
                 values.reserve_exact(1);
             }
             if values.len() <= MAX_RECORDS {
-                values.push(value.get());
+                values.push(value.text());
             }
         }
         Ok(values)
@@ -289,6 +289,13 @@ mod tests {
         let found = records(br#" [ [1, 2] ,{"a": "],"}, 1e999 ] "#).unwrap();
         assert_eq!(found, ["[1, 2]", r#"{"a": "],"}"#, "1e999"]);
         assert_eq!(records(b" 12345678901234567890123\n").unwrap(), ["12345678901234567890123"]);
+    }
+
+    #[test]
+    fn a_key_that_the_parser_reserves_is_taken_like_any_other() {
+        let odd = r#"{"$serde_json::private::RawValue": "1"}"#;
+        assert_eq!(records(odd.as_bytes()).unwrap(), [odd]);
+        assert_eq!(records(format!("[1, {odd}]").as_bytes()).unwrap(), ["1", odd]);
     }
 
     #[test]

@@ -30,6 +30,8 @@ _MAX_RENEWALS = 3
 
 # What a bearer token is made of, by RFC 6750.
 _TOKEN_SYNTAX = re.compile(r"[\w.~+/-]*=*", re.ASCII)
+# The shape of the tokens that nodes take. A proxy may take others, and a cluster may need none.
+_JWT_SYNTAX = re.compile(r"[\w-]+\.[\w-]+\.[\w-]+", re.ASCII)
 
 # What a status means from anybody. A proxy answers 404 while it has no route, as in a deployment.
 _CODES_BY_STATUS = {
@@ -147,16 +149,22 @@ class Cluster:
         """Makes a request once, with a new token if need be, and yields its response as it arrives."""
         if self._get_token and self._token is None:
             await self._renew_token(self._renewals)
-        for renewals_left in range(_MAX_RENEWALS if self._get_token else 0, -1, -1):
+        for renewals_left in range(_MAX_RENEWALS, -1, -1):
             renewals = self._renewals
+            token = self._token
             try:
                 async with aclosing(self._exchange(request)) as pieces:
                     async for piece in pieces:
                         yield piece
                 return
             except FreshetError as error:
-                if error.code != "unauthorized" or renewals_left == 0:
+                if error.code != "unauthorized" or not self._get_token:
                     raise
+                if renewals_left == 0:
+                    if _JWT_SYNTAX.fullmatch(token or ""):
+                        raise
+                    message = "the token function failed: it gave no token"
+                    raise FreshetError("unavailable", message) from error
             await self._renew_token(renewals)
 
     async def _renew_token(self, renewals_seen: int) -> None:

@@ -5,7 +5,7 @@ use std::io::{self, BufRead, Read};
 
 use anyhow::{Context, bail};
 use freshet_client::Bodies;
-use serde_json::value::RawValue;
+use freshet_http::JsonText;
 
 const MAX_BYTES: usize = Bodies::MAX_RECORD_BYTES;
 /// The most input read for one JSON value: the largest record, and as much white space before it.
@@ -28,10 +28,10 @@ pub fn values(input: impl BufRead, mut take: impl FnMut(Vec<u8>) -> bool) -> any
     let allowance = Cell::new(ALLOWANCE_BYTES);
     let parser =
         serde_json::Deserializer::from_reader(LimitedReader { input, allowance: &allowance });
-    for value in parser.into_iter::<Box<RawValue>>() {
+    for value in parser.into_iter::<JsonText<String>>() {
         let spent = allowance.replace(ALLOWANCE_BYTES) == 0;
-        let value: Box<str> = match value {
-            Ok(value) if value.get().len() <= MAX_BYTES => value.into(),
+        let value = match value.map(JsonText::text) {
+            Ok(value) if value.len() <= MAX_BYTES => value,
             Err(error) if error.is_io() && !spent => bail!("cannot read the input: {error}"),
             Err(error) if !spent => bail!(
                 "this stream takes only JSON; fix the input, or create a stream with --type text: \
@@ -41,7 +41,7 @@ pub fn values(input: impl BufRead, mut take: impl FnMut(Vec<u8>) -> bool) -> any
                 bail!("a value is larger than a record's 8 MiB; split it, perhaps with `jq '.[]'`")
             }
         };
-        if !take(value.into_boxed_bytes().into()) {
+        if !take(value.into_bytes()) {
             break;
         }
     }
@@ -92,6 +92,14 @@ mod tests {
         let error = values(&b"1e999 [1,\n2]{}\n\"a\"\noops"[..], keep(&mut records)).unwrap_err();
         assert_eq!(records, ["1e999", "[1,\n2]", "{}", "\"a\""]);
         assert!(error.to_string().contains("line 4"), "{error}");
+    }
+
+    #[test]
+    fn a_key_that_the_parser_reserves_is_taken_like_any_other() {
+        let odd = r#"{"$serde_json::private::RawValue": "1"}"#;
+        let mut records = Vec::new();
+        values(odd.as_bytes(), keep(&mut records)).unwrap();
+        assert_eq!(records, [odd]);
     }
 
     #[test]

@@ -9,8 +9,8 @@ use freshet_core::stream::{Chunk, ContentType};
 use freshet_core::{Headers, Record, Seq, Timestamp};
 use schemars::JsonSchema;
 use serde::Serialize;
-use serde_json::value::RawValue;
 
+use crate::json_text::JsonText;
 use crate::records;
 
 /// The most bytes that a number, a time and punctuation add to a record.
@@ -43,7 +43,7 @@ pub struct NumberedRecord<'a> {
 #[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 enum NumberedRecordBody<'a> {
-    Json(&'a RawValue),
+    Json(JsonText<&'a str>),
     Text(&'a str),
     Base64(String),
 }
@@ -129,6 +129,13 @@ mod tests {
 
     use super::*;
     use crate::records::testing::awkward_chunk;
+
+    #[test]
+    fn a_record_with_a_key_that_the_parser_reserves_is_given_as_json() {
+        let odd = r#"{"$serde_json::private::RawValue": "1"}"#;
+        let body = NumberedRecordBody::new(odd.as_bytes(), &ContentType::JSON);
+        assert_eq!(serde_json::to_string(&body).unwrap(), format!(r#"{{"json":{odd}}}"#));
+    }
 
     proptest! {
         #[test]

@@ -9,9 +9,9 @@ use freshet_core::stream::{
 use freshet_core::{Bodies, Seq, StreamName};
 use schemars::JsonSchema;
 use serde::Deserialize;
-use serde_json::value::RawValue;
 
 use crate::error::ApiError;
+use crate::json_text::JsonText;
 use crate::{notation, records};
 
 /// One item of a batch call: an operation on one stream.
@@ -39,14 +39,14 @@ pub struct JsonWrite<'a> {
     /// The records, for a JSON stream.
     #[serde(borrow)]
     #[schemars(with = "Option<Vec<serde_json::Value>>")]
-    records: Option<&'a RawValue>,
+    records: Option<JsonText<&'a str>>,
     /// The records in base64, for any stream, in place of `records`.
     #[schemars(with = "Option<Vec<String>>")]
     base64: Option<Bounded<String>>,
     /// For each record, an object of its headers, or null.
     #[serde(borrow)]
     #[schemars(with = "Option<Vec<Option<std::collections::BTreeMap<String, String>>>>")]
-    headers: Option<&'a RawValue>,
+    headers: Option<JsonText<&'a str>>,
     #[serde(default)]
     close: bool,
     /// The seconds without a read or a write after which the stream expires. `retention` is in
@@ -190,13 +190,13 @@ impl JsonWrite<'_> {
     fn bodies(&self, content_type: &ContentType) -> Result<Bodies, ApiError> {
         let bodies = self.bodies_without_headers(content_type)?;
         match self.headers {
-            Some(array) => records::add_headers(&bodies, array.get()),
+            Some(array) => records::add_headers(&bodies, array.text()),
             None => Ok(bodies),
         }
     }
 
     fn bodies_without_headers(&self, content_type: &ContentType) -> Result<Bodies, ApiError> {
-        match (self.records.map(RawValue::get), &self.base64) {
+        match (self.records.map(JsonText::text), &self.base64) {
             (None, None) => Ok(Bodies::default()),
             (Some(array), None) if content_type.is_json() && array.starts_with('[') => {
                 records::split(array.as_bytes(), content_type, Bodies::MAX_RECORD_BYTES)

@@ -7,9 +7,9 @@ use freshet_core::stream::{Ack, Answer, Chunk, ContentType, Expiry, Info, Outcom
 use freshet_core::{Headers, Seq, Span, StreamEpoch, StreamName, Timestamp};
 use schemars::JsonSchema;
 use serde::{Serialize, Serializer};
-use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
+use crate::json_text::JsonText;
 use crate::notation;
 
 /// The result of one item.
@@ -93,7 +93,7 @@ pub(super) struct JsonRecordList<'a> {
 #[derive(Serialize, JsonSchema)]
 enum JsonRecords<'a> {
     #[serde(rename = "records")]
-    Json(Vec<&'a RawValue>),
+    Json(Vec<JsonText<&'a str>>),
     #[serde(rename = "base64")]
     Base64(Vec<String>),
 }
