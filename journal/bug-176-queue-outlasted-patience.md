@@ -21,7 +21,12 @@ Now the patience of such a call runs from the client's last success. The test is
 In TypeScript a call handed its place over before its success was noted, so 2 of 300 failed. Now a call that seems stalled looks again after a turn of the event loop.
 The test is "a call that waits is sent if the one before it has only just succeeded".
 
-## What is left
+## A node that refuses slowly
 
-In Rust, a node that goes on refusing slowly counts as answering, so every call in its queue is sent, however long after its patience. A fix would pass each call's deadline down to the queue, and was not tried.
-`calls_that_wait_their_turn_at_a_node_that_refuses_slowly_end_with_their_patience` is expected to fail.
+In Rust such a node counted as answering, so every call in its queue was sent, however long after its patience. Now a request takes its call's backoff to the queue. It fails unsent, with `Unavailable`,
+if the node's last answer was a transient refusal, and no answer has settled anything for the call's patience, or for a second if that is less. Each node is judged alone, so that the others' successes do not hide it.
+Asking for a refusal keeps TypeScript's race out: a turn is handed on before its answer has been read.
+
+`calls_that_wait_their_turn_at_a_node_that_refuses_slowly…` failed before. Two more tests cover refused items, and a slow node that takes every call.
+
+**The cost.** Each answer takes one more lock. Tails and feeds still wait for their turn without a limit of their own.

@@ -20,6 +20,7 @@ use http::Method;
 use crate::Error;
 use crate::cluster::ClusterHandle;
 use crate::node_client::{NodeClient, RequestFailure};
+use crate::retry::CallBackoff;
 
 /// An upper bound on an item's size without its records: a name, a content type, a stamp and so on.
 const ITEM_BYTES: usize = 1400;
@@ -111,7 +112,7 @@ async fn send_entries(cluster: &ClusterHandle, entries: &mut [BatchEntry<'_>]) {
     while entries.iter().any(|entry| entry.open) {
         let open = Vec::from_iter(entries.iter().filter(|it| it.open).map(BatchEntry::attempt));
         let node = cluster.router.view().pick(&open[0].item.name, failed.as_ref());
-        let answers = exchange(&node, &open).await;
+        let answers = exchange(&node, &open, &backoff).await;
         let attempted = open.len();
         let sent = entries.iter_mut().filter(|entry| entry.open);
         match answers {
@@ -157,17 +158,23 @@ fn items_that_fit(items: &[ConditionalItem]) -> usize {
 async fn exchange(
     node: &NodeClient,
     items: &[ConditionalItem<&Item>],
+    backoff: &CallBackoff,
 ) -> Result<Vec<Outcome>, RequestFailure> {
     let mut request = Vec::with_capacity(items.iter().map(|it| 96 + it.item.op.bytes()).sum());
     batch::encode_items(items, &mut request);
-    let response = node.call(Method::POST, "/v1/batch", request.into()).await?;
+    let response = node.call(Method::POST, "/v1/batch", request.into(), Some(backoff)).await?;
     let outcomes: Vec<Outcome> =
         batch::decode(&response).map_err(|error| node.mark_unreachable(error))?;
-    if outcomes.len() == items.len() {
-        Ok(outcomes)
-    } else {
-        Err(node.mark_unreachable("results are missing"))
+    if outcomes.len() != items.len() {
+        return Err(node.mark_unreachable("results are missing"));
     }
+    let is_transient = |refusal: &Refusal| Error::from(refusal.clone()).is_transient();
+    if outcomes.iter().all(|outcome| outcome.as_ref().is_err_and(is_transient)) {
+        node.note_refusal();
+    } else {
+        node.note_progress();
+    }
+    Ok(outcomes)
 }
 
 /// An item, and the result of its attempts so far.

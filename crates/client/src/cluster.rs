@@ -52,10 +52,15 @@ impl ClusterHandle {
         let mut in_doubt = false;
         loop {
             let node = self.router.view().any(|node| node.is_answering());
-            let answer = node.call(method.clone(), path, body.clone()).await.and_then(|answer| {
+            let answer = node.call(method.clone(), path, body.clone(), Some(&backoff)).await;
+            let answer = answer.and_then(|answer| {
                 serde_json::from_slice(&answer).map_err(|error| node.mark_unreachable(error))
             });
-            let Err(failure) = answer else { return answer.inspect(|_| backoff.succeed()) };
+            let Err(failure) = answer else {
+                node.note_progress();
+                backoff.succeed();
+                return answer;
+            };
             in_doubt |= failure.in_doubt;
             let is_safe = !in_doubt || resend == Resend::Always;
             if !(is_safe && failure.error.is_transient() && backoff.pause(&failure.error).await) {

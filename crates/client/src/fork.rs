@@ -37,8 +37,12 @@ pub async fn create(
         let condition = known_deletion.to_string();
         let headers = [&headers[..], &[("freshet-last-deletion", condition.as_str())]].concat();
         let node = cluster.router.view().pick(name, failed.as_ref());
-        let failure = match node.send(Method::PUT, &own, &headers, Bytes::new()).await {
-            Ok((answer, _)) if answer.contains_key("freshet-stream-epoch") => break,
+        let response = node.send(Method::PUT, &own, &headers, Bytes::new(), Some(&backoff)).await;
+        let failure = match response {
+            Ok((answer, _)) if answer.contains_key("freshet-stream-epoch") => {
+                node.note_progress();
+                break;
+            }
             Ok(_) => node.mark_unreachable("the answer is not a node's"),
             Err(failure) => failure,
         };

@@ -20,10 +20,11 @@ use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
 use crate::connection::{Http2Connection, NodeEndpoint, StreamSlot};
+use crate::retry::CallBackoff;
 use crate::{Config, Error, Token, timing};
 
 /// The most requests that wait for this node's answer. Further ones wait here, for as long as the node
-/// answers. A tail counts only until its answer begins.
+/// answers and gets calls further. A tail counts only until its answer begins.
 const MAX_UNANSWERED: usize = 1024;
 
 /// The connections to one node, and whether that node is answering.
@@ -37,6 +38,16 @@ pub struct NodeClient {
     window: Semaphore,
     answering: AtomicBool,
     last_answer: parking_lot::Mutex<Option<Instant>>,
+    progress: parking_lot::Mutex<NodeProgress>,
+}
+
+/// Whether a node's answers get calls any further.
+#[derive(Clone, Copy, Default)]
+struct NodeProgress {
+    /// When an answer last settled a call, or one of its items.
+    moved_at: Option<Instant>,
+    /// Whether a later answer has been a transient refusal.
+    is_refusing: bool,
 }
 
 /// The body of a successful response, as it arrives.
@@ -65,6 +76,7 @@ impl NodeClient {
             window: Semaphore::new(MAX_UNANSWERED),
             answering: AtomicBool::new(true),
             last_answer: None.into(),
+            progress: Default::default(),
         })
     }
 
@@ -83,6 +95,7 @@ impl NodeClient {
             window: Semaphore::new(MAX_UNANSWERED),
             answering: AtomicBool::new(true),
             last_answer: None.into(),
+            progress: Default::default(),
         }
     }
 
@@ -109,24 +122,15 @@ impl NodeClient {
         self.answering.load(Relaxed)
     }
 
-    /// Makes a batch call, and returns the body of a successful response as it arrives.
-    pub async fn open(
-        &self,
-        method: Method,
-        path: &str,
-        body: Bytes,
-    ) -> Result<IncomingBody, RequestFailure> {
-        let headers = [(CONTENT_TYPE.as_str(), MEDIA_TYPE)];
-        Ok(self.send(method, path, &headers, body).await?.1)
-    }
-
-    /// Sends any request, and returns the headers and the body of a successful response.
+    /// Sends any request, and returns the headers and the body of a successful response. `backoff` is that
+    /// of its call, whose patience limits the wait for a turn.
     pub async fn send(
         &self,
         method: Method,
         path: &str,
         headers: &[(&str, &str)],
         body: Bytes,
+        backoff: Option<&CallBackoff>,
     ) -> Result<(HeaderMap, IncomingBody), RequestFailure> {
         let scheme = if self.is_encrypted() { Scheme::HTTPS } else { Scheme::HTTP };
         let mut request = (headers.iter())
@@ -139,7 +143,7 @@ impl NodeClient {
                 error: Error::Rejected { status: 400, message: error.to_string() },
                 in_doubt: false,
             })?;
-        let _in_window = self.wait_for_turn().await?;
+        let _in_window = self.wait_for_turn(backoff).await?;
         if let Some(token) = &self.token {
             request.headers_mut().insert(AUTHORIZATION, token.header());
         }
@@ -180,16 +184,24 @@ impl NodeClient {
                 Error::Rejected { status, message: String::from_utf8_lossy(&message).into() }
             }
         };
+        if error.is_transient() {
+            self.note_refusal();
+        } else {
+            self.note_progress();
+        }
         Err(RequestFailure { error, in_doubt })
     }
 
+    /// Makes a batch call, and returns the whole body of a successful response.
     pub async fn call(
         &self,
         method: Method,
         path: &str,
         body: Bytes,
+        backoff: Option<&CallBackoff>,
     ) -> Result<Vec<u8>, RequestFailure> {
-        self.read_to_end(self.open(method, path, body).await?).await
+        let headers = [(CONTENT_TYPE.as_str(), MEDIA_TYPE)];
+        self.read_to_end(self.send(method, path, &headers, body, backoff).await?.1).await
     }
 
     /// Adds the next piece of `body` to `bytes`. Returns `false` at the end of the body.
@@ -216,6 +228,14 @@ impl NodeClient {
         *self.last_answer.lock() = Some(Instant::now());
     }
 
+    pub fn note_progress(&self) {
+        *self.progress.lock() = NodeProgress { moved_at: Some(Instant::now()), is_refusing: false };
+    }
+
+    pub fn note_refusal(&self) {
+        self.progress.lock().is_refusing = true;
+    }
+
     /// Keeps requests away from the node until it has answered again.
     pub fn mark_unreachable(&self, why: impl Display) -> RequestFailure {
         self.answering.store(false, Relaxed);
@@ -224,16 +244,25 @@ impl NodeClient {
     }
 
     /// Waits for room in the window. If the node fails meanwhile, the request is not sent, so that those in
-    /// the queue do not each wait out a timeout in turn.
-    async fn wait_for_turn(&self) -> Result<SemaphorePermit<'_>, RequestFailure> {
+    /// the queue do not each wait out a timeout in turn. Nor is it if the node has only refused for its
+    /// call's patience. A lack of progress alone would not do: a turn is handed on before its answer is read.
+    async fn wait_for_turn(
+        &self,
+        backoff: Option<&CallBackoff>,
+    ) -> Result<SemaphorePermit<'_>, RequestFailure> {
         if let Ok(turn) = self.window.try_acquire() {
             return Ok(turn);
         }
         let turn = self.window.acquire().await.expect("never closed");
-        if self.is_answering() {
+        let NodeProgress { moved_at, is_refusing } = *self.progress.lock();
+        let error = if !self.is_answering() {
+            Error::turned_away(&self.endpoint.address)
+        } else if is_refusing && backoff.is_some_and(|backoff| backoff.is_stalled(moved_at)) {
+            Refusal::Unavailable.into()
+        } else {
             return Ok(turn);
-        }
-        Err(RequestFailure { error: Error::turned_away(&self.endpoint.address), in_doubt: false })
+        };
+        Err(RequestFailure { error, in_doubt: false })
     }
 
     async fn within<T, E: Display>(

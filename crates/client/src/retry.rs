@@ -72,6 +72,7 @@ pub struct CallBackoff {
     budget: Arc<RetryBudget>,
     pause: Duration,
     patience: Duration,
+    started: Instant,
     deadline: Instant,
     has_withdrawn: bool,
     has_corrected: bool,
@@ -79,12 +80,13 @@ pub struct CallBackoff {
 
 impl CallBackoff {
     pub fn new(budget: Arc<RetryBudget>, patience: Duration) -> Self {
-        let deadline = Instant::now() + patience;
+        let started = Instant::now();
         Self {
             budget,
             pause: timing::FIRST_RETRY_PAUSE,
             patience,
-            deadline,
+            started,
+            deadline: started + patience,
             has_withdrawn: false,
             has_corrected: false,
         }
@@ -112,6 +114,12 @@ impl CallBackoff {
             self.has_withdrawn = true;
         }
         true
+    }
+
+    /// Whether the call has lasted for its patience, and the queue that it waits in has not moved for as long.
+    pub fn is_stalled(&self, moved_at: Option<Instant>) -> bool {
+        let since = moved_at.map_or(self.started, |at| at.max(self.started));
+        Instant::now() >= self.deadline.max(since + self.patience.max(timing::SHORTEST_STALL))
     }
 
     /// Whether an attempt that has only learnt of a deletion may be sent again. The first always may,

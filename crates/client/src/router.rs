@@ -164,7 +164,8 @@ fn node(url: String, config: &Config) -> Option<(String, Arc<NodeClient>)> {
 }
 
 async fn fetch_routes(link: &NodeClient) -> Result<Routes, Error> {
-    let body = match link.call(Method::GET, "/v1/map", Bytes::new()).await.map_err(|f| f.error) {
+    let answer = link.call(Method::GET, "/v1/map", Bytes::new(), None).await;
+    let body = match answer.map_err(|failure| failure.error) {
         // A token for only some streams is not shown the map, and any node relays for it.
         Err(Error::Rejected { status: 403, .. }) => return Ok(Routes::default()),
         body => body?,

@@ -210,7 +210,7 @@ async fn send_hedged_commit(
             due = Instant::now() + period;
             let node = cluster.router.view().any(|node| node.is_answering()).unconnected();
             if let Ok(Ok(answer)) =
-                timeout_at(due, node.call(Method::POST, COMMIT_PATH, encode(&commit))).await
+                timeout_at(due, node.call(Method::POST, COMMIT_PATH, encode(&commit), None)).await
                 && let Ok(assignment) = serde_json::from_slice(&answer)
             {
                 return assignment;

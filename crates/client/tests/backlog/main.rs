@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use freshet_client::{Config, ContentType, Error, Producer, ProducerConfig, Start, StreamName};
 use freshet_core::feed::CommitRequest;
+use freshet_core::stream::{Refusal, Shortage};
 use futures::StreamExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
@@ -172,7 +173,6 @@ async fn a_broken_request_fails_no_call_that_has_waited_in_a_moving_backlog() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 176")]
 async fn calls_that_wait_their_turn_at_a_node_that_refuses_slowly_end_with_their_patience() {
     let mut node = Node::start().await;
     let client = node.client(Config { patience: Duration::ZERO, ..Config::default() }).await;
@@ -189,8 +189,40 @@ async fn calls_that_wait_their_turn_at_a_node_that_refuses_slowly_end_with_their
     };
     tokio::select! {
         _ = join_all(appends) => {}
-        () = refusing => panic!("bug 176: every call was sent, the last long after its patience"),
+        () = refusing => panic!("every call was sent, the last long after its patience"),
     }
+}
+
+/// Makes three windows of calls with no patience, and returns their results. `answer` gets each call 1.5 s
+/// after it has come.
+async fn backlog_at_slow_node(answer: fn(Call)) -> Vec<Result<(), Error>> {
+    let mut node = Node::start().await;
+    let client = node.client(Config { patience: Duration::ZERO, ..Config::default() }).await;
+    let stream = client.stream("a").unwrap();
+    tokio::spawn(async move {
+        loop {
+            let call = node.next_call().await;
+            tokio::spawn(async move {
+                sleep(Duration::from_millis(1500)).await;
+                answer(call);
+            });
+        }
+    });
+    let append = async |_| stream.append(ContentType::JSON, &["1"]).await.map(drop);
+    join_all((0..3 * UNANSWERED).map(append)).await
+}
+
+#[tokio::test]
+async fn calls_that_wait_their_turn_behind_refused_items_fail_unsent() {
+    const REFUSAL: Refusal = Refusal::Overloaded(Shortage::Cpu);
+    let results = backlog_at_slow_node(|call| call.answer(&[Err(REFUSAL)])).await;
+    assert_eq!(results.last(), Some(&Err(Refusal::Unavailable.into())));
+}
+
+#[tokio::test]
+async fn calls_wait_their_turn_beyond_their_patience_at_a_slow_node_that_takes_them() {
+    let results = backlog_at_slow_node(Call::acknowledge).await;
+    assert!(results.iter().all(Result::is_ok));
 }
 
 #[tokio::test]
