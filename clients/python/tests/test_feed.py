@@ -11,7 +11,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import aclosing, suppress
+from contextlib import aclosing, closing, suppress
 from unittest import IsolatedAsyncioTestCase, TestCase, expectedFailure
 
 import httpx
@@ -210,6 +210,22 @@ class Plain(TestCase):
         changes = client.work("short/", group="groups/short")
         seen = {it.stream for _ in range(20) for it in itertools.islice(changes, 1)}
         self.assertEqual(len(seen), 20, "bug 149")
+
+    @expectedFailure
+    def test_the_successor_of_a_worker_with_a_backlog_repeats_about_a_second_of_its_work(self):
+        network = FaultyTransport()
+        client = self.enterContext(Freshet(URL, token=mint(), transport=network))
+        items = [{"create": {"stream": f"behind/{number}"}} for number in range(2000)]
+        headers = {"authorization": f"Bearer {mint()}"}
+        httpx.post(f"{URL}/v1/batch", headers=headers, json=items, timeout=60).raise_for_status()
+        done = set()
+        with closing(client.work("behind/", group="groups/behind")) as changes:
+            for change in itertools.islice(changes, 20):
+                time.sleep(0.2)
+                done.add(change.stream)
+        saved = next(json.loads(body)["position"] for body in network.requests if b'"leave"' in body)
+        later = {it.stream for it in client.feed("behind/", live=False, from_position=saved)}
+        self.assertLess(len(done & later), 10, "bug 199")
 
     def test_a_renewal_that_is_not_answered_is_followed_by_another_within_the_lease(self):
         silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))

@@ -307,6 +307,26 @@ class Plain(TestCase):
             with fails_with("unknown"):
                 self.client.producer().append_all("doubted", [1])
 
+    def test_a_record_that_is_refused_by_itself_fails_no_other_streams(self):
+        client = self.connect(token=mint(read=["own/"], write=["own/"]))
+        producer = client.producer(create=True, linger=1)
+        own, foreign = [producer.append(stream, 1) for stream in ("own/a", "foreign/a")]
+        self.assertEqual((own.result(), foreign.exception().code), (0, "forbidden"))
+        with fails_with("forbidden"):
+            producer.flush()
+
+    def test_a_record_stays_in_doubt_when_its_stream_is_sent_apart(self):
+        streams = ["apart/a", "apart/b"]
+        for stream in streams:
+            self.client.create(stream)
+        self.network.plan += [rig.lose_response] + [rig.forbid] * 3
+        producer = self.client.producer(linger=1)
+        receipts = [producer.append(stream, 1) for stream in streams]
+        self.assertEqual([receipt.exception().code for receipt in receipts], ["unknown"] * 2)
+        self.assertEqual(self.network.plan, [])
+        with fails_with("unknown"):
+            producer.flush()
+
     def test_a_producer_creates_its_stream_through_every_fault(self):
         each = [rig.refuse, rig.lose_request, rig.lose_response, rig.cut_response, rig.no_fault]
         self.network.plan += each * 2

@@ -4,9 +4,9 @@
 // stay in their streams' queues until a call has room. So the longer a node takes, the more streams
 // share a call and the more records share an append.
 
-import { type Item, sendBatch } from "./batch.js";
+import { type Attempts, type Item, sendBatch } from "./batch.js";
 import type { Cluster } from "./cluster.js";
-import { FreshetError } from "./error.js";
+import { FreshetError, hasCode } from "./error.js";
 import {
   checkName,
   encodeRecord,
@@ -252,11 +252,36 @@ export class Producer<T = unknown> {
     return `{"append":{"${this.#isJson ? "records" : "base64"}":[${bodies}],${headers}${fields.slice(1)}}`;
   }
 
+  /** A node rejects a whole call for one record's size or name. Then each stream gets a call of its own. */
+  async #sendApartIfRejected(items: CallItem[]): Promise<Attempts<Appended>[]> {
+    const send = (places: number[]) =>
+      sendBatch<Appended>(
+        this.#cluster,
+        places.map((place) => items[place]!.item),
+        "idempotent",
+      );
+    const results = await send([...items.keys()]);
+    const rejected = new Map<StreamQueue, number[]>();
+    items.forEach(({ queue }, place) => {
+      if (!hasCode(results[place]!.last, "invalid", "forbidden")) return;
+      rejected.set(queue, [...(rejected.get(queue) ?? []), place]);
+    });
+    if (rejected.size < 2) return results;
+    const sendAgain = async (places: number[]) => {
+      const again = await send(places);
+      places.forEach((place, nth) => {
+        const inDoubt = results[place]!.inDoubt || again[nth]!.inDoubt;
+        results[place] = { ...again[nth]!, inDoubt };
+      });
+    };
+    await Promise.all([...rejected.values()].map(sendAgain));
+    return results;
+  }
+
   async #send(items: CallItem[]): Promise<void> {
     this.#callsInFlight++;
     const sentAt = performance.now();
-    const sent = items.map(({ item }) => item);
-    const results = await sendBatch<Appended>(this.#cluster, sent, "idempotent").catch((cause) => {
+    const results = await this.#sendApartIfRejected(items).catch((cause) => {
       const error = new FreshetError({ code: "unknown", message: `${cause}` }, { cause });
       return items.map(() => ({ last: error, inDoubt: true }));
     });

@@ -659,6 +659,25 @@ const cases = {
     }
   },
 
+  async "a record that is refused by itself fails no other stream's"({ cluster, connect }) {
+    const token = cluster.token({ read: ["own/"], write: ["own/"] });
+    const producer = connect({ token }).producer({ create: true });
+    const appends = ["own/a", "foreign/a"].map((stream) => producer.append(stream, 1));
+    const [own, foreign] = await Promise.allSettled(appends);
+    assert.equal(foreign.reason.code, "forbidden");
+    assert.equal(own.value, 0);
+  },
+
+  async "a record stays in doubt when its stream is sent apart"({ client, plan }) {
+    const streams = ["apart/a", "apart/b"];
+    await Promise.all(streams.map((stream) => client.create(stream)));
+    const forbid = async () => new Response("no", { status: 403 });
+    plan.push(faults.loseResponse, forbid, forbid, forbid);
+    const producer = client.producer();
+    const results = await Promise.allSettled(streams.map((stream) => producer.append(stream, 1)));
+    assert.deepEqual([plan, results.map((it) => it.reason.code)], [[], ["unknown", "unknown"]]);
+  },
+
   async "an error page from the token function is not kept"({ cluster, connect }) {
     const answers = ["<html>\r\n502 Bad Gateway\r\n</html>", cluster.token()];
     await connect({ token: () => answers.shift() }).create("after a bad token");

@@ -169,7 +169,19 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
     await changes.return();
   }
 
+  async function positionFollowsEachLargePage() {
+    const value = "x".repeat(256 << 10);
+    await Promise.all(range(96).map((n) => producer.append(`backlog/${n}`, value)));
+    const unsaved = [0];
+    const onPosition = () => unsaved.push(0);
+    for await (const change of client.feed("backlog/", { live: false, onPosition })) {
+      unsaved[unsaved.length - 1] += change.records.length;
+    }
+    assert.ok(Math.max(...unsaved) <= 24, `records between positions: ${unsaved}`);
+  }
+
   await Promise.all([
+    t.test("a feed's backlog has a position after each large page", positionFollowsEachLargePage),
     t.test("a worker whose share changes repeats what is unsaved", newShareRepeatsWhatIsUnsaved),
     t.test("a late copy of a commit takes no stream from a busy worker", lateCommitTakesNothing),
     t.test(

@@ -195,6 +195,11 @@ pub const EXPLICIT_STREAM_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// streams could keep coming before the worker's.
 pub const FEED_PAUSE_DURING_WAKE: Duration = Duration::from_secs(1);
 
+/// For how long wakes that follow each other may keep a subscription from its feed.
+pub const FEED_TURN_INTERVAL: Duration = Duration::from_secs(2);
+/// For how long the next wake then waits for the feed, unless a matching change comes sooner.
+pub const FEED_TURN: Duration = Duration::from_secs(1);
+
 /// How often a subscription without changes saves its position, which bounds what a takeover reads.
 pub const IDLE_SUBSCRIPTION_SAVE_INTERVAL: Duration = Duration::from_secs(300);
 

@@ -13,12 +13,13 @@ import secrets
 import threading
 from collections import OrderedDict
 from collections.abc import Callable, Coroutine
+from dataclasses import replace
 from time import monotonic
 from typing import Any
 from weakref import WeakKeyDictionary
 
 from . import _timing
-from ._batch import Item, send_batch
+from ._batch import Attempts, Item, send_batch
 from ._cluster import Cluster
 from ._error import FreshetError
 from ._records import Headers, StreamSettings, check_name, encode_record, encode_settings
@@ -278,10 +279,29 @@ class Dispatcher:
             f'"content_type":{self._content_type_json}}}}}'
         )
 
+    async def _send_apart_if_rejected(self, items: list[_CallItem]) -> list[Attempts]:
+        """A node rejects a whole call for one record's size or name. Then each stream gets its own."""
+        bodies = [item for *_, item in items]
+        results = await send_batch(self._cluster, bodies, "idempotent")
+        rejected: dict[StreamQueue, list[int]] = {}
+        for place, (queue, *_) in enumerate(items):
+            last = results[place].last
+            if isinstance(last, FreshetError) and last.code in ("invalid", "forbidden"):
+                rejected.setdefault(queue, []).append(place)
+
+        async def send_again(places: list[int]) -> None:
+            own = [bodies[place] for place in places]
+            for place, again in zip(places, await send_batch(self._cluster, own, "idempotent")):
+                results[place] = replace(again, in_doubt=again.in_doubt or results[place].in_doubt)
+
+        if len(rejected) > 1:
+            await asyncio.gather(*map(send_again, rejected.values()))
+        return results
+
     async def _send(self, items: list[_CallItem]) -> None:
         sent_at = monotonic()
         try:
-            results = await send_batch(self._cluster, [item for *_, item in items], "idempotent")
+            results = await self._send_apart_if_rejected(items)
         finally:
             self._calls_in_flight -= 1
         for (queue, append, _), result in zip(items, results):

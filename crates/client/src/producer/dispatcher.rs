@@ -14,6 +14,7 @@ use std::time::Duration;
 use freshet_core::batch::{ConditionalItem, Item};
 use freshet_core::stream::{Append, Create, Op, ProducerId, Settings, Stamp};
 use freshet_core::{LogPosition, StreamName};
+use futures::future::join_all;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -22,6 +23,7 @@ use super::ProducerConfig;
 use super::buffer::QueuedRecord;
 use super::stream_queue::StreamQueue;
 use super::window::CallWindow;
+use crate::Error;
 use crate::batch::{ItemAttempts, send_to_owner};
 use crate::cluster::ClusterHandle;
 
@@ -60,6 +62,32 @@ pub struct Dispatcher {
     /// The position of the routes by which streams were put in the destinations' queues.
     queued_by_routes: LogPosition,
     calls: JoinSet<SettledCall>,
+}
+
+/// Sends a call. A node rejects all of it for one record's size or name, and then each stream gets its own.
+async fn send_apart_if_rejected(
+    cluster: &ClusterHandle,
+    items: &[ConditionalItem],
+) -> Vec<ItemAttempts> {
+    let mut results = send_to_owner(cluster, items).await;
+    let mut rejected = HashMap::<_, Vec<_>>::new();
+    for (place, result) in results.iter().enumerate() {
+        if let Err(Error::Rejected { status: 400 | 403 | 413, .. }) = result.last {
+            rejected.entry(&items[place].item.name).or_default().push(place);
+        }
+    }
+    if rejected.len() < 2 {
+        return results;
+    }
+    let calls = rejected.into_values().map(|places| async move {
+        let own = Vec::from_iter(places.iter().map(|&place| items[place].clone()));
+        places.into_iter().zip(send_to_owner(cluster, &own).await)
+    });
+    for (place, again) in join_all(calls).await.into_iter().flatten() {
+        results[place] =
+            ItemAttempts { in_doubt: again.in_doubt || results[place].in_doubt, ..again };
+    }
+    results
 }
 
 impl Dispatcher {
@@ -154,7 +182,7 @@ impl Dispatcher {
             let owner = owner.clone();
             self.calls.spawn(async move {
                 let sent = Instant::now();
-                let results = send_to_owner(&cluster, &items).await;
+                let results = send_apart_if_rejected(&cluster, &items).await;
                 SettledCall { owner, took: sent.elapsed(), items, results }
             });
         }

@@ -6,10 +6,12 @@ mod outcomes;
 use std::time::Duration;
 
 use freshet_client::{Config, ContentType, Error, Producer, ProducerConfig, Start, StreamName};
+use freshet_core::Seq;
 use freshet_core::feed::CommitRequest;
 use freshet_core::stream::{Refusal, Shortage};
 use futures::StreamExt;
 use futures::future::join_all;
+use http::StatusCode;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::node::{Call, Condition, MAX_STREAMS, Node};
@@ -64,6 +66,29 @@ async fn a_refused_call_goes_again_unchanged_and_before_what_has_queued() {
     assert_eq!(again.items, items);
     again.acknowledge();
     assert_eq!(node.next_call().await.appends(), [("a", 1, 1)]);
+}
+
+#[tokio::test]
+async fn a_rejected_call_goes_again_stream_by_stream_and_keeps_its_doubt() {
+    let mut node = Node::start().await;
+    let producer = producer(&node, Config::default(), 1).await;
+    let mut receipts = Vec::new();
+    for name in ["own", "foreign"] {
+        receipts.push(producer.append(&StreamName::new(name).unwrap(), "1").await.unwrap());
+    }
+    node.next_call().await.answer_as_proxy(StatusCode::BAD_GATEWAY);
+    let shared = node.next_call().await;
+    assert_eq!(shared.items.len(), 2);
+    shared.answer_as_proxy(StatusCode::FORBIDDEN);
+    for _ in 0..2 {
+        let call = timeout(Duration::from_secs(10), node.next_call()).await.unwrap();
+        if call.appends() == [("own", 0, 1)] {
+            call.acknowledge();
+        } else {
+            call.answer_as_proxy(StatusCode::FORBIDDEN);
+        }
+    }
+    assert_eq!(join_all(receipts).await, [Ok(Seq(0)), Err(Error::UNKNOWN)]);
 }
 
 #[tokio::test]

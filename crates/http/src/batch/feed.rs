@@ -20,6 +20,9 @@ use crate::transport::RequestContext;
 
 /// A feed is charged as one tail for this many shards, since it has a cursor in each.
 const SHARDS_PER_TAIL: usize = 8;
+/// The bytes of changes after which a position follows, however soon. A slow client may need minutes for what
+/// a node sends in a moment, and could neither save nor resume meanwhile.
+const BYTES_PER_POSITION: usize = 32 << 10;
 
 /// Opens the feed, and returns the response's body.
 pub async fn frames(
@@ -43,6 +46,7 @@ pub async fn frames(
         node: node.clone(),
         context: context.clone(),
         position_due: Instant::now(),
+        bytes_since_position: 0,
         last_page: Instant::now(),
         was_up_to_date: false,
         has_warned: false,
@@ -65,6 +69,7 @@ struct FeedFrames {
     node: Node,
     context: Arc<RequestContext>,
     position_due: Instant,
+    bytes_since_position: usize,
     last_page: Instant,
     /// Whether the client has had a position that is up to date.
     was_up_to_date: bool,
@@ -98,6 +103,7 @@ impl FeedFrames {
             };
             self.last_page = Instant::now();
             self.add(page, frame).await;
+            self.bytes_since_position += frame.len();
         }
         // A node that is cut off from the owners would otherwise repeat one position for ever.
         if self.last_page.elapsed() > TAIL_KEEP_ALIVE_INTERVAL && !self.node.is_ready() {
@@ -105,6 +111,7 @@ impl FeedFrames {
         }
         if self.is_position_due() {
             self.position_due = Instant::now() + FEED_POSITION_INTERVAL;
+            self.bytes_since_position = 0;
             self.was_up_to_date = self.feed.is_up_to_date();
             let position = self.feed.position();
             let event = FeedEvent::Position { position, up_to_date: self.was_up_to_date };
@@ -114,7 +121,9 @@ impl FeedFrames {
     }
 
     fn is_position_due(&self) -> bool {
-        Instant::now() >= self.position_due || !self.was_up_to_date && self.feed.is_up_to_date()
+        Instant::now() >= self.position_due
+            || self.bytes_since_position >= BYTES_PER_POSITION
+            || !self.was_up_to_date && self.feed.is_up_to_date()
     }
 
     async fn add(&mut self, mut page: FeedPage, frame: &mut Vec<u8>) {

@@ -17,7 +17,7 @@ use futures::FutureExt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::json;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::backlog::{ChangeBacklog, ObservedChanges};
 use super::config::{SubscriptionConfig, WakeDelivery};
@@ -27,8 +27,9 @@ use super::store::{LoadedState, StateStream, WORKING_BYTES, inspect_tails};
 use super::wake_memory::until_evicted;
 use super::webhook::DeliveryError;
 use crate::timing::{
-    DISPATCHER_CHECK_INTERVAL, EXPLICIT_STREAM_POLL_INTERVAL, FEED_PAUSE_DURING_WAKE,
-    IDLE_SUBSCRIPTION_SAVE_INTERVAL, MIN_WEBHOOK_TIMEOUT, SYSTEM_STREAM_RETRY_PAUSE,
+    DISPATCHER_CHECK_INTERVAL, EXPLICIT_STREAM_POLL_INTERVAL, FEED_PAUSE_DURING_WAKE, FEED_TURN,
+    FEED_TURN_INTERVAL, IDLE_SUBSCRIPTION_SAVE_INTERVAL, MIN_WEBHOOK_TIMEOUT,
+    SYSTEM_STREAM_RETRY_PAUSE,
 };
 
 const ESCAPED_IN_ID: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
@@ -59,6 +60,8 @@ struct WakeDispatcher {
     /// The feed is not read while there is one, which is the backpressure of a worker that is behind.
     backlog: Option<Arc<ChangeBacklog>>,
     position_saved_at: Instant,
+    /// When the feed has been kept waiting for too long, unless its changes get any further until then.
+    feed_turn_due: Instant,
 }
 
 /// Starts this node's dispatcher of the subscription, or has the running one load the state again.
@@ -77,6 +80,7 @@ pub fn ensure_dispatcher(service: &Arc<SubscriptionService>, name: &StreamName, 
         feed: None,
         backlog: None,
         position_saved_at: Instant::now(),
+        feed_turn_due: Instant::now() + FEED_TURN_INTERVAL,
     };
     tokio::spawn(service.closing.clone().run_until_cancelled_owned(dispatcher.run()));
 }
@@ -95,6 +99,15 @@ async fn next_change(store: StateStream<'_>, next: Seq, reload: &Notify) -> Resu
             outcome => outcome,
         },
     }
+}
+
+/// Removes the links of deleted streams, and returns whether there were any. A worker cannot read those, and
+/// if they take all the room, their deletions wait in the feed behind a change that needs some.
+async fn remove_deleted(streams: Streams<'_>, state: &mut SubscriptionState) -> bool {
+    let names = state.links.keys().cloned().collect();
+    // An outage of one shard must not stop the wakes. The next turn tries again.
+    let inspected = inspect_tails(streams, names).await.unwrap_or_default();
+    inspected.iter().filter(|seen| state.remove_if_deleted(seen)).count() > 0
 }
 
 impl WakeDispatcher {
@@ -172,6 +185,10 @@ impl WakeDispatcher {
         // An earlier step or dispatcher began this wake, and it may have reached a worker.
         state.wake.take_if(|wake| !wake.is_delivered);
         if state.wake.is_none() && state.first_pending().is_some() && state.next_attempt_at <= now {
+            let is_blocked = observed.count == 0 && !observed.is_all;
+            if is_blocked && self.take_feed_turn() && remove_deleted(store.streams, state).await {
+                return store.save(&mut loaded).await.map(drop);
+            }
             state.begin_wake();
         }
         if !store.save(&mut loaded).await? {
@@ -181,15 +198,21 @@ impl WakeDispatcher {
         self.feed_saves = loaded.state.feed_saves;
         self.backlog.take_if(|_| observed.is_all);
         self.backlog.iter().for_each(|backlog| backlog.advance(observed.count));
+        if observed.count > 0 {
+            self.feed_turn_due = Instant::now() + FEED_TURN_INTERVAL;
+        }
         if saves_position {
             self.position_saved_at = Instant::now();
         }
         if loaded.state.wake.is_some() || self.backlog.is_some() {
             self.pause_feed();
         }
+        let config = loaded.state.config.clone();
         if loaded.state.wake.as_ref().is_some_and(|wake| !wake.is_delivered) {
-            return self.deliver(store, loaded, memory).await;
+            self.deliver(store, loaded, memory).await?;
+            return self.read_neglected_feed(&config).await;
         }
+        let is_busy = loaded.state.first_pending().is_some();
         let idle = match polled.is_empty() {
             true => IDLE_SUBSCRIPTION_SAVE_INTERVAL,
             false => EXPLICIT_STREAM_POLL_INTERVAL,
@@ -197,12 +220,15 @@ impl WakeDispatcher {
         let deadline = loaded.state.next_deadline(service.node.host().wall());
         let feed_pause = loaded.state.wake.as_ref().map(|_| FEED_PAUSE_DURING_WAKE);
         let idle = IdleSubscription {
-            config: loaded.state.config.clone(),
+            config,
             next: loaded.next,
             feed_due: Instant::now() + feed_pause.unwrap_or_default(),
             step_due: Instant::now() + deadline.map_or(idle, |it| it.min(idle)),
         };
         drop((loaded, polled, memory));
+        if is_busy && self.is_feed_neglected() {
+            return self.read_neglected_feed(&idle.config).await;
+        }
         self.wait_for_work(store, idle).await
     }
 
@@ -309,16 +335,51 @@ impl WakeDispatcher {
                 page = self.next_page(idle.feed_due) => page?,
             };
             // This is outside of the `select`, which would lose the page by cancelling it.
-            let backlog = ChangeBacklog::new(&self.service.node, self.tenant, &page.changes);
-            drop(page);
-            while let Some(cost) = backlog.match_some(&idle.config) {
-                self.pay(cost).await;
-            }
-            if !backlog.is_empty() {
-                self.backlog = Some(backlog);
+            self.keep_matching(page, &idle.config).await;
+            if self.backlog.is_some() {
                 return Ok(());
             }
         }
+    }
+
+    fn is_feed_neglected(&self) -> bool {
+        self.feed.is_some() && self.backlog.is_none() && Instant::now() >= self.feed_turn_due
+    }
+
+    /// Whether the feed's turn is due. If so, the next one is put off.
+    fn take_feed_turn(&mut self) -> bool {
+        let is_due = Instant::now() >= self.feed_turn_due;
+        if is_due {
+            self.feed_turn_due = Instant::now() + FEED_TURN_INTERVAL;
+        }
+        is_due
+    }
+
+    /// Waits for the feed alone, if its turn is due. Each wake and each save of a worker ends any other wait,
+    /// so a stream that is always pending would keep all other streams' changes out.
+    async fn read_neglected_feed(&mut self, config: &SubscriptionConfig) -> Result<(), Refusal> {
+        if !self.is_feed_neglected() {
+            return Ok(());
+        }
+        let end = Instant::now() + FEED_TURN;
+        self.feed_turn_due = end + FEED_TURN_INTERVAL;
+        while self.backlog.is_none()
+            && Instant::now() < end
+            && let Ok(page) = timeout_at(end, self.next_page(Instant::now())).await
+        {
+            self.keep_matching(page?, config).await;
+        }
+        Ok(())
+    }
+
+    /// Makes the page's changes of matching streams the backlog, if it has any.
+    async fn keep_matching(&mut self, page: FeedPage, config: &SubscriptionConfig) {
+        let backlog = ChangeBacklog::new(&self.service.node, self.tenant, &page.changes);
+        drop(page);
+        while let Some(cost) = backlog.match_some(config) {
+            self.pay(cost).await;
+        }
+        self.backlog = (!backlog.is_empty()).then_some(backlog);
     }
 
     /// The feed's next page, not before `due`. It never comes if earlier changes still wait for room.

@@ -171,6 +171,16 @@ impl SubscriptionState {
         }
     }
 
+    /// Removes a link whose stream an inspection has shown to be deleted, and returns whether it did. The feed
+    /// has yet to tell of any later stream of the name.
+    pub fn remove_if_deleted(&mut self, seen: &TailObservation) -> bool {
+        let is_deleted = |link: &StreamLink| {
+            !link.is_explicit && link.stream.is_some() && link.stream != seen.stream
+        };
+        self.links.get(&seen.name).is_some_and(is_deleted)
+            && self.links.remove(&seen.name).is_some()
+    }
+
     /// Links a stream at its tail, unless it is linked already. This needs no room, so that a backlog
     /// cannot refuse it.
     pub fn link_explicitly(&mut self, seen: &TailObservation) {

@@ -105,6 +105,47 @@ async fn webhooks_miss_no_stream_though_the_receiver_fails_and_the_sending_node_
     }
 }
 
+/// Deletes `count` streams before a worker has read them, so that it ends each wake with no ack. Then waits
+/// for a wake for another stream.
+async fn wake_after_unread_streams_are_deleted(count: usize) {
+    let vault = Vault::new();
+    let (_cluster, api) = Api::start(&vault, 1).await;
+    let token = vault.token(TENANT_RIGHTS);
+    let (url, mut webhooks) = receive_webhooks().await;
+    let config = json!({"type": "webhook", "pattern": "a/*", "webhook": {"url": url}});
+    api.send(0, Method::PUT, SUBSCRIPTION, &token).json(&config).expect(201).await;
+    let mut end_next_wake = async || {
+        let (wake, answer) = webhooks.recv().await.unwrap();
+        let done =
+            json!({"wake_id": wake["wake_id"], "generation": wake["generation"], "done": true});
+        api.act(0, "callback", wake["callback_token"].as_str().unwrap(), &done).expect(200).await;
+        let _ = answer.send((StatusCode::OK, Json(json!({}))));
+        wake["streams"].as_array().unwrap().clone()
+    };
+    let for_all = async |item: fn(String) -> Value| {
+        let items = Value::from_iter((0..count).map(|number| item(format!("a/{number}"))));
+        api.send(0, Method::POST, "batch", &token).json(&items).expect(200).await;
+    };
+    let woken = timeout(PATIENCE, async {
+        for_all(|name| json!({"create": {"stream": name, "records": [1]}})).await;
+        while end_next_wake().await.len() < count.min(256) {}
+        for_all(|name| json!({"delete": {"stream": name}})).await;
+        api.send(0, Method::PUT, "stream/a/new", &token).json(&json!([1])).expect(201).await;
+        while end_next_wake().await.iter().all(|link| link["path"] != "a/new") {}
+    });
+    assert!(woken.await.is_ok(), "a record was in no wake");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_record_is_in_a_wake_though_the_wakes_for_another_stream_follow_each_other() {
+    wake_after_unread_streams_are_deleted(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_record_is_in_a_wake_though_every_link_is_pending_for_a_deleted_stream() {
+    wake_after_unread_streams_are_deleted(600).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_record_is_in_a_wake_though_the_saves_that_told_of_it_are_lost() {
     const STATE: &str = "stream/_freshet/subscriptions/a/billing";
