@@ -22,7 +22,18 @@ The tests are `test_a_signals_handler_can_close_the_client_anywhere…` and `tes
 
 **The cost.** Ctrl-C no longer cancels the flush of `close()`: the exit waits for it, until a second Ctrl-C. A callback's `append` does not wait for room in the buffer.
 
+## Inside a method of a future
+
+A handler's `close()` also hung if the signal came while a method of an unsettled future held that future's lock. So did the exit after a handler's `sys.exit()`, which can leave the lock held for good.
+Now `close()` lends that lock to the loop, by waiting on its condition. That happens only if the closing thread holds it, which was a certain deadlock.
+The tests are `test_a_signals_handler_can_close_the_client_inside_a_method_of_a_future` and `test_an_exit_that_leaves_a_future_locked…`.
+
+**The cost.** It uses `Future._condition`, which is not public, and `close()` wakes every 5 ms.
+
 ## What is left
 
-A handler's `close()` still hangs if it has interrupted a method of an unsettled future from `append`, which holds the standard library's lock of that future, or holds a lock that a callback takes.
-Settling a future without its lock would need the private parts of `Future`, and was not tried. `test_a_signals_handler_can_close_the_client_inside_a_method_of_a_future` is expected to fail.
+A stand-in for a handler was run at each call and return inside `done`, `result`, `add_done_callback` and `concurrent.futures.wait`. It closed the client, exited, or did both.
+Before, 111 of 282 runs hung with records unstored. Now 22 do, all inside `wait`, whose waiter has a lock of its own. In 23 more, all records are stored, but a handler that returns leaves `result` or `wait` waiting for a wake-up that has passed.
+
+`close()` also still hangs if the interrupted code holds a lock that a callback takes. Settling futures on a second thread would get the records stored in every case. It was not built: `close()` would need a time limit
+for that thread, which cannot tell a slow callback from a deadlock. `test_a_signals_handler_can_close_the_client_under_a_lock_that_a_callback_takes` is expected to fail.

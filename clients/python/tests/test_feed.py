@@ -223,7 +223,9 @@ class Plain(TestCase):
             for change in itertools.islice(changes, 20):
                 time.sleep(0.2)
                 done.add(change.stream)
-        saved = next(json.loads(body)["position"] for body in network.requests if b'"leave"' in body)
+        saved = next(
+            json.loads(body)["position"] for body in network.requests if b'"leave"' in body
+        )
         later = {it.stream for it in client.feed("behind/", live=False, from_position=saved)}
         self.assertLess(len(done & later), 10, "bug 199")
 

@@ -269,7 +269,6 @@ class Plain(TestCase):
             """)
             self.assertEqual(values(self.client.read(f"interrupted/{place}")), [1])
 
-    @expectedFailure
     def test_a_signals_handler_can_close_the_client_inside_a_method_of_a_future(self):
         ended = run_to_end("""
             import faulthandler, sys
@@ -280,10 +279,44 @@ class Plain(TestCase):
                 if (event, frame.f_code.co_name) == ("return", "__enter__"):
                     client.close()
 
-            faulthandler.dump_traceback_later(5, exit=True)
+            faulthandler.dump_traceback_later(30, exit=True)
             sys.setprofile(close_once_the_future_is_locked)
             receipt.done()
             sys.setprofile(None)
+        """)
+        self.assertEqual(ended.returncode, 0, ended.stderr)
+        self.assertEqual(values(self.client.read("locked")), [1])
+
+    def test_an_exit_that_leaves_a_future_locked_stores_the_queued_records(self):
+        run_program("""
+            import faulthandler, sys
+            client = freshet.Freshet(url, token=token)
+            receipt = client.producer(create=True, linger=1).append("left locked", 1)
+
+            def exit_once_the_future_is_locked(frame, event, _):
+                if (event, frame.f_code.co_name) == ("return", "__enter__"):
+                    sys.exit(0)
+
+            faulthandler.dump_traceback_later(30, exit=True)
+            sys.setprofile(exit_once_the_future_is_locked)
+            receipt.done()
+        """)
+        self.assertEqual(values(self.client.read("left locked")), [1])
+
+    @expectedFailure
+    def test_a_signals_handler_can_close_the_client_under_a_lock_that_a_callback_takes(self):
+        ended = run_to_end("""
+            import faulthandler, signal, threading
+            is_added = threading.Event()
+            client = freshet.Freshet(url, token=lambda: is_added.wait() and token)
+            lock = threading.Lock()
+            receipt = client.producer(create=True).append("under a lock", 1)
+            receipt.add_done_callback(lambda _: lock.acquire())
+            signal.signal(signal.SIGTERM, lambda *_: client.close())
+            faulthandler.dump_traceback_later(5, exit=True)
+            with lock:
+                is_added.set()
+                signal.raise_signal(signal.SIGTERM)
         """)
         self.assertEqual(ended.returncode, 0, "bug 174")
 

@@ -5,9 +5,10 @@ import concurrent.futures.thread  # Once the program has begun to exit, this can
 import threading
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
 from contextlib import nullcontext, suppress
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from typing import Any, TypeVar, TypeVarTuple
 
+from . import _timing
 from ._process import current_process
 
 T = TypeVar("T")
@@ -46,6 +47,7 @@ class LoopThread:
 
     A signal's handler may call `close` while the thread that it has interrupted holds a lock. So the
     loop takes none of the callers' locks, and they wait for it on a `SimpleQueue`, which is reentrant.
+    The one exception is a future's lock, which `close` lends to the loop if its thread holds it.
     """
 
     def __init__(self, last_work: Callable[[], Coroutine[Any, Any, None]]) -> None:
@@ -64,6 +66,8 @@ class LoopThread:
         self._failure: BaseException | None = None
         # Whether a call of `close` has seen the closing through.
         self.is_finished = False
+        # The lock of the last future that the loop has begun to settle.
+        self.wanted_lock = threading.Condition()
         self._thread.start()
 
     def _serve(self, last_work: Callable[[], Coroutine[Any, Any, None]]) -> None:
@@ -100,8 +104,12 @@ class LoopThread:
             self.is_closed = True
         with suppress(RuntimeError):  # The loop has stopped already.
             self.loop.call_soon_threadsafe(self._stopping.set)
-        if not self._has_stopped:
-            self._stopped.put(self._stopped.get())
+        while not self._has_stopped:
+            with suppress(Empty):
+                self._stopped.put(self._stopped.get(timeout=_timing.LEND_LOCK_EVERY))
+            # This raises unless a signal has interrupted this very thread while it held the lock.
+            with suppress(RuntimeError):
+                self.wanted_lock.wait(_timing.LEND_LOCK_EVERY)
         self.is_finished = True
         if self._failure:
             raise self._failure

@@ -13,6 +13,18 @@ class Receipt(Future[int]):
         self._thread = thread
         self.set_running_or_notify_cancel()
 
+    def set_result(self, result: int) -> None:
+        self._thread.wanted_lock = self._condition
+        super().set_result(result)
+
+    def set_exception(self, exception: BaseException | None) -> None:
+        self._thread.wanted_lock = self._condition
+        super().set_exception(exception)
+
+    def cancelled(self) -> bool:
+        """A running future cannot be cancelled, so the loop needs no lock to ask."""
+        return False
+
     def result(self, timeout: float | None = None) -> int:
         self._check_wait(timeout)
         return super().result(timeout)

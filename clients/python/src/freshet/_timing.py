@@ -19,6 +19,8 @@ LONGEST_RETRY_PAUSE = 1.0
 FREE_RETRY_EVERY = 0.1
 # The least time for which a call waits its turn while no other succeeds, whatever its patience.
 SHORTEST_STALL = 1.0
+# How often `close` looks whether the event loop waits for a lock that the closing thread holds.
+LEND_LOCK_EVERY = 0.005
 # How often a worker saves its position. Its successor repeats about this much of its work.
 COMMIT_EVERY = 1.0
 # How long a worker that has died keeps its streams by default. It outlasts a failover.
