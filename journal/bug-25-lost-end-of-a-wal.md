@@ -54,7 +54,10 @@ One client's appends, one after another on a paused clock, took 20 ms without it
 | 50 ms | 150 and 200 ms | 12 and 10 |
 | 200 ms | 20 and 273 ms | 2.6 and 2.5 |
 
-In the last row most appends did not wait, and so were not protected. It is not in use: it puts the database on every append's path, and has not been run on real nodes under load. It would report the loss, and not prevent it.
+In the last row most appends did not wait, and so were not protected.
+
+It was then finished, with at most 250 ms of waiting for each batch. It passed 500 new seeds, the lab's chaos scenarios and 56 tests of real processes. But it fails `a_cluster_at_peak_load_recovers_from_each_kind_of_trouble`:
+in seed 6, the p99 was 2 s at 10 s after a slow core, against 422 ms before. That seed passes without it, and the cause was not found. So it is not in use. It would report the loss, and not prevent it.
 
 Nor does it cover a store that loses objects, and never forgets a deletion. There a witness could be an object that is written ahead and *deleted* before the acknowledgement. It was not built:
 the loss of one such object would stop sound shards, and a store with versions keeps a deletion as one more write.
