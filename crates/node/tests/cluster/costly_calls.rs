@@ -3,11 +3,11 @@
 
 use std::time::Duration;
 
-use freshet_core::Bodies;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Append, Create, Expiry, Op, Start};
+use freshet_core::{Bodies, StreamName};
 use freshet_host::Event;
-use freshet_node::Node;
+use futures::FutureExt;
 use futures::future::{join, join_all};
 use serde_json::json;
 
@@ -22,15 +22,15 @@ fn cpu_time() -> u64 {
     fields.split_whitespace().nth(11).unwrap().parse().unwrap()
 }
 
-async fn cost_of(node: &Node, stream: usize, op: &Op) -> u64 {
+async fn cost_of<F: Future>(call: impl Fn() -> F) -> u64 {
     let before = cpu_time();
-    join_all((0..10_000).map(|_| node.call(name(stream), op.clone()))).await;
+    join_all((0..10_000).map(|_| call())).await;
     cpu_time() - before
 }
 
-async fn assert_first_stream_costs_no_more(node: &Node, op: Op) {
-    let (cost, usual) = (cost_of(node, 0, &op).await, cost_of(node, 1, &op).await);
-    assert!(cost < 15 * usual + 50, "{cost} against {usual}");
+async fn assert_first_stream_costs_no_more<F: Future>(call: impl Fn(StreamName) -> F) {
+    let (cost, usual) = (cost_of(|| call(name(0))).await, cost_of(|| call(name(1))).await);
+    assert!(cost < 5 * usual + 20, "{cost} against {usual}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -41,11 +41,46 @@ async fn a_call_costs_no_more_while_thousands_of_producers_wait_for_their_predec
     let early = join_all((0..4000).map(|producer| node.call(name(0), by(producer, 1))));
     let others = async {
         rig.host.sleep(Duration::from_millis(100)).await;
-        assert_first_stream_costs_no_more(node, Op::Inspect).await;
+        assert_first_stream_costs_no_more(|name| node.call(name, Op::Inspect)).await;
         join_all((0..4000).map(|producer| node.call(name(0), by(producer, 0)))).await
     };
     let (second, first) = soon(join(early, others)).await;
     assert!(first.iter().chain(&second).all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batchs_call_costs_no_more_while_thousands_of_its_earlier_ones_wait() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let long = |name: StreamName| StreamName::new(&format!("{:x>500}", name.as_str())).unwrap();
+    join(create(node, &long(name(0))), create(node, &long(name(1)))).await;
+    let batch = node.ordered_calls();
+    let early = join_all((0..4000).map(|producer| batch.call(long(name(0)), by(producer, 1))));
+    let others = async {
+        rig.host.sleep(Duration::from_millis(100)).await;
+        assert_first_stream_costs_no_more(|name| batch.call(long(name), Op::Inspect)).await;
+        join_all((0..4000).map(|producer| node.call(long(name(0)), by(producer, 0)))).await
+    };
+    let (second, first) = soon(join(early, others)).await;
+    assert!(first.iter().chain(&second).all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batchs_call_costs_no_more_while_thousands_of_other_reads_wait_for_the_store() {
+    let mut rig = Rig::new();
+    (rig.config.stream_object_bytes, rig.config.reclaim_within) = (0, Duration::from_secs(3));
+    let (node, faults) = rig.start_faulty().await;
+    join(create(&node, &name(0)), create(&node, &name(1))).await;
+    node.call(name(0), stamped(0, "x")).await.unwrap();
+    rig.until("a stream object", async || rig.keys("streams/").await.len() == 1).await;
+
+    let gets = faults.hold("get streams/");
+    let batch = node.ordered_calls();
+    let reads = join_all((0..30_000).map(|_| node.call(name(0), Op::read(Start::Oldest))));
+    gets.caught(1).await;
+    rig.host.sleep(Duration::from_millis(100)).await;
+    assert_first_stream_costs_no_more(|name| batch.call(name, Op::Inspect)).await;
+    assert!(reads.now_or_never().is_none());
 }
 
 #[tokio::test(start_paused = true)]
@@ -58,7 +93,7 @@ async fn a_deletion_that_forks_prevent_costs_no_more_for_thousands_of_them() {
         let forks = join_all((2..102).map(|number| fork(hundred * 100 + number))).await;
         assert!(forks.iter().all(Result::is_ok));
     }
-    assert_first_stream_costs_no_more(node, Op::DeleteUnlessForked).await;
+    assert_first_stream_costs_no_more(|name| node.call(name, Op::DeleteUnlessForked)).await;
 }
 
 #[tokio::test(start_paused = true)]

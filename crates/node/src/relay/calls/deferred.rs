@@ -6,7 +6,7 @@ use std::sync::Arc;
 use freshet_core::stream::Refusal;
 use freshet_host::yield_now;
 
-use super::pending::{Deferral, RelayedCall};
+use super::pending::Deferral;
 use super::queue::CallQueue;
 use super::table::CallTable;
 use crate::timing::relay::{MIN_CALL_TIME, PACER_ROUND};
@@ -45,7 +45,7 @@ impl DeferredCalls {
     fn send(&self, queue: &mut CallQueue, index: usize) {
         let calls = &self.calls;
         let host = &calls.context.host;
-        let pending = &queue.calls[index];
+        let pending = &queue.calls()[index];
         let Some(Deferral { shortage, refused_on }) = &pending.deferral else { return };
         let shortage = *shortage;
         let refused_on = refused_on.clone().filter(|_| pending.must_not_be_overtaken());
@@ -55,11 +55,11 @@ impl DeferredCalls {
         if is_overtaken || is_out_of_time || pending.is_cancelled() {
             return queue.remove(index).complete(host, Err(Refusal::Overloaded(shortage)));
         }
-        let is_in_flight = |later: &RelayedCall| later.sent.is_some() && later.is_ordered();
-        match refused_on.filter(|_| queue.calls.range(index + 1..).any(is_in_flight)) {
-            Some(link) => calls.pacer.defer(&mut queue.calls[index], queue.hash, &link, shortage),
+        let hash = queue.hash;
+        match refused_on.filter(|_| queue.has_ordered_in_flight_after(index)) {
+            Some(link) => queue.update(index, |it| calls.pacer.defer(it, hash, &link, shortage)),
             None => {
-                calls.dispatch(queue, index, &calls.route_of(&queue.calls[index], queue.hash), None)
+                calls.dispatch(queue, index, &calls.route_of(&queue.calls()[index], hash), None)
             }
         }
     }

@@ -65,8 +65,8 @@ impl HeldCalls {
     fn scan_queue(&mut self, queue: &mut CallQueue, now: Instant) -> HoldReason {
         let route = self.calls.route(queue.hash);
         let mut is_behind_waiting_call = false;
-        for _ in 0..queue.calls.len() {
-            let mut pending = queue.calls.pop_front().expect("each is put back at most once");
+        for _ in 0..queue.calls().len() {
+            let mut pending = queue.calls_mut().pop_front().expect("each is put back at most once");
             let is_ordered = pending.is_ordered();
             let overdue = self.is_overdue(&pending, now).then(|| match &pending.deferral {
                 // An overload tells the client to wait here, and an isolated node's should go elsewhere.
@@ -123,9 +123,9 @@ impl HeldCalls {
                 CallRoute::TailsOnly(..) | CallRoute::Blocked | CallRoute::Stopped(_) => false,
             };
             is_behind_waiting_call |= is_ordered && !is_in_flight;
-            queue.calls.push_back(pending);
+            queue.calls_mut().push_back(pending);
         }
-        let is_any_held = queue.calls.iter().any(RelayedCall::is_held);
+        let is_any_held = queue.calls().iter().any(|it| it.is_held());
         if is_any_held { route.hold_reason() } else { HoldReason::None }
     }
 

@@ -31,9 +31,8 @@ pub(crate) struct RelayedCall {
     pub(super) _memory: MemoryPermit,
 }
 
-/// Identifies the calls made through one [`OrderedCalls`](super::OrderedCalls). Its number is a
-/// serial, and so is lower than the serial of any of those calls.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Identifies the calls made through one [`OrderedCalls`](super::OrderedCalls).
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct OrderGroup(pub u64);
 
 /// How far the later calls of a call's [`OrderGroup`] to the same stream have got. If any of them

@@ -1,54 +1,130 @@
 //! The pending calls for one stream, and the order among them.
+//!
+//! A tenant can make thousands of calls wait in one queue, whose lock other tenants need. So no step
+//! of a single call goes through a long queue: that has a secondary index, by [`CallClass`].
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use freshet_core::NameHash;
 use freshet_core::stream::Shortage;
 
-use super::pending::{RelayedCall, Successors};
+use super::pending::{OrderGroup, RelayedCall, Successors};
+
+/// How many of the nearest calls a search looks at before it turns to the index. So a queue whose calls
+/// are answered in their order needs none.
+const LINEAR_SEARCH_CALLS: usize = 16;
 
 /// The pending calls for one stream. Streams whose names have the same hash share a queue.
 pub(super) struct CallQueue {
     pub hash: NameHash,
-    /// In the order of their serials.
-    pub calls: VecDeque<RelayedCall>,
+    /// In the order of their serials. They are boxed, since removing one may shift thousands that wait.
+    calls: VecDeque<Box<RelayedCall>>,
+    /// The serial of each call, under each of its classes. The first search that needs it builds it.
+    by_class: Option<BTreeSet<(CallClass, u64)>>,
     /// The highest serial of a change that is no longer in flight, and may have been applied.
     pub last_applied_serial: u64,
 }
 
+/// A property by which calls are searched for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum CallClass {
+    Ordered,
+    OrderedInFlight,
+    Member(OrderGroup),
+    Deferred(OrderGroup),
+    /// Its successors are [submitted](Successors::Submitted), and none is answered.
+    Followed(OrderGroup),
+}
+
+/// The classes that a call is in now. Each has a fixed place, so that two states can be compared.
+fn classes_of(call: &RelayedCall) -> [Option<CallClass>; 5] {
+    [
+        call.is_ordered().then_some(CallClass::Ordered),
+        (call.is_ordered() && call.sent.is_some()).then_some(CallClass::OrderedInFlight),
+        call.group.map(CallClass::Member),
+        call.group.filter(|_| call.deferral.is_some()).map(CallClass::Deferred),
+        call.group.filter(|_| call.successors == Successors::Submitted).map(CallClass::Followed),
+    ]
+}
+
+fn index_keys(call: &RelayedCall) -> impl Iterator<Item = (CallClass, u64)> {
+    classes_of(call).into_iter().flatten().map(|class| (class, call.call.id.serial))
+}
+
 impl CallQueue {
     pub fn new(hash: NameHash) -> Self {
-        Self { hash, calls: VecDeque::with_capacity(1), last_applied_serial: 0 }
+        Self { hash, calls: VecDeque::with_capacity(1), by_class: None, last_applied_serial: 0 }
+    }
+
+    pub fn calls(&self) -> &VecDeque<Box<RelayedCall>> {
+        &self.calls
+    }
+
+    /// The calls, for a pass that may change all of them. It discards the index.
+    pub fn calls_mut(&mut self) -> &mut VecDeque<Box<RelayedCall>> {
+        self.by_class = None;
+        &mut self.calls
+    }
+
+    pub fn position(&self, serial: u64) -> Option<usize> {
+        self.calls.binary_search_by_key(&serial, |it| it.call.id.serial).ok()
+    }
+
+    /// Changes the call at `index`.
+    pub fn update(&mut self, index: usize, change: impl FnOnce(&mut RelayedCall)) {
+        let call = &mut self.calls[index];
+        let Some(by_class) = &mut self.by_class else { return change(call) };
+        let before = classes_of(call);
+        change(call);
+        let serial = call.call.id.serial;
+        for (old, new) in before.into_iter().zip(classes_of(call)).filter(|(old, new)| old != new) {
+            if let Some(old) = old {
+                by_class.remove(&(old, serial));
+            }
+            by_class.extend(new.map(|new| (new, serial)));
+        }
     }
 
     /// Adds a new call, tells its predecessors that they have a successor, and returns its index.
     pub fn push(&mut self, pending: RelayedCall) -> usize {
-        {
-            let mut earlier = predecessors(&pending, self.calls.iter_mut()).peekable();
-            if earlier.peek().is_some_and(|previous| !pending.is_next_append_after(previous)) {
-                let unmarked = earlier.take_while(|call| call.successors == Successors::None);
-                unmarked.for_each(|call| call.successors = Successors::Submitted);
-            }
+        if let Some(by_class) = &mut self.by_class {
+            by_class.extend(index_keys(&pending));
         }
-        self.calls.push_back(pending);
-        self.calls.len() - 1
+        let index = self.calls.len();
+        self.calls.push_back(Box::new(pending));
+        let mut earlier = self
+            .predecessor(index, CallClass::Member)
+            .filter(|&previous| !self.calls[index].is_next_append_after(&self.calls[previous]));
+        while let Some(unmarked) = earlier
+            && self.calls[unmarked].successors == Successors::None
+        {
+            self.update(unmarked, |call| call.successors = Successors::Submitted);
+            earlier = self.predecessor(unmarked, CallClass::Member);
+        }
+        index
     }
 
     /// Removes a call of whose last attempt nothing more will be heard.
     pub fn remove(&mut self, index: usize) -> RelayedCall {
-        let pending = self.calls.remove(index).expect("the index is that of a call");
+        let pending = *self.calls.remove(index).expect("the index is that of a call");
+        if let Some(by_class) = &mut self.by_class {
+            for key in index_keys(&pending) {
+                by_class.remove(&key);
+            }
+        }
         self.end_attempt(&pending);
         pending
     }
 
     /// Removes a call that its owner has answered, and tells the predecessors that it has overtaken.
     pub fn remove_answered(&mut self, index: usize) -> RelayedCall {
+        let mut later = index;
+        while let Some(overtaken) = self.predecessor(later, CallClass::Followed) {
+            self.update(overtaken, |call| call.successors = Successors::Answered);
+            later = overtaken;
+        }
         let mut pending = self.remove(index);
         pending.sent = None;
-        predecessors(&pending, self.calls.range_mut(..index))
-            .filter(|call| call.successors != Successors::None)
-            .take_while(|call| call.successors == Successors::Submitted)
-            .for_each(|call| call.successors = Successors::Answered);
         pending
     }
 
@@ -62,27 +138,48 @@ impl CallQueue {
     /// If the call at `index` is a read that has overtaken an earlier call of its group, which the
     /// owner has refused and will be sent again, returns why that was refused.
     pub fn refusal_before_read(&mut self, index: usize) -> Option<Shortage> {
-        let mut calls = self.calls.range_mut(..=index);
-        let read = calls.next_back().filter(|call| !call.is_change())?;
-        predecessors(read, calls).find_map(|call| Some(call.deferral.as_ref()?.shortage))
+        if self.calls[index].is_change() {
+            return None;
+        }
+        let refused = self.predecessor(index, CallClass::Deferred)?;
+        Some(self.calls[refused].deferral.as_ref()?.shortage)
     }
 
     /// The call that the one at `index` must not overtake.
-    pub fn ordered_before(&self, index: usize) -> Option<&RelayedCall> {
+    pub fn ordered_before(&mut self, index: usize) -> Option<&RelayedCall> {
         self.calls.get(index).filter(|call| call.is_ordered())?;
-        self.calls.range(..index).rev().find(|call| call.is_ordered())
+        let previous = self.last_before(index, CallClass::Ordered)?;
+        Some(&self.calls[previous])
     }
-}
 
-/// Those of the `earlier` calls that are in the same order group as `pending`, and for the same
-/// stream. The latest comes first.
-fn predecessors<'a>(
-    pending: &RelayedCall,
-    earlier: impl DoubleEndedIterator<Item = &'a mut RelayedCall>,
-) -> impl Iterator<Item = &'a mut RelayedCall> {
-    let group_start = pending.group.map_or(u64::MAX, |group| group.0);
-    earlier
-        .rev()
-        .take_while(move |other| other.call.id.serial > group_start)
-        .filter(|other| other.group == pending.group && other.call.name == pending.call.name)
+    /// Whether an ordered call behind the one at `index` is in flight.
+    pub fn has_ordered_in_flight_after(&mut self, index: usize) -> bool {
+        self.last_before(self.calls.len(), CallClass::OrderedInFlight) > Some(index)
+    }
+
+    /// The latest call before the one at `index` that is for the same stream, and in this class of
+    /// the same order group.
+    fn predecessor(&mut self, index: usize, class: fn(OrderGroup) -> CallClass) -> Option<usize> {
+        let class = class(self.calls[index].group?);
+        let mut earlier = self.last_before(index, class)?;
+        while self.calls[earlier].call.name != self.calls[index].call.name {
+            earlier = self.last_before(earlier, class)?;
+        }
+        Some(earlier)
+    }
+
+    /// The index of the last call of a class among the first `end` calls.
+    fn last_before(&mut self, end: usize, class: CallClass) -> Option<usize> {
+        let calls = &self.calls;
+        let is_of_class = |call: &RelayedCall| classes_of(call).contains(&Some(class));
+        let near = end.saturating_sub(LINEAR_SEARCH_CALLS);
+        let found = (near..end).rfind(|&index| is_of_class(&calls[index]));
+        if found.is_some() || near == 0 {
+            return found;
+        }
+        let build = || calls.iter().flat_map(|call| index_keys(call)).collect();
+        let farther = (class, 0)..(class, calls[near].call.id.serial);
+        let &(_, serial) = self.by_class.get_or_insert_with(build).range(farther).next_back()?;
+        Some(self.position(serial).expect("a call leaves the index when it is removed"))
+    }
 }

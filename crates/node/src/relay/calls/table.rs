@@ -1,5 +1,6 @@
 //! The table of pending calls: where a call is submitted and sent, and where its answer finds it.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -140,29 +141,32 @@ impl CallTable {
         route: &CallRoute,
         backpressure: Option<Shortage>,
     ) {
+        let hash = queue.hash;
         if let CallRoute::Open(link, epoch) = route {
             let previous = queue.ordered_before(index);
             let is_in_order = previous.is_none_or(|it| it.is_in_flight_on(link, *epoch));
             let previous_shortage = previous.and_then(|it| Some(it.deferral.as_ref()?.shortage));
             if let Some(shortage) = backpressure.or(previous_shortage) {
-                return self.pacer.defer(&mut queue.calls[index], queue.hash, link, shortage);
+                return queue.update(index, |it| self.pacer.defer(it, hash, link, shortage));
             }
             if is_in_order {
-                queue.calls[index].send(link, *epoch);
+                queue.update(index, |it| it.send(link, *epoch));
             }
         }
-        if let CallRoute::TailsOnly(link, epoch) = route
-            && queue.calls[index].is_tail()
-        {
-            queue.calls[index].send(link, *epoch);
-        }
-        queue.calls[index].deferral = None;
-        if queue.calls[index].sent.is_none() {
-            let epoch = self.context.map_watcher.peek(|map| map.shard_of(queue.hash).epoch);
-            queue.calls[index].first_epoch.get_or_insert(epoch);
-            self.context.host.note(Event::CallHeld);
-            self.hold_signal.raise(route.hold_reason());
-        }
+        queue.update(index, |pending| {
+            if let CallRoute::TailsOnly(link, epoch) = route
+                && pending.is_tail()
+            {
+                pending.send(link, *epoch);
+            }
+            pending.deferral = None;
+            if pending.sent.is_none() {
+                let epoch = self.context.map_watcher.peek(|map| map.shard_of(hash).epoch);
+                pending.first_epoch.get_or_insert(epoch);
+                self.context.host.note(Event::CallHeld);
+                self.hold_signal.raise(route.hold_reason());
+            }
+        });
     }
 
     /// Takes an owner's answer, and completes or defers the call. A read that the owner has referred
@@ -180,9 +184,9 @@ impl CallTable {
                 _ => queue.refusal_before_read(index),
             };
             if let Some(shortage) = shortage
-                && queue.calls[index].patience == Patience::Waits
+                && queue.calls()[index].patience == Patience::Waits
             {
-                return self.pacer.defer(&mut queue.calls[index], key.hash, link, shortage);
+                return queue.update(index, |it| self.pacer.defer(it, key.hash, link, shortage));
             }
             let pending = queue.remove_answered(index);
             let is_read =
@@ -197,9 +201,10 @@ impl CallTable {
     /// Holds a call that its owner has turned away, until the map shows a later epoch of its shard.
     pub fn receive_not_owner(&self, link: &Arc<PeerLink>, key: CallKey) {
         self.with_call_in_flight(link, key, |queue, index| {
-            let pending = &mut queue.calls[index];
-            pending.sent = None;
-            pending.call.epoch = pending.call.epoch + 1;
+            queue.update(index, |pending| {
+                pending.sent = None;
+                pending.call.epoch = pending.call.epoch + 1;
+            });
         });
         self.hold_signal.request_scan();
     }
@@ -226,7 +231,7 @@ impl CallTable {
         let mut sent = Vec::new();
         for mut stripe in self.stripes.each() {
             stripe.is_shut_down = true;
-            for pending in stripe.queues.drain().flat_map(|queue| queue.calls) {
+            for pending in stripe.queues.drain().flat_map(|mut queue| take(queue.calls_mut())) {
                 if pending.may_have_applied() {
                     sent.push(pending);
                 } else {
@@ -289,7 +294,7 @@ impl CallTable {
         let mut found = Vec::new();
         for stripe in self.stripes.each() {
             found.extend(stripe.queues.iter().filter_map(|queue| {
-                let oldest = queue.calls.iter().find(|pending| test(pending))?;
+                let oldest = queue.calls().iter().find(|pending| test(pending))?;
                 Some((oldest.call.id.serial, queue.hash))
             }));
         }
@@ -303,7 +308,7 @@ impl CallTable {
         let entry = stripe.queues.find_entry(self.table_hash(hash), |queue| queue.hash == hash);
         let Ok(mut entry) = entry else { return };
         act(entry.get_mut());
-        if entry.get().calls.is_empty() {
+        if entry.get().calls().is_empty() {
             entry.remove();
         }
     }
@@ -311,8 +316,7 @@ impl CallTable {
     /// Runs `act` on a call's queue and its index there, if the call is still pending.
     pub(super) fn with_call(&self, key: CallKey, act: impl FnOnce(&mut CallQueue, usize)) {
         self.with_queue(key.hash, |queue| {
-            let serial_of = |pending: &RelayedCall| pending.call.id.serial;
-            if let Ok(index) = queue.calls.binary_search_by_key(&key.serial, serial_of) {
+            if let Some(index) = queue.position(key.serial) {
                 act(queue, index);
             }
         });
@@ -326,7 +330,7 @@ impl CallTable {
         act: impl FnOnce(&mut CallQueue, usize),
     ) {
         self.with_call(key, |queue, index| {
-            if queue.calls[index].sent.as_ref().is_some_and(|(own, _)| Arc::ptr_eq(own, link)) {
+            if queue.calls()[index].sent.as_ref().is_some_and(|(own, _)| Arc::ptr_eq(own, link)) {
                 act(queue, index);
             }
         });
