@@ -15,6 +15,7 @@ Side by side with those, builds from before [the receipts](bug-25-lost-end-of-a-
 **The tests** are `a_store_that_serves_few_requests_gets_fewer_batches_and_every_append`, `a_failover_takes_under_ten_seconds_on_a_store_that_serves_few_requests`
 and `batches_stay_few_for_some_seconds_after_their_confirmations_have_queued`. Their store serves one request at a time, on a paused clock. At 100 requests a second,
 three quarters of the appends were refused or unanswered with no fix, and nearly half with the first one. Now none is.
+The longer hedge has `a_confirmation_is_not_hedged_while_it_is_as_slow_as_the_last_ones`.
 
 The Azurite test is unchanged. These are its longest waits, with development builds on two cores each, at load averages of 40 to 90. The first two rows ran side by side, and so did the last two.
 
