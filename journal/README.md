@@ -314,6 +314,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 183](bug-183-trim-of-a-later-stream.md): `freshet trim --keep` could trim a later stream.
 - [Bug 178](bug-178-skipped-records-were-trimmed.md): a reader whose `since` lies ahead is told how far its tail has got.
 - [Bugs 179 and 180](bug-179-costly-calls.md): calls whose work grew with their stream's waiting producers or forks stalled other tenants.
+- [Bug 209](bug-209-tail-starved-by-its-read-ahead.md): on a small node, a batch tail of large records ended without a line on every attempt.
 - [Bug 187](bug-187-many-readers-of-small-appends.md): the readers of one stream share a bound on their buffered updates.
 - [Bug 190](bug-190-skip-in-doubt.md): a skip that a dead owner had stored was reported as not done.
 - [Bug 191](bug-191-grant-changes-the-lineage.md): a grant to the nodes' role makes the database pass for a copy (open).

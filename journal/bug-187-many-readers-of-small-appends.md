@@ -18,5 +18,6 @@ At first that limit applied to every read. CI then saw the npm client, which mak
 The test is `a_small_stream_is_read_in_one_response_though_many_appends_follow_its_checkpoint`.
 
 The first script, read and unread, now peaks at 87 MiB, and the other tenant waits 0.3 s. The test is `thousands_of_tails_that_lag_behind_a_burst_of_tiny_appends_take_turns_to_catch_up`.
+The count of spans has `a_stalled_batch_tail_is_charged_for_the_spans_of_the_tiny_appends_that_it_has_read_ahead`, and the limit `a_tail_that_reads_from_a_checkpoint_takes_few_of_the_appends_that_follow_it`.
 Thousands of readers with a connection each have no common permits, and were not tried.
 A tester then lost no record under lagging tails and faults, but saw a tail of several streams catch up on 600,000 tiny appends 30 to 80% more slowly, and one response end early, as it may when memory is short.

@@ -26,6 +26,9 @@ use crate::transport::RequestContext;
 
 /// Deliveries that are ready together are sent in one frame, until it reaches this size.
 const FRAME_BYTES: usize = 64 << 10;
+/// How large a frame may be without asking for memory, for each byte that its response has been granted
+/// for reading ahead. It allows for base64.
+const FRAME_BYTES_PER_READ_AHEAD_BYTE: usize = 2;
 
 /// The time at which a tail began, which is its response's `Freshet-As-Of`.
 #[derive(Clone, Copy)]
@@ -105,13 +108,17 @@ impl TailResponse {
             return None;
         };
         let mut frame = Vec::new();
-        self.add(first, &mut frame);
+        let mut released_bytes = self.add(first, &mut frame);
         while frame.len() < FRAME_BYTES
             && let Some(result) = self.due().next().now_or_never().flatten()
         {
-            self.add(result, &mut frame);
+            released_bytes += self.add(result, &mut frame);
         }
-        self.group.context.room_for(frame.len()).ok()?;
+        // Only frames free what has been read ahead, so that memory must not stand in their way.
+        let read_ahead_bytes = released_bytes + self.group.read_ahead_bytes();
+        if frame.len() > FRAME_BYTES_PER_READ_AHEAD_BYTE * read_ahead_bytes {
+            context.room_for(frame.len()).ok()?;
+        }
         // Only the length is charged to the client, so the buffer must have no spare capacity.
         frame.shrink_to_fit();
         Some((frame.into(), self))
@@ -123,8 +130,8 @@ impl TailResponse {
     }
 
     /// Encodes a tailer's chunk into the frame, and starts its next read unless its stream has
-    /// ended.
-    fn add(&mut self, (mut tailer, mut chunk): TailerResult, frame: &mut Vec<u8>) {
+    /// ended. Returns the size of the memory that the chunk had held.
+    fn add(&mut self, (mut tailer, mut chunk): TailerResult, frame: &mut Vec<u8>) -> usize {
         if let Ok(chunk) = &mut chunk {
             let end = chunk.end();
             frame.reserve(self.encoding.fit(chunk));
@@ -138,8 +145,10 @@ impl TailResponse {
         }
         let goes_on = chunk.as_ref().is_ok_and(|chunk| !chunk.is_final());
         self.encoding.frame(&tailer.follow, &Delivery { index: tailer.index, chunk }, frame);
+        let released_bytes = tailer.release_room();
         if goes_on {
             self.tailers.push(tailer.next().boxed());
         }
+        released_bytes
     }
 }

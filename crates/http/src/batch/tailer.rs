@@ -9,6 +9,7 @@
 //! Each owner's streams take turns among themselves, a bulkhead that keeps a slow owner from delaying others.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use freshet_core::batch::Follow;
@@ -44,6 +45,27 @@ pub struct TailGroup {
     pub as_of: OnceLock<Moment>,
     /// By owner. `None` stands for the shards that have none.
     shares: Mutex<BTreeMap<Option<NodeEpoch>, PermitShare>>,
+    /// The size of all of the response's [`ReadAheadMemory`].
+    read_ahead_bytes: AtomicUsize,
+}
+
+/// The memory for a chunk that is not yet in a frame.
+struct ReadAheadMemory {
+    memory: Arc<EvictableMemory>,
+    group: Arc<TailGroup>,
+}
+
+impl ReadAheadMemory {
+    fn new(memory: Arc<EvictableMemory>, group: &Arc<TailGroup>) -> Self {
+        group.read_ahead_bytes.fetch_add(memory.bytes(), Relaxed);
+        Self { memory, group: group.clone() }
+    }
+}
+
+impl Drop for ReadAheadMemory {
+    fn drop(&mut self) {
+        self.group.read_ahead_bytes.fetch_sub(self.memory.bytes(), Relaxed);
+    }
 }
 
 /// The permits for reading from one owner.
@@ -55,7 +77,18 @@ struct PermitShare {
 
 impl TailGroup {
     pub fn new(node: Node, context: Arc<RequestContext>) -> Arc<Self> {
-        Arc::new(Self { node, context, as_of: OnceLock::new(), shares: Mutex::default() })
+        Arc::new(Self {
+            node,
+            context,
+            as_of: OnceLock::new(),
+            shares: Mutex::default(),
+            read_ahead_bytes: AtomicUsize::new(0),
+        })
+    }
+
+    /// The memory that the response holds for chunks that are not yet in a frame.
+    pub fn read_ahead_bytes(&self) -> usize {
+        self.read_ahead_bytes.load(Relaxed)
     }
 
     /// The share of the stream's present owner.
@@ -82,7 +115,7 @@ pub struct StreamTailer {
     /// when it must be read again after a handoff.
     permits: usize,
     /// The permits and memory for the last chunk, which are held until that chunk is in a frame.
-    room: Option<Box<(OwnedSemaphorePermit, Arc<EvictableMemory>)>>,
+    room: Option<Box<(OwnedSemaphorePermit, ReadAheadMemory)>>,
     group: Arc<TailGroup>,
 }
 
@@ -100,9 +133,13 @@ impl StreamTailer {
         })
     }
 
+    /// Gives up the permits and memory for the last chunk, and returns the size of that memory.
+    pub fn release_room(&mut self) -> usize {
+        self.room.take().map_or(0, |room| room.1.memory.bytes())
+    }
+
     /// Waits for the stream's next chunk.
     pub async fn next(mut self) -> TailerResult {
-        self.room = None;
         if let Some(chunk) = self.tail.next_pushed().await {
             return (self, Ok(chunk));
         }
@@ -153,6 +190,7 @@ impl StreamTailer {
     /// its permits while it waits for the stream's owner.
     async fn read(&mut self) -> Result<Option<Chunk>, Refusal> {
         let context = &self.group.context;
+        let counted = |memory| ReadAheadMemory::new(memory, &self.group);
         let mut awaited_room = None;
         loop {
             let PermitShare { permits, size } = self.group.share_of(&self.follow.name);
@@ -176,8 +214,8 @@ impl StreamTailer {
             if let Ok(more) = permits.clone().try_acquire_many_owned(lacking as u32)
                 && let Some(room) = awaited_room
                     .take()
-                    .filter(|it: &Arc<EvictableMemory>| it.bytes() >= bytes)
-                    .or_else(|| context.try_read_ahead(bytes))
+                    .filter(|it: &ReadAheadMemory| it.memory.bytes() >= bytes)
+                    .or_else(|| context.try_read_ahead(bytes).map(counted))
             {
                 taken.merge(more);
                 self.room = Some(Box::new((taken, room)));
@@ -186,7 +224,7 @@ impl StreamTailer {
             }
             self.tail.continue_at(chunk.start);
             drop((chunk, taken));
-            awaited_room = Some(context.read_ahead(bytes).await);
+            awaited_room = Some(counted(context.read_ahead(bytes).await));
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_admission::{MemoryPermit, Tenant};
 use freshet_core::stream::{Append, ContentType, Op, Start};
-use freshet_core::{Bodies, Seq, StreamName};
+use freshet_core::{Bodies, Seq, Span, StreamName};
 use freshet_host::Host;
 use freshet_node::Node;
 use futures::future::join;
@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 
 use crate::clocks::{Skewed, rig_with_one_clock};
 use crate::http::{Lines, batch, get, json_of, post, send};
-use crate::rig::{Rig, name, name_at, owns, soon};
+use crate::rig::{Rig, create, name, name_at, owns, soon};
 
 /// More streams than one batch tail reads at a time.
 const MANY: usize = 300;
@@ -97,6 +97,43 @@ async fn a_batch_tail_of_quiet_streams_goes_on_after_a_shortage_of_memory() {
     assert!(
         rig.host.timeout(TAIL_DELAY, until_each(&mut lines, busy, has_records)).await.is_some()
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_tail_is_not_ended_for_the_memory_of_what_it_has_read_ahead() {
+    let mut rig = Rig::new();
+    rig.config.memory_bytes = 256 << 20;
+    let nodes = rig.start(3).await;
+    let names = Vec::from_iter(nodes.iter().map(name_at));
+    for name in &names {
+        create(&nodes[0], name).await;
+        let bodies = Bodies::one(&vec![0; 8 << 20]).unwrap();
+        let append = Op::Append(Append { bodies, ..Append::default() });
+        nodes[0].call(name.clone(), append).await.unwrap();
+    }
+    let follows = names.iter().map(|name| with_name(name, &json!({ "from": 0 })));
+    let mut body = post(&nodes[0], "/v1/tail", follows.collect()).await.into_body();
+    let mut bytes_read = 0;
+    while bytes_read < names.len() * (8 << 20) * 4 / 3 {
+        let frame = soon(body.frame()).await.expect("the response has ended");
+        bytes_read += frame.unwrap().into_data().unwrap().len();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_batch_tail_is_charged_for_the_spans_of_the_tiny_appends_that_it_has_read_ahead()
+{
+    const APPENDS: usize = 5000;
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    let _checkpoints = faults.hold("put runs/");
+    for_each(&node, &[name(0)], "create", json!({})).await;
+    for_each(&node, &vec![name(0); APPENDS], "append", json!({ "records": [1] })).await;
+    let _unread = tail(&node, &vec![name(0); MANY], json!({ "from": 0 })).await;
+    rig.host.sleep(SECOND).await;
+    // Their records alone would take 1 MB in all of the chunks that one response may hold.
+    let charged = node.admission().responses.memory().used();
+    assert!(charged > 16 * APPENDS * size_of::<Span>(), "{charged}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -561,4 +598,16 @@ async fn a_small_stream_is_read_in_one_response_though_many_appends_follow_its_c
     for_each(node, &vec![name(0); 200], "append", json!({ "records": [1] })).await;
     let records = json_of(get(node, &format!("/v1/stream/{}", name(0))).await).await;
     assert_eq!(records.as_array().unwrap().len(), 201);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_that_reads_from_a_checkpoint_takes_few_of_the_appends_that_follow_it() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    for_each(node, &[name(0)], "create", json!({ "records": [0] })).await;
+    rig.until_trimmed().await;
+    for_each(node, &vec![name(0); 200], "append", json!({ "records": [1] })).await;
+    let mut tail = node.tail(name(0), Start::Oldest);
+    assert_eq!(tail.next().await.unwrap().end(), Seq(1 + 64));
+    assert_eq!(tail.next().await.unwrap().end(), Seq(1 + 200));
 }
