@@ -149,6 +149,6 @@ async fn a_batch_tail_gets_the_smallest_records_in_bounded_parts_and_misses_none
     });
     assert_eq!(
         Value::from_iter(parts),
-        json!([[0, 70_000], [70_000, 140_000], [140_000, 210_000]])
+        json!([[0, 65_536], [65_536, 131_072], [131_072, 196_608], [196_608, 210_000]])
     );
 }
