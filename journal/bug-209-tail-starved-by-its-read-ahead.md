@@ -7,7 +7,7 @@
 **The fix.** A response counts the memory that it holds for reading ahead, and a frame of up to twice that size asks for no more. A chunk gives up its memory as soon as it is in a frame,
 and no longer once that has been sent.
 
-**The test** is `a_batch_tail_is_not_ended_for_the_memory_of_what_it_has_read_ahead`, which fails without the fix.
+**The test** is `a_batch_tail_is_not_ended_for_the_memory_of_what_it_has_read_ahead`, which fails without the fix. The tester's script now gets all six lines in its first attempt.
 
 **The cost.** In a shortage, such frames can take the pool over its limit, by up to twice what had been read ahead. They are charged as before, so stalled clients are then evicted.
 A response that has read little ahead still ends early when others hold the memory.
