@@ -317,7 +317,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 209](bug-209-tail-starved-by-its-read-ahead.md): on a small node, a batch tail of large records ended without a line on every attempt.
 - [Bug 187](bug-187-many-readers-of-small-appends.md): the readers of one stream share a bound on their buffered updates.
 - [Bug 190](bug-190-skip-in-doubt.md): a skip that a dead owner had stored was reported as not done.
-- [Bug 191](bug-191-grant-changes-the-lineage.md): a grant to the nodes' role makes the database pass for a copy (open).
+- [Bug 191](bug-191-grant-changes-the-lineage.md): a grant to the nodes' role no longer makes the database pass for a copy.
 - [Bug 192](bug-192-expired-bytes-reclaimed-late.md): an expired stream's bytes outlasted `--reclaim-within`.
 - [Bug 197](bug-197-long-append-unreadable.md): one append of a million values could not be read with its numbers.
 - [Bug 198](bug-198-plain-reads-of-small-appends.md): plain reads of many small appends aborted a node.

@@ -46,4 +46,4 @@ The test is `a_dump_of_a_restored_dump_has_another_lineage_on_a_server_from_the_
 A role that may not create the type has the lineage as it was.
 
 **Attempts to break that.** A tester found that no node started if an event trigger forbade its role to change the schema. That error is now passed over too, and the test is
-`the_lineage_can_be_read_though_a_trigger_forbids_changes_to_the_schema`. The fix has also brought in [bug 191](bug-191-grant-changes-the-lineage.md).
+`the_lineage_can_be_read_though_a_trigger_forbids_changes_to_the_schema`. The fix had also brought in [bug 191](bug-191-grant-changes-the-lineage.md).

@@ -85,8 +85,10 @@ pub trait Database: Send + Sync + 'static {
     /// Replaces the node's heartbeat, unless its epoch is finished. The write need not be durable.
     async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()>;
 
-    /// The database's lineage, if it can tell.
-    async fn lineage(&self) -> Answered<Option<DatabaseLineage>>;
+    /// The database's lineage, if it can tell. A lineage can gain a random number, once the nodes' role may
+    /// store one. If the `recorded` one is this database's from before that, it is returned instead.
+    async fn lineage(&self, recorded: Option<DatabaseLineage>)
+    -> Answered<Option<DatabaseLineage>>;
 
     /// The time of day by the database's clock, rounded down. It needs no schema.
     async fn time(&self) -> Answered<Timestamp>;

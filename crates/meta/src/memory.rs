@@ -270,7 +270,7 @@ impl Database for MemoryDatabase {
         Ok(())
     }
 
-    async fn lineage(&self) -> Answered<Option<DatabaseLineage>> {
+    async fn lineage(&self, _: Option<DatabaseLineage>) -> Answered<Option<DatabaseLineage>> {
         Ok(*self.lineage.lock())
     }
 

@@ -135,8 +135,11 @@ impl Database for WatchedDatabase {
         self.watch("write_heartbeat", self.database.write_heartbeat(node, report)).await
     }
 
-    async fn lineage(&self) -> Answered<Option<DatabaseLineage>> {
-        self.watch("lineage", self.database.lineage()).await
+    async fn lineage(
+        &self,
+        recorded: Option<DatabaseLineage>,
+    ) -> Answered<Option<DatabaseLineage>> {
+        self.watch("lineage", self.database.lineage(recorded)).await
     }
 
     async fn time(&self) -> Answered<Timestamp> {

@@ -1,4 +1,4 @@
--- Reads the database's lineage. The name in braces is filled in.
+-- Reads the database's lineage. The names in braces are filled in.
 --
 -- Two servers from one image give the same OIDs to what they restore from a dump. So the lineage also has a
 -- random number, in the comment of a type, beside that type's OID. A restore gives the type an OID among those
@@ -22,10 +22,14 @@ exception when insufficient_privilege or raise_exception then
     -- The rest of the lineage must do for a role that may not change the schema, by its rights or an event trigger.
 end $lineage$;
 
-select hashtextextended(concat_ws(
-    '/', {server}, oid, 'freshet.cluster'::regclass::oid, (
+select case when hashtextextended(place, 0) = {recorded} then hashtextextended(place, 0)
+    else hashtextextended(concat_ws('/', place, number), 0) end
+from (
+    select concat_ws('/', {server}, oid, 'freshet.cluster'::regclass::oid) as place, (
+        -- A number that came with a dump tells nothing, and goes once the role may replace it.
         select obj_description(oid, 'pg_type') from pg_type
         where typnamespace = 'freshet'::regnamespace and typname = 'lineage'
-    )
-), 0)
-from pg_database where datname = current_database();
+        and obj_description(oid, 'pg_type') like oid || '/%'
+    ) as number
+    from pg_database where datname = current_database()
+) as parts;

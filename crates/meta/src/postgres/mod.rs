@@ -230,15 +230,19 @@ impl Database for Postgres {
         self.padding.run(write).await.map(drop)
     }
 
-    async fn lineage(&self) -> Answered<Option<DatabaseLineage>> {
+    async fn lineage(
+        &self,
+        recorded: Option<DatabaseLineage>,
+    ) -> Answered<Option<DatabaseLineage>> {
         let sql = "select has_function_privilege('pg_control_system()', 'execute')";
         let rows = self.bulk.read(sql, &[]).await?;
         let server = match get(rows.first().ok_or_else(malformed)?, 0)? {
             true => "(pg_control_system()).system_identifier",
             false => "0",
         };
-        let hash =
-            self.durable.write(&format!(include_str!("lineage.sql"), server = server)).await?;
+        let recorded = recorded.map_or("null".to_owned(), |it| it.0.cast_signed().to_string());
+        let sql = format!(include_str!("lineage.sql"), server = server, recorded = recorded);
+        let hash = self.durable.write(&sql).await?;
         Ok(Some(DatabaseLineage(hash.parse::<i64>().map_err(|_| malformed())?.cast_unsigned())))
     }
 

@@ -260,7 +260,7 @@ impl Database for Sqlite {
         self.writer.run(TransactionKind::Unsynced, work).await.map(drop)
     }
 
-    async fn lineage(&self) -> Answered<Option<DatabaseLineage>> {
+    async fn lineage(&self, _: Option<DatabaseLineage>) -> Answered<Option<DatabaseLineage>> {
         Ok(self.lineage)
     }
 

@@ -254,7 +254,10 @@ impl BucketClaims {
         let mismatch = if !snapshot.pairing.is_at_any(&self.database_addresses) {
             let given = self.database_addresses.join(", ");
             Mismatch::OtherDatabase { given, recorded: recorded.join(", ") }
-        } else if snapshot.pairing.is_copied_to(self.metadata.lineage().await) {
+        } else if snapshot
+            .pairing
+            .is_copied_to(self.metadata.lineage(snapshot.pairing.lineage).await)
+        {
             Mismatch::OtherLineage
         } else {
             return Ok(());
@@ -274,7 +277,7 @@ impl BucketClaims {
     pub async fn record_addresses(&self) {
         let mut pairing = self.pairing();
         let lineage = match pairing.lineage {
-            None => self.metadata.lineage().await,
+            None => self.metadata.lineage(None).await,
             known => known,
         };
         let complete = |pairing: &mut Pairing| {
@@ -372,7 +375,7 @@ impl BucketClaims {
         }
         pairing.add_addresses(&self.database_addresses);
         // The pairing is written only to the snapshot's incarnation, so this is the lineage of that.
-        pairing.lineage = self.metadata.lineage().await;
+        pairing.lineage = self.metadata.lineage(None).await;
         self.metadata.pair(snapshot.generation(), &pairing).await;
         if self.metadata.snapshot(NO_ROWS).await.pairing != pairing {
             return None;

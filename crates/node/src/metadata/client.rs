@@ -127,8 +127,8 @@ impl MetadataClient {
         retry_until_answered(&self.host, || self.database.pair(after, pairing)).await;
     }
 
-    pub async fn lineage(&self) -> Option<DatabaseLineage> {
-        retry_until_answered(&self.host, || self.database.lineage()).await
+    pub async fn lineage(&self, recorded: Option<DatabaseLineage>) -> Option<DatabaseLineage> {
+        retry_until_answered(&self.host, || self.database.lineage(recorded)).await
     }
 
     /// Begins a node epoch. Its number is the position of its `Join` in the command log.

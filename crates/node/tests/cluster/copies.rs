@@ -490,7 +490,7 @@ async fn a_copy_of_the_servers_files_at_the_originals_address_does_not_get_the_b
     rig.reach_database_at("localhost");
     drop(rig.start(1).await);
     let copy = rig.copy().await;
-    copy.database.set_lineage(rig.database.lineage().await.unwrap());
+    copy.database.set_lineage(rig.database.lineage(None).await.unwrap());
     assert!(rig.start_with_database_of(&copy).await.is_err(), "bug 12: the copy has the bucket");
 }
 

@@ -308,8 +308,11 @@ impl Database for Faults {
         self.pass("sql heartbeat", self.database.write_heartbeat(node, report)).await
     }
 
-    async fn lineage(&self) -> Answered<Option<DatabaseLineage>> {
-        self.pass("sql lineage", self.database.lineage()).await
+    async fn lineage(
+        &self,
+        recorded: Option<DatabaseLineage>,
+    ) -> Answered<Option<DatabaseLineage>> {
+        self.pass("sql lineage", self.database.lineage(recorded)).await
     }
 
     async fn time(&self) -> Answered<Timestamp> {

@@ -256,7 +256,7 @@ async fn a_lineage_outlasts_a_restart_and_is_not_copied() -> Result<()> {
     let lineage_of = async |name| -> Result<_> {
         let db = freshet_meta::open(&format!("postgres://freshet@{address}/{name}")).await?;
         db.identify(bytes("cluster")).await?;
-        Ok(db.lineage().await?)
+        Ok(db.lineage(None).await?)
     };
     server.query("create database original").await?;
     let lineage = lineage_of("original").await?;
@@ -275,16 +275,16 @@ async fn a_dump_of_a_restored_dump_has_another_lineage_on_a_server_from_the_same
     let mut server = Postgres::start(&logs.path().join("log"), false).await?;
     let image = server.backup().await?;
     open(&server.url()).await?.identify(bytes("cluster")).await?;
-    let mut lineages = vec![open(&server.url()).await?.lineage().await?];
+    let mut lineages = vec![open(&server.url()).await?.lineage(None).await?];
     for _ in 0..3 {
         let dump = server.dump().await?;
         server.restore(&image).await?;
         server.query(&dump).await?;
         let db = open(&server.url()).await?;
-        let lineage = db.lineage().await?;
+        let lineage = db.lineage(*lineages.last().unwrap()).await?;
         assert!(!lineages.contains(&lineage));
         server.query("vacuum full").await?;
-        assert_eq!(db.lineage().await?, lineage);
+        assert_eq!(db.lineage(None).await?, lineage);
         lineages.push(lineage);
     }
     Ok(())
@@ -308,18 +308,37 @@ async fn the_lineage_can_be_read_though_a_trigger_forbids_changes_to_the_schema(
     let forbid = "create function forbid() returns event_trigger language plpgsql as $$ begin raise 'no'; end $$;
         create event trigger forbid on ddl_command_start execute function forbid()";
     server.query(forbid).await?;
-    open(&url).await?.lineage().await?;
+    open(&url).await?.lineage(None).await?;
     Ok(())
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 191")]
-async fn a_grant_to_the_nodes_role_does_not_change_the_lineage() {
-    let (server, url, _logs) = start_with_restricted_role().await.unwrap();
-    let db = open(&url).await.unwrap();
-    let before = db.lineage().await.unwrap();
-    server.query("grant create on schema freshet to restricted").await.unwrap();
-    assert_eq!(db.lineage().await.unwrap(), before, "bug 191");
+async fn a_grant_to_the_nodes_role_does_not_change_the_lineage() -> Result<()> {
+    let (server, url, _logs) = start_with_restricted_role().await?;
+    let db = open(&url).await?;
+    let before = db.lineage(None).await?;
+    server.query("grant create on schema freshet to restricted").await?;
+    assert_eq!(db.lineage(before).await?, before);
+    // A node may die between reading the lineage with its number and recording it.
+    assert_ne!(db.lineage(None).await?, before);
+    assert_eq!(db.lineage(before).await?, before);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_number_from_a_dump_is_no_part_of_the_lineage() -> Result<()> {
+    let (server, url, _logs) = start_with_restricted_role().await?;
+    let (owner, restricted) = (open(&server.url()).await?, open(&url).await?);
+    let original = owner.lineage(None).await?;
+    let dump = server.dump().await?;
+    let comment =
+        dump.lines().find(|it| it.starts_with("COMMENT ON TYPE freshet.lineage")).unwrap();
+    let restore = "drop type freshet.lineage; create type freshet.lineage as enum ()";
+    server.query(&format!("{restore}; {comment}")).await?;
+    let restored = restricted.lineage(original).await?;
+    assert_ne!(restored, original);
+    assert_eq!(owner.lineage(restored).await?, restored);
+    Ok(())
 }
 
 #[tokio::test]

@@ -130,8 +130,11 @@ impl Database for Sql {
         self.call(async move |memory| memory.write_heartbeat(node, report).await).await
     }
 
-    async fn lineage(&self) -> Answered<Option<DatabaseLineage>> {
-        self.call(async move |memory| memory.lineage().await).await
+    async fn lineage(
+        &self,
+        recorded: Option<DatabaseLineage>,
+    ) -> Answered<Option<DatabaseLineage>> {
+        self.call(async move |memory| memory.lineage(recorded).await).await
     }
 
     async fn time(&self) -> Answered<Timestamp> {
