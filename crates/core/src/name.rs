@@ -31,6 +31,8 @@ impl StreamName {
     pub const MAX_BYTES: usize = 512;
     /// What the names of the cluster's own streams begin with. Only an admin's token may change those.
     pub const SYSTEM_PREFIX: &str = "_freshet/";
+    /// The stream that holds a subscription's state has this name, followed by the subscription's ID.
+    pub const SUBSCRIPTION_PREFIX: &str = "_freshet/subscriptions/";
 
     pub fn new(name: &str) -> Result<Self, BadName> {
         if name.is_empty() {

@@ -23,8 +23,7 @@ use crate::error::ApiError;
 use crate::response::ResponseBody;
 use crate::tenancy::{Account, Principal};
 
-/// The stream that holds a subscription's state has this name, followed by the subscription's ID.
-pub const SUBSCRIPTION_PREFIX: &str = "_freshet/subscriptions/";
+pub const SUBSCRIPTION_PREFIX: &str = StreamName::SUBSCRIPTION_PREFIX;
 
 /// What a token allows, once its signature has been checked.
 pub(super) struct VerifiedToken {

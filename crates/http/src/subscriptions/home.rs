@@ -20,11 +20,13 @@ pub fn own_home(node: &Node, stream: Option<StreamId>) -> StateHome {
 pub fn is_restored(node: &Node, loaded: &LoadedState) -> bool {
     let state = &loaded.state;
     match (state.home, &state.config.pattern, &state.position) {
+        _ if loaded.is_marked_as_restored => true,
         (Some(home), ..) => home != own_home(node, home.stream.and(Some(loaded.stream))),
-        // An older release recorded no home, but signed the position with the life.
+        // The release that recorded no home gave its clusters no life, and an upgrade gives them none.
+        (None, ..) if node.life().is_some() => true,
+        // That release's own restore may have brought the state from another cluster.
         (None, Some(pattern), Some(position)) => {
-            let signer =
-                FeedSigner { seed: node.seed(), life: node.life(), prefix: pattern.prefix() };
+            let signer = FeedSigner { seed: node.seed(), life: None, prefix: pattern.prefix() };
             signer.read_position(position).is_none()
         }
         (None, ..) => false,

@@ -2,8 +2,8 @@
 
 use freshet_core::listing::ListedStream;
 use freshet_core::stream::{Answer, Append, ContentType, Create, Info, Op, Refusal, Start};
-use freshet_core::{Bodies, Seq, StreamId, StreamName, Timestamp};
-use freshet_node::Streams;
+use freshet_core::{Bodies, Seq, Span, StreamId, StreamName, Timestamp};
+use freshet_node::{StreamSelection, Streams};
 use futures::future::try_join_all;
 
 use super::state::{SubscriptionState, TailObservation};
@@ -38,8 +38,26 @@ pub struct LoadedState {
     pub stream: StreamId,
     /// When the record that it was read from was stored.
     pub saved_at: Timestamp,
+    /// Whether a restore by prefix has written that record.
+    pub is_marked_as_restored: bool,
     record: Vec<u8>,
     content_type: ContentType,
+}
+
+/// One record of a subscription's stream.
+#[derive(Default)]
+struct StoredState {
+    record: Vec<u8>,
+    saved_at: Timestamp,
+    is_marked_as_restored: bool,
+}
+
+impl StoredState {
+    fn last_in(span: &Span) -> Option<Self> {
+        let last = span.bodies.records().last()?;
+        let is_marked_as_restored = last.headers.get(StreamSelection::RESTORED_HEADER).is_some();
+        Some(Self { record: last.body.to_vec(), saved_at: span.timestamp, is_marked_as_restored })
+    }
 }
 
 impl LoadedState {
@@ -73,14 +91,15 @@ impl StateStream<'_> {
     }
 
     pub async fn load(self) -> Result<Option<LoadedState>, Refusal> {
-        let (record, saved_at, info) = match self.last_record().await {
-            Ok((.., info)) if info.closed => return Ok(None),
+        let (last, info) = match self.last_record().await {
+            Ok((_, info)) if info.closed => return Ok(None),
             Ok(found) => found,
             Err(Refusal::NotFound | Refusal::Gone) => return Ok(None),
             // Later saves have overtaken the read.
             Err(Refusal::Trimmed { .. }) => return Err(Refusal::Unavailable),
             Err(refusal) => return Err(refusal),
         };
+        let StoredState { record, saved_at, is_marked_as_restored } = last;
         let state = serde_json::from_slice(&record).map_err(|error| {
             Refusal::Damaged(format!("delete {}, which is no subscription: {error}", self.name))
         })?;
@@ -90,23 +109,22 @@ impl StateStream<'_> {
             next: info.next,
             stream: info.id,
             saved_at,
+            is_marked_as_restored,
             record,
             content_type,
         }))
     }
 
-    /// The last record that is not lost, its time, and the state of the stream when that was read.
-    async fn last_record(self) -> Result<(Vec<u8>, Timestamp, Info), Refusal> {
+    /// The last record that is not lost, and the state of the stream when that was read.
+    async fn last_record(self) -> Result<(StoredState, Info), Refusal> {
         let mut from = Start::Last(1);
-        let mut record = Vec::new();
-        let mut saved_at = Timestamp::default();
+        let mut last = StoredState::default();
         loop {
             from = match self.streams.call(self.name.clone(), Op::read(from)).await {
                 Ok(Answer::Read(chunk)) => {
-                    record = chunk.bodies().last().map_or(record, <[u8]>::to_vec);
-                    saved_at = chunk.spans.last().map_or(saved_at, |span| span.timestamp);
+                    last = chunk.spans.iter().rev().find_map(StoredState::last_in).unwrap_or(last);
                     if chunk.is_up_to_date() {
-                        return Ok((record, saved_at, chunk.info));
+                        return Ok((last, chunk.info));
                     }
                     Start::At(chunk.end())
                 }
@@ -130,6 +148,7 @@ impl StateStream<'_> {
         }
         loaded.next = number + 1;
         loaded.record = record;
+        loaded.is_marked_as_restored = false;
         if number.0.is_multiple_of(TRIM_EVERY) {
             // If this fails, a later trim makes up for it.
             let _ = self.streams.call(self.name.clone(), Op::Trim { before: number }).await;

@@ -9,12 +9,13 @@ use std::ops::Range;
 
 use freshet_core::batch::{self, ConditionalItem, Invalid, Item};
 use freshet_core::stream::{Answer, Append, Op, Outcome, ProducerId, Refusal, Stamp};
-use freshet_core::{Bodies, LogicalTime, Seq, StreamName};
+use freshet_core::{Bodies, Headers, LogicalTime, Record, Seq, StreamName};
 use freshet_storage::ReadError;
 use freshet_storage::backup::{
     BackupReader, SavedStream, Spool, SpoolError, SpooledCopy, SpooledOp,
 };
 
+use super::StreamSelection;
 use super::survey::StreamSurvey;
 
 /// An append is ended before it passes this size, unless it has no record yet.
@@ -124,6 +125,19 @@ impl CopyPosition {
 enum SavedPart {
     Record(Bodies),
     Lost(Range<Seq>),
+}
+
+impl SavedPart {
+    /// Adds the header to a subscription's state, which has none of its own. What is too large for it is no state.
+    fn mark_as_restored(&mut self) {
+        let Self::Record(state) = self else { return };
+        let headers = Headers::new([(StreamSelection::RESTORED_HEADER, "1")]).expect("it is short");
+        let marked =
+            state.records().map(|it| Record { headers: headers.borrowed(), body: it.body });
+        if let Ok(marked) = Bodies::from_records(marked) {
+            *state = marked;
+        }
+    }
 }
 
 impl StreamCopy {
@@ -338,6 +352,9 @@ impl StreamCopy {
         loop {
             if ahead.is_empty() {
                 *ahead = read_parts(reader, &self.saved, *next).await?;
+                if self.name.as_str().starts_with(StreamName::SUBSCRIPTION_PREFIX) {
+                    ahead.iter_mut().for_each(SavedPart::mark_as_restored);
+                }
             }
             let fits = |part: &mut SavedPart| match part {
                 SavedPart::Record(_) if taken.len() == Bodies::MAX_APPEND_RECORDS => false,

@@ -59,6 +59,9 @@ impl StreamSelection {
     /// The header of a note's records. Its value is the version of their format.
     pub const NOTE_HEADER: (&str, &str) = ("freshet-restore-note", "1");
 
+    /// The header that a restore adds to a subscription's states, so that the subscription is paused.
+    pub const RESTORED_HEADER: &str = "freshet-restored";
+
     /// Whether a stream whose name ends like a note's is one, and not a user's.
     pub fn is_note(name: &StreamName, first_record: &Record) -> bool {
         name.as_str().starts_with(StreamName::SYSTEM_PREFIX)

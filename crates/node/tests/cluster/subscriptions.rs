@@ -5,6 +5,7 @@ use std::time::Duration;
 use freshet_core::stream::{Append, ContentType, Create, Op};
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_http::{AllowedHosts, AllowedOrigins, Port, WebhookTargets};
+use freshet_meta::{Database, Pairing};
 use freshet_node::{Adoption, Node, StreamSelection, adopt};
 use hyper::Request;
 use serde_json::{Value, json};
@@ -30,10 +31,32 @@ fn config() -> Value {
 
 /// Creates a stream, and a subscription to it. No dispatcher runs until [`wakes_after`].
 async fn subscribe(node: &Node) {
+    subscribe_with(node, config()).await;
+}
+
+async fn subscribe_with(node: &Node, config: Value) {
     create(node, &name(0)).await;
     let wakes = Create { settings: ContentType::JSON.into(), ..Create::default() };
     node.call(wake_stream(), Op::Create(wakes)).await.unwrap();
-    assert_eq!(put(node, PATH, config()).await.status(), 201);
+    assert_eq!(put(node, PATH, config).await.status(), 201);
+}
+
+/// An upgraded cluster, with a subscription that the older release has written and that has no pattern.
+async fn with_an_older_releases_subscription() -> (Rig, Node) {
+    let rig = Rig::new();
+    let node = start_upgraded(&rig).await;
+    let config = json!({"type": "pull-wake", "streams": [name(0)], "wake_stream": wake_stream()});
+    subscribe_with(&node, config).await;
+    change_stored_state(&node, |state| state["home"] = Value::Null).await;
+    (rig, node)
+}
+
+/// Starts a cluster without a life, like those that the older release has created.
+async fn start_upgraded(rig: &Rig) -> Node {
+    drop(rig.start(1).await);
+    let pairing = Pairing { life: None, ..rig.pairing().await };
+    rig.database.pair(pairing.claim.generation, &pairing).await.unwrap();
+    rig.start(1).await.remove(0)
 }
 
 /// Lets the node dispatch for so long, and counts what the wake stream then has.
@@ -105,7 +128,10 @@ async fn a_subscription_gets_a_dispatcher_although_the_sign_of_any_is_lost() {
 async fn a_restored_cluster_sends_no_wake_until_the_put_is_repeated() {
     for is_from_older_release in [false, true] {
         let rig = Rig::new();
-        let original = rig.start(1).await.remove(0);
+        let original = match is_from_older_release {
+            true => start_upgraded(&rig).await,
+            false => rig.start(1).await.remove(0),
+        };
         subscribe(&original).await;
         if is_from_older_release {
             change_stored_state(&original, |state| state["home"] = Value::Null).await;
@@ -119,20 +145,50 @@ async fn a_restored_cluster_sends_no_wake_until_the_put_is_repeated() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 185")]
 async fn a_restored_cluster_sends_no_wake_for_an_older_releases_subscription_without_a_pattern() {
-    let rig = Rig::new();
-    let original = rig.start(1).await.remove(0);
-    create(&original, &name(0)).await;
-    let wakes = Create { settings: ContentType::JSON.into(), ..Create::default() };
-    original.call(wake_stream(), Op::Create(wakes)).await.unwrap();
-    let config = json!({"type": "pull-wake", "streams": [name(0)], "wake_stream": wake_stream()});
-    assert_eq!(put(&original, PATH, config).await.status(), 201);
-    change_stored_state(&original, |state| state["home"] = Value::Null).await;
+    let (rig, original) = with_an_older_releases_subscription().await;
     append(&original, &name(0), 0, "job").await;
     let vault = Vault::of(&rig);
     let (_restored, node) = vault.restore(&vault.take().await).await;
-    assert_eq!(wakes_after(&node, 40).await, 0, "bug 185");
+    assert_eq!(wakes_after(&node, 40).await, 0);
+    assert_eq!(wakes_after(&original, 40).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_older_releases_subscription_that_is_restored_by_prefix_waits_for_its_put() {
+    let rig = Rig::new();
+    let node = start_upgraded(&rig).await;
+    subscribe(&node).await;
+    change_stored_state(&node, |state| state["home"] = Value::Null).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    node.call(StreamName::new(STATE).unwrap(), Op::Delete).await.unwrap();
+    let selection = StreamSelection { prefix: STATE.to_owned(), ..select(STATE, false) };
+    restore(&node, (&vault, &backup), selection).await;
+    append(&node, &name(0), 0, "job").await;
+    expect_pause_until_put(&node).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_rebuild_nor_an_adopted_database_pauses_an_older_releases_subscription() {
+    let (rig, node) = with_an_older_releases_subscription().await;
+    drop(node);
+    lose_and_rebuild(&rig).await;
+    let Rig { host, store, log_stores, database, config, .. } = &rig;
+    let opener = log_stores.opener();
+    adopt(
+        host.clone(),
+        store.clone(),
+        opener,
+        database.clone(),
+        config.clone(),
+        Adoption::Database,
+    )
+    .await
+    .unwrap();
+    let node = rig.start(1).await.remove(0);
+    append(&node, &name(0), 0, "job").await;
+    assert_eq!(wakes_after(&node, 40).await, 1);
 }
 
 #[tokio::test(start_paused = true)]
