@@ -53,11 +53,28 @@ Now such a step has a fencing token: the position of the relay's map before the 
 The tests are `an_erasure_deletes_a_fork_whose_creation_was_paused_across_a_repair` and `an_erasure_deletes_a_fork_whose_references_check_was_paused_across_a_repair`.
 That costs new versions of the map and the peer protocol, and a 503 for a fork whose creation spans the beginning of a repair.
 
+## A fork that has lost its creation
+
+A loss can take both halves of a link: A's reference to B, and B's creation. If later rows of B survived, B looked like a stream that never was a fork, and an erasure of A left it.
+
+Now a fork's first entry in each WAL batch comes with an `ExtendLineage`, which repeats its lineage without the distant ancestors. So each of its rows names its source. A salvage keeps that lineage, and the repair
+adds the reference again. The fork also reads its inherited records again. A repair logs such a copy for each fork that it visits, so that the upgrade covers the forks of earlier releases.
+
+| Not built | Why |
+|---|---|
+| One copy for each checkpoint | When an entry is logged, it is not known where the next checkpoint will end. |
+| Erasures that refuse to confirm while any stream lacks its creation | Most such streams never were forks, so no erasure would be confirmed until sound data was deleted. |
+
+The tests are `an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_its_fork_ref`, which was expected to fail, `an_erasure_deletes_an_earlier_releases_fork_that_loses_its_creation_after_the_upgrade`
+and `a_fork_that_has_lost_its_creation_inherits_what_it_did_before`.
+
+**The cost.** For each batch in which a fork changes, the WAL gets its name twice, its source's name and about 50 bytes. Its row in each run grows likewise. A repair makes a write for each fork, so erasures wait longer for it.
+Neither was measured. No format changes.
+
 ## What is left
 
-A loss can take both halves of a link. Two tests show it, and are expected to fail.
+If both halves of a link were lost before the upgrade's repair had ended, nothing that is stored links an earlier release's fork to its ancestor. So no fix is possible.
 
-- **A's reference to B, and B's creation,** while later rows of B survive and B has no fork to tell of A. B then looks like a stream that never was a fork, and an erasure of A must leave such streams:
-  `an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_its_fork_ref`. A copy of the source's name in every entry would mend that, for up to 512 bytes more with each append to a fork. It was not built.
-- **A's reference to B, and all of B,** before an earlier release's C has been given its ancestors. C looks the same if B was a fork of another stream, so no fix is possible:
-  `an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_with_its_fork_ref`. An erasure of B's name finds C.
+- **A's reference to B, and B's creation,** while B has no fork to tell of A. B looks the same if it never was a fork. So it does if a loss also takes every row of B since the upgrade.
+- **A's reference to B, and all of B,** before C has been given its ancestors. C looks the same if B was a fork of another stream. An erasure of B's name finds C.
+  `an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_with_its_fork_ref` is expected to fail.

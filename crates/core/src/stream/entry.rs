@@ -98,7 +98,8 @@ pub enum Change {
         fork: StreamId,
         fork_ref: Box<ForkRef>,
     },
-    /// Replaces a fork's lineage with one that names more of its distant ancestors.
+    /// Repeats a fork's lineage, so that it outlasts the loss of the creation. It may name more of the distant
+    /// ancestors than that did.
     ExtendLineage(Box<Lineage>),
 }
 
@@ -207,7 +208,10 @@ impl Entry {
         let write = match &self.change {
             Change::Write(write) => write,
             Change::NarrowRef { fork_ref, .. } => return fixed + fork_ref.bytes(),
-            Change::ExtendLineage(lineage) => return fixed + lineage.distant_bytes(),
+            Change::ExtendLineage(lineage) => {
+                let source = lineage.source.as_str().len();
+                return fixed + source + lineage.fork_ref.bytes() + lineage.distant_bytes();
+            }
             _ => return fixed,
         };
         let producer = write.stamp.as_ref().map_or(0, |stamp| stamp.producer.as_str().len());

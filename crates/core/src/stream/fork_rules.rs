@@ -256,7 +256,7 @@ fn restore_ref_in_stand_in(
 
 fn extend_lineage(head: &StreamHead, id: StreamId, distant: Vec<Ancestor>) -> Decision {
     match head.lineage() {
-        Some(lineage) if head.is(id) && lineage.distant.len() < distant.len() => {
+        Some(lineage) if head.is(id) => {
             let change = Change::ExtendLineage(Box::new(Lineage { distant, ..lineage.clone() }));
             Decision::Log(id, change, ForkReply::LineageExtended.into())
         }

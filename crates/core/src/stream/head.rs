@@ -159,7 +159,7 @@ impl StreamHead {
                 return;
             }
             Change::ExtendLineage(lineage) => {
-                self.fork_links.get_or_insert_default().lineage = Some(Lineage::clone(lineage));
+                self.fork_links.get_or_insert_default().note_lineage(Lineage::clone(lineage));
                 return;
             }
         };
@@ -344,12 +344,6 @@ impl StreamHead {
     /// The stream's source, if it is a fork.
     pub fn lineage(&self) -> Option<&Lineage> {
         self.fork_links.as_ref()?.lineage.as_ref()
-    }
-
-    /// Makes a fork whose creation is lost a stream of its own. A later delta may have its lineage, but not
-    /// its first record or its length.
-    pub fn forget_lineage(&mut self) {
-        self.fork_links.iter_mut().for_each(|links| links.lineage = None);
     }
 
     /// The least reference that the stream's source must hold, if it is a fork. One that is soft-deleted

@@ -82,6 +82,12 @@ impl Lineage {
         self.distant.iter().map(Ancestor::bytes).sum()
     }
 
+    /// A copy of bounded size. It is like an earlier release's lineage, so a repair would complete it.
+    pub fn without_distant(&self) -> Self {
+        let (source, fork_ref) = (self.source.clone(), self.fork_ref.clone());
+        Self { source, fork_ref, distant: Vec::new(), ..*self }
+    }
+
     /// The distant ancestors of a fork of this fork.
     pub(in crate::stream) fn ancestors_to_pass_on(&self) -> Vec<Ancestor> {
         as_many_as_fit(self.ancestors())

@@ -22,6 +22,13 @@ pub struct ForkLinks {
 }
 
 impl ForkLinks {
+    /// Takes in a copy of the lineage. The one that names the most ancestors counts.
+    pub(in crate::stream) fn note_lineage(&mut self, newer: Lineage) {
+        if self.lineage.as_ref().is_none_or(|known| known.distant.len() <= newer.distant.len()) {
+            self.lineage = Some(newer);
+        }
+    }
+
     pub(in crate::stream) fn add_fork_ref(&mut self, fork: StreamId, fork_ref: ForkRef) {
         self.fork_refs.insert(fork, fork_ref);
     }
@@ -33,7 +40,7 @@ impl ForkLinks {
     }
 
     pub(in crate::stream) fn absorb(&mut self, newer: Self) {
-        self.lineage = newer.lineage.or(self.lineage.take());
+        newer.lineage.into_iter().for_each(|lineage| self.note_lineage(lineage));
         self.soft_deleted = self.soft_deleted.or(newer.soft_deleted);
         newer.dropped.into_iter().for_each(|fork| self.drop_fork_ref(fork));
         self.fork_refs.extend(newer.fork_refs);

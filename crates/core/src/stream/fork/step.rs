@@ -57,7 +57,7 @@ pub enum ForkStep {
     },
     /// Asks for the ID of the stream that an erasure of this name must begin with.
     FindRoot,
-    /// Asks the fork with this `id` to name these `distant` ancestors, unless it names as many already.
+    /// Asks the fork with this `id` to log its lineage again, with these `distant` ancestors if they are more.
     ExtendLineage { id: StreamId, distant: Vec<Ancestor> },
 }
 

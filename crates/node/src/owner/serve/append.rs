@@ -263,6 +263,15 @@ impl Sequencer {
         let cleared =
             stream.head.cleared().filter(|_| !change.is_fresh_start()).unwrap_or_default();
         let entry = Entry { name: stream.name.clone(), stream: id, change, cleared };
+        // A run begins with a batch, so this puts the source in each of a fork's rows. An erasure of the
+        // source then finds the fork, whichever rows are lost.
+        if let Some(lineage) = stream.head.lineage()
+            && stream.entries_end <= batch.number()
+            && !entry.change.is_fresh_start()
+        {
+            let change = Change::ExtendLineage(Box::new(lineage.without_distant()));
+            batch.add_entry(stream.key, Entry { name: stream.name.clone(), change, ..entry });
+        }
         stream.apply(&entry, batch.number(), self.context.hasher);
         if matches!(entry.change, Change::Write(_)) && stream.head.next_deadline().is_some() {
             batch.note_deadline();

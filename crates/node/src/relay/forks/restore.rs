@@ -17,10 +17,10 @@ pub(crate) async fn restore_refs(
     mut id: StreamId,
     mut lineage: Lineage,
 ) -> Result<(), Refusal> {
-    if add_unnamed_ancestors(calls, requester, &mut lineage).await? {
-        let step = ForkStep::ExtendLineage { id, distant: lineage.distant.clone() };
-        fork_step(calls, requester, &lineage.fork_ref.fork, step).await?;
-    }
+    add_unnamed_ancestors(calls, requester, &mut lineage).await?;
+    // An earlier release has logged the lineage only with the creation, which may be lost one day.
+    let step = ForkStep::ExtendLineage { id, distant: lineage.distant.clone() };
+    fork_step(calls, requester, &lineage.fork_ref.fork, step).await?;
     while let Some((ancestor, fork_ref)) = restore_ref(calls, requester, id, &lineage).await? {
         let Some(source) = find(calls, requester, &ancestor.name, ancestor.id).await? else {
             break;
@@ -93,17 +93,16 @@ async fn restore_ref(
 }
 
 /// Adds the ancestors that an earlier release has left out of a lineage, as far as they can be found, so
-/// that the loss of one does not cut the fork off from the rest. Returns whether it has added any.
+/// that the loss of one does not cut the fork off from the rest.
 pub(super) async fn add_unnamed_ancestors(
     calls: &CallTable,
     requester: Requester,
     lineage: &mut Lineage,
-) -> Result<bool, Refusal> {
-    let named = lineage.distant.len();
+) -> Result<(), Refusal> {
     while let Some(Ancestor { name, id, .. }) = lineage.last_before_unnamed()
         && let Some(of_last) = find(calls, requester, &name, id).await?.and_then(|it| it.lineage)
     {
         lineage.extend(&of_last);
     }
-    Ok(lineage.distant.len() > named)
+    Ok(())
 }

@@ -43,14 +43,20 @@ impl Scene {
         this.fork(1, 0).await;
         this.add_run(&[1], "own").await;
         this.fork(2, 1).await;
-        let Self { rig, node, names } = this;
-        drop(node);
-        forget_distant_ancestors_in_wal(&rig).await;
-        let this = Self { node: rig.start(1).await.remove(0), rig, names };
-        this.rig.until("the recovery", async || !this.is_erased(2).await).await;
-        this.await_checkpoint().await;
+        let this = this.without_newer_links(0).await;
         let fork_ref = this.manifest().await.tables().last().unwrap().clone();
         (this, fork_ref)
+    }
+
+    /// Has the WAL recovered [without some links](forget_newer_links_in_wal).
+    async fn without_newer_links(self, distant: usize) -> Self {
+        let Self { rig, node, names } = self;
+        drop(node);
+        forget_newer_links_in_wal(&rig, distant).await;
+        let this = Self { node: rig.start(1).await.remove(0), rig, names };
+        this.rig.until("the recovery", async || !this.is_erased(1).await).await;
+        this.await_checkpoint().await;
+        this
     }
 
     /// The fences in a dead node's WAL outlast the test, so it cannot wait for an empty log.
@@ -87,7 +93,8 @@ impl Scene {
     }
 }
 
-async fn forget_distant_ancestors_in_wal(rig: &Rig) {
+/// Removes the copies of lineages, and all but so many `distant` ancestors from the others.
+async fn forget_newer_links_in_wal(rig: &Rig, distant: usize) {
     for key in rig.keys("log/").await {
         let (log, slot) = WalKeys::parse_slot(&key).unwrap();
         let object = rig.store.get(&key, None).await.unwrap();
@@ -95,9 +102,10 @@ async fn forget_distant_ancestors_in_wal(rig: &Rig) {
             continue;
         };
         let mut entries = decode_batch(&batches.pop().unwrap().1.unwrap()).unwrap();
+        entries.retain(|entry| !matches!(entry.change, Change::ExtendLineage(_)));
         for Entry { change, .. } in &mut entries {
             if let Change::Write(Write { creation: Some(creation), .. }) = change {
-                creation.lineage.iter_mut().for_each(|lineage| lineage.distant.clear());
+                creation.lineage.iter_mut().for_each(|lineage| lineage.distant.truncate(distant));
             }
         }
         let mut window = WalWindow::new(log, 0);
@@ -383,12 +391,14 @@ async fn a_long_prefix_finds_a_stand_in_by_the_whole_name_of_its_source() {
 }
 
 /// Stream 2 is a fork of 1, which is one of 0. Stream 1 loses its creation, and 0 its reference to that.
+/// Its other row has no copy of its lineage.
 async fn lose_creation_of_middle_fork() -> Scene {
     let scene = Scene::before_a_fork().await;
     scene.fork(1, 0).await;
     let creation = scene.newest_table().await;
     scene.fork(2, 1).await;
-    scene.add_run(&[2], "own").await;
+    scene.append(2, "own-2").await;
+    let scene = scene.without_newer_links(1).await;
     let scene = scene.damage(&creation, Block::Index).await;
     scene.accept_loss().await;
     scene.until_repaired().await;
@@ -403,7 +413,6 @@ async fn an_erasure_deletes_a_fork_that_has_lost_its_creation_and_the_forks_that
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 107")]
 async fn an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_its_fork_ref() {
     let scene = Scene::before_a_fork().await;
     scene.fork(1, 0).await;
@@ -413,6 +422,47 @@ async fn an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_its_
     scene.accept_loss().await;
     assert_eq!(scene.erase(0).await.unwrap().kept, []);
     assert!(scene.is_erased(1).await, "bug 107");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_deletes_an_earlier_releases_fork_that_loses_its_creation_after_the_upgrade() {
+    let scene = Scene::before_a_fork().await;
+    scene.fork(1, 0).await;
+    let creation = scene.newest_table().await;
+    scene.append(1, "own").await;
+    let Scene { rig, node, names } = scene.without_newer_links(0).await;
+    // A rebuild begins the same repair as an upgrade.
+    drop(node);
+    lose_and_rebuild(&rig).await;
+    let scene = Scene { node: rig.start(1).await.remove(0), rig, names };
+    scene.until_repaired().await;
+    scene.await_checkpoint().await;
+    let scene = scene.damage(&creation, Block::Index).await;
+    scene.accept_loss().await;
+    assert_eq!(scene.erase(0).await.unwrap().kept, []);
+    assert!(scene.is_erased(1).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_that_has_lost_its_creation_inherits_what_it_did_before() {
+    let scene = Scene::before_a_fork().await;
+    scene.add_run(&[0], "new").await;
+    scene.node.call(scene.names[0].clone(), Op::Trim { before: Seq(1) }).await.unwrap();
+    scene.newest_table().await;
+    scene.fork(1, 0).await;
+    let creation = scene.newest_table().await;
+    scene.add_run(&[1], "own").await;
+    let scene = scene.damage(&creation, Block::Index).await;
+    scene.accept_loss().await;
+    scene.until_repaired().await;
+    scene.delete(0).await;
+    scene.rig.host.sleep(2 * scene.rig.config.reclaim_within).await;
+    assert_eq!(scene.history(1).await, ["new-0", "own-1"]);
+    assert_eq!(scene.rig.verify().await.problems, [""; 0]);
+
+    let vault = Vault::of(&scene.rig);
+    let (rig, node) = vault.restore(&vault.take().await).await;
+    assert_eq!(Scene { rig, node, names: scene.names }.history(1).await, ["new-0", "own-1"]);
 }
 
 #[tokio::test(start_paused = true)]

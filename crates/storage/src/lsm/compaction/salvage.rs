@@ -129,7 +129,11 @@ fn repair_head(stream: &mut ScannedStream, doubt: LostRowEffects, now: Timestamp
         // A time later than the true one would tell the stream's producers that it has been deleted.
         let cleared = head.cleared().unwrap_or(doubt.cleared);
         head.origin = Origin::Created { settings: Settings::default(), cleared };
-        head.forget_lineage();
+        // A fork's later rows have its lineage, but not its first record, and perhaps not its length.
+        if let Some(inherited) = head.lineage().map(|it| it.fork_ref.records.clone()) {
+            head.first = head.first.max(inherited.start);
+            head.next = head.next.max(inherited.end);
+        }
         losses.push("lost its settings".to_owned());
     }
     // A fork shows how long its source was, even if the source's last writes are lost.
