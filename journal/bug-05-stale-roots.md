@@ -87,4 +87,6 @@ Backups then failed, and a rebuild asked for `--accept-loss`, on a sound bucket.
 The test is `a_node_that_has_replayed_a_long_deferred_log_is_not_thought_to_have_lost_its_own`.
 The simulation met it too. In seed 101000397 at `bff8453b`, a node whose WAL ended at batch 296 had labelled its runs with 336, and the rebuild was refused. With this fix alone added, the label is 288 and the seed passes.
 
+A restored run can have a label with a later epoch than the backup has of a shard. A trial with such a backup gave no false alarm: the run is named until a node adopts the shards, and their epochs then lie beyond all of the original's.
+
 `nothing_is_copied_twice_even_after_a_kill_and_torn_copies_are_replaced` took the reads of labels for copies, and failed whenever its kill left an unnamed run. It now counts the reads of the runs that the backup has, and checks that it gains no other.

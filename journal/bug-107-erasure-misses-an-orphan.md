@@ -43,7 +43,7 @@ and `an_erasure_follows_the_reference_to_a_fork_that_was_lost_before_the_upgrade
 That costs the upgrade one write for each fork of a fork, and a call for each of its ancestors. An erasure makes one more call for each reference whose fork is gone.
 
 B may be lost before C's head is extended. A's reference to B is then the only link, and a check used to drop it. Now a check keeps it, without records, while B's stand-in has a fork that descends from B, and
-drops nothing while a repair may yet make that stand-in. The test is `an_erasure_deletes_a_fork_whose_source_was_lost_before_the_upgrade_and_is_forgotten`. No test has been seen to fail without the second rule. In a cluster that has had a repair, each drop of a reference costs one more call.
+drops nothing while a repair may yet make that stand-in. The test is `an_erasure_deletes_a_fork_whose_source_was_lost_before_the_upgrade_and_is_forgotten`. That of the second rule is `the_reference_to_a_lost_fork_is_not_dropped_before_the_repair_has_made_its_stand_in`. In a cluster that has had a repair, each drop of a reference costs one more call.
 
 ## A paused relay
 

@@ -9,4 +9,4 @@ and a deletion of A took the records that C had inherited.
 
 **The tests** are `an_erasure_deletes_a_fork_that_has_lost_its_creation_and_the_forks_that_tell_of_it` and `a_fork_keeps_what_it_inherits_through_one_that_has_lost_its_creation`.
 
-**The cost.** None. A B without forks is [still missed](bug-107-erasure-misses-an-orphan.md#what-is-left).
+**The cost.** None. By now B [keeps its lineage](bug-107-erasure-misses-an-orphan.md#a-fork-that-has-lost-its-creation), unless an earlier release wrote all of its rows. So the tests remove the copies from B's WAL.

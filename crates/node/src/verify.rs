@@ -9,6 +9,7 @@ use freshet_core::cluster::ClusterMap;
 use freshet_core::{HashRange, NodeEpoch, StreamEpoch};
 use freshet_host::{Host, ThreadPool};
 use freshet_meta::{Database, Wanted};
+use freshet_storage::backup::check_wals;
 use freshet_storage::gc::InventoryPages;
 use freshet_storage::lsm::Manifest;
 use freshet_storage::markers::Roots;
@@ -42,7 +43,7 @@ pub struct Verification {
     pub unreferenced: Vec<String>,
 }
 
-/// Reads and checks every run. After each shard, calls `progress` with the fraction of the whole work
+/// Reads and checks every run, and the WALs that follow them. After each shard, calls `progress` with the fraction of the whole work
 /// that the shard was.
 pub async fn verify(
     host: Host,
@@ -86,6 +87,11 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
     }
     let roots = Roots::read(&context.bucket).await;
     findings.problems.extend(roots.damaged().iter().map(ToString::to_string));
+    let served = map.shards().iter().filter(|shard| map.outage(shard).is_none());
+    let owners = served.filter_map(|shard| shard.owner()).collect();
+    findings
+        .problems
+        .extend(check_wals(&context.bucket, &context.log_stores, &roots, &owners).await);
     // An owner marks a shard before it writes anything to it.
     for (range, _) in written.iter().filter(|(range, epoch)| !roots.have_reached(*range, *epoch)) {
         findings.problems.push(format!(

@@ -194,6 +194,25 @@ fn bodies(records: usize) -> Vec<String> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn verify_reports_a_loss_in_a_log_that_nobody_has_recovered_yet() {
+    let log = DeadLog::with_receipts(5, true).await;
+    assert_eq!(log.rig.verify().await.problems, [""; 0]);
+    for (slot, is_lost) in [(2, true), (2, false), (5, true), (5, false)] {
+        let (key, body) = &log.objects[slot];
+        log.lose(slot..slot + 1).await;
+        if !is_lost {
+            let flipped = Vec::from_iter(body.iter().map(|byte| byte ^ 1));
+            log.rig.store.put(key, vec![flipped.into()], Put::Overwrite).await.unwrap();
+        }
+        // A later object may carry a copy of the batch.
+        log.lose(slot + 1..log.objects.len()).await;
+        let problems = log.rig.verify().await.problems;
+        assert!(problems.iter().any(|problem| problem.contains(key)), "{problems:?}");
+        log.restore(0..log.objects.len()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_log_that_is_restored_is_replayed_without_an_operator() {
     let log = DeadLog::of(3, true).await;
     log.lose(0..4).await;

@@ -7,7 +7,7 @@
 //! - A writer cannot outrun the reader. If it deletes the slots first, its next marker has them in its
 //!   manifests, and the cut needs less of the WAL or none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_core::cluster::{Ownership, Shard};
@@ -133,14 +133,8 @@ impl ShardCutter {
     }
 
     async fn list_wal(&self, root: &Root) -> Result<(NodeEpoch, WalEnd), BackupError> {
-        let buckets = self.log_stores.buckets(&root.body.log_buckets);
-        let written = written_end(&buckets, wal_of(root), root.body.trim);
-        let receipt = LastReceipt::read(&buckets, root.node, timing::LOG_BUCKET_DOWN_AFTER);
-        let (written, receipt, reported) =
-            join3(written, receipt, reported_end(&self.source, root.node)).await;
-        let reported = reported.max(receipt.end).max(self.unnamed_runs.wal_end(root.node));
-        let written = written.ok_or(BackupError::LogBucketsLost(root.node))?.max(reported);
-        Ok((root.node, WalEnd { written, reported, times: receipt.times }))
+        let in_runs = self.unnamed_runs.wal_end(root.node);
+        Ok((root.node, list_wal(&self.source, &self.log_stores, root, in_runs).await?))
     }
 
     /// Cuts the shards of one node. Returns `None` if its WAL has been trimmed meanwhile.
@@ -184,8 +178,7 @@ impl ShardCutter {
                 return Ok(None);
             }
             if wal.has_gap() {
-                let slot = log.slot(wal.next());
-                return Err(BackupError::DamagedCluster(format!("{slot} is lost or unreadable")));
+                return Err(BackupError::DamagedCluster(describe_gap(log, wal.next())));
             }
         }
         Ok(Some(shards))
@@ -223,6 +216,62 @@ impl ShardCutter {
             shards[index].tables.push(written.table);
         }
     }
+}
+
+/// Reads the WALs of these `nodes` as a backup would, and says what is wrong with them. They may be running.
+pub async fn check_wals(
+    source: &RetryingStore,
+    log_stores: &LogStores,
+    roots: &Roots,
+    nodes: &BTreeSet<NodeEpoch>,
+) -> Vec<String> {
+    let budget = RecoveryBudget::new(WAL_BUDGET_BYTES);
+    let check = async |root: &Root| {
+        let WalEnd { written, reported, .. } =
+            list_wal(source, log_stores, root, BatchNo(0)).await.map_err(|it| it.to_string())?;
+        let (log, trim) = (wal_of(root), root.body.trim);
+        if written <= trim {
+            return Ok(());
+        }
+        let buckets = log_stores.buckets(&root.body.log_buckets);
+        let mut wal = LiveWalReader::open(&buckets, &budget, log, trim..written, reported).await;
+        while wal.next_range(CHECKPOINT_BYTES).await.map_err(|it| it.to_string())?.is_some() {}
+        // A marker precedes every deletion.
+        let is_needed =
+            |roots: Roots| roots.need_wal_from(log.node).is_some_and(|it| it <= wal.next());
+        if wal.next() < written && wal.has_gap() && is_needed(Roots::read(source).await) {
+            return Err(describe_gap(log, wal.next()));
+        }
+        Ok(())
+    };
+    let mut problems = Vec::new();
+    for (node, roots) in roots_within(roots, &[HashRange::ALL]) {
+        if nodes.contains(&node) {
+            problems.extend(check(&roots[0]).await.err());
+        }
+    }
+    problems
+}
+
+/// Finds the end of the root's WAL. The labels of runs show that it has reached `in_runs`.
+async fn list_wal(
+    source: &RetryingStore,
+    log_stores: &LogStores,
+    root: &Root,
+    in_runs: BatchNo,
+) -> Result<WalEnd, BackupError> {
+    let buckets = log_stores.buckets(&root.body.log_buckets);
+    let written = written_end(&buckets, wal_of(root), root.body.trim);
+    let receipt = LastReceipt::read(&buckets, root.node, timing::LOG_BUCKET_DOWN_AFTER);
+    let (written, receipt, reported) =
+        join3(written, receipt, reported_end(source, root.node)).await;
+    let reported = reported.max(receipt.end).max(in_runs);
+    let written = written.ok_or(BackupError::LogBucketsLost(root.node))?.max(reported);
+    Ok(WalEnd { written, reported, times: receipt.times })
+}
+
+fn describe_gap(log: WalKeys, batch: BatchNo) -> String {
+    format!("{} is lost or unreadable", log.slot(batch))
 }
 
 fn wal_of(root: &Root) -> WalKeys {

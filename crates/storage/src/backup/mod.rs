@@ -22,6 +22,7 @@ mod shard;
 mod spool;
 mod store;
 
+pub use cut::check_wals;
 pub use error::BackupError;
 pub use hold::BackupHold;
 pub use progress::{BackupProgress, CopyCounts};

@@ -1,6 +1,7 @@
 //! Reading a whole backup: to check it, or to copy it into the bucket of a new cluster.
 
 use freshet_core::{ClusterLife, Generation, NodeEpoch};
+use freshet_meta::BucketClaim;
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 
@@ -8,9 +9,9 @@ use super::copier::ObjectCopier;
 use super::error::BackupError;
 use super::progress::BackupProgress;
 use super::shard::{EarlierCopies, ShardCopier};
-use super::store::{Backup, BackupStore, is_empty_but_for};
+use super::store::{Backup, BackupStore, SourceIdentity, is_empty_but_for};
 use crate::markers::{MarkedShard, MarkerBody, ProgressMarker};
-use crate::{RetryingStore, time_setting};
+use crate::{RetryingStore, keys, time_setting};
 
 /// Reads every block of the backup, and checks its checksum.
 pub async fn verify(
@@ -18,6 +19,8 @@ pub async fn verify(
     backup: &Backup,
     progress: BackupProgress,
 ) -> Result<(), BackupError> {
+    store.read::<SourceIdentity>(keys::BACKUP_SOURCE).await?;
+    store.read::<BucketClaim>(keys::BACKUP_CLAIM).await?;
     // A copy onto itself reads everything back, and has nothing to write.
     copy_all(store, backup, &store.bucket, progress).await
 }

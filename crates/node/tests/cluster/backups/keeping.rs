@@ -8,6 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::Timestamp;
+use freshet_core::stream::Op;
 use freshet_host::{Host, RealMachine};
 use freshet_meta::Incarnation;
 use freshet_storage::backup::{self, Backup, BackupError, BackupHold, BackupStore, EarlierCopies};
@@ -403,4 +404,52 @@ async fn a_backup_that_is_held_while_a_prune_takes_it_off_the_list_is_found_agai
     assert!(hold(&unconfirmed).take(&vault.backups).await.is_err());
     hold(&held).release(&vault.backups).await;
     assert!(find(&unconfirmed).await.is_err() && find(&held).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prune_sees_a_hold_that_takes_over_from_one_that_it_has_listed() {
+    let rig = churning();
+    let node = &rig.start(1).await[0];
+    let vault = Vault::of(&rig);
+    fill(node, 8, 20).await;
+    let held = vault.take().await;
+    for stream in 0..8 {
+        node.call(name(stream), Op::Delete).await.unwrap();
+    }
+    rig.host.sleep(Duration::from_secs(20)).await;
+    vault.take().await;
+    let restores = BackupStore::new(vault.rig.store.clone(), rig.host.clone());
+    let hold = |id| BackupHold::new(held.clone(), id, "streams/", rig.host.wall());
+
+    let deletion = vault.own_faults.hold("delete");
+    let (pruned, ()) = tokio::join!(backup::prune(&vault.backups, |_, _| false), async {
+        deletion.caught(1).await;
+        hold(1).take(&restores).await.unwrap().unwrap();
+        let reads = vault.own_faults.hold("get backup-holds/");
+        drop(deletion);
+        reads.caught(1).await;
+        hold(2).take(&restores).await.unwrap().unwrap();
+        hold(1).release(&restores).await;
+    });
+    assert_eq!(pruned.unwrap().backups, 1);
+    vault.verify(&held).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_check_of_a_backup_finds_damage_in_what_names_its_cluster() {
+    let rig = Rig::new();
+    let _nodes = rig.start(1).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    for key in ["backup-source", "backup-claim"] {
+        let sound = vault.rig.store.get(key, None).await.unwrap();
+        let mut damaged = sound.to_vec();
+        *damaged.last_mut().unwrap() ^= 1;
+        vault.rig.store.put(key, vec![damaged.into()], Put::Overwrite).await.unwrap();
+        assert!(
+            matches!(vault.verify(&backup).await, Err(BackupError::DamagedMetadata(_))),
+            "{key}"
+        );
+        vault.rig.store.put(key, vec![sound], Put::Overwrite).await.unwrap();
+    }
 }
