@@ -87,10 +87,12 @@ pub struct BackupChoiceFlags {
 }
 
 impl BackupPlaceFlags {
+    fn url(&self) -> anyhow::Result<&str> {
+        self.backups.as_deref().context("say where the backups are kept, with --backups")
+    }
+
     pub async fn open(&self, host: &Host) -> anyhow::Result<BackupStore> {
-        let url =
-            self.backups.as_deref().context("say where the backups are kept, with --backups")?;
-        let store = store::open_for_backups(url).await.context("cannot use --backups")?;
+        let store = store::open_for_backups(self.url()?).await.context("cannot use --backups")?;
         Ok(BackupStore::new(stall::watch(store), host.clone()))
     }
 }
@@ -135,6 +137,7 @@ pub async fn run(flags: BackupFlags) -> anyhow::Result<()> {
                     || keep_within.is_some_and(|limit| age < limit)
             };
             let Pruned { backups, bytes } = backup::prune(&backups, is_kept).await?;
+            store::delete_abandoned_uploads(flags.place.url()?).await?;
             let text = format!("Deleted {backups} backups, and {} of objects.", ByteSize(bytes));
             output.print(json!({"backups": backups, "bytes": bytes}), text)
         }

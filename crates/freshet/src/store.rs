@@ -96,6 +96,14 @@ pub async fn open_for_backups(url: &str) -> anyhow::Result<Arc<dyn Store>> {
     }))
 }
 
+/// Deletes what interrupted backups were writing, if `url` is a directory. A bucket keeps nothing of a broken upload.
+pub async fn delete_abandoned_uploads(url: &str) -> anyhow::Result<()> {
+    if let StoreUrl::Directory(path) = StoreUrl::parse(url)? {
+        DirectoryStore::new(path)?.delete_abandoned_uploads().await?;
+    }
+    Ok(())
+}
+
 enum StoreUrl<'a> {
     /// A path that is `bucket` or `bucket/prefix`.
     Remote(CloudProvider, &'a str),

@@ -255,6 +255,21 @@ async fn a_stream_with_the_name_and_the_text_of_a_restores_note_is_restored_like
 }
 
 #[tokio::test]
+async fn a_prune_deletes_what_a_killed_backup_was_writing_to_a_directory() {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    succeeded(shell.feed("append orders/1 --create", "1\n").await);
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    let upload = folder.path().join(".freshet/staging/.tmp000000");
+    std::fs::write(&upload, "erased records").unwrap();
+    shell.json("backup prune --keep 1").await;
+    assert!(!upload.exists());
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
 async fn a_prune_spares_the_backup_of_an_overwrite_until_that_has_finished() {
     let (cluster, mut shell) = start(1).await;
     let folder = TempDir::new().unwrap();

@@ -64,6 +64,11 @@ impl DirectoryStore {
         .await
     }
 
+    /// Only deletes the uploads of processes that have died, for a directory that no node maintains.
+    pub async fn delete_abandoned_uploads(&self) -> Result<(), StoreError> {
+        self.run(|files| files.staging.delete_abandoned()).await
+    }
+
     async fn run<T: Send + 'static>(
         &self,
         work: impl FnOnce(&DirectoryFiles) -> io::Result<T> + Send + 'static,
