@@ -6,12 +6,14 @@
 //! from what it is to replace. For that, the note also outlasts a run that has skipped streams.
 
 use std::collections::BTreeMap;
+use std::iter::once;
 
 use anyhow::{Context, bail, ensure};
 use freshet_client::{
-    Answer, Append, Bodies, Chunk, Client, ConditionalItem, Create, Error, Item, Op, Refusal, Seq,
-    Start, StreamName, Timestamp,
+    Answer, Append, Bodies, Chunk, Client, ConditionalItem, Create, Error, Headers, Info, Item, Op,
+    Record, Refusal, Seq, Start, StreamName, Timestamp,
 };
+use freshet_core::LogicalTime;
 use freshet_node::{StreamSelection, StreamSurvey};
 use futures::TryStreamExt;
 use serde_json::json;
@@ -22,7 +24,7 @@ use crate::cli::CommandFailure;
 
 /// Where an admin's notes are, so that no feed or subscription of their prefixes shows them.
 const ADMIN_NOTES: &str = "_freshet/restores/";
-/// The record with which a token that may not delete a note voids it.
+/// The record with which a token that may not delete a note voids it. Every note also begins with it.
 const FINISHED: &str = "finished";
 /// What a note begins with once only skipped streams remain. It then matters only to runs from the same backup.
 const SKIPPED: &str = "skipped ";
@@ -292,7 +294,7 @@ impl RestoreNote {
             for span in &chunk.spans {
                 for (record, seq) in span.bodies.records().zip(span.first.0..) {
                     let is_trusted = self.name.as_str().starts_with(ADMIN_NOTES)
-                        || self.key.has_signed(&self.name, Seq(seq), &record);
+                        || self.key.has_signed((&self.name, chunk.info.id), Seq(seq), &record);
                     if !is_trusted && found.as_ref().is_some_and(|it| it.is_trusted) {
                         continue;
                     }
@@ -339,9 +341,11 @@ impl RestoreNote {
         if expected.is_some() {
             return self.compare_and_write(client, time, expected, text).await;
         }
-        match self.create(client, text).await {
-            Ok(None) => return Ok(NoteWrite::Stored),
-            Ok(Some(_)) => {}
+        match self.create(client).await {
+            Ok(Answer::Created(info)) => {
+                return unless_overtaken(self.append(client, text, &info, None).await);
+            }
+            Ok(_) => {}
             Err(Error::Refused(Refusal::Exists | Refusal::Gone)) => {
                 return Ok(NoteWrite::NameTaken);
             }
@@ -372,16 +376,9 @@ impl RestoreNote {
             if self.read(client, time).await?.map(|found| found.text).as_deref() != expected {
                 return Ok(NoteWrite::Overtaken);
             }
-            let item = Item { name: self.name.clone(), op: self.append(text, info.next)? };
-            let item = ConditionalItem { item, last_deletion: Some(last_deletion) };
-            client.batch_with_conditions([item]).await.remove(0).map(|_| NoteWrite::Stored)
+            self.append(client, text, &info, Some(last_deletion)).await
         };
-        match write.await {
-            Err(Error::Refused(
-                Refusal::NotFound | Refusal::DeletedSince { .. } | Refusal::NotNext { .. },
-            )) => Ok(NoteWrite::Overtaken),
-            written => written,
-        }
+        unless_overtaken(write.await)
     }
 
     async fn is_readable(&self, client: &Client) -> bool {
@@ -390,17 +387,17 @@ impl RestoreNote {
     }
 
     async fn write(&self, client: &Client, text: &str) -> Result<(), Error> {
-        let Some(next) = self.create(client, text).await? else { return Ok(()) };
-        self.call(client, self.append(text, next)?).await.map(drop)
+        let (Answer::Created(info) | Answer::Found(info)) = self.create(client).await? else {
+            return Err(Refusal::Unavailable.into());
+        };
+        self.append(client, text, &info, None).await.map(drop)
     }
 
-    /// Creates the note with this text. If it exists, this returns the number of its next record.
-    async fn create(&self, client: &Client, text: &str) -> Result<Option<Seq>, Error> {
-        let create = Create { bodies: self.record(text, Seq(0))?, ..Create::default() };
-        match self.call(client, Op::Create(create)).await? {
-            Answer::Found(info) => Ok(Some(info.next)),
-            _ => Ok(None),
-        }
+    /// Creates the note, or finds it. A new one is void, since nothing can be signed until its ID is known.
+    async fn create(&self, client: &Client) -> Result<Answer, Error> {
+        let headers = Headers::new([StreamSelection::NOTE_HEADER]).expect("it is short and plain");
+        let bodies = Bodies::from_records(once(Record { headers, body: FINISHED.as_bytes() }))?;
+        self.call(client, Op::Create(Create { bodies, ..Create::default() })).await
     }
 
     async fn remove(&self, client: &Client) -> Result<(), Error> {
@@ -415,12 +412,27 @@ impl RestoreNote {
         client.batch(vec![Item { name: self.name.clone(), op }]).await.remove(0)
     }
 
-    fn append(&self, text: &str, next: Seq) -> Result<Op, Error> {
-        let bodies = self.record(text, next)?;
-        Ok(Op::Append(Append { bodies, if_next: Some(next), ..Append::default() }))
+    /// Appends `text`, if the note still has the length that `info` tells of.
+    async fn append(
+        &self,
+        client: &Client,
+        text: &str,
+        info: &Info,
+        last_deletion: Option<LogicalTime>,
+    ) -> Result<NoteWrite, Error> {
+        let record = self.key.record((&self.name, info.id), info.next, text);
+        let bodies = Bodies::from_records(once(record))?;
+        let op = Op::Append(Append { bodies, if_next: Some(info.next), ..Append::default() });
+        let item = ConditionalItem { item: Item { name: self.name.clone(), op }, last_deletion };
+        client.batch_with_conditions([item]).await.remove(0).map(|_| NoteWrite::Stored)
     }
+}
 
-    fn record(&self, text: &str, seq: Seq) -> Result<Bodies, Error> {
-        Ok(Bodies::from_records([self.key.record(&self.name, seq, text)].into_iter())?)
+fn unless_overtaken(written: Result<NoteWrite, Error>) -> Result<NoteWrite, Error> {
+    match written {
+        Err(Error::Refused(
+            Refusal::NotFound | Refusal::DeletedSince { .. } | Refusal::NotNext { .. },
+        )) => Ok(NoteWrite::Overtaken),
+        written => written,
     }
 }

@@ -57,7 +57,7 @@ impl StreamSelection {
     pub const NOTE_SUFFIX: &str = ".unfinished-restore";
 
     /// The header of a note's records. Its value is the version of their format.
-    pub const NOTE_HEADER: (&str, &str) = ("freshet-restore-note", "1");
+    pub const NOTE_HEADER: (&str, &str) = ("freshet-restore-note", "2");
 
     /// The header that a restore adds to a subscription's states, so that the subscription is paused.
     pub const RESTORED_HEADER: &str = "freshet-restored";

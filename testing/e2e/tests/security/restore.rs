@@ -1,5 +1,7 @@
 //! The note of an unfinished `restore --prefix` holds across tokens, and hinders none that may not remove it.
 
+use serde_json::{Value, json};
+
 use crate::expect::Expect;
 use crate::node::{AUTH, CLIENTS, Node};
 use crate::vault::ALL_RIGHTS;
@@ -99,6 +101,33 @@ async fn a_token_that_may_only_append_neither_voids_a_note_nor_forges_one() {
     let time = said.lines().next().unwrap().rsplit(' ').next().unwrap();
     forge("PUT", format!("{time} 1\n{}", r#"{"prefix":"","highest_serials":{}}"#), 201).await;
     assert!(scene.run(overwrite, &scene.operator).unwrap_err().contains("is not from a restore"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_signed_records_of_a_deleted_note_count_for_nothing_in_a_later_one() {
+    const NOTE: &str = "orders/.unfinished-restore";
+    let scene = Scene::start().await;
+    let writer = scene.node.vault.token("--read orders/ --write orders/");
+    let forger = scene.node.vault.token("--read orders/ --append orders/");
+    let call = async |item: Value| {
+        let request = scene.node.ask(&format!("POST /v1/batch [{item}]"));
+        let answer: Value = request.bearer_auth(&forger).expect(200).await.json().await.unwrap();
+        answer[0].clone()
+    };
+    scene.ask("PUT /v1/stream/orders/2 [1]", 201).await;
+    scene.back_up();
+    scene.run("create shared/1 --fork-of orders/1", &scene.operator).unwrap();
+    let overwrite = "restore --backups backups --prefix orders/ --overwrite";
+    scene.run(overwrite, &writer).unwrap_err();
+    let read = call(json!({"read": {"stream": NOTE}})).await["read"].clone();
+    scene.run(&format!("rm {NOTE}"), &writer).unwrap();
+    scene.ask("POST /v1/stream/orders/2 [2]", 204).await;
+
+    // A run that believed this copy would leave `orders/2` as it is, and call it restored.
+    let copy = json!({"stream": NOTE, "base64": read["base64"], "headers": read["headers"]});
+    call(json!({"create": copy})).await;
+    assert_eq!(call(json!({"read": {"stream": NOTE}})).await["read"]["headers"], read["headers"]);
+    assert!(scene.run(overwrite, &writer).unwrap_err().contains("is not from a restore"));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
