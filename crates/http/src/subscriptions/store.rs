@@ -3,7 +3,7 @@
 use freshet_core::listing::ListedStream;
 use freshet_core::stream::{Answer, Append, ContentType, Create, Info, Op, Refusal, Start};
 use freshet_core::{Bodies, Seq, Span, StreamId, StreamName, Timestamp};
-use freshet_node::{StreamSelection, Streams};
+use freshet_node::{RESTORED_HEADER, Streams};
 use futures::future::try_join_all;
 
 use super::state::{SubscriptionState, TailObservation};
@@ -55,7 +55,7 @@ struct StoredState {
 impl StoredState {
     fn last_in(span: &Span) -> Option<Self> {
         let last = span.bodies.records().last()?;
-        let is_marked_as_restored = last.headers.get(StreamSelection::RESTORED_HEADER).is_some();
+        let is_marked_as_restored = last.headers.get(RESTORED_HEADER).is_some();
         Some(Self { record: last.body.to_vec(), saved_at: span.timestamp, is_marked_as_restored })
     }
 }

@@ -15,11 +15,13 @@ use freshet_storage::backup::{
     BackupReader, SavedStream, Spool, SpoolError, SpooledCopy, SpooledOp,
 };
 
-use super::StreamSelection;
 use super::survey::StreamSurvey;
 
 /// An append is ended before it passes this size, unless it has no record yet.
 const APPEND_BYTES: usize = 1 << 20;
+
+/// The header that a restore adds to a subscription's states, so that the subscription is paused.
+pub const RESTORED_HEADER: &str = "freshet-restored";
 
 /// What became of one stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -131,7 +133,7 @@ impl SavedPart {
     /// Adds the header to a subscription's state, which has none of its own. What is too large for it is no state.
     fn mark_as_restored(&mut self) {
         let Self::Record(state) = self else { return };
-        let headers = Headers::new([(StreamSelection::RESTORED_HEADER, "1")]).expect("it is short");
+        let headers = Headers::new([(RESTORED_HEADER, "1")]).expect("it is short");
         let marked =
             state.records().map(|it| Record { headers: headers.borrowed(), body: it.body });
         if let Ok(marked) = Bodies::from_records(marked) {

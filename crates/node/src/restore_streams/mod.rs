@@ -22,7 +22,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use self::copy::StreamCopy;
-pub use self::copy::{ItemOutcome, Rejection, StreamOutcome};
+pub use self::copy::{ItemOutcome, RESTORED_HEADER, Rejection, StreamOutcome};
 pub use self::redo::finish_spooled;
 pub use self::survey::StreamSurvey;
 
@@ -58,9 +58,6 @@ impl StreamSelection {
 
     /// The header of a note's records. Its value is the version of their format.
     pub const NOTE_HEADER: (&str, &str) = ("freshet-restore-note", "2");
-
-    /// The header that a restore adds to a subscription's states, so that the subscription is paused.
-    pub const RESTORED_HEADER: &str = "freshet-restored";
 
     /// Whether a stream whose name ends like a note's is one, and not a user's.
     pub fn is_note(name: &StreamName, first_record: &Record) -> bool {
