@@ -203,7 +203,8 @@ impl UnfinishedRestore {
     /// that fails.
     pub async fn finish(self, client: &Client, has_skipped: bool) {
         for note in &self.notes {
-            if let Err(error) = self.finish_note(client, note, has_skipped).await {
+            if let Err(error) = unless_overtaken(self.finish_note(client, note, has_skipped).await)
+            {
                 eprintln!("Remove {} with `freshet rm`: {error}", note.name);
             }
         }
@@ -216,17 +217,30 @@ impl UnfinishedRestore {
         client: &Client,
         note: &RestoreNote,
         has_skipped: bool,
-    ) -> Result<(), Error> {
+    ) -> Result<NoteWrite, Error> {
+        // What follows is only for the note as it is before the read. A creation finds it without the right to read.
+        let Answer::LookedUp { last_deletion } = note.call(client, Op::LookUp).await? else {
+            return Err(Refusal::Unavailable.into());
+        };
+        let since = Some(last_deletion);
+        let Answer::Found(info) = note.create(client, since).await? else {
+            return Ok(NoteWrite::Overtaken);
+        };
         if let Some(NoteRecord { text, .. }) = note.read(client, self.time()).await? {
             let skipped = text.strip_prefix(SKIPPED);
             let is_of_this = skipped.unwrap_or(&text).lines().next() == Some(&self.heading);
             if !is_of_this && (has_skipped || skipped.is_none()) {
-                return Ok(());
+                return Ok(NoteWrite::Overtaken);
             }
         }
-        match has_skipped {
-            true => note.write(client, &format!("{SKIPPED}{}", self.text())).await,
-            false => note.remove(client).await,
+        if has_skipped {
+            return note.append(client, &format!("{SKIPPED}{}", self.text()), &info, since).await;
+        }
+        match note.call_if(client, Op::Delete, since).await {
+            Err(Error::Rejected { status: 403, .. }) => {
+                note.append(client, FINISHED, &info, since).await
+            }
+            deleted => deleted.map(|_| NoteWrite::Stored),
         }
     }
 }
@@ -341,7 +355,7 @@ impl RestoreNote {
         if expected.is_some() {
             return self.compare_and_write(client, time, expected, text).await;
         }
-        match self.create(client).await {
+        match self.create(client, None).await {
             Ok(Answer::Created(info)) => {
                 return unless_overtaken(self.append(client, text, &info, None).await);
             }
@@ -386,30 +400,31 @@ impl RestoreNote {
         !matches!(read, Err(Error::Rejected { status: 403, .. }))
     }
 
-    async fn write(&self, client: &Client, text: &str) -> Result<(), Error> {
-        let (Answer::Created(info) | Answer::Found(info)) = self.create(client).await? else {
-            return Err(Refusal::Unavailable.into());
-        };
-        self.append(client, text, &info, None).await.map(drop)
-    }
-
     /// Creates the note, or finds it. A new one is void, since nothing can be signed until its ID is known.
-    async fn create(&self, client: &Client) -> Result<Answer, Error> {
+    async fn create(
+        &self,
+        client: &Client,
+        last_deletion: Option<LogicalTime>,
+    ) -> Result<Answer, Error> {
         let headers = Headers::new([StreamSelection::NOTE_HEADER]).expect("it is short and plain");
         let bodies = Bodies::from_records(once(Record { headers, body: FINISHED.as_bytes() }))?;
-        self.call(client, Op::Create(Create { bodies, ..Create::default() })).await
-    }
-
-    async fn remove(&self, client: &Client) -> Result<(), Error> {
-        match self.call(client, Op::Delete).await {
-            Ok(_) | Err(Error::Refused(Refusal::NotFound)) => Ok(()),
-            Err(Error::Rejected { status: 403, .. }) => self.write(client, FINISHED).await,
-            Err(error) => Err(error),
-        }
+        self.call_if(client, Op::Create(Create { bodies, ..Create::default() }), last_deletion)
+            .await
     }
 
     async fn call(&self, client: &Client, op: Op) -> Result<Answer, Error> {
-        client.batch(vec![Item { name: self.name.clone(), op }]).await.remove(0)
+        self.call_if(client, op, None).await
+    }
+
+    /// With a `last_deletion`, the op is only for the stream that was looked up.
+    async fn call_if(
+        &self,
+        client: &Client,
+        op: Op,
+        last_deletion: Option<LogicalTime>,
+    ) -> Result<Answer, Error> {
+        let item = ConditionalItem { item: Item { name: self.name.clone(), op }, last_deletion };
+        client.batch_with_conditions([item]).await.remove(0)
     }
 
     /// Appends `text`, if the note still has the length that `info` tells of.
@@ -423,8 +438,7 @@ impl RestoreNote {
         let record = self.key.record((&self.name, info.id), info.next, text);
         let bodies = Bodies::from_records(once(record))?;
         let op = Op::Append(Append { bodies, if_next: Some(info.next), ..Append::default() });
-        let item = ConditionalItem { item: Item { name: self.name.clone(), op }, last_deletion };
-        client.batch_with_conditions([item]).await.remove(0).map(|_| NoteWrite::Stored)
+        self.call_if(client, op, last_deletion).await.map(|_| NoteWrite::Stored)
     }
 }
 

@@ -1,11 +1,12 @@
 //! Streams are brought back from a backup, and a restore that did not end is not mistaken for one that did.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::timeout;
 
 use crate::shell::{PATIENCE, failed, finish, start, succeeded};
@@ -305,6 +306,17 @@ async fn hold_at(
     text: &'static str,
     resume: watch::Receiver<bool>,
 ) -> (String, Arc<Notify>) {
+    hold_after(url, Vec::new(), text, resume).await
+}
+
+/// Like [`hold_at`], once a request with each of the `earlier` texts has passed, in that order.
+async fn hold_after(
+    url: &str,
+    earlier: Vec<&'static str>,
+    text: &'static str,
+    resume: watch::Receiver<bool>,
+) -> (String, Arc<Notify>) {
+    let awaited = Arc::new(Mutex::new(VecDeque::from(earlier)));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let own = listener.local_addr().unwrap().to_string();
     let proxy = (format!("http://{own}"), Arc::new(Notify::new()));
@@ -314,7 +326,7 @@ async fn hold_at(
             let (mut from_client, mut to_client) = listener.accept().await.unwrap().0.into_split();
             let (mut from_node, mut to_node) =
                 TcpStream::connect(&node).await.unwrap().into_split();
-            let (held, mut resume) = (held.clone(), resume.clone());
+            let (held, mut resume, awaited) = (held.clone(), resume.clone(), awaited.clone());
             let (node, own) = (node.clone(), own.clone());
             tokio::spawn(async move {
                 let mut bytes = vec![0; 1 << 16];
@@ -329,7 +341,10 @@ async fn hold_at(
             tokio::spawn(async move {
                 let mut bytes = vec![0; 1 << 16];
                 while let Ok(length @ 1..) = from_client.read(&mut bytes).await {
-                    if String::from_utf8_lossy(&bytes[..length]).contains(text) {
+                    let request = String::from_utf8_lossy(&bytes[..length]);
+                    let is_due = awaited.lock().await.is_empty();
+                    awaited.lock().await.pop_front_if(|text| request.contains(*text));
+                    if is_due && request.contains(text) {
                         held.notify_one();
                         _ = resume.wait_for(|&resume| resume).await;
                     }
@@ -370,6 +385,50 @@ async fn an_overwrite_that_is_held_up_at_its_note_replaces_nothing_that_another_
         assert_eq!(shell.text("ls _freshet/restores/").await.is_empty(), other_finishes);
         cluster.stop().await.unwrap();
     }
+}
+
+/// A run is held up at its end, after so many `calls` for its note. Another run ends that restore, perhaps with a
+/// skipped stream, and a later restore stays unfinished. Returns whether that one's note outlasts the first run.
+async fn keeps_a_later_note(calls: usize, other_skips: bool) -> bool {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    succeeded(shell.feed("append orders/1 --create --type text", "the record\n").await);
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    let (overwrite, note) = ("restore --prefix orders/ --overwrite", ".unfinished-restore");
+    let earlier = [vec!["the record"], vec![note; calls]].concat();
+    let (resume, resumed) = watch::channel(false);
+    let (proxy, held) = hold_after(&cluster.state().nodes[0].url, earlier, note, resumed).await;
+    let run = shell.spawn(&format!("{overwrite} --server {proxy}"));
+    timeout(PATIENCE, held.notified()).await.unwrap();
+
+    if other_skips {
+        shell.text("rm orders/1").await;
+        shell.text("create orders/1").await;
+    }
+    assert!(shell.feed(overwrite, "").await.status.success());
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    shell.text("create shared/1 --fork-of orders/1").await;
+    shell.refuses(overwrite, 1, "some streams failed").await;
+    resume.send(true).unwrap();
+    assert!(finish(run).await.status.success());
+    let has_note = !shell.text("ls _freshet/restores/").await.is_empty();
+    cluster.stop().await.unwrap();
+    has_note
+}
+
+#[tokio::test]
+async fn an_overwrite_that_is_held_up_at_its_end_leaves_a_later_restores_note() {
+    for calls in 0..4 {
+        assert!(keeps_a_later_note(calls, false).await, "{calls}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 206")]
+async fn a_held_up_overwrite_leaves_a_later_restores_note_in_the_stream_of_its_own() {
+    assert!(keeps_a_later_note(3, true).await, "bug 206");
 }
 
 #[tokio::test]
