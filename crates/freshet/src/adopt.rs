@@ -49,7 +49,15 @@ async fn run(locations: Locations, adoption: Adoption) -> anyhow::Result<()> {
         bucket_name: name.clone(),
         ..NodeConfig::default()
     };
-    freshet_node::adopt(host, store, log_store::opener(), database, config, adoption).await?;
+    let folders =
+        freshet_node::adopt(host, store, log_store::opener(), database, config, adoption).await?;
     println!("The database now goes with {name}. Start nodes with the same --sql and --store.");
+    if !folders.is_empty() {
+        println!(
+            "The original's log buckets may still have records, which no purge of this cluster removes. If the \
+             original is given up, delete them with its bucket: {}",
+            folders.join(" ")
+        );
+    }
     Ok(())
 }

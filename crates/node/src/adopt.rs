@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use freshet_host::Host;
 use freshet_meta::{Database, Wanted};
-use freshet_storage::Store;
 use freshet_storage::wal::{ProgressReport, StoreOpener, delete_receipts};
+use freshet_storage::{Store, keys};
 
 use crate::config::NodeConfig;
 use crate::context::NodeContext;
@@ -24,7 +24,8 @@ pub enum Adoption {
     Database,
 }
 
-/// Pairs the database with the bucket, under the name and the addresses in `config`.
+/// Pairs the database with the bucket, under the name and the addresses in `config`. Returns the folders of log
+/// buckets in which the original of a copy may have WALs. Nothing that the copy does will touch those.
 pub async fn adopt(
     host: Host,
     store: Arc<dyn Store>,
@@ -32,7 +33,7 @@ pub async fn adopt(
     database: Arc<dyn Database>,
     config: NodeConfig,
     adoption: Adoption,
-) -> Result<(), Fatal> {
+) -> Result<Vec<String>, Fatal> {
     let context =
         NodeContext::open(host, store, open_log_store, database, config, IfEmpty::Fail).await?;
     let adopt = async {
@@ -42,7 +43,10 @@ pub async fn adopt(
                 adopt_copies(&context).await
             }
             Adoption::CopiesAtSameAddress => adopt_copies(&context).await,
-            Adoption::Database => context.claims.claim_bucket(Claimant::AdoptDatabase).await,
+            Adoption::Database => {
+                context.claims.claim_bucket(Claimant::AdoptDatabase).await;
+                Vec::new()
+            }
         }
     };
     context.run_unjoined(adopt).await
@@ -57,7 +61,7 @@ async fn refuse_original_address(context: &NodeContext) {
     }
 }
 
-async fn adopt_copies(context: &NodeContext) {
+async fn adopt_copies(context: &NodeContext) -> Vec<String> {
     let original = context.metadata.snapshot(&Wanted::Epochs).await.pairing;
     context.claims.claim_bucket(Claimant::AdoptCopy).await;
     context.log_upgrade(&original).await;
@@ -69,4 +73,7 @@ async fn adopt_copies(context: &NodeContext) {
     for row in context.metadata.snapshot(&Wanted::Epochs).await.epochs {
         context.metadata.seal_with_retries(row.node).await;
     }
+    let folder =
+        keys::log_bucket_folder(context.identity.seed, &original.bucket_name, original.life);
+    context.map().uncleared_log_buckets().iter().map(|url| format!("{url}/{folder}/")).collect()
 }

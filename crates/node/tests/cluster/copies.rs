@@ -74,7 +74,7 @@ impl Rig {
     async fn adopt(&self, database_of: &Self, adoption: Adoption) -> Result<(), Fatal> {
         let (store, database) = (self.store.clone(), database_of.database.clone());
         let (opener, config) = (self.log_stores.opener(), self.config.clone());
-        soon(adopt(self.host.clone(), store, opener, database, config, adoption)).await
+        soon(adopt(self.host.clone(), store, opener, database, config, adoption)).await.map(drop)
     }
 
     /// Makes the nodes that start from now on reach their database at this address.
@@ -86,7 +86,7 @@ impl Rig {
         self.database.metadata_snapshot(&Wanted::Epochs).await.unwrap().pairing
     }
 
-    fn restart_database(&self) {
+    pub fn restart_database(&self) {
         self.database.restart_as(Incarnation(self.host.random() / 2));
     }
 }

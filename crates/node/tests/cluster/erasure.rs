@@ -300,7 +300,7 @@ async fn a_purge_is_not_confirmed_while_a_log_bucket_cannot_be_listed() {
     rig.until("the purge", async || has_completed(node, id)).await;
 }
 
-async fn purge(rig: &Rig, node: &Node) {
+pub async fn purge(rig: &Rig, node: &Node) {
     let id = node.request_purge().await.unwrap();
     rig.until("the purge", async || has_completed(node, id)).await;
 }

@@ -88,6 +88,11 @@ impl LogStores {
         self.list(bucket, "log/").await
     }
 
+    /// Empties the folder with this URL.
+    pub fn empty_folder(&self, url: &str) {
+        self.folders.lock().remove(url.trim_end_matches('/'));
+    }
+
     pub async fn count_cookies(&self, bucket: &str) -> usize {
         self.list(bucket, COOKIES).await.len()
     }

@@ -10,6 +10,7 @@ use freshet_node::{Adoption, Node, adopt};
 use futures::future::{join, join_all};
 
 use crate::backups::Vault;
+use crate::erasure::purge;
 use crate::faults::Faults;
 use crate::log_stores::{LogStores, ZONES};
 use crate::rebuild::lose_and_rebuild;
@@ -543,4 +544,45 @@ async fn a_copy_of_the_cluster_never_touches_the_originals_wals() {
     assert_eq!(original.epoch(), epoch);
     drop(original);
     assert_eq!(read_all(&rig.start(1).await[0], &name).await.unwrap(), ["first", "second"]);
+}
+
+/// Stops a cluster, and has a copy adopted. Returns that, and the folders that the adoption names.
+async fn move_to_another_bucket() -> (Rig, Vec<String>) {
+    let rig = rig_with(&ZONES);
+    let original = rig.start(1).await.remove(0);
+    stream_at(&original).await;
+    original.leave().await;
+    let mut moved = rig.copy().await;
+    moved.config.bucket_name = "moved".to_owned();
+    let Rig { host, store, log_stores, database, config, .. } = &moved;
+    let adoption = Adoption::CopiesAtSameAddress;
+    let folders = adopt(
+        host.clone(),
+        store.clone(),
+        log_stores.opener(),
+        database.clone(),
+        config.clone(),
+        adoption,
+    )
+    .await;
+    (moved, folders.unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_adoption_names_the_folders_that_have_the_originals_wals() {
+    let (moved, folders) = move_to_another_bucket().await;
+    assert!(!moved.log_stores.slots("").await.is_empty());
+    folders.iter().for_each(|folder| moved.log_stores.empty_folder(folder));
+    assert!(moved.log_stores.slots("").await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 207")]
+async fn a_purge_after_a_move_to_another_bucket_leaves_no_earlier_wal() {
+    let (moved, _) = move_to_another_bucket().await;
+    let earlier = Vec::from_iter(moved.log_stores.slots("").await.into_iter().map(|it| it.key));
+    let node = moved.start(1).await.remove(0);
+    purge(&moved, &node).await;
+    let left = moved.log_stores.slots("").await;
+    assert!(!left.iter().any(|slot| earlier.contains(&slot.key)), "bug 207");
 }
