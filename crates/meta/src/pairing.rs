@@ -92,11 +92,14 @@ impl Pairing {
         addresses.iter().any(|address| self.database_addresses.contains(address))
     }
 
-    /// Whether a database of this `lineage` is a copy of the one that made the claim. That does not count
-    /// if the bucket is named from a SQLite file's folder, since it is then copied along with the file.
+    /// Whether a database of this `lineage` is a copy of the one that made the claim.
     pub fn is_copied_to(&self, lineage: Option<DatabaseLineage>) -> bool {
-        !self.bucket_name.starts_with('.')
-            && self.lineage.zip(lineage).is_some_and(|(recorded, given)| recorded != given)
+        self.lineage.zip(lineage).is_some_and(|(recorded, given)| recorded != given)
+    }
+
+    /// Whether the bucket is named from a SQLite file's folder, and so is copied along with the file.
+    pub fn is_in_one_folder(&self) -> bool {
+        self.bucket_name.starts_with('.')
     }
 
     /// Records these addresses of the database, and returns whether any was new.

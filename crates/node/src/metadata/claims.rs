@@ -257,6 +257,7 @@ impl BucketClaims {
         } else if snapshot
             .pairing
             .is_copied_to(self.metadata.lineage(snapshot.pairing.lineage).await)
+            && !snapshot.pairing.is_in_one_folder()
         {
             Mismatch::OtherLineage
         } else {
@@ -376,6 +377,9 @@ impl BucketClaims {
         pairing.add_addresses(&self.database_addresses);
         // The pairing is written only to the snapshot's incarnation, so this is the lineage of that.
         pairing.lineage = self.metadata.lineage(None).await;
+        if self.is_copied_folder(&snapshot.pairing, &pairing) {
+            pairing.life = Some(ClusterLife::new(|| self.host.random()));
+        }
         self.metadata.pair(snapshot.generation(), &pairing).await;
         if self.metadata.snapshot(NO_ROWS).await.pairing != pairing {
             return None;
@@ -383,5 +387,13 @@ impl BucketClaims {
         self.host.note(Event::BucketClaimed);
         tracing::info!(generation = %claim.generation, "claimed the bucket");
         Some(pairing)
+    }
+
+    /// Whether this is the copy of a folder with both the database and the bucket, which begins a life of its own
+    /// without a command. It cannot if it has log buckets, since its WALs are found there by its life.
+    fn is_copied_folder(&self, old: &Pairing, new: &Pairing) -> bool {
+        old.is_in_one_folder()
+            && old.is_copied_to(new.lineage)
+            && self.map_watcher.peek(|map| map.uncleared_log_buckets().is_empty())
     }
 }

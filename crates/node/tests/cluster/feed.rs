@@ -408,6 +408,42 @@ async fn a_restored_cluster_refuses_the_originals_positions_and_keeps_its_groups
     assert_eq!(work(&restored, "first", &mut assignment).await, [(name(0), String::new())].into());
 }
 
+/// Whether the copy of a folder with a SQLite file and its bucket refuses a later position of the original.
+async fn copied_folder_refuses_later_position(keeps_lineage: bool) -> bool {
+    let mut rig = Rig::new();
+    rig.config.bucket_name = "./bucket".to_owned();
+    create(&rig.start(1).await[0], &name(0)).await;
+    let copy = rig.copy().await;
+    if keeps_lineage {
+        copy.database.set_lineage(rig.pairing().await.lineage);
+    }
+    let node = rig.start(1).await.remove(0);
+    append(&node, &name(0), 0, "not in the copy").await;
+    let later = catch_up(&node, FeedStart::Start).await.position;
+    drop(node);
+
+    let query = || FeedQuery { prefix: PREFIX.to_owned(), with_records: true };
+    let is_refused = async |rig: &Rig| {
+        let node = rig.start(1).await.remove(0);
+        let feed = node.streams(Tenant::DEFAULT).feed(query(), later.clone().into()).await;
+        matches!(feed, Err(FeedError::BadPosition))
+    };
+    rig.restart_database();
+    assert!(!is_refused(&rig).await);
+    is_refused(&copy).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copied_folder_refuses_the_originals_positions() {
+    assert!(copied_folder_refuses_later_position(false).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 208")]
+async fn a_snapshot_of_a_volume_refuses_the_originals_later_positions() {
+    assert!(copied_folder_refuses_later_position(true).await, "bug 208");
+}
+
 /// Appends records to the group's stream, as any client may that may commit.
 async fn append_to_group(node: &Node, records: &[Vec<u8>]) {
     let append = Append {

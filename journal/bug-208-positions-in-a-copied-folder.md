@@ -1,0 +1,14 @@
+# Bug 208: a copy of `freshet-data/` accepted its original's later positions
+
+**How it showed.** A tester copied the folder, went on with the original, and then went back to the copy. The original's feed position was accepted, and `export` left out three acknowledged records.
+
+**The cause.** Positions are [signed with the cluster's life](bug-21-positions-after-a-restore.md), which only a command renewed. That folder needs none.
+
+**The fix.** If the SQLite file has another [lineage](bug-12-copies-that-pass-for-the-original.md), the node that claims the bucket begins a new life.
+
+**The test** is `a_copied_folder_refuses_the_originals_positions`.
+
+**The cost.** A move to another file system is a copy too. So followers must start anew after it, and subscriptions are paused until their `PUT`s are repeated.
+
+**What is left.** A copy keeps its life if it has the lineage, as a snapshot of a volume does, or if it has log buckets, in which its WALs are found by its life.
+`a_snapshot_of_a_volume_refuses_the_originals_later_positions` is expected to fail. A position would have to show which history gave it out, as by the fingerprint of the command log. That was not built.
