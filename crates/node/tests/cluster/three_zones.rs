@@ -554,6 +554,7 @@ async fn move_to_another_bucket() -> (Rig, Vec<String>) {
     original.leave().await;
     let mut moved = rig.copy().await;
     moved.config.bucket_name = "moved".to_owned();
+    moved.config.checkpoint_every = Duration::from_secs(1);
     let Rig { host, store, log_stores, database, config, .. } = &moved;
     let adoption = Adoption::CopiesAtSameAddress;
     let folders = adopt(

@@ -420,9 +420,8 @@ async fn keeps_a_later_note(calls: usize, other_skips: bool) -> bool {
 
 #[tokio::test]
 async fn an_overwrite_that_is_held_up_at_its_end_leaves_a_later_restores_note() {
-    for calls in 0..4 {
-        assert!(keeps_a_later_note(calls, false).await, "{calls}");
-    }
+    let check = async |calls| assert!(keeps_a_later_note(calls, false).await, "{calls}");
+    futures::future::join_all((0..4).map(check)).await;
 }
 
 #[tokio::test]
