@@ -36,7 +36,7 @@ So its writes count from when the recovery's fences are in: `a_record_is_kept_th
 right after an acknowledgement, with a TTL of 3 s and fences that took 5 s: `a_stream_with_a_ttl_is_kept_though_a_failover_has_delayed_an_acknowledgement`.
 
 These two cost about 20 bytes in each receipt, and a listing and a GET beside a recovery's first reads, for which it waits up to 1 s. If the WAL ends with an unacknowledged write, as a busy node's mostly does, the checkpoint follows the fences
-and no longer overlaps them, so the failover takes up to one more round trip to the store. If the writer was alive and acknowledged a batch during its recovery, that one lasts longer by as long as the fences took.
+and no longer overlaps them, so the failover takes up to one more round trip to the store. If the writer was alive and acknowledged a batch during its recovery, a TTL lasts longer by as long as the fences took. For a retention that was [bug 211](bug-211-records-outlast-their-retention.md).
 
 **Listings and feeds** see only what is durable, so a slow write seems expired to them until its renewal is. But they only inspect such a stream, and the owner knows better:
 `a_slow_write_is_listed_though_its_renewal_is_not_durable_yet`.

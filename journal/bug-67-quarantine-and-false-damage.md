@@ -26,3 +26,7 @@ tells the two apart. It must come within 10 s in one case, and not for 30 s in t
 
 **Not built.** An attempt in a child process could die without its node. But a WAL that exhausts memory would then do so every few seconds for ever, and
 in a container that can kill the node too. That is worse than 30 s after seven deaths by chance.
+
+**Fewer deaths can miss the 10 s too,** as 2 of 6,000 seeds of the simulation did. In both, all nodes started on a database that had been restarted, and first gave any running nodes 3 s to claim the bucket.
+Sealing their earlier epochs took 2 s more, and those epochs had died during a recovery or an adoption. In one seed the retry then waited 4 s. In the other, the shards were adopted one by one from a slow store.
+No fix was built.

@@ -884,3 +884,16 @@ async fn assert_keeps_a_stream_until_its_fixed_expiry(rig: &Rig, node: &Node) {
     let read = read_all(node, &name(0)).await;
     assert!(read.is_ok(), "bug 1: {read:?}");
 }
+
+/// The node sees what it would after a stop of 15 s, during which the other two clocks jumped ahead.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 211")]
+async fn a_stop_counts_in_full_though_the_next_nodes_clock_is_a_little_slow() {
+    let mut rig = Rig::new();
+    let first = Skewed::by(0, &rig).start(&mut rig).await;
+    let names = write_streams_lasting(&first, 32).await;
+    first.leave().await;
+    rig.host.sleep(Duration::from_secs(35)).await;
+    let next = Skewed::by(-20_000, &rig).start(&mut rig).await;
+    assert_eq!(read_all(&next, &names[1]).await.unwrap(), [""; 0], "bug 211");
+}

@@ -428,3 +428,34 @@ async fn a_slow_write_lasts_its_time_and_no_longer_if_its_shard_is_handed_off_me
         assert!(owns(&next, &name(0)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_is_acknowledged_during_its_owners_recovery_lasts_its_time_and_no_longer() {
+    let rig = Rig::new();
+    let (owner, owner_faults) = rig.start_faulty().await;
+    let (heir, heir_faults) = rig.start_faulty().await;
+    let shard = owner.seed().hash(&name(0));
+    owner.propose(Command::Pin { shard, node: owner.epoch() }).await.unwrap();
+    rig.until("the move", async || owns(&owner, &name(0))).await;
+    create(&owner, 4).await;
+    rig.until_trimmed().await;
+
+    let _unaware = owner_faults.hold("sql");
+    let (batch, fences) = (owner_faults.hold("put log/"), heir_faults.hold("put log/"));
+    let receipt_fences = heir_faults.hold("put acks/");
+    let recovery_begins = async {
+        batch.caught(1).await;
+        rig.seal(owner.epoch().unwrap()).await;
+        fences.caught(1).await;
+        drop(batch);
+    };
+    let (appended, ()) = tokio::join!(owner.call(name(0), stamped(0, "old")), recovery_begins);
+    appended.unwrap();
+    drop(owner);
+    let expiry = rig.host.sleep(Duration::from_millis(4300));
+    rig.host.sleep(Duration::from_secs(2)).await;
+    drop((fences, receipt_fences));
+    assert_eq!(read_all(&heir, &name(0)).await.unwrap(), ["old"]);
+    expiry.await;
+    assert_eq!(read_all(&heir, &name(0)).await.unwrap(), [""; 0]);
+}
