@@ -329,6 +329,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 198](bug-198-plain-reads-of-small-appends.md): plain reads of many small appends aborted a node.
 - [Bug 205](bug-205-changed-time-and-retention.md): a retention's trim does not move `changed_ms` (open).
 - [Bug 211](bug-211-records-outlast-their-retention.md): records outlast their retention after a recovery, or under a slow clock (partly open).
+- [Bug 212](bug-212-fork-reads-of-small-appends.md): reads of a fork of small appends took a node past its memory.
 - [Bugs 167 and 168](bug-167-shards-for-a-node-far-from-the-database.md): a node whose own way to the database is slow, or drops large packets, is given no shards.
 - [Bug 148](bug-148-stale-copy-of-an-answer.md): a page's copy of an answer adds tools' results, and takes nothing away.
 - [Bug 149](bug-149-closed-worker-went-on.md): `aclose()` ends an asyncio worker's loop. Short loops over one worker advance, but for loops of one change (open).

@@ -11,3 +11,6 @@ The response then had 57 MB, and was evicted as the heaviest holder of memory.
 **The test** is `no_append_is_too_long_to_be_shortened`, which fails without the fix. `a_span_of_two_of_the_largest_records_is_shortened` is for the bytes. The tester's scripts now read all records, and the node peaks at 80 MiB.
 
 **The cost.** An append of over 65,536 records comes in several responses, and a shorter one can come in two.
+
+**What failed.** A response of server-sent events ended at each cut. So a tester's `EventSource` got a long append 3 s later for each 65,536 records. The response now goes on:
+`events_go_on_after_a_long_append_has_been_cut` failed before. Two tests that expected cuts only between appends now expect them at 65,536 records.

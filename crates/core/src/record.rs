@@ -212,6 +212,11 @@ impl Span {
         self.bodies.packed.len()
     }
 
+    /// The memory that the span takes in a list. For a tiny append that is many times its bytes.
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.bytes()
+    }
+
     /// The records numbered `from` and later, if there are any.
     pub fn starting_at(self, from: Seq) -> Option<Self> {
         if from <= self.first {

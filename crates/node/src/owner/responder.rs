@@ -72,7 +72,7 @@ impl Responder {
 /// The memory of the part of an answer that can be large. The rest is at most about a kilobyte.
 fn bulk_bytes(answer: &Answer) -> usize {
     match answer {
-        Answer::Read(chunk) => chunk.spans.iter().map(|it| size_of::<Span>() + it.bytes()).sum(),
+        Answer::Read(chunk) => chunk.spans.iter().map(Span::memory_bytes).sum(),
         Answer::Fork(reply) => fork_reply_bytes(reply),
         Answer::Created(_)
         | Answer::Found(_)

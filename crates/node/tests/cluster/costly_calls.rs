@@ -168,3 +168,36 @@ async fn reads_that_wait_for_the_store_are_charged_for_the_recent_appends_that_t
         assert!(matches!(read, Ok(Answer::Read(chunk)) if chunk.bodies().count() == 3001));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_a_fork_are_charged_for_the_inherited_appends_that_they_wait_with() {
+    let mut rig = Rig::new();
+    rig.config.memory_bytes = 128 << 20;
+    let node = rig.start(1).await.remove(0);
+    create(&node, &name(0)).await;
+    let append = |body: &[u8]| {
+        Op::Append(Append { bodies: Bodies::one(body).unwrap(), ..Append::default() })
+    };
+    for _ in 0..3000 {
+        node.call(name(0), append(b"x")).await.unwrap();
+        rig.host.sleep(Duration::from_millis(1)).await;
+    }
+    let large = Vec::from_iter((0..25_000).flat_map(|_| rig.host.random().to_le_bytes()));
+    node.fork(name(1), Fork::of(name(0))).await.unwrap();
+    node.call(name(1), append(&large)).await.unwrap();
+    rig.until_trimmed().await;
+    drop(node);
+    let (node, faults) = rig.start_faulty().await;
+    node.call(name(0), Op::read(Start::Oldest)).await.unwrap();
+    node.call(name(1), Op::Inspect).await.unwrap();
+
+    let _forks_own_records = faults.hold("get runs/");
+    for _ in 0..300 {
+        let read = node.call(name(1), Op::read(Start::Oldest));
+        if let Some(read) = rig.host.timeout(Duration::from_millis(20), read).await {
+            let Ok(Answer::Read(chunk)) = read else { panic!("{read:?}") };
+            return assert_eq!(chunk.end().0, 3000);
+        }
+    }
+    panic!("all reads wait, with lists that take 50 MiB");
+}

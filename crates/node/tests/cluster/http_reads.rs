@@ -17,7 +17,7 @@ use hyper::{Request, Response};
 use serde_json::{Value, json};
 
 use crate::clocks::{Skewed, rig_with_one_clock};
-use crate::http::{Lines, batch, get, json_of, post, send};
+use crate::http::{Lines, batch, get, json_of, post, put, send};
 use crate::rig::{Rig, create, name, name_at, owns, soon};
 
 /// More streams than one batch tail reads at a time.
@@ -610,4 +610,27 @@ async fn a_tail_that_reads_from_a_checkpoint_takes_few_of_the_appends_that_follo
     let mut tail = node.tail(name(0), Start::Oldest);
     assert_eq!(tail.next().await.unwrap().end(), Seq(1 + 64));
     assert_eq!(tail.next().await.unwrap().end(), Seq(1 + 200));
+}
+
+#[tokio::test(start_paused = true)]
+async fn events_go_on_after_a_long_append_has_been_cut() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let path = format!("/v1/stream/{}", name(0));
+    put(node, &path, json!(vec![0; 70_000])).await;
+    let events = get(node, &format!("{path}?offset=-1&live=sse&format=records")).await;
+    let append = Append { bodies: Bodies::new(&vec!["1"; 70_000]).unwrap(), ..Append::default() };
+    let write = async {
+        rig.host.sleep(SECOND).await;
+        node.call(
+            name(0),
+            Op::Append(Append { close: true, content_type: ContentType::JSON, ..append }),
+        )
+        .await
+        .unwrap();
+    };
+    let events = join(events.into_body().collect(), write).await.0.unwrap().to_bytes();
+    let numbers = str::from_utf8(&events).unwrap().split(r#"{"seq":"#).skip(1);
+    let numbers = numbers.map(|rest| rest.split(',').next().unwrap().parse::<u64>().unwrap());
+    assert!(numbers.eq(0..140_000));
 }

@@ -213,10 +213,10 @@ async fn numbered_records_come_in_bounded_parts_and_none_is_skipped() -> Result<
     expect(201, api.write(Method::PUT, json!(vec![0; 70_000]))).await?;
     expect(204, api.write(Method::POST, json!(1))).await?;
     let part = expect(200, api.get("format=records")).await?;
-    assert_eq!(part.headers()["stream-next-offset"], offset(70_000));
+    assert_eq!(part.headers()["stream-next-offset"], offset(65_536));
     assert_eq!(part.headers().get("stream-up-to-date"), None);
-    let events = api.get("format=records&offset=-1&live=sse").send().await?.text().await?;
-    assert!(events.lines().rev().nth(1).unwrap().contains(&offset(70_000)));
+    let rest = expect(200, api.get(&format!("format=records&offset={}", offset(65_536)))).await?;
+    assert_eq!(rest.headers()["stream-next-offset"], offset(70_001));
     api.cluster.stop().await
 }
 

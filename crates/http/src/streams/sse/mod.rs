@@ -47,7 +47,10 @@ pub async fn respond(
         if resumes.is_some_and(|stream| stream != first.info.id) {
             return Err(Refusal::NotFound.into());
         }
-        let ended = format.shorten(&mut first) || first.is_final();
+        if format.shorten(&mut first) {
+            tail.continue_at(first.end());
+        }
+        let ended = first.is_final();
         let has_ttl = matches!(first.info.settings.expiry, Expiry::Idle { .. });
         let refusal = match EventFrames::new(&first, format, cursor, context) {
             Ok(opening) => break (opening, is_textual(&first, format), has_ttl, ended),
@@ -96,8 +99,7 @@ struct SseReader {
     context: Arc<RequestContext>,
     format: ReadFormat,
     cursor: u64,
-    /// Whether the response is over, because the stream has ended, or because a chunk was truncated
-    /// and the client must reconnect for the rest.
+    /// Whether the response is over, because the stream has ended.
     ended: bool,
 }
 
@@ -113,7 +115,10 @@ impl SseReader {
             self.context.keep_until_read(self.tail.stand_in());
         }
         let mut chunk = next.ok()?;
-        self.ended = self.format.shorten(&mut chunk) || chunk.is_final();
+        if self.format.shorten(&mut chunk) {
+            self.tail.continue_at(chunk.end());
+        }
+        self.ended = chunk.is_final();
         Some((EventFrames::new(&chunk, self.format, self.cursor, &self.context).ok()?, self))
     }
 }

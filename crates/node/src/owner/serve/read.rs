@@ -210,7 +210,7 @@ impl StreamReader {
         spans: Vec<Span>,
         limit: usize,
     ) {
-        if spans.iter().map(Span::bytes).sum::<usize>() > limit {
+        if spans.iter().map(Span::memory_bytes).sum::<usize>() > limit {
             return responder.send(Err(Refusal::Unavailable));
         }
         let start = spans.first().map_or(info.next, |span| span.first);

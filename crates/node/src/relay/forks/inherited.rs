@@ -112,11 +112,11 @@ impl InheritedReader {
                 Err(refusal) => return Err(refusal),
                 Ok(_) => return Err(Refusal::Unavailable),
             };
-            let read_bytes = read.iter().map(Span::bytes).sum();
+            let memory_bytes = read.iter().map(Span::memory_bytes).sum();
+            total_bytes += read.iter().map(Span::bytes).sum::<usize>();
             spans.extend(read.into_iter().filter_map(|span| span.ending_at(end)));
-            total_bytes += read_bytes;
             let is_cut_short = spans.last().is_some_and(|last| last.end() < end);
-            match self.calls.memory().try_take(tenant, read_bytes, NORMAL) {
+            match self.calls.memory().try_take(tenant, memory_bytes, NORMAL) {
                 _ if is_cut_short || total_bytes >= context.config.chunk_bytes() / 2 => break,
                 None if !spans.is_empty() => break,
                 permit => permits.extend(permit),
