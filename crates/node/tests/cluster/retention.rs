@@ -433,7 +433,7 @@ async fn a_slow_write_lasts_its_time_and_no_longer_if_its_shard_is_handed_off_me
 async fn a_record_that_is_acknowledged_during_its_owners_recovery_lasts_its_time_and_no_longer() {
     let rig = Rig::new();
     let (owner, owner_faults) = rig.start_faulty().await;
-    let (heir, heir_faults) = rig.start_faulty().await;
+    let (other, other_faults) = rig.start_faulty().await;
     let shard = owner.seed().hash(&name(0));
     owner.propose(Command::Pin { shard, node: owner.epoch() }).await.unwrap();
     rig.until("the move", async || owns(&owner, &name(0))).await;
@@ -441,8 +441,8 @@ async fn a_record_that_is_acknowledged_during_its_owners_recovery_lasts_its_time
     rig.until_trimmed().await;
 
     let _unaware = owner_faults.hold("sql");
-    let (batch, fences) = (owner_faults.hold("put log/"), heir_faults.hold("put log/"));
-    let receipt_fences = heir_faults.hold("put acks/");
+    let (batch, fences) = (owner_faults.hold("put log/"), other_faults.hold("put log/"));
+    let receipt_fences = other_faults.hold("put acks/");
     let recovery_begins = async {
         batch.caught(1).await;
         rig.seal(owner.epoch().unwrap()).await;
@@ -455,7 +455,7 @@ async fn a_record_that_is_acknowledged_during_its_owners_recovery_lasts_its_time
     let expiry = rig.host.sleep(Duration::from_millis(4300));
     rig.host.sleep(Duration::from_secs(2)).await;
     drop((fences, receipt_fences));
-    assert_eq!(read_all(&heir, &name(0)).await.unwrap(), ["old"]);
+    assert_eq!(read_all(&other, &name(0)).await.unwrap(), ["old"]);
     expiry.await;
-    assert_eq!(read_all(&heir, &name(0)).await.unwrap(), [""; 0]);
+    assert_eq!(read_all(&other, &name(0)).await.unwrap(), [""; 0]);
 }
