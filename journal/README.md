@@ -206,6 +206,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 79: a message that a link was still receiving was charged to no pool](bug-79-messages-being-received.md). Fast links have a reserve, which slow ones cannot hold.
 - [Bug 112](bug-112-long-call-closed-its-link.md): an owner reports the progress of a long call, so that the relay keeps the link, and new tails take another.
 - [Bug 115](bug-115-change-ran-after-its-answer.md): a change has a deadline in its owner's own time, so it cannot run after its answer.
+- [Bug 210](bug-210-cut-off-relay-answered-late.md): a change has a lease of 7 s, so that a node that is cut off answers in time for a retry (open for appends of over 1 MiB).
 
 ### Tokens and subscriptions
 

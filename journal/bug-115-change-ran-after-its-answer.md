@@ -32,7 +32,7 @@ On real processes, one run of each of the tester's two scenarios lost nothing. I
 So a jammed link is now closed once no pong has come for a call's 9.5 s (`a_long_call_that_has_expired_does_not_keep_its_link_from_later_ones`). Safety does not depend on that.
 
 **Cost.** The peer protocol has a new version, with a stamp in each packet and a deadline on each change. A change has about 8.5 s to be decided, in place of 9.5 s, and then gets 429 or `unknown`.
-On an isolated node, the changes that were sent before it noticed get their 503 after 9.5 s, in place of about 3 s.
+On an isolated node, the changes that were sent before it noticed get their 503 after 9.5 s, in place of about 3 s. [Bug 210](bug-210-cut-off-relay-answered-late.md) has made that 7 s for most.
 
 **Limits.** As with any lease, the owner's uptime must run, at nine tenths of the relay's rate or more. A paused process and a suspended machine are covered. A virtual machine that is frozen
 together with its clock, and not sealed for it, extends the deadlines by as long. P1 to P5 do not depend on this. A client that gets no answer at all knows nothing: its request may still be on its way.

@@ -11,6 +11,10 @@ pub(crate) const CALL_DEADLINE: Duration = Duration::from_millis(9500);
 /// refused. A new call always gets this long, even if its answer then comes after the 10 s: its
 /// request was slow to upload or has queued for CPU, and a refusal would only make it start again.
 pub(crate) const MIN_CALL_TIME: Duration = Duration::from_millis(1500);
+/// For how long after its sending an owner may decide a change. An isolated node must wait this long before
+/// it answers, and the rest of the 10 s is for the client's retry elsewhere. A change that its owner
+/// refuses for this is sent again.
+pub(crate) const CHANGE_LEASE: Duration = Duration::from_secs(7);
 
 // The maintenance loop, which sends held calls and enforces deadlines.
 
@@ -162,6 +166,7 @@ pub(crate) const LINK_QUANTUM: Duration = Duration::from_millis(100);
 
 const _: () = {
     assert!(MIN_CALL_TIME.as_millis() < CALL_DEADLINE.as_millis());
+    assert!(CHANGE_LEASE.as_millis() + MIN_CALL_TIME.as_millis() < CALL_DEADLINE.as_millis());
     assert!(CATCH_UP_MAX_DELAY.as_millis() + MIN_CALL_TIME.as_millis() < CALL_DEADLINE.as_millis());
     assert!(MAINTENANCE_BUSY_INTERVAL.as_millis() <= MAINTENANCE_IDLE_INTERVAL.as_millis());
     assert!(PACER_ROUND.as_millis() < PACER_SLOW_ROUND.as_millis());

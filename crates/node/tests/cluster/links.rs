@@ -483,6 +483,54 @@ async fn a_deletion_does_not_run_after_its_answer_though_its_relay_is_cut_off_or
     }
 }
 
+/// Cuts a relay off just as it sends an append of this size, and checks that its client has time to go elsewhere.
+async fn assert_cut_off_relay_answers_in_time(bytes: usize) {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 2048).await;
+    pair.wire.is_stalled.store(true, Relaxed);
+    pair.wire.are_probes_lost.store(true, Relaxed);
+    let bodies = Bodies::one(&vec![b'x'; bytes]).unwrap();
+    let outcome = pair.relay.call(name(0), Op::Append(Append { bodies, ..Append::default() }));
+    let _database = pair.relay_faults.hold("sql");
+    let outcome = rig.host.timeout(Duration::from_millis(7500), outcome).await;
+    assert_eq!(outcome.expect("bug 210: the answer is late"), Err(Refusal::Unknown));
+
+    pair.wire.is_stalled.store(false, Relaxed);
+    rig.host.sleep(Duration::from_secs(20)).await;
+    assert!(read_all(&pair.owner, &name(0)).await.unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cut_off_relay_ends_a_change_that_it_has_sent_in_time_for_a_retry_elsewhere() {
+    assert_cut_off_relay_answers_in_time(100).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 210")]
+async fn a_cut_off_relay_ends_a_large_append_in_time_for_a_retry_elsewhere() {
+    assert_cut_off_relay_answers_in_time(2 << 20).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_append_and_the_changes_behind_it_may_take_longer_than_a_lease() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 8192).await;
+    // The large append then takes over 7 s.
+    pair.wire.first_link_rate.store(280_000, Relaxed);
+    let sizes = [2_000_000, 1, 2, 3];
+    let began = rig.host.now();
+    let calls = sizes.map(|size| {
+        let bodies = Bodies::one(&vec![b'x'; size]).unwrap();
+        pair.relay.call(name(0), Op::Append(Append { bodies, ..Append::default() }))
+    });
+    for outcome in join_all(calls).await {
+        outcome.unwrap();
+    }
+    assert!(rig.host.now() - began > Duration::from_secs(7));
+    let records = read_all(&pair.owner, &name(0)).await.unwrap();
+    assert_eq!(Vec::from_iter(records.iter().map(String::len)), sizes);
+}
+
 /// Starts a pair whose owner makes all calls for `name(1)` wait behind a GET, until the hold is dropped.
 async fn start_with_waiting_stream(rig: &mut Rig) -> (Pair, Hold) {
     let first = rig.start(1).await.remove(0);

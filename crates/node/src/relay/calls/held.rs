@@ -53,12 +53,12 @@ impl HeldCalls {
 
     /// Whether to stop waiting for a call. An isolated node does so at once, because another node
     /// can serve the client. But a peer that refuses connections shows that the network works, and
-    /// in that case only tails are ended early. Nor is a change ever ended early once it has been sent,
-    /// since its owner may decide it until its deadline.
+    /// in that case only tails are ended early. A change that has been sent waits for the end of its
+    /// lease, since its owner may decide it until then.
     fn is_overdue(&self, pending: &RelayedCall, now: Instant) -> bool {
         now >= pending.deadline
             || self.isolation.is_isolated()
-                && !pending.may_have_applied()
+                && (!pending.may_have_applied() || now >= pending.lease_end)
                 && (pending.is_tail() || self.calls.pool.table.refused().is_empty())
     }
 
@@ -111,10 +111,10 @@ impl HeldCalls {
                 CallRoute::Open(link, epoch)
                     if link.is_ready() && !(is_ordered && is_behind_waiting_call) =>
                 {
-                    pending.send(link, *epoch);
+                    pending.send(link, *epoch, now);
                 }
                 CallRoute::TailsOnly(link, epoch) if pending.is_tail() => {
-                    pending.send(link, *epoch)
+                    pending.send(link, *epoch, now)
                 }
                 CallRoute::Open(..) | CallRoute::TailsOnly(..) | CallRoute::Blocked => {}
             }

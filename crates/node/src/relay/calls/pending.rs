@@ -11,6 +11,11 @@ use tokio::sync::oneshot;
 use super::route::CallRoute;
 use crate::peer::wire::{Call, CallKind};
 use crate::relay::peers::{PeerLink, PeerPool};
+use crate::timing::relay::CHANGE_LEASE;
+
+/// The most record bytes that a change with a [`CHANGE_LEASE`] has. A larger one may need all of its time to
+/// cross a slow link, and would have none left to be sent again.
+const MAX_LEASED_BYTES: usize = 1 << 20;
 
 pub(crate) struct RelayedCall {
     /// What is sent. Its `epoch` is the earliest that the call may still be sent to.
@@ -27,6 +32,8 @@ pub(crate) struct RelayedCall {
     /// The epoch of the call's shard when it was first sent or held. A later one shows that the shard has moved.
     pub(super) first_epoch: Option<StreamEpoch>,
     pub deadline: Instant,
+    /// From when no owner decides any sending so far of this change. It is never after the deadline.
+    pub(super) lease_end: Instant,
     pub(super) outcome: oneshot::Sender<Outcome>,
     pub(super) _memory: MemoryPermit,
 }
@@ -56,12 +63,15 @@ pub(super) struct Deferral {
 
 impl RelayedCall {
     /// Sends the call to the owner in `epoch`, unless that owner has already turned it away.
-    pub(super) fn send(&mut self, link: &Arc<PeerLink>, epoch: StreamEpoch) {
+    pub(super) fn send(&mut self, link: &Arc<PeerLink>, epoch: StreamEpoch, now: Instant) {
         if epoch >= self.call.epoch {
             self.call.epoch = epoch;
             self.first_epoch.get_or_insert(epoch);
             self.sent = Some((link.clone(), LogicalTime { epoch, batch: link.durable_prefix() }));
-            link.send_call(&self.call, self.is_change().then_some(self.deadline));
+            let is_large = self.call.kind.record_bytes() > MAX_LEASED_BYTES;
+            let lease_end = if is_large { self.deadline } else { now + CHANGE_LEASE };
+            self.lease_end = lease_end.min(self.deadline);
+            link.send_call(&self.call, self.is_change().then_some(self.lease_end));
         }
     }
 

@@ -8,7 +8,7 @@ use freshet_admission::{MemoryPool, Patience};
 use freshet_core::stream::fork::ForkReply;
 use freshet_core::stream::{Answer, Op, Outcome, Read, Refusal, Shortage};
 use freshet_core::{LogicalTime, NameHash, StreamEpoch, StreamId, StreamName};
-use freshet_host::Event;
+use freshet_host::{Event, Instant};
 use futures::FutureExt;
 use hashbrown::HashTable;
 use tokio::sync::oneshot::{self, error::RecvError};
@@ -116,6 +116,7 @@ impl CallTable {
             arrived,
             first_epoch: None,
             deadline: requester.deadline(self.context.host.now()),
+            lease_end: Instant::default(),
             outcome,
         };
         let route = self.route_of(&pending, hash);
@@ -150,14 +151,14 @@ impl CallTable {
                 return queue.update(index, |it| self.pacer.defer(it, hash, link, shortage));
             }
             if is_in_order {
-                queue.update(index, |it| it.send(link, *epoch));
+                queue.update(index, |it| it.send(link, *epoch, self.context.host.now()));
             }
         }
         queue.update(index, |pending| {
             if let CallRoute::TailsOnly(link, epoch) = route
                 && pending.is_tail()
             {
-                pending.send(link, *epoch);
+                pending.send(link, *epoch, self.context.host.now());
             }
             pending.deferral = None;
             if pending.sent.is_none() {

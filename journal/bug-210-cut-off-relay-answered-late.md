@@ -1,0 +1,25 @@
+# Bug 210: a node that was cut off answered too late for a retry
+
+**How it showed.** Found by a tester. At 5,000 appends a second, a node was cut from its peers. Some streams of its batching clients were away for 10.1 to 11.1 s, in 8 of 8 cuts.
+At `070fa5e` it had been 2.3 s. Nothing was lost.
+
+**Cause.** The fix of [bug 115](bug-115-change-ran-after-its-answer.md). A relay must not answer `unknown` while an owner could still decide the change, and the owner could for all of the call's 9.5 s.
+That left the client half a second to retry at another node.
+
+**Fix.** The deadline that goes with each sending of a change is now a lease of 7 s, or the call's deadline if that is earlier. An isolated relay answers once the last lease has ended.
+The owner's check and the protocol are as they were. An owner refuses a change whose lease has ended as it does in an overload, so a relay that still hears it sends the change again, in its order.
+
+**Tests.** In `crates/node/tests/cluster/links.rs`. `a_cut_off_relay_ends_a_change_that_it_has_sent_in_time_for_a_retry_elsewhere` failed before the fix. It also checks that the change does not run when it arrives after all.
+`a_large_append_and_the_changes_behind_it_may_take_longer_than_a_lease` checks that a slow link still stores its appends, in order.
+
+In one run of the tester's script on real processes, the longest time away was 7.6 to 8.3 s in 7 cuts, and nothing was lost. In one of those cuts, tails and healthy streams waited up to 4 s.
+Other tests were running on the same cores, but that was not shown to be the cause.
+
+**Cost.** The allowance for drift leaves an owner about 6.3 s of the lease. A change that takes longer to be decided crosses its link twice. It gets 429 instead if by then a later change of its
+stream has overtaken it, if it has under 1.5 s left, or if its client gives up. Before, it had about 8.5 s. And streams are still away for much longer than at `070fa5e`.
+
+## What is left
+
+A change with over 1 MiB of records keeps the call's whole deadline, and its 503 still comes after 9.5 s. The largest append takes 8 s on a link of 1 MB/s, so a lease would make it fail there every time.
+The expected failure is `a_cut_off_relay_ends_a_large_append_in_time_for_a_retry_elsewhere`. A lease that the relay renews while its link works would mend that, and could be much shorter. It needs a
+new message that overtakes the calls on a link, and has not been tried.
