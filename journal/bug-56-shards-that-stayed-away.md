@@ -17,7 +17,8 @@ Its patience doubles each time, so that shards do not go round on a store that i
 **The cost.** The large probes add to a store that may be short already.
 
 **What is left.** A written slot that keeps failing, and whose batch no other object carries, is waited for and reported as overdue. No fix is possible:
-its records may have been acknowledged and are nowhere else, so to serve the shards would be to lose them.
+its records may have been acknowledged and are nowhere else, so to serve the shards would be to lose them. `shards_are_served_in_time_though_the_only_copy_of_a_batch_cannot_be_read` is expected to fail.
+The script that first showed the bug picks a slot blindly, and on quiet cores it failed in two of three runs. When a tester chose the slot, a carried one cost 1.7 to 1.9 s, and one that nothing carried kept the shards away.
 
 **Attempts to break it.** With only `log/` throttled, for all nodes, a standby's large probes went through and it sealed both healthy writers. Those probes now
 go into `log/` too, and `writers_are_not_sealed_for_a_store_that_is_slow_for_the_standbys_too` holds up that whole folder. A single lagging writer is still sealed, as before.

@@ -189,6 +189,22 @@ async fn a_slot_whose_reads_fail_is_passed_over_only_if_another_object_carries_i
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 56")]
+async fn shards_are_served_in_time_though_the_only_copy_of_a_batch_cannot_be_read() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let node = rig.start(1).await.remove(0);
+    create(&node, &name(0)).await;
+    append(&node, &name(0), 0, "a").await;
+    drop(node);
+
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    faults.fail_reads("log/1-32/000000000001", StoreError::Failed("500".to_owned()));
+    let new_owner = rig.try_start_with(faults.clone(), faults).await.unwrap();
+    assert_ne!(read_all(&new_owner, &name(0)).await, Err(Refusal::Unavailable), "bug 56");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_free_slot_whose_reads_fail_does_not_hold_up_a_failover() {
     let rig = Rig::new();
     let node = rig.start(1).await.remove(0);
