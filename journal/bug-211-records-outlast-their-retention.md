@@ -1,17 +1,14 @@
-# Bug 211: records outlast their retention (partly open)
+# Bug 211: records outlast their retention (open)
 
 Found by the simulation, in 2 of 6,000 seeds. No read that begins a sixteenth after a retention has ended may get the record. Both cases were known as costs of other fixes. Nothing is lost by them.
 
-**A record that was acknowledged during its owner's recovery** lasted longer by as long as the recovery's fences took. The recovery had listed the receipts before that, took the batch for unacknowledged,
-and so counted its retention anew, as [bug 23](bug-23-retention-before-acknowledgement.md) asks.
+**A record that was acknowledged during its owner's recovery** lasts longer by as long as the recovery's fences took. The recovery had listed the receipts before that, takes the batch for unacknowledged,
+and so counts its retention anew, as [bug 23](bug-23-retention-before-acknowledgement.md) asks.
+The test is `a_record_that_is_acknowledged_during_its_owners_recovery_lasts_its_time_and_no_longer`, which is expected to fail.
 
-**The fix.** Before it does that to a write with a retention, a recovery reads the last receipt again, once its fences are in.
-The test is `a_record_that_is_acknowledged_during_its_owners_recovery_lasts_its_time_and_no_longer`, which fails without the fix.
-
-**The cost.** If a dead node's WAL ends with an unacknowledged write to a stream with a retention, its failover takes a listing and a GET longer, and at most 1 s for each round of fences.
-A receipt that lands during that second read is still missed, and its records last longer by as long as the read took. A TTL still counts anew, since a write does not say whether its stream has one.
-
-## What is open
+**What failed.** A recovery read the last receipt again once its fences were in, and that test passed. But a receipt does not show that its acknowledgement was sent.
+A tester had one hang, and land after the first listing, from an owner that was cut off. The retry was then acknowledged with the record already trimmed, in 4 of 7 runs, against none before.
+A busy failover also took about 1.6 s longer. A lost record is worse than one that stays too long, so the fix was undone.
 
 **After a stop of all nodes, a slow clock holds the time back.** If the first node to start has a clock that is slow by less than the stop has lasted, that much of the stop counts towards no TTL or retention.
 The test is `a_stop_counts_in_full_though_the_next_nodes_clock_is_a_little_slow`, which is expected to fail.

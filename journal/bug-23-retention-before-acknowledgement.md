@@ -36,7 +36,7 @@ So its writes count from when the recovery's fences are in: `a_record_is_kept_th
 right after an acknowledgement, with a TTL of 3 s and fences that took 5 s: `a_stream_with_a_ttl_is_kept_though_a_failover_has_delayed_an_acknowledgement`.
 
 These two cost about 20 bytes in each receipt, and a listing and a GET beside a recovery's first reads, for which it waits up to 1 s. If the WAL ends with an unacknowledged write, as a busy node's mostly does, the checkpoint follows the fences
-and no longer overlaps them, so the failover takes up to one more round trip to the store. If the writer was alive and acknowledged a batch during its recovery, a TTL lasts longer by as long as the fences took. For a retention that was [bug 211](bug-211-records-outlast-their-retention.md).
+and no longer overlaps them, so the failover takes up to one more round trip to the store. If the writer was alive and acknowledged a batch during its recovery, that one lasts longer by as long as the fences took ([bug 211](bug-211-records-outlast-their-retention.md)).
 
 **Listings and feeds** see only what is durable, so a slow write seems expired to them until its renewal is. But they only inspect such a stream, and the owner knows better:
 `a_slow_write_is_listed_though_its_renewal_is_not_durable_yet`.
@@ -48,7 +48,7 @@ It keeps eight slots within its reach free for that. `a_record_is_kept_though_it
 That test held up all later WAL objects, and demanded an acknowledgement. Now there must be none then, which is `a_write_whose_receipt_was_slow_is_not_acknowledged_while_nothing_can_tell_of_that`.
 In the first test, later PUTs take 50 ms instead, so that the renewal still dies with the owner.
 
-It costs two more round trips for that batch and those behind it, and only while neither heartbeats nor receipts get through within 1 s. No format has changed.
+It costs two more round trips for that batch and those behind it, and only while neither heartbeats nor receipts get through within 1 s. On a very slow store that is [too long](bug-214-held-writes-on-a-slow-store.md). No format has changed.
 
 **What is left.** A failover can come between the moment at which a write is durable and its acknowledgement. The owner may die just after its receipt, or the new owner be slow to serve after the recovery's fences.
 If that takes longer than the retention or TTL, there are three choices, and each breaks a promise:

@@ -1,6 +1,7 @@
 //! WAL replay: reads a sealed node's WAL and writes its entries out as checkpoints.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_core::cluster::{Shard, WalGap};
 use freshet_core::codec::DecodeError;
@@ -21,6 +22,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use crate::context::NodeContext;
+use crate::timing::control::LAST_RECEIPT_WAIT;
 
 /// Which of a WAL's entries go into checkpoints.
 #[derive(Clone)]
@@ -59,7 +61,10 @@ pub(crate) type LastReceiptRead = Shared<Task<Option<LastReceipt>>>;
 pub(crate) fn begin_last_receipt_read(buckets: &WalBuckets, node: NodeEpoch) -> LastReceiptRead {
     let host = buckets.host();
     let buckets = buckets.clone();
-    let read = async move { LastReceipt::read_in_time(&buckets, node).await };
+    let read = async move {
+        let read = LastReceipt::read(&buckets, node, Duration::ZERO);
+        buckets.host().timeout(LAST_RECEIPT_WAIT, read).await
+    };
     host.spawn(ThreadPool::Store, read).shared()
 }
 
@@ -177,7 +182,8 @@ async fn checkpoint_in_ranges(
     let mut tables = Vec::new();
     recovery.late_writes.note(heartbeat_times.clone());
     if let (Some(receipt), _) = join(last_receipt.clone(), recovery.advance()).await {
-        recovery.note_receipt(receipt);
+        recovery.late_writes.note(receipt.times);
+        recovery.unacknowledged = Some(receipt.end.max(sealed.reported));
     }
     while let Some(range) = recovery.next_range(range_bytes).await? {
         let bytes: usize = range.batches.iter().flatten().map(Entry::bytes).sum();

@@ -49,9 +49,6 @@ pub const STRAGGLER_WAIT: Duration = Duration::from_millis(500);
 
 // Log buckets
 
-/// How long a recovery may take to find a WAL's last receipt. That needs a listing, for which a failover
-/// cannot wait long. Without the receipt, TTLs and retentions count from the writer's last heartbeat.
-pub const LAST_RECEIPT_WAIT: Duration = Duration::from_secs(1);
 /// How long the last log bucket is still waited for, once a majority has answered. It is many times
 /// the latency of a healthy one, and a failover waits for it only if something seems to be missing.
 pub const LAST_LOG_BUCKET_WAIT: Duration = Duration::from_millis(200);

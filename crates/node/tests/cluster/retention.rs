@@ -10,6 +10,7 @@ use freshet_node::Node;
 use futures::future::join_all;
 
 use crate::backups::Vault;
+use crate::faults::Faults;
 use crate::rebuild::lose_and_rebuild;
 use crate::rig::{Rig, append, name, owns, read_all, stamped};
 
@@ -209,6 +210,18 @@ async fn writes_with_deadlines_go_on_without_the_database_though_every_receipt_i
     for counter in 0..5 {
         node.call(name(0), stamped(counter, "slow")).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 214")]
+async fn writes_with_deadlines_go_on_without_the_database_though_each_put_takes_three_seconds() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, 3600).await;
+    let _heartbeats = faults.hold("sql heartbeat");
+    faults.delay_writes(Duration::from_secs(3));
+    let appended = node.call(name(0), stamped(0, "slow")).await;
+    assert!(appended.is_ok(), "bug 214: {appended:?}");
 }
 
 /// The store holds what it would if the second receipt had been quick.
@@ -430,26 +443,27 @@ async fn a_slow_write_lasts_its_time_and_no_longer_if_its_shard_is_handed_off_me
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 211")]
 async fn a_record_that_is_acknowledged_during_its_owners_recovery_lasts_its_time_and_no_longer() {
     let rig = Rig::new();
     let (owner, owner_faults) = rig.start_faulty().await;
-    let (other, other_faults) = rig.start_faulty().await;
-    let shard = owner.seed().hash(&name(0));
-    owner.propose(Command::Pin { shard, node: owner.epoch() }).await.unwrap();
-    rig.until("the move", async || owns(&owner, &name(0))).await;
     create(&owner, 4).await;
     rig.until_trimmed().await;
 
-    let _unaware = owner_faults.hold("sql");
-    let (batch, fences) = (owner_faults.hold("put log/"), other_faults.hold("put log/"));
-    let receipt_fences = other_faults.hold("put acks/");
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let _unaware =
+        (owner_faults.hold("sql"), faults.hold("put seals/"), rig.intercept(&owner, "owner"));
+    let batch = owner_faults.hold("put log/");
+    let (fences, receipt_fences) = (faults.hold("put log/1-"), faults.hold("put acks/1/"));
     let recovery_begins = async {
         batch.caught(1).await;
         rig.seal(owner.epoch().unwrap()).await;
+        let other = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
         fences.caught(1).await;
         drop(batch);
+        other
     };
-    let (appended, ()) = tokio::join!(owner.call(name(0), stamped(0, "old")), recovery_begins);
+    let (appended, other) = tokio::join!(owner.call(name(0), stamped(0, "old")), recovery_begins);
     appended.unwrap();
     drop(owner);
     let expiry = rig.host.sleep(Duration::from_millis(4300));
@@ -457,5 +471,5 @@ async fn a_record_that_is_acknowledged_during_its_owners_recovery_lasts_its_time
     drop((fences, receipt_fences));
     assert_eq!(read_all(&other, &name(0)).await.unwrap(), ["old"]);
     expiry.await;
-    assert_eq!(read_all(&other, &name(0)).await.unwrap(), [""; 0]);
+    assert_eq!(read_all(&other, &name(0)).await.unwrap(), [""; 0], "bug 211");
 }

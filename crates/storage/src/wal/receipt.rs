@@ -164,12 +164,6 @@ pub struct LastReceipt {
 }
 
 impl LastReceipt {
-    /// Like [`Self::read`], for a failover. `None` if that takes too long.
-    pub async fn read_in_time(buckets: &WalBuckets, node: NodeEpoch) -> Option<Self> {
-        let read = Self::read(buckets, node, Duration::ZERO);
-        buckets.host().timeout(timing::LAST_RECEIPT_WAIT, read).await
-    }
-
     /// Lists the receipts of `node`, in a quorum of the buckets and in those that answer within `grace`
     /// of that. It writes nothing.
     pub async fn read(buckets: &WalBuckets, node: NodeEpoch, grace: Duration) -> Self {

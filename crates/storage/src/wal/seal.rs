@@ -26,7 +26,7 @@ use freshet_host::{Event, Instant, Task, ThreadPool};
 use super::audit::last_written;
 use super::budget::RecoveryBudget;
 use super::reader::{PARALLEL_READS, WalReader};
-use super::receipt::{LastReceipt, fence_receipts};
+use super::receipt::fence_receipts;
 use super::visit::Visit;
 use super::{LateWrites, WalBuckets};
 use crate::StorePriority;
@@ -78,9 +78,7 @@ pub struct WalRecovery {
     receipt_fences: Option<Task<Option<BatchNo>>>,
     pub late_writes: LateWrites,
     /// The writes from this batch on were never acknowledged, and count from now by the host's time.
-    unacknowledged: Option<BatchNo>,
-    /// The end of the log when its last receipt was last read again.
-    receipt_reread_at: Option<BatchNo>,
+    pub unacknowledged: Option<BatchNo>,
 }
 
 /// The search for objects beyond the fences, which begins with the first of them.
@@ -106,13 +104,7 @@ impl WalRecovery {
             receipt_fences: None,
             late_writes: LateWrites::default(),
             unacknowledged: None,
-            receipt_reread_at: None,
         }
-    }
-
-    pub fn note_receipt(&mut self, receipt: LastReceipt) {
-        self.late_writes.note(receipt.times);
-        self.unacknowledged = self.unacknowledged.max(Some(receipt.end.max(self.sealed.reported)));
     }
 
     /// The next sound batches, up to about `most_bytes` of entries or as many as the budget allows.
@@ -150,35 +142,13 @@ impl WalRecovery {
     /// Adds the renewals that a batch may lack. Its retries cannot be acknowledged before the fences are in,
     /// which may take long, so its writes wait for them. A write does not say whether its stream has a TTL.
     async fn renew(&mut self, batch: BatchNo, entries: Vec<Entry>) -> Vec<Entry> {
+        let is_unacknowledged = self.unacknowledged.is_some_and(|first| first <= batch);
         let is_write = |entry: &Entry| matches!(entry.change, Change::Write(_));
-        let has_retention = |entry: &Entry| match &entry.change {
-            Change::Write(write) => write.cohort.retention().is_some(),
-            _ => false,
-        };
-        if self.is_unacknowledged(batch) && entries.iter().any(is_write) {
+        if is_unacknowledged && entries.iter().any(is_write) {
             self.finish_fences().await;
-            if entries.iter().any(has_retention) {
-                self.reread_last_receipt().await;
-            }
         }
-        let now = self.is_unacknowledged(batch).then(|| self.reader.buckets().host().wall());
+        let now = is_unacknowledged.then(|| self.reader.buckets().host().wall());
         self.late_writes.renew(batch, entries, now)
-    }
-
-    fn is_unacknowledged(&self, batch: BatchNo) -> bool {
-        self.unacknowledged.is_some_and(|first| first <= batch)
-    }
-
-    /// Looks for batches that a living writer has acknowledged since the recovery began. A retention must
-    /// not count anew for those, since it also says when records are gone.
-    async fn reread_last_receipt(&mut self) {
-        let end = self.reader.end();
-        if self.receipt_reread_at.replace(end) != Some(end) {
-            let receipt = LastReceipt::read_in_time(self.reader.buckets(), self.sealed.log.node);
-            if let Some(receipt) = receipt.await {
-                self.note_receipt(receipt);
-            }
-        }
     }
 
     /// The most bytes of entries that the caller may hold, in all of its batch ranges together.
