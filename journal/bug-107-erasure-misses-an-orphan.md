@@ -57,7 +57,7 @@ That costs new versions of the map and the peer protocol, and a 503 for a fork w
 
 A loss can take both halves of a link: A's reference to B, and B's creation. If later rows of B survived, B looked like a stream that never was a fork, and an erasure of A left it.
 
-Now a fork's first entry in each WAL batch comes with an `ExtendLineage`, which repeats its lineage without the distant ancestors. So each of its rows names its source. A salvage keeps that lineage, and the repair
+Now a fork's first entry in each WAL batch comes with an `ExtendLineage`, which repeats its lineage with as many distant ancestors as fit in about 550 bytes. So each of its rows names its source. A salvage keeps that lineage, and the repair
 adds the reference again. The fork also reads its inherited records again. A repair logs such a copy for each fork that it visits, so that the upgrade covers the forks of earlier releases.
 
 | Not built | Why |
@@ -68,7 +68,10 @@ adds the reference again. The fork also reads its inherited records again. A rep
 The tests are `an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_its_fork_ref`, which was expected to fail, `an_erasure_deletes_an_earlier_releases_fork_that_loses_its_creation_after_the_upgrade`
 and `a_fork_that_has_lost_its_creation_inherits_what_it_did_before`.
 
-**The cost.** For each batch in which a fork changes, the WAL gets its name twice, its source's name and about 50 bytes. Its row in each run grows likewise. A repair makes a write for each fork, so erasures wait longer for it.
+At first the copy named only the source. A tester lost one run with two creations in it, and the erasure missed the second fork.
+`an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_all_of_its_source` failed before.
+
+**The cost.** For each batch in which a fork changes, the WAL gets its name twice, its source's name, those ancestors and about 50 bytes. Its row in each run grows likewise. A repair makes a write for each fork, so erasures wait longer for it.
 Neither was measured. No format changes.
 
 ## What is left
@@ -78,3 +81,6 @@ If both halves of a link were lost before the upgrade's repair had ended, nothin
 - **A's reference to B, and B's creation,** while B has no fork to tell of A. B looks the same if it never was a fork. So it does if a loss also takes every row of B since the upgrade.
 - **A's reference to B, and all of B,** before C has been given its ancestors. C looks the same if B was a fork of another stream. An erasure of B's name finds C.
   `an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_with_its_fork_ref` is expected to fail.
+
+A newer fork is missed likewise if one loss takes its creation, all rows of every ancestor that its copies name, and the reference to the last of those. Copying all ancestors would put up to 8 KiB into each batch for each fork, charged to nobody, so that was not done.
+This case has no test of its own.

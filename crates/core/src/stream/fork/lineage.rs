@@ -82,15 +82,16 @@ impl Lineage {
         self.distant.iter().map(Ancestor::bytes).sum()
     }
 
-    /// A copy of bounded size. It is like an earlier release's lineage, so a repair would complete it.
-    pub fn without_distant(&self) -> Self {
+    /// A small copy, with only the nearest of the distant ancestors: one at least. A repair would complete it.
+    pub fn abridged(&self) -> Self {
         let (source, fork_ref) = (self.source.clone(), self.fork_ref.clone());
-        Self { source, fork_ref, distant: Vec::new(), ..*self }
+        let distant = as_many_as_fit(self.distant.iter().cloned(), Ancestor::MAX_BYTES);
+        Self { source, fork_ref, distant, ..*self }
     }
 
     /// The distant ancestors of a fork of this fork.
     pub(in crate::stream) fn ancestors_to_pass_on(&self) -> Vec<Ancestor> {
-        as_many_as_fit(self.ancestors())
+        as_many_as_fit(self.ancestors(), MAX_ANCESTRY_BYTES)
     }
 
     /// The last ancestor that it names, if there are further ones and it is sure to have room for the next.
@@ -103,7 +104,8 @@ impl Lineage {
 
     /// Adds the ancestors in the lineage of the last one that it names.
     pub fn extend(&mut self, of_last: &Self) {
-        self.distant = as_many_as_fit(self.distant.drain(..).chain(of_last.ancestors()));
+        self.distant =
+            as_many_as_fit(self.distant.drain(..).chain(of_last.ancestors()), MAX_ANCESTRY_BYTES);
     }
 
     /// A lineage for the `ancestor` of this fork, which has lost its own. Its reference keeps the `needed`
@@ -141,11 +143,11 @@ impl Lineage {
     }
 }
 
-fn as_many_as_fit(ancestors: impl Iterator<Item = Ancestor>) -> Vec<Ancestor> {
+fn as_many_as_fit(ancestors: impl Iterator<Item = Ancestor>, max_bytes: usize) -> Vec<Ancestor> {
     let mut bytes = 0;
     let fits = |ancestor: &Ancestor| {
         bytes += ancestor.bytes();
-        bytes <= MAX_ANCESTRY_BYTES
+        bytes <= max_bytes
     };
     ancestors.take_while(fits).collect()
 }

@@ -269,7 +269,7 @@ impl Sequencer {
             && stream.entries_end <= batch.number()
             && !entry.change.is_fresh_start()
         {
-            let change = Change::ExtendLineage(Box::new(lineage.without_distant()));
+            let change = Change::ExtendLineage(Box::new(lineage.abridged()));
             batch.add_entry(stream.key, Entry { name: stream.name.clone(), change, ..entry });
         }
         stream.apply(&entry, batch.number(), self.context.hasher);

@@ -425,6 +425,19 @@ async fn an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_its_
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_all_of_its_source() {
+    let scene = Scene::before_a_fork().await;
+    scene.fork(1, 0).await;
+    scene.fork(2, 1).await;
+    let creations = scene.newest_table().await;
+    scene.add_run(&[2], "own").await;
+    let scene = scene.damage(&creations, Block::Index).await;
+    scene.accept_loss().await;
+    assert_eq!(scene.erase(0).await.unwrap().kept, []);
+    assert!(scene.is_erased(2).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_erasure_deletes_an_earlier_releases_fork_that_loses_its_creation_after_the_upgrade() {
     let scene = Scene::before_a_fork().await;
     scene.fork(1, 0).await;
