@@ -10,5 +10,7 @@
 
 **The cost.** A move to another file system is a copy too. So followers must start anew after it, and subscriptions are paused until their `PUT`s are repeated.
 
-**What is left.** A copy keeps its life if it has the lineage, as a snapshot of a volume does, or if it has log buckets, in which its WALs are found by its life.
+**What failed.** A tester restored only the SQLite file and ran `adopt-database`, which then began a new life too. That command now keeps it: `an_adopted_database_in_one_folder_with_its_bucket_keeps_the_positions`.
+
+**What is left.** The tester showed that a copy keeps its life if it was taken at `070fa5e`, which recorded no lineage, or if it is rebuilt. So it does if its database is adopted. And a copy keeps its life if it has the lineage, as a snapshot of a volume does, or if it has log buckets, in which its WALs are found by its life.
 `a_snapshot_of_a_volume_refuses_the_originals_later_positions` is expected to fail. A position would have to show which history gave it out, as by the fingerprint of the command log. That was not built.

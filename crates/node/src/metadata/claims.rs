@@ -377,7 +377,9 @@ impl BucketClaims {
         pairing.add_addresses(&self.database_addresses);
         // The pairing is written only to the snapshot's incarnation, so this is the lineage of that.
         pairing.lineage = self.metadata.lineage(None).await;
-        if self.is_copied_folder(&snapshot.pairing, &pairing) {
+        // An operator who adopts a database says that it is this cluster's own.
+        if claimant != Claimant::AdoptDatabase && self.is_copied_folder(&snapshot.pairing, &pairing)
+        {
             pairing.life = Some(ClusterLife::new(|| self.host.random()));
         }
         self.metadata.pair(snapshot.generation(), &pairing).await;
