@@ -68,6 +68,10 @@ pub(crate) const LIST_RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub(crate) const LIST_LINK_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// How often a feed checks its polls' links, and sends again the polls that were refused.
 pub(crate) const FEED_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// How long pauses of a feed may keep an owner from being heard, before it is polled ahead of the others.
+pub(crate) const FEED_OWNER_NEGLECT: Duration = Duration::from_secs(2);
+/// How long the others then wait for it at most. An owner without changes answers in half of that.
+pub(crate) const FEED_OWNER_TURN: Duration = Duration::from_secs(1);
 /// How long a feed waits for the response to a poll, on a link that stays open.
 pub(crate) const FEED_POLL_DEADLINE: Duration = Duration::from_secs(30);
 /// The shortest time between two of a node's commands to keep tombstones for its feeds.

@@ -16,7 +16,7 @@ use freshet_core::stream::{
 };
 use freshet_core::{Bodies, Seq, StreamName, codec};
 use freshet_host::Event;
-use freshet_node::{Feed, Node};
+use freshet_node::{Adoption, Feed, Node, adopt};
 use futures::FutureExt;
 use futures::future::join_all;
 
@@ -439,6 +439,20 @@ async fn a_copied_folder_refuses_the_originals_positions() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_adopted_database_in_one_folder_with_its_bucket_keeps_the_positions() {
+    let mut rig = Rig::new();
+    rig.config.bucket_name = "./bucket".to_owned();
+    let position = catch_up(&rig.start(1).await[0], FeedStart::Start).await.position;
+    let copy = rig.copy().await;
+    let Rig { host, store, log_stores, database, config, .. } = &copy;
+    let (opener, config) = (log_stores.opener(), config.clone());
+    adopt(host.clone(), store.clone(), opener, database.clone(), config, Adoption::Database)
+        .await
+        .unwrap();
+    open(&copy.start(1).await[0], position).await;
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "bug 208")]
 async fn a_snapshot_of_a_volume_refuses_the_originals_later_positions() {
     assert!(copied_folder_refuses_later_position(true).await, "bug 208");
@@ -601,4 +615,44 @@ async fn a_retentions_trim_is_not_reported_after_a_compaction() {
     let position = catch_up(node, FeedStart::Now).await.position;
     rig.host.sleep(Duration::from_secs(15)).await;
     assert_eq!(catch_up(node, position).await.changes, []);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 213")]
+async fn a_feed_gets_its_turn_though_idle_ones_fill_the_owners_memory() {
+    let mut rig = Rig::new();
+    rig.config.memory_bytes = 256 << 10;
+    let node = &rig.start(1).await[0];
+    let feeds = join_all((0..20).map(|_| open(node, FeedStart::Start))).await;
+    let follow = async |mut feed: Feed| {
+        let pages = async {
+            loop {
+                feed.next().await.unwrap();
+            }
+        };
+        rig.host.timeout(Duration::from_secs(60), pages).await;
+        feed.is_up_to_date()
+    };
+    let are_up_to_date = join_all(feeds.into_iter().map(follow)).await;
+    assert!(are_up_to_date.contains(&true));
+    assert!(!are_up_to_date.contains(&false), "bug 213: {are_up_to_date:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_that_is_paused_after_each_page_gives_every_owner_its_turn() {
+    let rig = Rig::new();
+    let nodes = rig.start(3).await;
+    rig.until("a balance", async || nodes.iter().all(Node::is_balanced)).await;
+    let names = Vec::from_iter((0..40).map(name));
+    join_all(names.iter().map(|name| create(&nodes[0], name))).await;
+    let mut feed = open(&nodes[0], FeedStart::Now).await;
+    let mut unseen = names.clone();
+    for round in 0..30 {
+        join_all(names.iter().map(|name| append(&nodes[0], name, round, "x"))).await;
+        let page = feed.next().await.unwrap();
+        unseen.retain(|name| page.changes.iter().all(|change| change.name != *name));
+        feed.pause();
+        rig.host.sleep(Duration::from_millis(200)).await;
+    }
+    assert_eq!(unseen, []);
 }

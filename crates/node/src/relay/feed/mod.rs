@@ -4,6 +4,7 @@
 mod client;
 mod group;
 mod reader;
+mod turns;
 
 pub(crate) use self::client::FeedClient;
 pub(crate) use self::group::commit;

@@ -15,6 +15,7 @@ use freshet_host::Instant;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use super::client::{FeedClient, PollOutcome, PollWaiter};
+use super::turns::OwnerTurns;
 use crate::admission::Requester;
 use crate::context::NodeContext;
 use crate::peer::feed_cursor::{FeedCursor, FeedPoll};
@@ -34,6 +35,7 @@ pub struct Feed {
     /// The cursors that are in no poll.
     idle: Vec<FeedCursor>,
     polls: BTreeMap<NodeEpoch, OpenPoll>,
+    turns: OwnerTurns,
     sender: UnboundedSender<PollOutcome>,
     outcomes: UnboundedReceiver<PollOutcome>,
     /// The highest stream epoch that is known to be in use.
@@ -91,6 +93,7 @@ impl Feed {
             query,
             idle: position.segments().iter().map(cursor).collect(),
             polls: BTreeMap::new(),
+            turns: OwnerTurns::default(),
             sender,
             outcomes,
             newest_epoch: position
@@ -147,6 +150,7 @@ impl Feed {
             self.idle.extend(cursors);
         }
         while self.outcomes.try_recv().is_ok() {}
+        self.turns.note_pause(self.client.context.host.now());
     }
 
     /// The position after all pages so far.
@@ -185,6 +189,7 @@ impl Feed {
         match result {
             Ok((response, memory)) => {
                 self.polls.remove(&owner);
+                self.turns.note_answer(owner);
                 self.idle.extend(response.cursors);
                 self.newest_epoch = self.newest_epoch.max(response.newest_epoch);
                 Ok(Some(FeedPage {
@@ -221,8 +226,12 @@ impl Feed {
         let chunk_bytes = self.client.context.config.chunk_bytes();
         let polls = (self.polls.len() + by_owner.len()).div_ceil(CHUNKS_IN_FLIGHT);
         let bytes = chunk_bytes / polls.clamp(1, MAX_POLLS_PER_CHUNK);
+        let is_owner = |it: &NodeEpoch| by_owner.contains_key(it) || self.polls.contains_key(it);
+        self.turns.update(is_owner, self.client.context.host.now());
+        let mut out_of_turn = Vec::new();
         for (owner, cursors) in by_owner {
             match self.client.calls.pool.ready_link(owner) {
+                _ if !self.turns.allows(owner) => out_of_turn.extend(cursors),
                 Some(link) => self.send_poll(link, cursors, bytes),
                 None => self.idle.extend(cursors),
             }
@@ -230,6 +239,7 @@ impl Feed {
         if !self.idle.is_empty() {
             self.client.context.map_watcher.refresh_soon();
         }
+        self.idle.extend(out_of_turn);
         outage.map_or(Ok(()), |reason| Err(Refusal::Damaged(reason)))
     }
 
@@ -243,7 +253,9 @@ impl Feed {
         self.client.waiters.lock().insert(serial, waiter);
         let query = self.query.clone();
         link.send_feed_poll(FeedPoll { serial, tenant, query, cursors: cursors.clone(), bytes });
-        let deadline = self.client.context.host.now() + FEED_POLL_DEADLINE;
+        let now = self.client.context.host.now();
+        self.turns.note_poll(owner, now);
+        let deadline = now + FEED_POLL_DEADLINE;
         self.polls.insert(owner, OpenPoll { serial, link, cursors, deadline });
     }
 
