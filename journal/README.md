@@ -329,8 +329,11 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 197](bug-197-long-append-unreadable.md): one append of a million values could not be read with its numbers.
 - [Bug 198](bug-198-plain-reads-of-small-appends.md): plain reads of many small appends aborted a node.
 - [Bug 205](bug-205-changed-time-and-retention.md): a retention's trim does not move `changed_ms` (open).
-- [Bug 211](bug-211-records-outlast-their-retention.md): records outlast their retention after a recovery, or under a slow clock (partly open).
+- [Bug 211](bug-211-records-outlast-their-retention.md): records outlast their retention after a recovery, or under a slow clock (open).
 - [Bug 212](bug-212-fork-reads-of-small-appends.md): reads of a fork of small appends took a node past its memory.
+- [Bug 213](bug-213-idle-feeds-starve-another.md): idle feeds can keep another from catching up (open).
+- [Bug 214](bug-214-held-writes-on-a-slow-store.md): without the database, a very slow store fails writes with deadlines (open).
+- [Bug 215](bug-215-fastest-owner-took-every-wake.md): a busy subscription woke only for one node's streams.
 - [Bugs 167 and 168](bug-167-shards-for-a-node-far-from-the-database.md): a node whose own way to the database is slow, or drops large packets, is given no shards.
 - [Bug 148](bug-148-stale-copy-of-an-answer.md): a page's copy of an answer adds tools' results, and takes nothing away.
 - [Bug 149](bug-149-closed-worker-went-on.md): `aclose()` ends an asyncio worker's loop. Short loops over one worker advance, but for loops of one change (open).

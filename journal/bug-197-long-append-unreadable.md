@@ -14,3 +14,4 @@ The response then had 57 MB, and was evicted as the heaviest holder of memory.
 
 **What failed.** A response of server-sent events ended at each cut. So a tester's `EventSource` got a long append 3 s later for each 65,536 records. The response now goes on:
 `events_go_on_after_a_long_append_has_been_cut` failed before. Two tests that expected cuts only between appends now expect them at 65,536 records.
+A tester found that one of those had lost its check of the cut in events, which the new test now makes.

@@ -213,6 +213,14 @@ async fn verify_reports_a_loss_in_a_log_that_nobody_has_recovered_yet() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 202")]
+async fn verify_reports_the_lost_end_of_a_log_without_receipts() {
+    let log = DeadLog::of(5, true).await;
+    log.lose(5..log.objects.len()).await;
+    assert_ne!(log.rig.verify().await.problems, [""; 0], "bug 202");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_log_that_is_restored_is_replayed_without_an_operator() {
     let log = DeadLog::of(3, true).await;
     log.lose(0..4).await;
