@@ -4,7 +4,8 @@
 
 **The cause.** A page of a feed is one owner's answer. The dispatcher pauses its feed during each wake, to free its memory, and that gives up the other owners' polls. The fastest busy owner then won every time.
 
-**The fix.** Owners that have not been heard for 2 s when a feed is paused are polled alone afterwards, until each has answered or a second has passed.
+**The fix.** After a pause, the other busy owners and those that have not been heard for 2 s are polled alone, until each has answered or a second has passed.
+With only the latter, a slower owner got one page in 2 s, and the test failed in 43 of 100 runs.
 
 **The test** is `a_feed_that_is_paused_after_each_page_gives_every_owner_its_turn`, which fails without the fix.
 

@@ -189,7 +189,7 @@ impl Feed {
         match result {
             Ok((response, memory)) => {
                 self.polls.remove(&owner);
-                self.turns.note_answer(owner);
+                self.turns.note_answer(owner, !response.changes.is_empty());
                 self.idle.extend(response.cursors);
                 self.newest_epoch = self.newest_epoch.max(response.newest_epoch);
                 Ok(Some(FeedPage {

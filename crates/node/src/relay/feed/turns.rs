@@ -1,7 +1,8 @@
 //! Fairness among a feed's owners. No I/O.
 //!
 //! A feed that is paused after each page gives up its other polls, so the fastest busy owner would win
-//! every time. Owners that have not been heard for long are therefore polled alone, until each has answered.
+//! every time. The other busy owners, and those that have not been heard for long, are therefore polled alone
+//! after a pause, until each has answered.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +15,8 @@ use crate::timing::relay::{FEED_OWNER_NEGLECT, FEED_OWNER_TURN};
 pub(super) struct OwnerTurns {
     /// For each owner that has been polled since its last answer, when that first was.
     unheard_since: BTreeMap<NodeEpoch, Instant>,
+    /// The owners whose last answer had changes, in the order of those answers.
+    busy: Vec<NodeEpoch>,
     /// The owners whose turn it is. If there are none, it is everybody's.
     favoured: BTreeSet<NodeEpoch>,
     /// When their turn ends, if they have been polled since the last pause.
@@ -25,8 +28,10 @@ impl OwnerTurns {
         self.unheard_since.entry(owner).or_insert(now);
     }
 
-    pub fn note_answer(&mut self, owner: NodeEpoch) {
+    pub fn note_answer(&mut self, owner: NodeEpoch, has_changes: bool) {
         self.unheard_since.remove(&owner);
+        self.busy.retain(|&other| other != owner);
+        self.busy.extend(has_changes.then_some(owner));
         self.favoured.remove(&owner);
     }
 
@@ -36,16 +41,18 @@ impl OwnerTurns {
             let neglected =
                 self.unheard_since.iter().filter(|&(_, &at)| at + FEED_OWNER_NEGLECT <= now);
             self.favoured = neglected.map(|(&owner, _)| owner).collect();
+            self.favoured.extend(self.busy.iter().rev().skip(1));
         }
     }
 
     /// Forgets the owners that have none of the feed's hashes any more, and ends a turn that has had its time.
     pub fn update(&mut self, is_owner: impl Fn(&NodeEpoch) -> bool, now: Instant) {
         self.unheard_since.retain(|owner, _| is_owner(owner));
+        self.busy.retain(&is_owner);
         self.favoured.retain(is_owner);
         if !self.favoured.is_empty() && *self.turn_end.get_or_insert(now + FEED_OWNER_TURN) <= now {
             for owner in std::mem::take(&mut self.favoured) {
-                self.unheard_since.insert(owner, now);
+                self.note_answer(owner, false);
             }
         }
     }
