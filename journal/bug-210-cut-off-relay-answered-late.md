@@ -23,3 +23,6 @@ stream has overtaken it, if it has under 1.5 s left, or if its client gives up. 
 A change with over 1 MiB of records keeps the call's whole deadline, and its 503 still comes after 9.5 s. The largest append takes 8 s on a link of 1 MB/s, so a lease would make it fail there every time.
 The expected failure is `a_cut_off_relay_ends_a_large_append_in_time_for_a_retry_elsewhere`. A lease that the relay renews while its link works would mend that, and could be much shorter. It needs a
 new message that overtakes the calls on a link, and has not been tried.
+
+**Attempts to break it.** A tester sent 157,000 appends, with deletions, forks and erasures, through 105 cuts, held or slow links, pauses and slow loads. None took effect late, twice or out of order.
+By reading, an append of just under 1 MiB now fails every time on a link of 125 to 165 kB/s. In `freshet-lab chaos failure-at-peak --variant busy` on eight cores, the cut cost 10.2 to 10.5 s before the fix, and 8.0 to 9.6 s after it.

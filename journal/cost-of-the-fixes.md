@@ -58,3 +58,20 @@ The requests are the receipts of [bug 25](bug-25-lost-end-of-a-wal.md) and the r
 | | Requests to the main store, a month | $55 to $58 | **$168 to $174** |
 
 Latency has not changed. With log buckets, CPU was higher in each pair of runs, though by less than the runs differ. The added requests are probably the progress reports of [bug 7](bug-07-long-gaps.md).
+
+## The fixes up to bug 212
+
+`6e0a63c6`, against `43d61633`, in the same way. Compare CPU only within this table.
+
+| Three nodes | | Before | After |
+|---|---|---|---|
+| `bench steady --warm-up 3s --duration 15s -- --threads 2` | Delivery p50, ms | 203, 204, 203 | 202, 201, 203 |
+| | p99, ms | 270, 271, 271 | 274, 271, 273 |
+| | CPU-seconds per million appends | 144, 139, 143 | 140, 130, 143 |
+| | Requests, a month | $3,393 to $3,419 | $3,402 to $3,419 |
+| `bench steady --warm-up 4s --duration 10s --log-stores 3` | Delivery p50, ms | 33, 33, 33 | 33, 33, 33 |
+| | p99, ms | 42, 45, 41 | 42, 41, 42 |
+| | CPU-seconds per million appends | 395, 395, 366 | 383, 376, 381 |
+| | Requests to the log buckets, a month | $10,504 to $10,559 | $10,520 to $10,535 |
+
+Nothing differs by more than the runs do. These loads have no forks, deadlines or subscriptions, whose costs are stated in their bugs' entries and were not measured.

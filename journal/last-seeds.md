@@ -1,0 +1,17 @@
+# The last 25,000 seeds
+
+At `94424987`, 4 of 20,000 seeds of the simulation failed, and 5 of 5,000 with three log buckets. None lost a record or gave a wrong one. Any later change of behaviour changes what a seed does.
+
+    cargo run --profile sim -p freshet-sim -- --seeds 20000 --from 112000000
+    cargo run --profile sim -p freshet-sim -- --seeds 5000 --from 113000000 --log-stores 3
+
+| Seed | How it failed | The cause, as far as it was traced |
+|---|---|---|
+| 112005330, 113002657, 113002855, 113003947 | A stream was not served within 10 s | All nodes started on a restarted database, after nodes had died during a recovery: [bug 67](bug-67-quarantine-and-false-damage.md). |
+| 113004375 | A feed did not catch up | [Bug 213](bug-213-idle-feeds-starve-another.md). |
+| 112004325 | A backup failed, and blamed the cluster | A bit flipped as a run was copied. The check's read of that block was flipped too, and passed, so it must have been the same bit. A later read found the damage. Not fixed. |
+| 112004431 | It did not end | A sixth of all PUTs were torn for good, and nodes ended their epochs every 2 s. The scenario waited for a balanced cluster before its rebuild, and never got one. Why so many epochs ended was not traced. |
+| 113002432 | A tail waited 2.1 s | It was catching up in chunks of 256 bytes while its shard moved. Not traced further. |
+| 112014994 | A tail waited 2.2 s | It began 90 records behind, on a node with 256 KiB, after a log bucket's outage. Not traced further. |
+
+The last four have no test of their own. Another 6,000 seeds, at `987fc017`, showed [bug 211](bug-211-records-outlast-their-retention.md) twice and bug 67 twice.
