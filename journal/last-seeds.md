@@ -1,4 +1,4 @@
-# The last 25,000 seeds
+# The last seeds
 
 At `94424987`, 4 of 20,000 seeds of the simulation failed, and 5 of 5,000 with three log buckets. None lost a record or gave a wrong one. Any later change of behaviour changes what a seed does.
 
@@ -15,3 +15,14 @@ At `94424987`, 4 of 20,000 seeds of the simulation failed, and 5 of 5,000 with t
 | 112014994 | A tail waited 2.2 s | It began 90 records behind, on a node with 256 KiB, after a log bucket's outage. Not traced further. |
 
 The last four have no test of their own. Another 6,000 seeds, at `987fc017`, showed [bug 211](bug-211-records-outlast-their-retention.md) twice and bug 67 twice.
+
+## After the last fix
+
+At `01c5cdf7`, 5 of 20,000 seeds from 114000000 failed, and 3 of 5,000 from 115000000 with three log buckets. Again none lost a record.
+
+| Seed | How it failed | The cause, as far as it was traced |
+|---|---|---|
+| 114012002, 115000100, 115000675 | A stream was not served within 10 s | Nodes had died during a recovery, which then went on shard by shard: bug 67. |
+| 114011871 | The same | All nodes started on a restarted database, and one with 256 KiB adopted 70 shards after 7.7 s. Not traced further. |
+| 114007037, 114016300 | A record outlasted its retention | All nodes had been stopped, and started with wrong clocks, so the stop counted as skipped time: bug 211. |
+| 114017745, 115001002 | A tail waited 2.3 and 2.0 s | Each began at an old record. Not traced further. |
