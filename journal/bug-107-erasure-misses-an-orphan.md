@@ -83,4 +83,4 @@ If both halves of a link were lost before the upgrade's repair had ended, nothin
   `an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_with_its_fork_ref` is expected to fail.
 
 A newer fork is missed likewise if one loss takes its creation, all rows of every ancestor that its copies name, and the reference to the last of those. Copying all ancestors would put up to 8 KiB into each batch for each fork, charged to nobody, so that was not done.
-This case has no test of its own.
+A tester showed it at a depth of three, with names of 500 bytes. This case has no test of its own.

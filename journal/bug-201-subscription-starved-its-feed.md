@@ -11,3 +11,8 @@ and an append to another was in no wake for the 90 s that were watched. A busy n
 
 **The cost.** While a subscription with a pattern has something pending and its feed is quiet, its next wake can wait for a second in every three. A blocked backlog costs an inspection of each link, at most every 2 s.
 A poll that takes over a second is still given up by the next wake. A worker that never acknowledges 256 streams which do exist still holds up the rest.
+
+## What is left
+
+Behind a named stream that is always busy, a tester saw the streams of a pattern wait 35 to 42 s for their wake on four nodes, with no fault. The wait did not grow. At `070fa5e`, 178 of 179 were in no wake.
+The feed gets one turn in about 2 s, and a turn brings one owner's page. No further fix has been tried, and this has no test yet.

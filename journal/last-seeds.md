@@ -22,7 +22,7 @@ At `01c5cdf7`, 5 of 20,000 seeds from 114000000 failed, and 3 of 5,000 from 1150
 
 | Seed | How it failed | The cause, as far as it was traced |
 |---|---|---|
-| 114012002, 115000100, 115000675 | A stream was not served within 10 s | Nodes had died during a recovery, which then went on shard by shard: bug 67. |
+| 114012002, 115000100, 115000675 | A stream was not served within 10 s | Nodes had died during a recovery or an adoption, which then went on shard by shard: bug 67. |
 | 114011871 | The same | All nodes started on a restarted database, and one with 256 KiB adopted 70 shards after 7.7 s. Not traced further. |
 | 114007037, 114016300 | A record outlasted its retention | All nodes had been stopped, and started with wrong clocks, so the stop counted as skipped time: bug 211. |
 | 114017745, 115001002 | A tail waited 2.3 and 2.0 s | Each began at an old record. Not traced further. |
