@@ -108,9 +108,12 @@ pub const DISPATCH_EVERY: Duration = Duration::from_millis(20);
 pub const PACER_BURST: Duration = Duration::from_millis(40);
 /// The most queueing delay that one request counts for, so that an outlier cannot skew the average.
 pub const LONGEST_DELAY_SAMPLE: Duration = Duration::from_millis(1500);
-/// How long a queue that a batch's confirmations have met still spaces the batches. It is about a
-/// checkpoint's interval: each batch leaves two objects, whose deletion then comes all at once.
-pub const DELAY_PEAK_FADES_IN: Duration = Duration::from_secs(5);
+/// How long a queue that a batch's confirmations have met still spaces the batches. It spans two
+/// checkpoints: each batch leaves two objects, whose deletion then comes all at once.
+pub const DELAY_PEAK_FADES_IN: Duration = Duration::from_secs(10);
+/// The most by which a queue that is gone spaces the batches. More would spare the store few requests,
+/// and hold up the appends that have waited.
+pub const HIGHEST_DELAY_PEAK: Duration = Duration::from_millis(400);
 /// The time in which the carry limit grows from nothing to its usual value. It spans about two
 /// checkpoints, so the limit stays low if each checkpoint meets congestion.
 pub const CARRY_REGROWTH: Duration = Duration::from_secs(9);

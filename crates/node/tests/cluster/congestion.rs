@@ -253,6 +253,17 @@ async fn batches_stay_few_for_some_seconds_after_their_confirmations_have_queued
     cluster.recovers().await;
 }
 
+/// So it is when a busy store is slow to accept connections, and serves those that are open.
+#[tokio::test(start_paused = true)]
+async fn batches_become_few_while_some_confirmations_are_stuck_and_others_are_prompt() {
+    let cluster = Cluster::start(Floor::PutAndGet).await;
+    let load = |limits| cluster.load_from(Requester::default(), limits, 4);
+    let usual = load(requests(2000)).await.log_puts;
+    let limits = Limits { log_gets_stuck_for: Some(Duration::from_secs(1)), ..requests(2000) };
+    let Outcome { log_puts, refused, .. } = load(limits).await;
+    assert!(log_puts < usual / 2 && refused == 0, "{log_puts} PUTs, against {usual}");
+}
+
 /// The WAL's bytes need 3 s, and its objects are read side by side, so each GET outlasts its timeout.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "bug 189")]

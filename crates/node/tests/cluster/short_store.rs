@@ -7,6 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_host::{Host, Instant};
+use freshet_storage::keys::WalKeys;
 use freshet_storage::{ListedObject, Put, Store, StoreError, keys};
 use parking_lot::Mutex;
 
@@ -28,6 +29,8 @@ pub struct Limits {
     pub log_puts_per_s: Option<u32>,
     /// The store then serves one request at a time, abandoned ones too, and has no other latency.
     pub requests_per_s: Option<u32>,
+    /// How long the GETs of one in eight WAL objects are stuck before they are served.
+    pub log_gets_stuck_for: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -119,6 +122,11 @@ impl Store for ShortStore {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
         let found = self.objects.get(key, range).await;
         if key.starts_with(keys::LOG) {
+            let is_stuck = WalKeys::parse_slot(key).is_some_and(|(_, slot)| slot.0 % 8 == 0);
+            if let Some(stuck_for) = { self.limits.lock().log_gets_stuck_for }.filter(|_| is_stuck)
+            {
+                self.host.sleep(stuck_for).await;
+            }
             self.traffic.lock().log_bytes_read += found.as_ref().map_or(0, Bytes::len);
         }
         let is_check = key.starts_with(keys::CLAIMS) || key.starts_with(keys::LOG);

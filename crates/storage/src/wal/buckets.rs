@@ -179,6 +179,11 @@ impl WalBuckets {
         self.buckets.iter().for_each(|bucket| bucket.store.note_log_lag());
     }
 
+    /// Tells them by how much the oldest unconfirmed batch is `overdue`, which spaces the next ones.
+    pub fn note_overdue_batch(&self, overdue: Duration) {
+        self.buckets.iter().for_each(|bucket| bucket.store.note_overdue_batch(overdue));
+    }
+
     fn slowest_of_best_majority<T, K: Ord>(
         &self,
         measure: impl Fn(&RetryingStore) -> T,

@@ -51,12 +51,17 @@ impl LagLimit {
             self.on_time_since = now;
         }
         self.updated_at = now;
-        if was_reached || lag.min(now - self.on_time_since) > BACKPRESSURE_AFTER_LAG {
+        if was_reached || !self.overdue(lag).is_zero() {
             self.applies_until = now + BACKPRESSURE_HOLD;
         }
         let drained = || self.drained.iter().map(|(_, bytes)| bytes).sum::<usize>();
         (now < self.applies_until)
             .then(|| (drained() / MEASURED_OVER as usize).max(MIN_LIMIT_BYTES))
+    }
+
+    /// By how much the store has made a batch late that had waited for `lag` at the last update.
+    pub fn overdue(&self, lag: Duration) -> Duration {
+        lag.min(self.updated_at - self.on_time_since).saturating_sub(BACKPRESSURE_AFTER_LAG)
     }
 }
 

@@ -197,6 +197,10 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let lag = oldest.map_or(Duration::ZERO, |&(cut, _)| (now - cut).saturating_sub(transfer));
         let was_reached = self.wal.open_batch().has_reached_lag_limit();
         let allowed = self.lag_limit.update(now, lag, was_reached);
+        let overdue = self.lag_limit.overdue(self.confirmation_lag(now));
+        if !overdue.is_zero() {
+            self.wal.buckets.note_overdue_batch(overdue);
+        }
         let pause = capacity.confirmation_delay.min(WAL_MAX_INTERVAL);
         self.wal.limit_lag(allowed, pause, self.in_flight.iter().map(|(_, batch)| batch));
 
@@ -222,6 +226,18 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             is_stranded,
             is_out_of_reach,
         }
+    }
+
+    /// For how long the oldest landed batch has been waiting for its confirmations. A late PUT does not
+    /// count: it may be short of bandwidth, of which a pause would only leave some unused.
+    fn confirmation_lag(&self, now: Instant) -> Duration {
+        let oldest = self.landed.iter().find(|(.., batch)| !self.is_ready(batch.number));
+        oldest.map_or(Duration::ZERO, |&(_, landed_at, _)| now - landed_at)
+    }
+
+    /// Whether a batch is confirmed and has a receipt.
+    fn is_ready(&self, batch: BatchNo) -> bool {
+        batch < self.receipts.end() && self.confirmed.contains(&batch)
     }
 
     /// The first slot that may not be started yet.
@@ -327,7 +343,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
     /// Acknowledges the batches that are confirmed and have a receipt.
     fn advance_durable_prefix(&mut self) {
         let mut end = self.wal.durable();
-        while end < self.receipts.end() && self.confirmed.contains(&end) {
+        while self.is_ready(end) {
             end = end + 1;
         }
         let end = self.hold_for_newer_receipt(end);

@@ -124,6 +124,11 @@ impl RetryingStore {
         self.controller.give_up_carry();
     }
 
+    /// Tells the congestion controller by how much the log's oldest unconfirmed batch is `overdue`.
+    pub(crate) fn note_overdue_batch(&self, overdue: Duration) {
+        self.controller.note_overdue_batch(overdue);
+    }
+
     /// How long the store has left all requests unanswered. Zero if it is answering.
     pub fn stalled(&self) -> Duration {
         self.health.lock().waiting_since.map_or(Duration::ZERO, |since| self.host.now() - since)

@@ -88,7 +88,7 @@ impl CurrentLatency {
     }
 }
 
-/// The highest recent delay, which fades over [`timing::DELAY_PEAK_FADES_IN`].
+/// The highest recent delay, up to [`timing::HIGHEST_DELAY_PEAK`]. It fades over [`timing::DELAY_PEAK_FADES_IN`].
 #[derive(Default)]
 pub(super) struct DelayPeak {
     delay: Duration,
@@ -102,6 +102,7 @@ impl DelayPeak {
     }
 
     pub fn learn(&mut self, now: Instant, delay: Duration) {
+        let delay = delay.min(timing::HIGHEST_DELAY_PEAK);
         if delay > self.get(now) {
             *self = Self { delay, at: now };
         }

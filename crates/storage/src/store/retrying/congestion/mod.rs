@@ -65,8 +65,8 @@ pub struct LogCapacity {
     pub queueing_delay: Option<Duration>,
     /// About the lower quartile of the latency of small PUTs, when nothing queues.
     pub baseline: Duration,
-    /// By how much the requests that confirm batches are late, or have lately been. They bypass
-    /// congestion control, so fewer batches are the only way to fewer of them.
+    /// By how much batches are confirmed late, or have lately been. The requests that confirm them
+    /// bypass congestion control, so fewer batches are the only way to fewer of those.
     pub confirmation_delay: Duration,
 }
 
@@ -192,6 +192,12 @@ impl CongestionController {
         if delay > state.puts.late_after(0) {
             state.confirmation_peak.learn(self.host.now(), delay);
         }
+    }
+
+    /// Learns from a batch that is still not confirmed. Requests that are stuck, as in a store's queue of
+    /// connections to accept, show in no latency, while those that pass them look prompt.
+    pub fn note_overdue_batch(&self, overdue: Duration) {
+        self.state.lock().confirmation_peak.learn(self.host.now(), overdue);
     }
 
     /// Halves the carry if it is whole while PUTs are late, for a log that lags. The delay signal can miss
