@@ -62,6 +62,9 @@ struct WakeDispatcher {
     position_saved_at: Instant,
     /// When the feed has been kept waiting for too long, unless its changes get any further until then.
     feed_turn_due: Instant,
+    /// The state's generation at the feed's last turn, if that brought changes. A turn brings only one page
+    /// of them, so the feed gets another with the next wake.
+    feed_busy_at: Option<u64>,
 }
 
 /// Starts this node's dispatcher of the subscription, or has the running one load the state again.
@@ -81,6 +84,7 @@ pub fn ensure_dispatcher(service: &Arc<SubscriptionService>, name: &StreamName, 
         backlog: None,
         position_saved_at: Instant::now(),
         feed_turn_due: Instant::now() + FEED_TURN_INTERVAL,
+        feed_busy_at: None,
     };
     tokio::spawn(service.closing.clone().run_until_cancelled_owned(dispatcher.run()));
 }
@@ -201,6 +205,10 @@ impl WakeDispatcher {
         if observed.count > 0 {
             self.feed_turn_due = Instant::now() + FEED_TURN_INTERVAL;
         }
+        let generation = loaded.state.generation;
+        if self.backlog.is_none() && self.feed_busy_at.take_if(|it| *it != generation).is_some() {
+            self.feed_turn_due = Instant::now();
+        }
         if saves_position {
             self.position_saved_at = Instant::now();
         }
@@ -210,7 +218,7 @@ impl WakeDispatcher {
         let config = loaded.state.config.clone();
         if loaded.state.wake.as_ref().is_some_and(|wake| !wake.is_delivered) {
             self.deliver(store, loaded, memory).await?;
-            return self.read_neglected_feed(&config).await;
+            return self.read_neglected_feed(&config, generation).await;
         }
         let is_busy = loaded.state.first_pending().is_some();
         let idle = match polled.is_empty() {
@@ -227,7 +235,7 @@ impl WakeDispatcher {
         };
         drop((loaded, polled, memory));
         if is_busy && self.is_feed_neglected() {
-            return self.read_neglected_feed(&idle.config).await;
+            return self.read_neglected_feed(&idle.config, generation).await;
         }
         self.wait_for_work(store, idle).await
     }
@@ -357,7 +365,11 @@ impl WakeDispatcher {
 
     /// Waits for the feed alone, if its turn is due. Each wake and each save of a worker ends any other wait,
     /// so a stream that is always pending would keep all other streams' changes out.
-    async fn read_neglected_feed(&mut self, config: &SubscriptionConfig) -> Result<(), Refusal> {
+    async fn read_neglected_feed(
+        &mut self,
+        config: &SubscriptionConfig,
+        generation: u64,
+    ) -> Result<(), Refusal> {
         if !self.is_feed_neglected() {
             return Ok(());
         }
@@ -369,6 +381,7 @@ impl WakeDispatcher {
         {
             self.keep_matching(page?, config).await;
         }
+        self.feed_busy_at = self.backlog.is_some().then_some(generation);
         Ok(())
     }
 

@@ -7,13 +7,14 @@ use freshet_core::{Bodies, Seq, StreamName};
 use freshet_http::{AllowedHosts, AllowedOrigins, Port, WebhookTargets};
 use freshet_meta::{Database, Pairing};
 use freshet_node::{Adoption, Node, StreamSelection, adopt};
+use futures::future::{join, join_all};
 use hyper::Request;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 use crate::backups::Vault;
-use crate::http::{get, json_of, put, send};
+use crate::http::{get, json_of, post, put, send};
 use crate::rebuild::lose_and_rebuild;
 use crate::restored_streams::{restore, select};
 use crate::rig::{Rig, append, create, name, read_all};
@@ -61,6 +62,12 @@ async fn start_upgraded(rig: &Rig) -> Node {
 
 /// Lets the node dispatch for so long, and counts what the wake stream then has.
 async fn wakes_after(node: &Node, seconds: u64) -> usize {
+    node.host().timeout(Duration::from_secs(seconds), dispatch(node)).await;
+    read_all(node, &wake_stream()).await.unwrap().len()
+}
+
+/// Lets the node dispatch until this is dropped.
+async fn dispatch(node: &Node) {
     let port = Port {
         listener: TcpListener::bind("127.0.0.1:0").await.unwrap(),
         tls: None,
@@ -70,9 +77,7 @@ async fn wakes_after(node: &Node, seconds: u64) -> usize {
     };
     let closing = CancellationToken::new();
     let _ends_dispatchers = closing.clone().drop_guard();
-    let serving = freshet_http::serve(port, node.clone(), WebhookTargets::Public, closing);
-    node.host().timeout(Duration::from_secs(seconds), serving).await;
-    read_all(node, &wake_stream()).await.unwrap().len()
+    freshet_http::serve(port, node.clone(), WebhookTargets::Public, closing).await;
 }
 
 /// Expects no wake for a pending record until the `PUT` is repeated, and then one.
@@ -268,4 +273,50 @@ async fn a_pull_wake_that_nobody_claims_is_sent_again() {
     // An older release left such a wake open without an end.
     change_stored_state(&node, |state| state["wake"]["lease_ends_at"] = Value::Null).await;
     assert_eq!(wakes_after(&node, 20).await, 3);
+}
+
+/// Ends a claimed wake with an ack of all that it has offered.
+async fn acknowledge_all(node: &Node, claim: &Value) {
+    let ack = |link: &Value| json!({"stream": link["path"], "offset": link["tail_offset"]});
+    let acks = Value::from_iter(claim["streams"].as_array().unwrap().iter().map(ack));
+    let report = json!({
+        "wake_id": claim["wake_id"], "generation": claim["generation"], "acks": acks, "done": true,
+    });
+    let request = Request::post(format!("{PATH}/ack"))
+        .header("content-type", "application/json")
+        .header("authorization", format!("Bearer {}", claim["token"].as_str().unwrap()));
+    assert_eq!(send(node, request.body(report.to_string()).unwrap()).await.status(), 200);
+}
+
+/// The changes are in the runs of many shards, so the feed needs many pages for them.
+#[tokio::test(start_paused = true)]
+async fn a_named_stream_that_is_always_busy_does_not_hold_up_the_streams_of_a_pattern() {
+    let rig = Rig::new();
+    let nodes = rig.start(4).await;
+    let node = nodes.iter().find(|it| it.epoch() == it.map().coordinator()).unwrap();
+    let busy = StreamName::new("busy").unwrap();
+    create(node, &busy).await;
+    let mut config = config();
+    config["streams"] = json!([busy]);
+    subscribe_with(node, config).await;
+    let mut unseen = Vec::from_iter((1..200).map(name));
+    join_all(unseen.iter().map(|name| create(node, name))).await;
+    join_all(unseen.iter().map(|name| append(node, name, 0, "job"))).await;
+    append(node, &busy, 0, "job").await;
+    rig.until_trimmed().await;
+
+    let work = async {
+        for counter in 1.. {
+            let claim = post(node, &format!("{PATH}/claim"), json!({"worker": "w"})).await;
+            assert_eq!(claim.status(), 200);
+            let claim = json_of(claim).await;
+            let links = claim["streams"].as_array().unwrap();
+            unseen.retain(|name| links.iter().all(|link| link["path"] != name.as_str()));
+            append(node, &busy, counter, "job").await;
+            acknowledge_all(node, &claim).await;
+            rig.host.sleep(Duration::from_millis(100)).await;
+        }
+    };
+    rig.host.timeout(Duration::from_secs(15), join(work, dispatch(node))).await;
+    assert_eq!(unseen.len(), 0, "streams were in no wake");
 }
