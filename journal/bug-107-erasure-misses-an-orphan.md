@@ -82,5 +82,10 @@ If both halves of a link were lost before the upgrade's repair had ended, nothin
 - **A's reference to B, and all of B,** before C has been given its ancestors. C looks the same if B was a fork of another stream. An erasure of B's name finds C.
   `an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_with_its_fork_ref` is expected to fail.
 
-A newer fork is missed likewise if one loss takes its creation, all rows of every ancestor that its copies name, and the reference to the last of those. Copying all ancestors would put up to 8 KiB into each batch for each fork, charged to nobody, so that was not done.
-A tester showed it at a depth of three, with names of 500 bytes. This case has no test of its own.
+A newer fork is missed likewise if one loss takes its creation, all rows of every ancestor that its copies name, and the reference to the last of those.
+A tester showed it at a depth of three, with names of 500 bytes. `an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_two_ancestors` does the same, and is expected to fail.
+
+| Not kept | Why |
+|---|---|
+| Copies with all the ancestors in the head | Tried, and the test passes. But it puts up to 8 KiB into each batch for each fork, charged to nobody. And a head has room for only 14 distant ancestors with such names, so a deeper chain would still be missed. |
+| Copies that also name the first ancestor | Not tried. A read divides its records among consecutive ancestors, so a gap needs a new format. An erasure of an ancestor in the gap would still miss the fork. |

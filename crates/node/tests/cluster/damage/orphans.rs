@@ -437,6 +437,29 @@ async fn an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_all_
     assert!(scene.is_erased(2).await);
 }
 
+/// With names this long, the last fork's later rows name only its two nearest ancestors.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 107")]
+async fn an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_two_ancestors() {
+    let mut scene = Scene::new(|config| config.tuning.compaction_fan_in = 100).await;
+    let shard = scene.shard();
+    let long = (0..).map(|number| StreamName::new(&format!("{number:g>500}")).unwrap());
+    let in_shard = long.filter(|it| shard.range.contains(scene.node.seed().hash(it)));
+    scene.names = in_shard.take(4).collect();
+    create(&scene.node, &scene.names[0]).await;
+    scene.add_run(&[0], "old").await;
+    for fork in 1..4 {
+        scene.fork(fork, fork - 1).await;
+    }
+    let creations = scene.newest_table().await;
+    scene.add_run(&[3], "own").await;
+    let scene = scene.damage(&creations, Block::Index).await;
+    scene.accept_loss().await;
+    assert_eq!(scene.erase(0).await.unwrap().kept, []);
+    assert!(scene.is_erased(0).await);
+    assert!(scene.is_erased(3).await, "bug 107");
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_erasure_deletes_an_earlier_releases_fork_that_loses_its_creation_after_the_upgrade() {
     let scene = Scene::before_a_fork().await;
