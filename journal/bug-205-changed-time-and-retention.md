@@ -7,6 +7,13 @@ By reading, a stream that has a TTL too gets the time of its last use. No record
 
 **What failed.** Giving the trim the present time, for streams without a TTL, makes the test pass. But the change feed finds changed streams by that same field. So after a compaction it
 reported the trim, which it promises not to do, and `a_retentions_trim_is_not_reported_after_a_compaction` failed. Every idle stream with a retention would have come back in resumed feeds and exports. That is worse, and was undone.
-A fix needs a second time in each head and in the entry, and so new formats of the WAL and the tables. It was not built.
+
+A second attempt used the head's other time, that of the last use, which means nothing to a stream without a TTL. The owner logged a touch after the trim, and such a stream showed the later of its two times.
+The test passed, and so did those of the feed. But a recovery also logs a touch after each write, since it cannot tell which streams have a TTL. So a failover moved the `changed_ms` of a stream that had not changed, by 13 to 16 ms in six runs of six.
+That is a new wrong answer. And a stream with both a TTL and a retention needs both times, so the attempt could not help it. It was undone.
+
+Nor can the time be worked out from the cohorts. A head forgets those that are trimmed, but for the latest, and does not say whether a client or the retention has trimmed that one.
+
+A whole fix needs another time in each head and in the entry, and so new formats of the WAL and the tables. It was not built.
 
 **The test** is `the_time_of_the_last_change_follows_a_retentions_trim`, which is expected to fail.
