@@ -4,16 +4,19 @@
 //! afterwards has them just so. Without the note, a second run would restore that one, and succeed.
 //! Nor could a second `--overwrite` tell what the first has restored, and clients have appended to since,
 //! from what it is to replace. For that, the note also outlasts a run that has skipped streams.
+//!
+//! A deletion cannot name the length that it expects. So a note is closed first, by an append that can. No later
+//! restore can then be noted in the stream that the deletion is for, however late that arrives.
 
 use std::collections::BTreeMap;
 use std::iter::once;
 
 use anyhow::{Context, bail, ensure};
 use freshet_client::{
-    Answer, Append, Bodies, Chunk, Client, ConditionalItem, Create, Error, Headers, Info, Item, Op,
-    Record, Refusal, Seq, Start, StreamName, Timestamp,
+    Answer, Append, Bodies, Chunk, Client, ConditionalItem, Create, Error, Expiry, Headers, Info,
+    Item, Op, Record, Refusal, Seq, Start, StreamName, Timestamp,
 };
-use freshet_core::LogicalTime;
+use freshet_core::{LogicalTime, StreamId};
 use freshet_node::{StreamSelection, StreamSurvey};
 use futures::TryStreamExt;
 use serde_json::json;
@@ -24,7 +27,7 @@ use crate::cli::CommandFailure;
 
 /// Where an admin's notes are, so that no feed or subscription of their prefixes shows them.
 const ADMIN_NOTES: &str = "_freshet/restores/";
-/// The record with which a token that may not delete a note voids it. Every note also begins with it.
+/// The record that voids a note. Every note also begins with it.
 const FINISHED: &str = "finished";
 /// What a note begins with once only skipped streams remain. It then matters only to runs from the same backup.
 const SKIPPED: &str = "skipped ";
@@ -42,6 +45,8 @@ pub struct UnfinishedRestore {
     pub restore_id: Option<u64>,
     /// When the cluster stored the note.
     pub cluster_time: Option<Timestamp>,
+    /// The ID and the length of its own note, if its token may not read that, and so knows it only by these.
+    unreadable_note: Option<(StreamId, Seq)>,
 }
 
 /// A stream whose last record is the time of the backup with any ID of the restore, and then a line
@@ -62,11 +67,14 @@ struct NoteRecord {
     is_trusted: bool,
 }
 
-#[derive(PartialEq)]
 enum NoteWrite {
-    Stored,
+    /// The note has this ID, and now this length.
+    Stored(StreamId, Seq),
+    Deleted,
     /// The note exists, and is left as it is, since the token may not read it.
     Unreadable,
+    /// The note is closed, and the token may not delete it, or it is not void.
+    Undeletable,
     /// A user's stream has the note's name.
     NameTaken,
     /// The note has changed since this run read it.
@@ -130,12 +138,18 @@ impl UnfinishedRestore {
         }
         let restore_id = earlier_id.unwrap_or(new_id);
         let heading = restore_id.map_or(time.clone(), |id| format!("{time} {id}"));
-        let mut restore = Self { notes, heading, surveys, restore_id, cluster_time: None };
+        let mut restore =
+            Self { notes, heading, surveys, restore_id, cluster_time: None, unreadable_note: None };
         for note in RestoreNote::of(prefix, key) {
             let expected = texts.get(&note.name).map(String::as_str);
-            match note.write_first(client, &time, expected, &restore.text()).await {
-                Ok(NoteWrite::Stored) => {}
-                Ok(NoteWrite::Overtaken) => bail!(OVERTAKEN),
+            let end = match note.write_first(client, &time, expected, &restore.text()).await {
+                Ok(NoteWrite::Stored(id, next)) => (id, next),
+                Ok(NoteWrite::Undeletable) => bail!(
+                    "the note {0} is closed, and this run may not delete it. Remove it with `freshet rm {0}`, which \
+                     gives up any restore that it still tells of",
+                    note.name
+                ),
+                Ok(NoteWrite::Overtaken | NoteWrite::Deleted) => bail!(OVERTAKEN),
                 Ok(NoteWrite::Unreadable) if new_id.is_some() => bail!(
                     "an earlier run has left the note {0}, which this token may not read, so --overwrite \
                      would also replace what that run has restored. Use a token that may read it, or give \
@@ -145,9 +159,10 @@ impl UnfinishedRestore {
                 Ok(NoteWrite::Unreadable | NoteWrite::NameTaken)
                 | Err(Error::Rejected { status: 403, .. }) => continue,
                 Err(error) => return Err(CommandFailure::from(error).into()),
-            }
+            };
             let stored = note.read(client, &time).await.map_err(CommandFailure::from)?;
             ensure!(stored.is_some() || !note.is_readable(client).await, OVERTAKEN);
+            restore.unreadable_note = stored.is_none().then_some(end);
             restore.cluster_time = stored.map(|it| it.written);
             restore.notes.retain(|it| it.name != note.name);
             restore.notes.push(note);
@@ -185,7 +200,7 @@ impl UnfinishedRestore {
         self.surveys.push(survey);
         let own = self.notes.last().context("the restore has no note")?;
         let written = own.compare_and_write(client, self.time(), Some(&before), &self.text()).await;
-        ensure!(written.map_err(CommandFailure::from)? == NoteWrite::Stored, OVERTAKEN);
+        ensure!(matches!(written.map_err(CommandFailure::from)?, NoteWrite::Stored(..)), OVERTAKEN);
         Ok(())
     }
 
@@ -219,12 +234,14 @@ impl UnfinishedRestore {
         has_skipped: bool,
     ) -> Result<NoteWrite, Error> {
         // What follows is only for the note as it is before the read. A creation finds it without the right to read.
-        let Answer::LookedUp { last_deletion } = note.call(client, Op::LookUp).await? else {
-            return Err(Refusal::Unavailable.into());
-        };
-        let since = Some(last_deletion);
-        let Answer::Found(info) = note.create(client, since).await? else {
-            return Ok(NoteWrite::Overtaken);
+        let since = Some(note.look_up(client).await?);
+        let info = match note.create(client, since).await {
+            Ok(Answer::Found(info)) => info,
+            Ok(_) => return Ok(NoteWrite::Overtaken),
+            Err(Error::Refused(Refusal::Exists)) if note.has_ended(client, self.time()).await? => {
+                return Ok(NoteWrite::Overtaken);
+            }
+            Err(error) => return Err(error),
         };
         if let Some(NoteRecord { text, .. }) = note.read(client, self.time()).await? {
             let skipped = text.strip_prefix(SKIPPED);
@@ -232,15 +249,22 @@ impl UnfinishedRestore {
             if !is_of_this && (has_skipped || skipped.is_none()) {
                 return Ok(NoteWrite::Overtaken);
             }
+        } else if self.unreadable_note.is_some_and(|own| own != (info.id, info.next)) {
+            return Ok(NoteWrite::Overtaken);
         }
         if has_skipped {
             return note.append(client, &format!("{SKIPPED}{}", self.text()), &info, since).await;
         }
-        match note.call_if(client, Op::Delete, since).await {
+        // An expiry takes the right to delete, so no token closes a note that it cannot remove. The condition keeps
+        // the append from creating a stream.
+        let or_create = Some(Expiry::Idle { seconds: 1 });
+        let close = Append { close: true, or_create, ..note.next_append(FINISHED, &info)? };
+        match note.call_if(client, Op::Append(close), since).await {
+            Ok(_) => note.call_if(client, Op::Delete, since).await.map(|_| NoteWrite::Deleted),
             Err(Error::Rejected { status: 403, .. }) => {
                 note.append(client, FINISHED, &info, since).await
             }
-            deleted => deleted.map(|_| NoteWrite::Stored),
+            Err(error) => Err(error),
         }
     }
 }
@@ -355,14 +379,22 @@ impl RestoreNote {
         if expected.is_some() {
             return self.compare_and_write(client, time, expected, text).await;
         }
-        match self.create(client, None).await {
+        let mut created = self.create(client, None).await;
+        // A closed note is in the way of a creation.
+        while let Err(Error::Refused(Refusal::Exists)) = created {
+            match unless_overtaken(self.delete_if_ended(client, time).await)? {
+                NoteWrite::Deleted | NoteWrite::Overtaken => {
+                    created = self.create(client, None).await
+                }
+                obstacle => return Ok(obstacle),
+            }
+        }
+        match created {
             Ok(Answer::Created(info)) => {
                 return unless_overtaken(self.append(client, text, &info, None).await);
             }
             Ok(_) => {}
-            Err(Error::Refused(Refusal::Exists | Refusal::Gone)) => {
-                return Ok(NoteWrite::NameTaken);
-            }
+            Err(Error::Refused(Refusal::Gone)) => return Ok(NoteWrite::NameTaken),
             Err(error) => return Err(error),
         }
         match self.call(client, Op::read(Start::Oldest)).await {
@@ -370,6 +402,36 @@ impl RestoreNote {
             Ok(_) => self.compare_and_write(client, time, None, text).await,
             Err(Error::Rejected { status: 403, .. }) => Ok(NoteWrite::Unreadable),
             Err(error) => Err(error),
+        }
+    }
+
+    /// Whether a run has voided the note and closed it, so that only its deletion is left.
+    async fn has_ended(&self, client: &Client, time: &str) -> Result<bool, Error> {
+        let Answer::Read(chunk) = self.call(client, Op::read(Start::Oldest)).await? else {
+            return Err(Refusal::Unavailable.into());
+        };
+        let is_closed_note = chunk.info.closed && self.is_note(&chunk, time);
+        Ok(is_closed_note && self.read(client, time).await?.is_none())
+    }
+
+    /// Deletes the note for a run that has closed it, and was then killed or held up.
+    async fn delete_if_ended(&self, client: &Client, time: &str) -> Result<NoteWrite, Error> {
+        let since = Some(self.look_up(client).await?);
+        match self.has_ended(client, time).await {
+            Ok(true) => {}
+            // The stream that was in the way may have been replaced by another run's note.
+            Ok(false) => {
+                return match self.create(client, since).await {
+                    Err(Error::Refused(Refusal::Exists)) => Ok(NoteWrite::NameTaken),
+                    found => found.map(|_| NoteWrite::Overtaken),
+                };
+            }
+            Err(Error::Rejected { status: 403, .. }) => return Ok(NoteWrite::Unreadable),
+            Err(error) => return Err(error),
+        }
+        match self.call_if(client, Op::Delete, since).await {
+            Err(Error::Rejected { status: 403, .. }) => Ok(NoteWrite::Undeletable),
+            deleted => deleted.map(|_| NoteWrite::Deleted),
         }
     }
 
@@ -382,17 +444,28 @@ impl RestoreNote {
         text: &str,
     ) -> Result<NoteWrite, Error> {
         let write = async {
-            let (Answer::LookedUp { last_deletion }, Answer::Found(info)) =
-                (self.call(client, Op::LookUp).await?, self.call(client, Op::Inspect).await?)
-            else {
+            let last_deletion = self.look_up(client).await?;
+            let Answer::Found(info) = self.call(client, Op::Inspect).await? else {
                 return Err(Refusal::Unavailable.into());
             };
             if self.read(client, time).await?.map(|found| found.text).as_deref() != expected {
                 return Ok(NoteWrite::Overtaken);
             }
+            // No run closes a note without voiding it, so another token has.
+            if info.closed && expected.is_some() {
+                return Ok(NoteWrite::Undeletable);
+            }
             self.append(client, text, &info, Some(last_deletion)).await
         };
         unless_overtaken(write.await)
+    }
+
+    /// The last deletion before the note, by which a call can be kept from any later stream of its name.
+    async fn look_up(&self, client: &Client) -> Result<LogicalTime, Error> {
+        match self.call(client, Op::LookUp).await? {
+            Answer::LookedUp { last_deletion } => Ok(last_deletion),
+            _ => Err(Refusal::Unavailable.into()),
+        }
     }
 
     async fn is_readable(&self, client: &Client) -> bool {
@@ -435,17 +508,26 @@ impl RestoreNote {
         info: &Info,
         last_deletion: Option<LogicalTime>,
     ) -> Result<NoteWrite, Error> {
+        let op = Op::Append(self.next_append(text, info)?);
+        self.call_if(client, op, last_deletion).await?;
+        Ok(NoteWrite::Stored(info.id, info.next + 1))
+    }
+
+    /// The append of `text` as the record that follows those that `info` tells of.
+    fn next_append(&self, text: &str, info: &Info) -> Result<Append, Error> {
         let record = self.key.record((&self.name, info.id), info.next, text);
         let bodies = Bodies::from_records(once(record))?;
-        let op = Op::Append(Append { bodies, if_next: Some(info.next), ..Append::default() });
-        self.call_if(client, op, last_deletion).await.map(|_| NoteWrite::Stored)
+        Ok(Append { bodies, if_next: Some(info.next), ..Append::default() })
     }
 }
 
 fn unless_overtaken(written: Result<NoteWrite, Error>) -> Result<NoteWrite, Error> {
     match written {
         Err(Error::Refused(
-            Refusal::NotFound | Refusal::DeletedSince { .. } | Refusal::NotNext { .. },
+            Refusal::NotFound
+            | Refusal::DeletedSince { .. }
+            | Refusal::NotNext { .. }
+            | Refusal::Closed { .. },
         )) => Ok(NoteWrite::Overtaken),
         written => written,
     }

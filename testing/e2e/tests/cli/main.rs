@@ -2,6 +2,8 @@
 
 mod erasure;
 mod export;
+#[path = "../hold/mod.rs"]
+mod hold;
 mod orders;
 mod pipes;
 mod restore;

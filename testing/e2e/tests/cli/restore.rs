@@ -1,14 +1,12 @@
 //! Streams are brought back from a backup, and a restore that did not end is not mistaken for one that did.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tempfile::TempDir;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Mutex, Notify, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
+use crate::hold::hold_after;
 use crate::shell::{PATIENCE, failed, finish, start, succeeded};
 
 #[tokio::test]
@@ -299,61 +297,13 @@ async fn a_prune_spares_the_backup_of_an_overwrite_until_that_has_finished() {
     cluster.stop().await.unwrap();
 }
 
-/// Starts a proxy to the node at `url`, which passes on no bytes with this `text` until `resume` is true.
-/// Returns its URL, and what it notifies once it holds some. In the node's map, it puts its own address.
+/// Like [`hold_after`], from the first request on.
 async fn hold_at(
     url: &str,
     text: &'static str,
     resume: watch::Receiver<bool>,
 ) -> (String, Arc<Notify>) {
     hold_after(url, Vec::new(), text, resume).await
-}
-
-/// Like [`hold_at`], once a request with each of the `earlier` texts has passed, in that order.
-async fn hold_after(
-    url: &str,
-    earlier: Vec<&'static str>,
-    text: &'static str,
-    resume: watch::Receiver<bool>,
-) -> (String, Arc<Notify>) {
-    let awaited = Arc::new(Mutex::new(VecDeque::from(earlier)));
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let own = listener.local_addr().unwrap().to_string();
-    let proxy = (format!("http://{own}"), Arc::new(Notify::new()));
-    let (node, held) = (url.replace("http://", ""), proxy.1.clone());
-    tokio::spawn(async move {
-        loop {
-            let (mut from_client, mut to_client) = listener.accept().await.unwrap().0.into_split();
-            let (mut from_node, mut to_node) =
-                TcpStream::connect(&node).await.unwrap().into_split();
-            let (held, mut resume, awaited) = (held.clone(), resume.clone(), awaited.clone());
-            let (node, own) = (node.clone(), own.clone());
-            tokio::spawn(async move {
-                let mut bytes = vec![0; 1 << 16];
-                while let Ok(length @ 1..) = from_node.read(&mut bytes).await {
-                    let address = |it: &[u8]| it == node.as_bytes();
-                    while let Some(at) = bytes[..length].windows(node.len()).position(address) {
-                        bytes[at..at + node.len()].copy_from_slice(own.as_bytes());
-                    }
-                    _ = to_client.write_all(&bytes[..length]).await;
-                }
-            });
-            tokio::spawn(async move {
-                let mut bytes = vec![0; 1 << 16];
-                while let Ok(length @ 1..) = from_client.read(&mut bytes).await {
-                    let request = String::from_utf8_lossy(&bytes[..length]);
-                    let is_due = awaited.lock().await.is_empty();
-                    awaited.lock().await.pop_front_if(|text| request.contains(*text));
-                    if is_due && request.contains(text) {
-                        held.notify_one();
-                        _ = resume.wait_for(|&resume| resume).await;
-                    }
-                    _ = to_node.write_all(&bytes[..length]).await;
-                }
-            });
-        }
-    });
-    proxy
 }
 
 #[tokio::test]
@@ -421,13 +371,14 @@ async fn keeps_a_later_note(calls: usize, other_skips: bool) -> bool {
 #[tokio::test]
 async fn an_overwrite_that_is_held_up_at_its_end_leaves_a_later_restores_note() {
     let check = async |calls| assert!(keeps_a_later_note(calls, false).await, "{calls}");
-    futures::future::join_all((0..4).map(check)).await;
+    futures::future::join_all((0..5).map(check)).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 206")]
 async fn a_held_up_overwrite_leaves_a_later_restores_note_in_the_stream_of_its_own() {
-    assert!(keeps_a_later_note(3, true).await, "bug 206");
+    // The calls that close the note, and that delete it.
+    let check = async |calls| assert!(keeps_a_later_note(calls, true).await, "{calls}");
+    futures::future::join_all((3..5).map(check)).await;
 }
 
 #[tokio::test]

@@ -7,6 +7,8 @@ mod commands;
 #[path = "../expect/mod.rs"]
 mod expect;
 mod hoarders;
+#[path = "../hold/mod.rs"]
+mod hold;
 mod hostile;
 mod memory;
 mod node;

@@ -1,10 +1,21 @@
 //! The note of an unfinished `restore --prefix` holds across tokens, and hinders none that may not remove it.
 
+use std::process::Stdio;
+use std::time::Duration;
+
 use serde_json::{Value, json};
+use tokio::process::{Child, Command};
+use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::expect::Expect;
+use crate::hold::hold_after;
 use crate::node::{AUTH, CLIENTS, Node};
 use crate::vault::ALL_RIGHTS;
+
+const NOTE: &str = "orders/.unfinished-restore";
+/// Ends a wait that is hopeless. It measures nothing.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 struct Scene {
     node: Node,
@@ -42,6 +53,23 @@ impl Scene {
     fn restore(&self, token: &str) -> Result<String, String> {
         self.run("restore --backups backups --prefix orders/", token)
     }
+
+    /// Starts an overwrite, and holds it up at its end, after so many `calls` for its note.
+    async fn hold_overwrite(&self, token: &str, calls: usize) -> (Child, watch::Sender<bool>) {
+        self.ask(r#"POST /v1/stream/orders/1 ["the record"]"#, 204).await;
+        self.back_up();
+        let earlier = [vec!["the record"], vec![NOTE; calls]].concat();
+        let (resume, resumed) = watch::channel(false);
+        let node = self.node.address(CLIENTS).to_string();
+        let (proxy, held) = hold_after(&node, earlier, NOTE, resumed).await;
+        let line = format!(
+            "restore --backups backups --prefix orders/ --overwrite --server {proxy} --token {token}"
+        );
+        let mut command = Command::from(self.node.vault.command(&line));
+        let run = command.stdout(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+        timeout(PATIENCE, held.notified()).await.unwrap();
+        (run, resume)
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -54,6 +82,38 @@ async fn a_token_that_may_not_delete_leaves_no_note_that_stops_its_next_restore(
         scene.back_up();
     }
     scene.ask("HEAD /v1/stream/orders/1", 200).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_held_up_overwrite_that_may_not_read_leaves_a_later_restores_note() {
+    let scene = Scene::start().await;
+    let (mut run, resume) =
+        scene.hold_overwrite(&scene.node.vault.token("--write orders/"), 0).await;
+    let writer = scene.node.vault.token("--read orders/ --write orders/");
+    scene.run(&format!("rm {NOTE}"), &writer).unwrap();
+    scene.run("create shared/1 --fork-of orders/1", &scene.operator).unwrap();
+    let overwrite = "restore --backups backups --prefix orders/ --overwrite";
+    assert!(scene.run(overwrite, &writer).unwrap_err().contains("some streams failed"));
+
+    resume.send(true).unwrap();
+    assert!(timeout(PATIENCE, run.wait()).await.unwrap().unwrap().success());
+    scene.ask(&format!("HEAD /v1/stream/{NOTE}"), 200).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_restore_goes_on_without_a_note_because_a_killed_run_has_left_a_closed_one() {
+    let scene = Scene::start().await;
+    let writer = scene.node.vault.token("--read orders/ --write orders/");
+    let (mut run, _resume) = scene.hold_overwrite(&writer, 4).await;
+    run.kill().await.unwrap();
+
+    let appender = scene.node.vault.token("--read orders/ --append orders/");
+    assert!(scene.restore(&appender).unwrap_err().contains(&format!("freshet rm {NOTE}")));
+    let overwrite = "restore --backups backups --prefix orders/ --overwrite";
+    let blind = scene.node.vault.token("--write orders/");
+    assert!(scene.run(overwrite, &blind).unwrap_err().contains("may not read"));
+    scene.run(overwrite, &writer).unwrap();
+    assert_eq!(scene.run("ls orders/", &writer).unwrap(), "orders/1\n");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -105,7 +165,6 @@ async fn a_token_that_may_only_append_neither_voids_a_note_nor_forges_one() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_signed_records_of_a_deleted_note_count_for_nothing_in_a_later_one() {
-    const NOTE: &str = "orders/.unfinished-restore";
     let scene = Scene::start().await;
     let writer = scene.node.vault.token("--read orders/ --write orders/");
     let forger = scene.node.vault.token("--read orders/ --append orders/");
