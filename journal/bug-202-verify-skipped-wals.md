@@ -9,9 +9,9 @@ And `backup verify` passed over damage in the two objects that say which cluster
 
 **The tests** are `verify_reports_a_loss_in_a_log_that_nobody_has_recovered_yet` and `a_check_of_a_backup_finds_damage_in_what_names_its_cluster`.
 
-**The cost.** `verify` reads what no checkpoint holds yet, one WAL at a time. It finds a WAL's end by its receipts and progress reports, and not by heartbeats.
+**The cost.** `verify` reads what no checkpoint holds yet, one WAL at a time, and makes one more query.
 
-## What is left
+## A WAL without receipts
 
-A node of `070fa5e` wrote no receipts. A tester saw `verify` pass the lost end of such a WAL in 3 of 60 cases, and the next node then stopped the shards, as it should.
-`verify_reports_the_lost_end_of_a_log_without_receipts` is expected to fail. `verify` could ask the database for the last heartbeat. That has not been tried.
+At first `verify` found a WAL's end only by its receipts and progress reports. A node of `070fa5e` wrote no receipts. A tester saw `verify` pass the lost end of such a WAL in 3 of 60 cases, and the next node then stopped the shards, as it should.
+Now it also goes by the owner's last heartbeat, as a recovery does. The test is `verify_reports_the_lost_end_of_a_log_without_receipts`.

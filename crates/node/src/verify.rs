@@ -22,7 +22,7 @@ use serde::Serialize;
 use crate::config::NodeConfig;
 use crate::context::NodeContext;
 use crate::fatal::Fatal;
-use crate::metadata::IfEmpty;
+use crate::metadata::{IfEmpty, retry_until_answered};
 
 const PARALLEL_SHARDS: usize = 8;
 
@@ -88,7 +88,11 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
     let roots = Roots::read(&context.bucket).await;
     findings.problems.extend(roots.damaged().iter().map(ToString::to_string));
     let served = map.shards().iter().filter(|shard| map.outage(shard).is_none());
-    let owners = served.filter_map(|shard| shard.owner()).collect();
+    let heartbeats =
+        retry_until_answered(&context.host, || context.metadata.read_heartbeats()).await;
+    let durable = |node| heartbeats.get(&node).map(|it| it.report.durable).unwrap_or_default();
+    let owners =
+        served.filter_map(|shard| shard.owner()).map(|node| (node, durable(node))).collect();
     findings
         .problems
         .extend(check_wals(&context.bucket, &context.log_stores, &roots, &owners).await);

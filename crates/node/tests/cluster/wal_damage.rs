@@ -213,11 +213,12 @@ async fn verify_reports_a_loss_in_a_log_that_nobody_has_recovered_yet() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 202")]
 async fn verify_reports_the_lost_end_of_a_log_without_receipts() {
     let log = DeadLog::of(5, true).await;
+    assert_eq!(log.rig.verify().await.problems, [""; 0]);
     log.lose(5..log.objects.len()).await;
-    assert_ne!(log.rig.verify().await.problems, [""; 0], "bug 202");
+    let problems = log.rig.verify().await.problems;
+    assert!(problems.iter().any(|problem| problem.contains(&log.objects[5].0)), "{problems:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,7 +7,7 @@
 //! - A writer cannot outrun the reader. If it deletes the slots first, its next marker has them in its
 //!   manifests, and the cut needs less of the WAL or none.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_core::cluster::{Ownership, Shard};
@@ -219,16 +219,17 @@ impl ShardCutter {
 }
 
 /// Reads the WALs of these `nodes` as a backup would, and says what is wrong with them. They may be running.
+/// Each comes with the durable prefix in its last heartbeat.
 pub async fn check_wals(
     source: &RetryingStore,
     log_stores: &LogStores,
     roots: &Roots,
-    nodes: &BTreeSet<NodeEpoch>,
+    nodes: &BTreeMap<NodeEpoch, BatchNo>,
 ) -> Vec<String> {
     let budget = RecoveryBudget::new(WAL_BUDGET_BYTES);
-    let check = async |root: &Root| {
+    let check = async |root: &Root, durable: BatchNo| {
         let WalEnd { written, reported, .. } =
-            list_wal(source, log_stores, root, BatchNo(0)).await.map_err(|it| it.to_string())?;
+            list_wal(source, log_stores, root, durable).await.map_err(|it| it.to_string())?;
         let (log, trim) = (wal_of(root), root.body.trim);
         if written <= trim {
             return Ok(());
@@ -246,26 +247,26 @@ pub async fn check_wals(
     };
     let mut problems = Vec::new();
     for (node, roots) in roots_within(roots, &[HashRange::ALL]) {
-        if nodes.contains(&node) {
-            problems.extend(check(&roots[0]).await.err());
+        if let Some(&durable) = nodes.get(&node) {
+            problems.extend(check(&roots[0], durable).await.err());
         }
     }
     problems
 }
 
-/// Finds the end of the root's WAL. The labels of runs show that it has reached `in_runs`.
+/// Finds the end of the root's WAL. The labels of runs, or a heartbeat, show that it has reached `witnessed`.
 async fn list_wal(
     source: &RetryingStore,
     log_stores: &LogStores,
     root: &Root,
-    in_runs: BatchNo,
+    witnessed: BatchNo,
 ) -> Result<WalEnd, BackupError> {
     let buckets = log_stores.buckets(&root.body.log_buckets);
     let written = written_end(&buckets, wal_of(root), root.body.trim);
     let receipt = LastReceipt::read(&buckets, root.node, timing::LOG_BUCKET_DOWN_AFTER);
     let (written, receipt, reported) =
         join3(written, receipt, reported_end(source, root.node)).await;
-    let reported = reported.max(receipt.end).max(in_runs);
+    let reported = reported.max(receipt.end).max(witnessed);
     let written = written.ok_or(BackupError::LogBucketsLost(root.node))?.max(reported);
     Ok(WalEnd { written, reported, times: receipt.times })
 }
