@@ -9,4 +9,15 @@ By reading, a restore in the place of a lost cluster leaves them too.
 
 **What is left.** Nothing deletes them by itself: `a_purge_after_a_move_to_another_bucket_leaves_no_earlier_wal` is expected to fail.
 The copy must not. It sees the same if the original is to be started again, or backed up, and then those WALs are needed.
-A node that leaves could delete its own, once it had saved a marker that does not need it. That was not built, and would not cover one that is killed.
+Nor does `--same-address` tell a move from a copy, since it is also for a copy on another machine whose original is running.
+
+**What failed.** A node made one more round of garbage collection at the end of its drain, which deletes only what its own marker no longer needs. That was tried on a paused clock, with three log buckets, and dropped.
+
+| Before the stop | WAL objects with records that were left, in all three | With that round |
+|---|---|---|
+| One node | 6 | 6 |
+| Three nodes, stopped together | 18 | 12 to 18 |
+| One node, soon after another was killed | 6 | 6 |
+
+The last nodes have nobody to release their shards to. They recover their own epochs instead, and no marker has the runs of a recovery, so a backup or a rebuild still needs those WALs.
+To remove them, a leaving node would have to close its shards, checkpoint, and sweep the WALs of all finished epochs. That changes every stop, and still covers neither a node that is killed nor a restore.
