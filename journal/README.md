@@ -335,6 +335,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 213](bug-213-idle-feeds-starve-another.md): idle feeds can keep another from catching up (open).
 - [Bug 214](bug-214-held-writes-on-a-slow-store.md): without the database, a very slow store fails writes with deadlines (open).
 - [Bug 215](bug-215-fastest-owner-took-every-wake.md): a busy subscription woke only for one node's streams.
+- [Bug 216](bug-216-conditional-close.md): a close with `Freshet-If-Next` succeeded on a closed stream that ended elsewhere.
 - [The last seeds](last-seeds.md): the 17 of 50,000 that failed, and why.
 - [Bugs 167 and 168](bug-167-shards-for-a-node-far-from-the-database.md): a node whose own way to the database is slow, or drops large packets, is given no shards.
 - [Bug 148](bug-148-stale-copy-of-an-answer.md): a page's copy of an answer adds tools' results, and takes nothing away.

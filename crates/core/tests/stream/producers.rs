@@ -100,3 +100,14 @@ fn a_closed_stream_takes_no_records_and_may_be_closed_again() {
     }
     assert_eq!(owner.log.len(), 2);
 }
+
+#[test]
+fn a_close_with_a_condition_succeeds_only_where_the_closed_stream_ends() {
+    let mut owner = Owner::with_stream(Expiry::Never);
+    owner.append(Append { close: true, ..records(2) }).unwrap();
+    let close_at = |next| Append { close: true, if_next: Some(Seq(next)), ..records(0) };
+    for next in [1, 3] {
+        assert_eq!(owner.append(close_at(next)), Err(Refusal::NotNext { next: Seq(2) }));
+    }
+    assert!(owner.append(close_at(2)).unwrap().duplicate);
+}
