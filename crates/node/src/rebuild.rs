@@ -167,7 +167,10 @@ async fn rebuild_from(
     let position = reached.fold(old_end, LogPosition::max) + margin;
     let shards = roots.all().iter().map(free_shard).collect();
     let mut map = ClusterMap::rebuilt(position, shards);
-    roots.all().iter().for_each(|root| map.retire_log_buckets(&root.body.log_buckets));
+    for Root { body, .. } in roots.all() {
+        map.retire_log_buckets(body.log_buckets.iter().map(|bucket| &bucket.url));
+        map.retire_log_buckets(&body.uncleared_log_buckets);
+    }
     map.require_skip(gone_on);
     // Only the lost database knew whether a change feed was in use, so assume that one was.
     let now = retry_until_answered(&host, || database.time()).await;

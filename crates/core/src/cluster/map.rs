@@ -65,7 +65,7 @@ impl Versioned for ClusterMap {
         };
         let mut map: Self = codec::decode(&[bytes, &missing].concat())?;
         if version == 8 {
-            map.retire_log_buckets(&Vec::from_iter(map.log_buckets().cloned()));
+            map.retire_log_buckets(&Vec::from_iter(map.log_buckets().map(|it| it.url.clone())));
         }
         // Earlier releases repaired no references, and kept no record of their losses.
         map.require_ref_repair(HashRange::ALL);
@@ -106,11 +106,11 @@ impl ClusterMap {
         self.unskipped.extend(ranges);
     }
 
-    /// Remembers those of the `buckets` that no member uses, until a sweep has found them cleared.
-    pub fn retire_log_buckets(&mut self, buckets: &[LogBucket]) {
-        for bucket in buckets {
-            if !self.log_buckets_in_use().any(|url| url == bucket.url) {
-                self.retired_log_buckets.insert(bucket.url.clone(), self.position);
+    /// Remembers those log buckets at `urls` that no member uses, until a sweep has found them cleared.
+    pub fn retire_log_buckets<'a>(&mut self, urls: impl IntoIterator<Item = &'a String>) {
+        for url in urls {
+            if !self.log_buckets_in_use().any(|in_use| in_use == url) {
+                self.retired_log_buckets.insert(url.clone(), self.position);
             }
         }
     }
@@ -456,7 +456,7 @@ impl ClusterMap {
         }
         let Some(member) = self.members.remove(&node) else { return };
         let Member { window, ref log_buckets, .. } = *member;
-        self.retire_log_buckets(log_buckets);
+        self.retire_log_buckets(log_buckets.iter().map(|bucket| &bucket.url));
         if let RecoveryOutcome::Ends(end) | RecoveryOutcome::Deferred { end, .. } = outcome {
             let log = FinishedLog { node, window, log_buckets: log_buckets.clone(), end };
             if matches!(outcome, RecoveryOutcome::Ends(_)) {

@@ -10,7 +10,8 @@ use freshet_core::{Bodies, LogPosition, NodeEpoch, ObjectId, Seq, StreamId, Stre
 use freshet_host::Event;
 use freshet_meta::{Database, Wanted};
 use freshet_node::Node;
-use freshet_storage::{Put, keys};
+use freshet_storage::markers::Roots;
+use freshet_storage::{Put, RetryingStore, keys};
 use futures::future::join_all;
 
 use crate::backups::Vault;
@@ -492,6 +493,34 @@ async fn a_purge_clears_the_log_buckets_that_no_node_uses_any_more() {
         for bucket in ZONES {
             assert!(!has_wal(&rig, bucket).await, "in {bucket}; rebuilt: {is_rebuilt}");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_clears_the_log_buckets_that_were_retired_before_a_rebuild() {
+    let mut rig = with_log_buckets();
+    let old = rig.start(1).await.remove(0);
+    store(&old, name(0), b"secret").await;
+    rig.until("the third copy", async || has_wal(&rig, "a").await).await;
+    drop(old);
+    rig.log_stores.take_down("a");
+    rig.config.log_stores.clear();
+    // The second rebuild finds only the markers of a node that never knew the old one.
+    for _ in 0..2 {
+        let node = rig.start(1).await.remove(0);
+        rig.until("every shard's marker", async || {
+            let roots = Roots::read(&RetryingStore::new(rig.store.clone(), rig.host.clone())).await;
+            roots.all().iter().all(|root| Some(root.node) == node.epoch())
+        })
+        .await;
+        drop(node);
+        lose_and_rebuild(&rig).await;
+    }
+    rig.log_stores.bring_up("a", Duration::ZERO);
+    assert!(has_wal(&rig, "a").await);
+    purge(&rig, &rig.start(1).await[0]).await;
+    for bucket in ZONES {
+        assert!(!has_wal(&rig, bucket).await, "in {bucket}");
     }
 }
 

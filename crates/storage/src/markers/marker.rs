@@ -55,6 +55,8 @@ pub struct MarkerBody {
     pub bucket_name: Option<String>,
     /// As in the database's [`Pairing`](freshet_meta::Pairing).
     pub life: Option<ClusterLife>,
+    /// As in the node's [map](ClusterMap::uncleared_log_buckets). Empty before version 5.
+    pub uncleared_log_buckets: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,12 +92,16 @@ impl MarkedShard {
 }
 
 impl Versioned for MarkerBody {
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        let 3 = version else { return Err(DecodeError::Version(version)) };
-        let (seed, window, log_buckets, trim, floor, shards) = codec::decode(bytes)?;
-        Ok(Self { seed, window, log_buckets, trim, floor, shards, ..Self::default() })
+        // Each version has added fields at the end. An empty list, like `None` and 0, is one zero.
+        let missing: &[u8] = match version {
+            3 => &[0; 4],
+            4 => &[0],
+            _ => return Err(DecodeError::Version(version)),
+        };
+        codec::decode(&[bytes, missing].concat())
     }
 }
 
@@ -224,5 +230,12 @@ mod tests {
     fn a_body_of_version_3_is_read() {
         let body = MarkerBody { seed: HashSeed(1), window: 2, floor: 4, ..MarkerBody::default() };
         assert_eq!(MarkerBody::from_bytes(&[3, 1, 2, 0, 0, 4, 0]), Ok(body));
+    }
+
+    #[test]
+    fn a_body_of_version_4_is_read() {
+        let bucket_name = Some("b".to_owned());
+        let body = MarkerBody { floor: 4, handed_over: 5, bucket_name, ..MarkerBody::default() };
+        assert_eq!(MarkerBody::from_bytes(&[4, 0, 0, 0, 0, 4, 0, 5, 1, 1, b'b', 0]), Ok(body));
     }
 }

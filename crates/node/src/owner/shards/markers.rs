@@ -127,6 +127,8 @@ impl Markers {
     fn body(&self, floor: u64, set: &ShardSet) -> MarkerBody {
         let Pairing { bucket_name, life, .. } = self.context.claims.pairing();
         let owned = set.shards.iter().map(OwnedShard::as_marked);
+        let map = self.context.map();
+        let uncleared = map.uncleared_log_buckets().into_iter().map(str::to_owned);
         MarkerBody {
             seed: self.context.identity.seed,
             window: self.context.config.tuning.window,
@@ -137,6 +139,7 @@ impl Markers {
             handed_over: set.handed_over,
             bucket_name: Some(bucket_name),
             life,
+            uncleared_log_buckets: uncleared.collect(),
         }
     }
 
