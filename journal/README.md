@@ -174,6 +174,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 18](bug-18-unchecked-second-copy.md): a copy is mended only in the parts that were checked in the original.
 - [Bug 19](bug-19-prefix-restore.md): `restore --prefix` applies what was due, and checks before it deletes.
 - [Bug 20](bug-20-orphaned-forks.md): a backup tells a fork whose reference is lost from one that is too new.
+- [Bug 218](bug-218-young-fork-taken-for-an-orphan.md): a backup takes three rounds to know an orphan from a fork that came and went.
 - [Bug 24](bug-24-overlapping-rebuilds.md): rebuilds are ordered by their claims.
 - [Bug 217](bug-217-rebuild-forgot-log-buckets.md): markers name the log buckets that are not cleared yet, so that a purge after a rebuild finds them.
 - [Bug 102](bug-102-rebuild-recorded-its-address.md): a rebuild records no address of the database, so nodes may reach it another way.

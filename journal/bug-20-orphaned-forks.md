@@ -7,7 +7,7 @@ Found in the review of `070fa5e` that listed bugs 1 to 78.
 **The cause.** A missing reference was taken for proof that the fork was newer than the cut of its source.
 
 **The fix.** A fork without a reference that is older than the round, by the logical time of its own shard, is either orphaned or was deleted during
-the round. The backup makes one more round, and keeps those that are still there.
+the round. The backup makes one more round, and keeps those that are still there. Since [bug 218](bug-218-young-fork-taken-for-an-orphan.md) it makes two.
 
 **The test** is `a_backup_has_the_forks_whose_references_a_salvage_has_lost`.
 

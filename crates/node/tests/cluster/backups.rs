@@ -255,6 +255,42 @@ async fn a_fork_that_is_newer_than_the_cut_of_its_source_is_left_out_with_its_ow
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fork_that_is_created_in_one_round_and_deleted_in_the_next_is_not_taken_for_an_orphan() {
+    let rig = Rig::new();
+    let nodes = rig.start(2).await;
+    let (source, fork) = (name_at(&nodes[0]), name_at(&nodes[1]));
+    create(&nodes[0], &source).await;
+    append(&nodes[0], &source, 0, "inherited").await;
+    create(&nodes[1], &fork).await;
+    rig.until_trimmed().await;
+    // Only the fork's node has a WAL to read. Its trimming makes the backup cut that node again.
+    nodes[1].call(fork.clone(), Op::Delete).await.unwrap();
+    let vault = Vault::of(&rig);
+    let reading = vault.source_faults.hold("get log/");
+    let (backup, ()) = tokio::join!(vault.take(), async {
+        reading.caught(1).await;
+        nodes[1].fork(fork.clone(), Fork::of(source.clone())).await.unwrap();
+        rig.until_trimmed().await;
+        let next_round = vault.own_faults.hold("list backup-cuts/");
+        drop(reading);
+        next_round.caught(1).await;
+
+        // Now it is the source's node that is cut later.
+        nodes[0].call(source.clone(), Op::Delete).await.unwrap();
+        let reading = vault.source_faults.hold("get log/");
+        drop(next_round);
+        reading.caught(1).await;
+        nodes[1].call(fork.clone(), Op::Delete).await.unwrap();
+        let inspect = || nodes[0].call(source.clone(), Op::Inspect);
+        rig.until("the source's end", async || inspect().await == Err(Refusal::NotFound)).await;
+        rig.until_trimmed().await;
+        drop(reading);
+    });
+    assert_eq!(backup.streams, 0);
+    assert_eq!(read_all(&vault.restore(&backup).await.1, &fork).await, Err(Refusal::NotFound));
+}
+
+#[tokio::test(start_paused = true)]
 async fn forks_whose_records_a_later_cut_of_their_source_has_given_up_are_restored_as_deleted() {
     let rig = Rig::new();
     let nodes = rig.start(2).await;

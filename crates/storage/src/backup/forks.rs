@@ -6,13 +6,14 @@
 //!
 //! The exception is an *orphaned* fork, whose reference has been lost and not restored, and whose own
 //! records are sound. A fork that is older than a round, and has no reference in it, is either orphaned
-//! or was deleted during the round. The next round still has it only in the first case.
+//! or was deleted during the round. The next round still has it only in the first case. Only an earlier
+//! round shows that a fork is that old, so it takes three to know an orphan.
 //!
 //! In the same way, a reference is narrowed only to what forks still inherit. So if an ancestor's cut has
 //! given up records that a fork can read, the fork had been deleted by the moment of that cut. If the
 //! next round still has it as visible, that deletion has been lost, and the fork counts as orphaned.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use freshet_core::stream::StreamHead;
@@ -51,6 +52,14 @@ pub(super) struct Suspects {
 impl Suspects {
     pub fn is_empty(&self) -> bool {
         self.unreferenced.is_empty() && self.narrowed_away.is_empty()
+    }
+
+    /// Those that were suspects of the `earlier` round too, and so are older than their own.
+    pub fn also_among(mut self, earlier: Self) -> Self {
+        let earlier = BTreeSet::from_iter([earlier.unreferenced, earlier.narrowed_away].concat());
+        self.unreferenced.retain(|fork| earlier.contains(fork));
+        self.narrowed_away.retain(|fork| earlier.contains(fork));
+        self
     }
 }
 

@@ -210,15 +210,20 @@ impl BackupJob {
         Ok(round)
     }
 
-    /// Makes one more round if `round` may have [orphaned forks](super::forks), and keeps those.
+    /// Makes up to two more rounds if `round` may have [orphaned forks](super::forks), and keeps those.
     async fn keep_orphaned_forks(&self, round: CopyRound) -> Result<CopyRound, BackupError> {
         let suspects = round.contents.forks.suspects();
         if suspects.is_empty() {
             return Ok(round);
         }
-        let mut next = self.copy_round().await?;
-        next.contents.forks.keep(suspects);
-        Ok(next)
+        let second = self.copy_round().await?;
+        let suspects = second.contents.forks.suspects().also_among(suspects);
+        if suspects.is_empty() {
+            return Ok(second);
+        }
+        let mut third = self.copy_round().await?;
+        third.contents.forks.keep(suspects);
+        Ok(third)
     }
 
     async fn copy_round(&self) -> Result<CopyRound, BackupError> {
