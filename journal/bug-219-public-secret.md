@@ -1,0 +1,12 @@
+# Bug 219: the key that signs a restore's note was no secret
+
+**How it showed.** Found by a tester. A token that may only read and append signed a record that voided the note of an unfinished `restore --overwrite`. The next run then deleted acknowledged appends, as in [bug 170](bug-170-forged-note.md).
+
+**The cause.** The key was the nonce of the cluster's first claim. That is 0 in a cluster that `freshet restore` has made, and in any other it is the first ID that `/v1/map` publishes.
+
+**The fix.** A backup gives its place 256 random bits, in `backup-secret`, unless it has them. The rest of the claim would have needed no new object, but its incarnation is a hash of times that can be searched for.
+
+**The test** is `the_secret_of_a_place_for_backups_stays_and_follows_from_nothing_in_the_cluster`.
+
+**The cost.** One more object, and a GET for each backup. Until this release has taken a backup into a place, the key is the whole first claim, which no client is told, but which is weaker.
+A note that was signed before that backup is refused afterwards, like a forged one. So is a note from another place with backups of the same cluster.
