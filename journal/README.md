@@ -170,7 +170,6 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 204](bug-204-replayed-note.md): a note's signatures hold only in the stream that they were made for.
 - [Bug 206](bug-206-late-end-of-an-overwrite.md): an overwrite ends only the note that it has read, and closes it before it deletes it.
 - [Bug 219](bug-219-public-secret.md): the key of those signatures is random, and no longer a number that clients know.
-- [Bug 206](bug-206-late-end-of-an-overwrite.md), partly open: an overwrite ends only the note that it has read.
 - [Bug 207](bug-207-wals-left-by-a-move.md), partly open: `adopt-copy` names the folders in which the original's WALs stay.
 - [Bug 208](bug-208-positions-in-a-copied-folder.md), partly open: a copied `freshet-data/` begins a life of its own.
 - [Bug 18](bug-18-unchecked-second-copy.md): a copy is mended only in the parts that were checked in the original.
@@ -339,6 +338,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 213](bug-213-idle-feeds-starve-another.md): idle feeds can keep another from catching up (open).
 - [Bug 214](bug-214-held-writes-on-a-slow-store.md): without the database, a very slow store fails writes with deadlines (open).
 - [Bug 215](bug-215-fastest-owner-took-every-wake.md): a busy subscription woke only for one node's streams.
+- [Bug 222](bug-222-acknowledged-a-stream-never-seen.md): an offset counts only for a stream that the subscription has seen.
+- [Bug 223](bug-223-webhook-pause.md): the pause after a failed webhook stays between 1 and 60 s.
 - [Bug 216](bug-216-conditional-close.md): a close with `Freshet-If-Next` succeeded on a closed stream that ended elsewhere.
 - [The last seeds](last-seeds.md): the 17 of 50,000 that failed, and why.
 - [Bugs 167 and 168](bug-167-shards-for-a-node-far-from-the-database.md): a node whose own way to the database is slow, or drops large packets, is given no shards.

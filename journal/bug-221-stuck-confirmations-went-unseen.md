@@ -12,7 +12,14 @@ Such a delay is now remembered up to 0.4 s, and fades over 10 s instead of 5, so
 
 **The test** is `batches_become_few_while_some_confirmations_are_stuck_and_others_are_prompt`. Without the fix its writers make all of their usual 600 PUTs, and with it a fifth. The Azurite test is unchanged.
 
-RESULTS
+These are its longest waits in twelve runs of each build, side by side, with 1.5 ms added to each of Azurite's requests and deletions:
+
+| | Least | Median | Most |
+|---|---|---|---|
+| Before | 4.9 s | 6.4 s | 10.6 s |
+| After | 3.2 s | 3.6 s | 5.8 s |
+
+On a busier machine, where Azurite served under 200 requests a second, 5 of 15 runs of the old build took over 10 s, and up to 17 s. Eight of the new one, a little later, took 3.8 to 8.5 s.
 
 **The cost.** After confirmations have been stuck for 0.9 s or more, an append waits up to 0.4 s longer for its batch, and that takes 10 s to fade. Before, it was up to a second, for 5 s.
 

@@ -239,10 +239,13 @@ impl SubscriptionState {
         self.links.iter().filter_map(|(name, it)| Some(it.to_json(name, it.offered?))).collect()
     }
 
+    /// A worker may have read beyond the offered tail. That counts only if the link has a stream, since it
+    /// could not tell that stream's successor otherwise.
     pub fn acknowledge(&mut self, name: &StreamName, offset: Seq) {
-        if let Some(link) = self.links.get_mut(name).filter(|link| link.offered.is_some()) {
-            link.acked = link.acked.max(offset);
-        }
+        let Some(link) = self.links.get_mut(name) else { return };
+        let Some(offered) = link.offered else { return };
+        let known = if link.stream.is_some() { offset } else { offset.min(offered) };
+        link.acked = link.acked.max(known);
     }
 
     pub fn acknowledge_all_offered(&mut self) {
@@ -261,7 +264,8 @@ impl SubscriptionState {
     pub fn note_failure(&mut self, now: Timestamp, random: u64) {
         let pause = MIN_WAKE_RETRY_PAUSE.saturating_mul(2u32.saturating_pow(self.failures));
         let percent = 80 + (random % 41) as u32;
-        self.next_attempt_at = now + pause.min(MAX_WAKE_RETRY_PAUSE) * percent / 100;
+        let jittered = pause.min(MAX_WAKE_RETRY_PAUSE) * percent / 100;
+        self.next_attempt_at = now + jittered.clamp(MIN_WAKE_RETRY_PAUSE, MAX_WAKE_RETRY_PAUSE);
         self.failures = self.failures.saturating_add(1);
         self.wake = None;
     }
@@ -317,15 +321,48 @@ mod tests {
         assert_eq!(state.first_pending().map(StreamName::as_str), Some("a/s/1"));
     }
 
-    #[test]
-    fn an_inspection_hides_no_records_that_the_feed_has_yet_to_show() {
+    fn new_state() -> SubscriptionState {
         let stored = r#"{
             "incarnation": 1, "created_at": 0, "root_url": "", "tenant": 0, "links": {},
             "config": {"type": "pull-wake", "wake_stream": "w", "pattern": "s/*", "streams": [],
                 "lease_ttl_ms": 600000},
             "generation": 0, "failures": 0, "next_attempt_at": 0
         }"#;
-        let mut state: SubscriptionState = serde_json::from_str(stored).unwrap();
+        serde_json::from_str(stored).unwrap()
+    }
+
+    #[test]
+    fn an_offset_of_a_stream_that_was_never_seen_hides_no_records_of_the_next() {
+        let mut state = new_state();
+        let name = StreamName::new("named").unwrap();
+        let seen = |stream, tail| TailObservation { name: name.clone(), stream, first: tail, tail };
+        state.link_explicitly(&seen(None, Seq(0)));
+        state.begin_wake();
+        state.acknowledge(&name, Seq(3));
+        state.observe_inspection(&seen(None, Seq(0)));
+        state.observe_inspection(&seen(Some(StreamId::default()), Seq(2)));
+        assert_eq!(state.links[&name].acked..state.links[&name].tail, Seq(0)..Seq(2));
+    }
+
+    #[test]
+    fn the_pause_after_a_failure_stays_within_its_bounds_whatever_the_jitter() {
+        let now = Timestamp::default();
+        for random in 0..100 {
+            let mut state = new_state();
+            for _ in 0..10 {
+                state.note_failure(now, random);
+                let pause = state.next_attempt_at.since(now);
+                assert!(
+                    (MIN_WAKE_RETRY_PAUSE..=MAX_WAKE_RETRY_PAUSE).contains(&pause),
+                    "{pause:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn an_inspection_hides_no_records_that_the_feed_has_yet_to_show() {
+        let mut state = new_state();
         let name = StreamName::new("s/1").unwrap();
         let seen = |stream, first, tail| TailObservation {
             name: name.clone(),
