@@ -340,6 +340,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 215](bug-215-fastest-owner-took-every-wake.md): a busy subscription woke only for one node's streams.
 - [Bug 222](bug-222-acknowledged-a-stream-never-seen.md): an offset counts only for a stream that the subscription has seen.
 - [Bug 223](bug-223-webhook-pause.md): the pause after a failed webhook stays between 1 and 60 s.
+- [Bug 224](bug-224-export-forgot-too-soon.md): an export remembers a million streams, and not ten seconds.
 - [Bug 216](bug-216-conditional-close.md): a close with `Freshet-If-Next` succeeded on a closed stream that ended elsewhere.
 - [The last seeds](last-seeds.md): the 17 of 50,000 that failed, and why.
 - [Bugs 167 and 168](bug-167-shards-for-a-node-far-from-the-database.md): a node whose own way to the database is slow, or drops large packets, is given no shards.

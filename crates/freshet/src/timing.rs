@@ -43,7 +43,3 @@ pub const PROBE_DATABASE_EVERY: Duration = Duration::from_secs(5);
 pub const REDRAW_PROGRESS_EVERY: Duration = Duration::from_millis(100);
 /// How often a long copy writes a line of progress, where no terminal can show a bar.
 pub const LOG_PROGRESS_EVERY: Duration = Duration::from_secs(10);
-
-/// An export remembers its streams whose records are this close to its latest, since the next export's feed
-/// may repeat those. It allows for the times that a position joins, and for clocks that differ.
-pub const EXPORT_OVERLAP: Duration = Duration::from_secs(10);

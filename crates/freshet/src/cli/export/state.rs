@@ -1,5 +1,6 @@
 //! What a directory remembers from one export to the next.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
@@ -9,11 +10,9 @@ use anyhow::{Context, Result};
 use freshet_client::{FeedStart, Seq, StreamChange, StreamId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::timing::EXPORT_OVERLAP;
-
 /// Readers of a directory of Parquet files skip the names that begin with an underscore.
 const FILE_NAME: &str = "_export.json";
-/// The least number of streams whose last exported record is remembered during an export.
+/// The least number of streams whose last exported record is remembered, during an export and for the next.
 const REMEMBERED_STREAMS: usize = 1 << 20;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -24,7 +23,7 @@ pub struct ExportState {
     pub files: u64,
     #[serde(skip)]
     pub exported: ExportedRecords,
-    /// The part of `exported` that a feed from `position` may repeat.
+    /// The latest part of `exported`. No time bounds how far back a feed from `position` may repeat records.
     overlap: Vec<(StreamId, LastRecord)>,
 }
 
@@ -56,11 +55,7 @@ impl ExportState {
     }
 
     pub fn save(&mut self, directory: &Path) -> Result<()> {
-        // The newer entries come last, so that they win when the list is loaded.
-        let streams = self.exported.older.iter().chain(&self.exported.newer);
-        let latest = streams.clone().map(|(_, last)| last.timestamp).max().unwrap_or_default();
-        let recent = streams.filter(|(_, last)| last.timestamp + EXPORT_OVERLAP >= latest);
-        self.overlap = recent.map(|(&id, &last)| (id, last)).collect();
+        self.overlap = self.exported.latest(REMEMBERED_STREAMS);
         let unfinished = directory.join(format!("{FILE_NAME}.tmp"));
         let mut file = File::create(&unfinished)?;
         file.write_all(&serde_json::to_vec(self)?)?;
@@ -70,6 +65,15 @@ impl ExportState {
 }
 
 impl ExportedRecords {
+    /// At most `count` streams: those whose last records are the latest.
+    fn latest(&self, count: usize) -> Vec<(StreamId, LastRecord)> {
+        let only_older = self.older.iter().filter(|(id, _)| !self.newer.contains_key(id));
+        let mut streams = Vec::from_iter(only_older.chain(&self.newer).map(|(&id, &it)| (id, it)));
+        streams.sort_unstable_by_key(|(_, last)| Reverse(last.timestamp));
+        streams.truncate(count);
+        streams
+    }
+
     /// Takes the records that are known to have been exported out of `change`, and notes the rest.
     pub fn drop_repeats(&mut self, change: &mut StreamChange) {
         if let Some(last) = self.newer.get(&change.id).or_else(|| self.older.get(&change.id)) {
@@ -81,5 +85,40 @@ impl ExportedRecords {
             self.older = std::mem::take(&mut self.newer);
         }
         self.newer.insert(change.id, LastRecord { next: span.end(), timestamp: span.timestamp });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_client::{Bodies, Span, StreamName};
+    use tempfile::TempDir;
+
+    use super::*;
+
+    fn change(serial: u64, timestamp: Timestamp) -> StreamChange {
+        StreamChange {
+            name: StreamName::new("orders/1").unwrap(),
+            id: StreamId { serial, ..StreamId::default() },
+            next: Seq(1),
+            closed: false,
+            deleted: false,
+            is_json: true,
+            spans: vec![Span { first: Seq(0), timestamp, bodies: Bodies::one(b"1").unwrap() }],
+        }
+    }
+
+    #[test]
+    fn a_later_export_drops_a_repeat_however_far_back_its_feed_goes() {
+        let directory = TempDir::new().unwrap();
+        let changes = || [change(1, Timestamp(0)), change(2, Timestamp(3_600_000))];
+        for is_repeat in [false, true, true] {
+            let mut state = ExportState::load(directory.path(), "orders/").unwrap();
+            for mut change in changes() {
+                state.exported.drop_repeats(&mut change);
+                assert_eq!(change.spans.is_empty(), is_repeat);
+            }
+            state.save(directory.path()).unwrap();
+            assert_eq!(Vec::from_iter(state.exported.latest(1).iter().map(|it| it.0.serial)), [2]);
+        }
     }
 }
