@@ -178,6 +178,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 218](bug-218-young-fork-taken-for-an-orphan.md): a backup takes three rounds to know an orphan from a fork that came and went.
 - [Bug 24](bug-24-overlapping-rebuilds.md): rebuilds are ordered by their claims.
 - [Bug 217](bug-217-rebuild-forgot-log-buckets.md): markers name the log buckets that are not cleared yet, so that a purge after a rebuild finds them.
+- [Bug 226](bug-226-repair-hid-damage.md): the repair of fork references and a purge report the damage that they meet.
 - [Bug 102](bug-102-rebuild-recorded-its-address.md): a rebuild records no address of the database, so nodes may reach it another way.
 - [Bug 65](bug-65-commands-never-gave-up.md): one-off commands exit after a minute of nothing but failures.
 - [Bug 74](bug-74-restore-gaps-and-reruns.md): a restore skips lost numbers, and leaves a note until it has ended.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use freshet_core::stream::fork::{ForkRefCheck, Lineage};
 use freshet_core::stream::{Refusal, StreamHead};
 use freshet_core::{StreamId, StreamName};
+use freshet_storage::ReadError;
 use freshet_storage::lsm::HeadPage;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -68,22 +69,36 @@ impl ForkRefWalker {
         let NodeContext { run_reader, identity, .. } = &*self.context;
         let mut after = None;
         loop {
-            let manifest = self.shards.current().committed().find_same(shard)?.manifest.clone();
+            let shard = self.shards.current().committed().find_same(shard)?.clone();
             let page = HeadPage::scan(
                 run_reader,
                 identity.seed,
-                &manifest,
+                &shard.manifest,
                 after,
                 &find,
                 ForkRefTask::bytes,
             );
-            let HeadPage { found, next_after } = page.await.ok()?;
+            let HeadPage { found, next_after } = match page.await {
+                Ok(page) => page,
+                Err(error) => {
+                    self.diagnose(&shard, error).await;
+                    return None;
+                }
+            };
             let tasks = stream::iter(found).map(Ok);
             tasks.try_for_each_concurrent(PARALLEL_TASKS, |it| (self.run_task)(it)).await.ok()?;
             if next_after.is_none() {
                 return Some(());
             }
             after = next_after;
+        }
+    }
+
+    /// Reports the damage that a scan has met, unless that is known. The repeats of a walk would otherwise
+    /// keep putting off the compaction that may get rid of it.
+    async fn diagnose(&self, shard: &OwnedShard, error: ReadError) {
+        if self.context.map_watcher.peek(|map| map.shard_of(shard.id()).damage.is_none()) {
+            self.shards.diagnose_read_error(shard, shard.id(), error).await;
         }
     }
 }

@@ -127,6 +127,24 @@ async fn an_erasure_that_is_repeated_through_a_salvage_deletes_the_fork() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_repair_reports_damage_that_no_reader_has_met() {
+    let scene = Scene::new(|config| {
+        config.tuning.compaction_fan_in = 100;
+        config.reclaim_within = Duration::from_secs(24 * 3600);
+    })
+    .await;
+    create(&scene.node, &scene.names[0]).await;
+    let table = scene.add_run(&[0], "damaged").await;
+    let Scene { rig, node, names } = scene.damage(&table, Block::FirstRow).await;
+    drop(node);
+    lose_and_rebuild(&rig).await;
+    let scene = Scene { node: rig.start(1).await.remove(0), rig, names };
+    scene.until_reported(&table.object_key()).await;
+    scene.accept_loss().await;
+    scene.until_repaired().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_repair_that_is_cut_short_goes_on_after_a_failover_or_a_rebuild() {
     for is_rebuilt in [false, true] {
         let Scene { rig, node, names } = Scene::with_damaged_fork_ref().await;
