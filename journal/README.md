@@ -170,6 +170,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 204](bug-204-replayed-note.md): a note's signatures hold only in the stream that they were made for.
 - [Bug 206](bug-206-late-end-of-an-overwrite.md): an overwrite ends only the note that it has read, and closes it before it deletes it.
 - [Bug 219](bug-219-public-secret.md): the key of those signatures is random, and no longer a number that clients know.
+- [Bug 220](bug-220-hang-after-the-note.md): an overwrite releases its hold before it ends its note.
+- [Bug 225](bug-225-second-run-undid-an-erasure.md), partly open: the run after a failure tries only the streams that were left.
 - [Bug 207](bug-207-wals-left-by-a-move.md), partly open: `adopt-copy` names the folders in which the original's WALs stay.
 - [Bug 208](bug-208-positions-in-a-copied-folder.md), partly open: a copied `freshet-data/` begins a life of its own.
 - [Bug 18](bug-18-unchecked-second-copy.md): a copy is mended only in the parts that were checked in the original.

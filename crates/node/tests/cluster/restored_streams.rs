@@ -36,6 +36,7 @@ pub fn select(new_prefix: &str, overwrite: bool) -> StreamSelection {
         overwrite,
         restore_id: None,
         surveys: Vec::new(),
+        remainders: Vec::new(),
         notes: Vec::new(),
         spool: None,
     }

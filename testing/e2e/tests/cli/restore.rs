@@ -106,6 +106,45 @@ async fn a_second_run_of_an_overwrite_keeps_a_stream_that_was_created_again_sinc
     cluster.stop().await.unwrap();
 }
 
+/// The first run restores `orders/2`, and fails for `orders/1` or skips it. Returns whether the advised
+/// second run leaves `orders/2` erased.
+async fn keeps_an_erasure(first_fails: bool) -> bool {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    for stream in ["orders/1", "orders/2"] {
+        succeeded(shell.feed(&format!("append {stream} --create"), "1\n").await);
+    }
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    shell.text("rm orders/2").await;
+    if first_fails {
+        shell.text("create shared/1 --fork-of orders/1").await;
+        shell.text("rm orders/1").await;
+    }
+    assert_eq!(shell.feed("restore --prefix orders/", "").await.status.success(), !first_fails);
+    assert_eq!(shell.text("read orders/2").await, "1\n");
+
+    shell.text("erase orders/2").await;
+    shell.text("erase orders/1").await;
+    assert!(shell.feed("restore --prefix orders/ --overwrite", "").await.status.success());
+    assert_eq!(shell.text("read orders/1").await, "1\n");
+    let is_erased = shell.text("ls orders/2").await.is_empty();
+    cluster.stop().await.unwrap();
+    is_erased
+}
+
+#[tokio::test]
+async fn the_run_after_a_failure_brings_back_no_stream_that_was_restored_and_then_erased() {
+    assert!(keeps_an_erasure(true).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 225")]
+async fn the_run_after_a_skip_brings_back_no_stream_that_was_restored_and_then_erased() {
+    assert!(keeps_an_erasure(false).await, "bug 225");
+}
+
 #[tokio::test]
 async fn the_overwrite_that_a_restore_advises_keeps_later_appends_despite_a_new_backup() {
     let (cluster, mut shell) = start(1).await;
@@ -265,6 +304,28 @@ async fn a_prune_deletes_what_a_killed_backup_was_writing_to_a_directory() {
     std::fs::write(&upload, "erased records").unwrap();
     shell.json("backup prune --keep 1").await;
     assert!(!upload.exists());
+    cluster.stop().await.unwrap();
+}
+
+/// Were the note gone sooner, a store that stalls would have the run killed, and its repeat would be a new restore.
+#[tokio::test]
+async fn an_overwrite_needs_nothing_more_of_the_backups_once_it_ends_its_note() {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    succeeded(shell.feed("append orders/1 --create --type text", "the record\n").await);
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    let (_resume, resumed) = watch::channel(false);
+    let url = &cluster.state().nodes[0].url;
+    let (proxy, held) = hold_after(url, vec!["the record"], ".unfinished-restore", resumed).await;
+    let mut run = shell.spawn(&format!("restore --prefix orders/ --overwrite --server {proxy}"));
+    timeout(PATIENCE, held.notified()).await.unwrap();
+    run.kill().await.unwrap();
+
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    assert_eq!(shell.json("backup prune --keep 1").await["backups"], 1, "it is still held");
+    shell.refuses("restore --prefix orders/ --overwrite", 1, "is unfinished").await;
     cluster.stop().await.unwrap();
 }
 
