@@ -245,7 +245,7 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
     let inline = append.stamp.as_ref().and_then(|stamp| head.producers.get(&stamp.producer));
     let known = inline.or(context.producer_row);
     let stamp_check = append.stamp.as_ref().map(|stamp| StampCheck::of(stamp, known));
-    let ends_elsewhere = append.if_next.is_some_and(|wanted| wanted != next);
+    let has_other_end = append.if_next.is_some_and(|wanted| wanted != next);
     match stamp_check {
         Some(StampCheck::Stale { epoch }) => return refuse(Refusal::StaleProducer { epoch }),
         // This comes before the check for a closed stream, since a retry of a stored append must
@@ -254,7 +254,7 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
             return duplicate(records, Some(highest));
         }
         // This is no resent close: that has added no record, so its condition would still hold.
-        None if head.closed && append.bodies.is_empty() && ends_elsewhere => {
+        None if head.closed && append.bodies.is_empty() && has_other_end => {
             return refuse(Refusal::NotNext { next });
         }
         None if head.closed && append.bodies.is_empty() => {
@@ -276,7 +276,7 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
     if append.writer_seq.is_some() && append.writer_seq <= head.writer_seq {
         return refuse(Refusal::WriterSeqRegressed);
     }
-    if ends_elsewhere {
+    if has_other_end {
         return refuse(Refusal::NotNext { next });
     }
     let Append { bodies, stamp, writer_seq, close, .. } = append;

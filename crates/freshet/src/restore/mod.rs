@@ -141,7 +141,8 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
         note.add(&client, survey).await?;
     }
     let tally = Mutex::new(OutcomeTally::default());
-    let remainder = Mutex::new(RestoreRemainder::new(&restore.selection));
+    let StreamSelection { prefix, new_prefix, .. } = &restore.selection;
+    let remainder = Mutex::new(RestoreRemainder::new(prefix, new_prefix));
     let restoring = restore.run(|name, outcome| {
         remainder.lock().add(name, &outcome);
         tally.lock().add(name, outcome);

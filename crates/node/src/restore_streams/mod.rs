@@ -26,6 +26,7 @@ use self::copy::StreamCopy;
 pub use self::copy::{ItemOutcome, RESTORED_HEADER, Rejection, StreamOutcome};
 pub use self::redo::finish_spooled;
 pub use self::remainder::RestoreRemainder;
+use self::remainder::is_wanted;
 pub use self::survey::StreamSurvey;
 
 /// The most shards whose streams are restored at once.
@@ -79,13 +80,6 @@ impl StreamSelection {
         }
         Ok(name)
     }
-}
-
-/// The cluster's own streams are restored only by name. Otherwise restoring all streams would undo
-/// the revocations and the usage since the backup.
-fn is_wanted(name: &StreamName, prefix: &str) -> bool {
-    let is_system = |text: &str| text.starts_with(StreamName::SYSTEM_PREFIX);
-    !is_system(name.as_str()) || is_system(prefix)
 }
 
 /// The restoring of some streams. `send` makes a batch call, and fails only if no call can succeed.

@@ -5,10 +5,17 @@ use std::collections::BTreeSet;
 use freshet_core::StreamName;
 use serde::{Deserialize, Serialize};
 
-use super::{StreamOutcome, StreamSelection, is_wanted};
+use super::copy::StreamOutcome;
 
 /// The most streams that a remainder names. It is saved in one record of the restore's note.
 const MOST_STREAMS: usize = 1000;
+
+/// The cluster's own streams are restored only by name. Otherwise restoring all streams would undo
+/// the revocations and the usage since the backup.
+pub(super) fn is_wanted(name: &StreamName, prefix: &str) -> bool {
+    let is_system = |text: &str| text.starts_with(StreamName::SYSTEM_PREFIX);
+    !is_system(name.as_str()) || is_system(prefix)
+}
 
 /// The streams that a run has failed for or skipped. It has restored the others that it selected.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,9 +28,8 @@ pub struct RestoreRemainder {
 
 impl RestoreRemainder {
     /// It holds only once the run has [added](Self::add) the outcomes of all of its streams.
-    pub fn new(selection: &StreamSelection) -> Self {
-        let StreamSelection { prefix, new_prefix, .. } = selection;
-        Self { prefix: prefix.clone(), new_prefix: new_prefix.clone(), left: Some(BTreeSet::new()) }
+    pub fn new(prefix: &str, new_prefix: &str) -> Self {
+        Self { prefix: prefix.into(), new_prefix: new_prefix.into(), left: Some(BTreeSet::new()) }
     }
 
     pub fn add(&mut self, saved: &StreamName, outcome: &StreamOutcome) {
