@@ -14,3 +14,5 @@ The stale reads that the simulation excused are part of [bug 2](bug-02-stale-rea
 
 The expected failures are in [`known_issues.rs`](../testing/sim/src/peak/known_issues.rs). Only some seeds show them, and any change to the
 node changes which. So each goes through seeds until one fails.
+
+[Bug 221's fix](bug-221-stuck-confirmations-went-unseen.md) has made the second rarer: 2 of 630 seeds fail, against 7 of 315, with the same quiet p99. None is among the first 210, so that test now goes through up to 900.

@@ -213,7 +213,7 @@ fn no_request_is_slow_ten_seconds_after_writers_at_their_default_load_have_lost_
 #[test]
 #[should_panic(expected = "bug 71")]
 fn a_cluster_at_peak_load_on_a_narrow_store_is_soon_back_within_twice_its_quiet_p99() {
-    let failure = first_failure(210, &["after it", "not served"], async |seed| {
+    let failure = first_failure(900, &["after it", "not served"], async |seed| {
         let trouble = Trouble::ALL[seed as usize % Trouble::ALL.len()];
         let mut plan = trouble::plan(trouble);
         plan.config.writer_load = NonZero::new(REAL_WRITER_LOAD);
