@@ -10,4 +10,9 @@ a position joins its segments beyond 16 to the weakest, and a run remembers only
 **The test** is `a_later_export_drops_a_repeat_however_far_back_its_feed_goes`, which fails without the fix.
 
 **The cost.** `_export.json` grows by about 70 bytes for each stream, up to about 70 MB, and is written after each file. That was calculated, not measured.
-The feed itself repeats as much as before, so an export of over a million streams can still write a record twice. If more than those change within 10 s, it now remembers fewer of them.
+If more than those streams change within 10 s, it now remembers fewer of them.
+
+## What is left
+
+The feed itself repeats as much as before. So a record is still written twice if it is repeated after a million other streams have changed. Remembering all would take gigabytes for 40 million streams.
+`a_later_export_drops_a_repeat_however_many_streams_have_changed_since` is expected to fail.

@@ -121,4 +121,18 @@ mod tests {
             assert_eq!(Vec::from_iter(state.exported.latest(1).iter().map(|it| it.0.serial)), [2]);
         }
     }
+
+    #[test]
+    #[should_panic(expected = "bug 224")]
+    fn a_later_export_drops_a_repeat_however_many_streams_have_changed_since() {
+        let directory = TempDir::new().unwrap();
+        let mut state = ExportState::default();
+        for serial in 0..=REMEMBERED_STREAMS as u64 {
+            state.exported.drop_repeats(&mut change(serial, Timestamp(serial)));
+        }
+        state.save(directory.path()).unwrap();
+        let mut repeat = change(0, Timestamp(0));
+        ExportState::load(directory.path(), "").unwrap().exported.drop_repeats(&mut repeat);
+        assert!(repeat.spans.is_empty(), "bug 224");
+    }
 }
