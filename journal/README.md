@@ -169,7 +169,9 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 203](bug-203-uploads-of-a-killed-backup.md): a prune deletes what a killed backup was writing to a directory.
 - [Bug 204](bug-204-replayed-note.md): a note's signatures hold only in the stream that they were made for.
 - [Bug 206](bug-206-late-end-of-an-overwrite.md): an overwrite ends only the note that it has read, and closes it before it deletes it.
-- [Bug 219](bug-219-public-secret.md): the key of those signatures is random, and no longer a number that clients know.
+- [Bug 219](bug-219-public-secret.md), partly open: the key of those signatures is random, and no longer a number that clients know.
+- [Bug 227](bug-227-note-with-another-key.md): an untrusted record of a note displaces none.
+- [Bug 228](bug-228-verify-missed-the-secret.md): `backup verify` reads the secret too.
 - [Bug 220](bug-220-hang-after-the-note.md): an overwrite releases its hold before it ends its note.
 - [Bug 225](bug-225-second-run-undid-an-erasure.md), partly open: the run after a failure tries only the streams that were left.
 - [Bug 207](bug-207-wals-left-by-a-move.md), partly open: `adopt-copy` names the folders in which the original's WALs stay.
@@ -343,7 +345,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 215](bug-215-fastest-owner-took-every-wake.md): a busy subscription woke only for one node's streams.
 - [Bug 222](bug-222-acknowledged-a-stream-never-seen.md): an offset counts only for a stream that the subscription has seen.
 - [Bug 223](bug-223-webhook-pause.md): the pause after a failed webhook stays between 1 and 60 s.
-- [Bug 224](bug-224-export-forgot-too-soon.md): an export remembers a million streams, and not ten seconds.
+- [Bug 224](bug-224-export-forgot-too-soon.md), partly open: an export remembers a million streams, and not ten seconds.
 - [Bug 216](bug-216-conditional-close.md): a close with `Freshet-If-Next` succeeded on a closed stream that ended elsewhere.
 - [The last seeds](last-seeds.md): the 17 of 50,000 that failed, and why.
 - [Bugs 167 and 168](bug-167-shards-for-a-node-far-from-the-database.md): a node whose own way to the database is slow, or drops large packets, is given no shards.

@@ -8,5 +8,10 @@
 
 **The test** is `the_secret_of_a_place_for_backups_stays_and_follows_from_nothing_in_the_cluster`.
 
-**The cost.** One more object, and a GET for each backup. Until this release has taken a backup into a place, the key is the whole first claim, which no client is told, but which is weaker.
-A note that was signed before that backup is refused afterwards, like a forged one. So is a note from another place with backups of the same cluster.
+**The cost.** One more object, and a GET for each backup. A note that was signed before a place had its secret is refused afterwards, like a forged one. So is a note from another place with backups of the same cluster.
+The fix caused bugs [227](bug-227-note-with-another-key.md) and [228](bug-228-verify-missed-the-secret.md).
+
+## What is left
+
+Until this release has taken a backup into a place, the key is the whole first claim. No client is told that, but it could be searched for, which nobody has tried.
+A restore cannot make the secret, since it may only be allowed to read the backups. `the_secret_of_an_earlier_releases_backups_follows_from_nothing_in_the_cluster` is expected to fail.

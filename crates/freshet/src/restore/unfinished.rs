@@ -342,7 +342,8 @@ impl RestoreNote {
     /// nothing if it is absent, void or a user's stream, or the token may not read it.
     ///
     /// Its last record counts, unless that is about the skipped streams of another backup. Then an
-    /// earlier one about this backup still does. And no record that is not trusted displaces one that is.
+    /// earlier one about this backup still does. A record that is not trusted displaces none, since even
+    /// another such record may be genuine, and signed with another key.
     async fn read(&self, client: &Client, time: &str) -> Result<Option<NoteRecord>, Error> {
         let mut found: Option<NoteRecord> = None;
         let mut about_this_backup = None;
@@ -366,7 +367,7 @@ impl RestoreNote {
                 for (record, seq) in span.bodies.records().zip(span.first.0..) {
                     let is_trusted = self.name.as_str().starts_with(ADMIN_NOTES)
                         || self.key.has_signed((&self.name, chunk.info.id), Seq(seq), &record);
-                    if !is_trusted && found.as_ref().is_some_and(|it| it.is_trusted) {
+                    if !is_trusted && found.is_some() {
                         continue;
                     }
                     let text = String::from_utf8_lossy(record.body).into_owned();

@@ -246,6 +246,19 @@ async fn the_secret_of_a_place_for_backups_stays_and_follows_from_nothing_in_the
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 219")]
+async fn the_secret_of_an_earlier_releases_backups_follows_from_nothing_in_the_cluster() {
+    let rig = Rig::new();
+    let _nodes = rig.start(1).await;
+    let stand_in = async |vault: Vault| {
+        vault.take().await;
+        vault.rig.store.delete(&["backup-secret".to_owned()]).await.unwrap();
+        vault.backups.secret().await.unwrap()
+    };
+    assert_ne!(stand_in(Vault::of(&rig)).await, stand_in(Vault::of(&rig)).await, "bug 219");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_fork_that_is_newer_than_the_cut_of_its_source_is_left_out_with_its_own_forks() {
     let rig = Rig::new();
     let nodes = rig.start(2).await;

@@ -164,6 +164,32 @@ async fn a_token_that_may_only_append_neither_voids_a_note_nor_forges_one() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_unsigned_record_voids_a_note_that_was_signed_with_another_key() {
+    let scene = Scene::start().await;
+    let writer = scene.node.vault.token("--read orders/ --write orders/");
+    scene.run("create shared/1 --fork-of orders/1", &scene.operator).unwrap();
+    scene.run("restore --backups backups --prefix orders/ --overwrite", &writer).unwrap_err();
+    scene.node.vault.freshet("backup --backups others");
+
+    let forged = scene.node.ask(&format!("POST /v1/stream/{NOTE}")).body("finished");
+    let forged = forged.header("content-type", "application/octet-stream");
+    forged.bearer_auth(scene.node.vault.token("--append orders/")).expect(204).await;
+    let said = scene.run("restore --backups others --prefix orders/ --overwrite", &writer);
+    assert!(said.unwrap_err().contains("is not from a restore"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_restore_is_noted_behind_records_that_would_hide_it_from_another_place_for_backups() {
+    let scene = Scene::start().await;
+    let writer = scene.node.vault.token("--read orders/ --write orders/");
+    scene.node.vault.freshet("backup --backups others");
+    // It skips the live stream, so its note stays.
+    scene.restore(&writer).unwrap();
+    let said = scene.run("restore --backups others --prefix orders/ --overwrite", &writer);
+    assert!(said.unwrap_err().contains(&format!("freshet rm {NOTE}")));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_signed_records_of_a_deleted_note_count_for_nothing_in_a_later_one() {
     let scene = Scene::start().await;
     let writer = scene.node.vault.token("--read orders/ --write orders/");
