@@ -51,8 +51,8 @@ pub use rebuild::{RebuildConsent, RebuildError, rebuild};
 pub use relay::{Feed, FeedPage, OrderedCalls, Tail};
 pub use restore::{RestoreError, restore};
 pub use restore_streams::{
-    ItemOutcome, RESTORED_HEADER, Rejection, RestoreRemainder, StreamOutcome, StreamRestore,
-    StreamSelection, StreamSurvey, finish_spooled,
+    ItemOutcome, RESTORED_HEADER, Rejection, StreamOutcome, StreamRestore, StreamSelection,
+    StreamSurvey, finish_spooled,
 };
 pub use streams::Streams;
 pub use verify::{Verification, verify};

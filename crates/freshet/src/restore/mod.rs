@@ -11,8 +11,8 @@ use clap::Args;
 use freshet_client::{Client, ConditionalItem, Error, StreamName};
 use freshet_host::Host;
 use freshet_node::{
-    ItemOutcome, NodeConfig, Rejection, RestoreRemainder, StreamOutcome, StreamRestore,
-    StreamSelection, finish_spooled,
+    ItemOutcome, NodeConfig, Rejection, StreamOutcome, StreamRestore, StreamSelection,
+    finish_spooled,
 };
 use freshet_storage::backup::{Backup, BackupHold, BackupProgress, BackupReader, BackupStore};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -128,7 +128,6 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
             overwrite,
             restore_id: note.restore_id,
             surveys: note.surveys.clone(),
-            remainders: note.remainders.clone(),
             notes: note.names().cloned().collect(),
             spool,
         },
@@ -141,12 +140,7 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
         note.add(&client, survey).await?;
     }
     let tally = Mutex::new(OutcomeTally::default());
-    let StreamSelection { prefix, new_prefix, .. } = &restore.selection;
-    let remainder = Mutex::new(RestoreRemainder::new(prefix, new_prefix));
-    let restoring = restore.run(|name, outcome| {
-        remainder.lock().add(name, &outcome);
-        tally.lock().add(name, outcome);
-    });
+    let restoring = restore.run(|name, outcome| tally.lock().add(name, outcome));
     with_progress(restoring, || tally.lock().describe()).await?;
     let tally = tally.into_inner();
     if tally.has_skipped() && note.is_for_admins() {
@@ -154,20 +148,17 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
             "Go on only with an admin's token. With another, --overwrite replaces every stream."
         );
     }
-    if tally.has_failures() {
-        note.leave(&client, remainder.into_inner()).await;
-    } else {
+    if !tally.has_failures() {
         // The note goes last. A run that is killed after that has finished, and its repeat is a new restore.
         for hold in holds.into_iter().filter(|_| overwrite) {
             hold.release(&backups).await;
         }
         note.finish(&client, tally.has_skipped()).await;
     }
-    let has_gone_on = overwrite || !restore.selection.remainders.is_empty();
-    if has_gone_on && tally.0.contains_key("restored_before") {
+    if overwrite && tally.0.contains_key("restored_before") {
         eprintln!(
-            "This went on with an earlier run, and left what that had restored as it is now, even if \
-             it has been deleted. Once the restore is finished, another --overwrite replaces those streams too."
+            "This went on with an earlier run, and left what that had restored as it is now. Once \
+             the restore is finished, another --overwrite replaces those streams too."
         );
     }
     tally.conclude(flags.output, &show_time(backup.time))
@@ -257,7 +248,10 @@ impl OutcomeTally {
                  --overwrite --at {time}"
             );
         }
-        ensure!(!self.has_failures(), "some streams failed; a second run tries only those");
+        ensure!(
+            !self.has_failures(),
+            "some streams failed; a second run tries those, and any that have been deleted by then"
+        );
         Ok(())
     }
 }

@@ -17,7 +17,7 @@ use freshet_client::{
     Item, Op, Record, Refusal, Seq, Start, StreamName, Timestamp,
 };
 use freshet_core::{LogicalTime, StreamId};
-use freshet_node::{RestoreRemainder, StreamSelection, StreamSurvey};
+use freshet_node::{StreamSelection, StreamSurvey};
 use futures::TryStreamExt;
 use serde_json::json;
 
@@ -41,8 +41,6 @@ pub struct UnfinishedRestore {
     heading: String,
     /// What the runs of this restore have found, before each wrote anything.
     pub surveys: Vec<StreamSurvey>,
-    /// What those of its runs have left to do that ended with failures.
-    pub remainders: Vec<RestoreRemainder>,
     /// As in [`StreamSelection`].
     pub restore_id: Option<u64>,
     /// When the cluster stored the note.
@@ -52,7 +50,7 @@ pub struct UnfinishedRestore {
 }
 
 /// A stream whose last record is the time of the backup with any ID of the restore, and then a line
-/// for each [`StreamSurvey`] and [`RestoreRemainder`]. Or it is [`FINISHED`].
+/// for each [`StreamSurvey`]. Or it is [`FINISHED`].
 struct RestoreNote {
     name: StreamName,
     /// What the names of the streams that are being restored begin with.
@@ -98,7 +96,6 @@ impl UnfinishedRestore {
         let mut notes = Vec::new();
         let mut earlier_id = None;
         let mut surveys = Vec::new();
-        let mut remainders = Vec::new();
         let mut texts = BTreeMap::new();
         let overlapping = RestoreNote::overlapping(client, key, prefix).await;
         for note in overlapping.map_err(CommandFailure::from)? {
@@ -130,10 +127,6 @@ impl UnfinishedRestore {
                 note.prefix
             );
             for line in lines.filter(|_| !is_over) {
-                if let Ok(remainder) = serde_json::from_str(line) {
-                    remainders.extend(Some(remainder).filter(|it| !remainders.contains(it)));
-                    continue;
-                }
                 let survey = serde_json::from_str(line)
                     .with_context(|| format!("{} is not a note of a restore", note.name))?;
                 if !surveys.contains(&survey) {
@@ -145,15 +138,8 @@ impl UnfinishedRestore {
         }
         let restore_id = earlier_id.unwrap_or(new_id);
         let heading = restore_id.map_or(time.clone(), |id| format!("{time} {id}"));
-        let mut restore = Self {
-            notes,
-            heading,
-            surveys,
-            remainders,
-            restore_id,
-            cluster_time: None,
-            unreadable_note: None,
-        };
+        let mut restore =
+            Self { notes, heading, surveys, restore_id, cluster_time: None, unreadable_note: None };
         for note in RestoreNote::of(prefix, key) {
             let expected = texts.get(&note.name).map(String::as_str);
             let end = match note.write_first(client, &time, expected, &restore.text()).await {
@@ -218,38 +204,19 @@ impl UnfinishedRestore {
         Ok(())
     }
 
-    /// Adds what a run with failures has left to its own note, unless another run has changed that.
-    pub async fn leave(mut self, client: &Client, remainder: RestoreRemainder) {
-        let before = self.text();
-        self.remainders.retain(|earlier| !remainder.supersedes(earlier));
-        self.remainders.push(remainder);
-        if let Some(own) = self.notes.last().filter(|_| self.is_noted())
-            && let Err(error) =
-                own.compare_and_write(client, self.time(), Some(&before), &self.text()).await
-        {
-            eprintln!(
-                "The next run will also bring back streams that are deleted until then: {error}"
-            );
-        }
-    }
-
     /// The time of the backup.
     fn time(&self) -> &str {
         self.heading.split(' ').next().unwrap_or_default()
     }
 
     fn text(&self) -> String {
-        let surveys = self.surveys.iter().map(|survey| json!(survey));
-        let remainders = self.remainders.iter().map(|remainder| json!(remainder));
-        let lines = surveys.chain(remainders).map(|line| format!("\n{line}"));
+        let lines = self.surveys.iter().map(|survey| format!("\n{}", json!(survey)));
         self.heading.clone() + &String::from_iter(lines)
     }
 
     /// Removes the notes, or marks them as [`SKIPPED`] if streams were. The streams are complete even if
     /// that fails.
-    pub async fn finish(mut self, client: &Client, has_skipped: bool) {
-        // Such a note can stay for good, and must not keep a later run from restoring a deleted stream.
-        self.remainders.clear();
+    pub async fn finish(self, client: &Client, has_skipped: bool) {
         for note in &self.notes {
             if let Err(error) = unless_overtaken(self.finish_note(client, note, has_skipped).await)
             {

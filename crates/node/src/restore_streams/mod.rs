@@ -6,7 +6,6 @@
 
 mod copy;
 mod redo;
-mod remainder;
 mod survey;
 
 use std::collections::VecDeque;
@@ -25,8 +24,6 @@ use parking_lot::Mutex;
 use self::copy::StreamCopy;
 pub use self::copy::{ItemOutcome, RESTORED_HEADER, Rejection, StreamOutcome};
 pub use self::redo::finish_spooled;
-pub use self::remainder::RestoreRemainder;
-use self::remainder::is_wanted;
 pub use self::survey::StreamSurvey;
 
 /// The most shards whose streams are restored at once.
@@ -49,8 +46,6 @@ pub struct StreamSelection {
     pub restore_id: Option<u64>,
     /// What the runs of this restore have found. A stream that has been created since is not deleted.
     pub surveys: Vec<StreamSurvey>,
-    /// What its runs have left to do. The rest of their streams are not touched, even if they are gone.
-    pub remainders: Vec<RestoreRemainder>,
     /// The streams in which this restore is noted. No stream is restored under one of their names.
     pub notes: Vec<StreamName>,
     /// Where to keep the copy of a live stream before that is replaced, if a prune may take the backup.
@@ -62,12 +57,19 @@ impl StreamSelection {
     pub const NOTE_SUFFIX: &str = ".unfinished-restore";
 
     /// The header of a note's records. Its value is the version of their format.
-    pub const NOTE_HEADER: (&str, &str) = ("freshet-restore-note", "3");
+    pub const NOTE_HEADER: (&str, &str) = ("freshet-restore-note", "2");
 
     /// Whether a stream whose name ends like a note's is one, and not a user's.
     pub fn is_note(name: &StreamName, first_record: &Record) -> bool {
         name.as_str().starts_with(StreamName::SYSTEM_PREFIX)
             || first_record.headers.get(Self::NOTE_HEADER.0).is_some()
+    }
+
+    /// The cluster's own streams are restored only by name. Otherwise restoring all streams would undo
+    /// the revocations and the usage since the backup.
+    fn wants(&self, name: &StreamName) -> bool {
+        let is_system = |text: &str| text.starts_with(StreamName::SYSTEM_PREFIX);
+        !is_system(name.as_str()) || is_system(&self.prefix)
     }
 
     fn new_name(&self, saved: &StreamName) -> Result<StreamName, StreamOutcome> {
@@ -158,7 +160,7 @@ where
                 let (page, through) = self.reader.page(shard, &names).await?;
                 let mut streams = Vec::new();
                 for saved in page {
-                    if is_wanted(&saved.name, &names.prefix) && !self.is_note(&saved).await {
+                    if self.selection.wants(&saved.name) && !self.is_note(&saved).await {
                         streams.push(saved);
                     }
                 }
@@ -184,7 +186,7 @@ where
 
     /// Begins the copy of a stream from the backup, which was `taken` at that time.
     fn begin(&self, saved: SavedStream, taken: Timestamp) -> Result<StreamCopy, StreamOutcome> {
-        let StreamSelection { overwrite, restore_id, remainders, spool, .. } = &self.selection;
+        let StreamSelection { overwrite, restore_id, spool, .. } = &self.selection;
         // An expiry or a trim is logged only once somebody looks, so the backup may lack one that was due.
         let head = &saved.head;
         let is_fixed = head.settings().is_some_and(|it| matches!(it.expiry, Expiry::At(_)));
@@ -199,9 +201,6 @@ where
             _ => head.first,
         };
         let name = self.selection.new_name(&saved.name)?;
-        if remainders.iter().any(|it| it.has_restored(&saved.name, &name)) {
-            return Err(StreamOutcome::RestoredBefore);
-        }
         let Timestamp(time) = self.backup.time;
         let suffix = restore_id.map(|id| format!("-{id}")).unwrap_or_default();
         // A run that began at another record has cut its appends elsewhere, so they are no duplicates of these.

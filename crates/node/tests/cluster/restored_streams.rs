@@ -36,7 +36,6 @@ pub fn select(new_prefix: &str, overwrite: bool) -> StreamSelection {
         overwrite,
         restore_id: None,
         surveys: Vec::new(),
-        remainders: Vec::new(),
         notes: Vec::new(),
         spool: None,
     }
