@@ -153,14 +153,17 @@ impl StoreProbe {
         }
     }
 
-    /// Sends probes that wait for a slow store, and measures how slow it is.
+    /// Sends probes that wait for a slow store, and measures how slow it is. While it is slow and the WAL
+    /// waits for it, they go on through any lull in the reasons to probe: a new series would take seconds.
     async fn probe_patiently_forever(&self) -> ! {
         let host = &self.context.host;
+        let mut was_slow = false;
         loop {
             let sent = host.now();
             let interval = host.sleep(STORE_PROBE_TIMEOUT);
-            let is_answered =
-                self.must_probe() && self.probe_within(SLOW_STORE_PROBE_TIMEOUT).await;
+            let must_probe = self.must_probe() || was_slow && !self.owner.wal.step_lag().is_zero();
+            let is_answered = must_probe && self.probe_within(SLOW_STORE_PROBE_TIMEOUT).await;
+            was_slow = host.now() - sent > STORE_PROBE_TIMEOUT;
             let latency = (host.now() - sent).max(self.owner.wal.step_lag());
             self.answered_probes.note(is_answered.then(|| sent..host.now()), latency);
             interval.await;
