@@ -170,7 +170,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 204](bug-204-replayed-note.md): a note's signatures hold only in the stream that they were made for.
 - [Bug 206](bug-206-late-end-of-an-overwrite.md): an overwrite ends only the note that it has read, and closes it before it deletes it.
 - [Bug 219](bug-219-public-secret.md), partly open: the key of those signatures is random, and no longer a number that clients know.
-- [Bug 227](bug-227-note-with-another-key.md): an untrusted record of a note displaces none.
+- [Bug 227](bug-227-note-with-another-key.md): an untrusted record of a note ends no restore, and hides none.
 - [Bug 228](bug-228-verify-missed-the-secret.md): `backup verify` reads the secret too.
 - [Bug 220](bug-220-hang-after-the-note.md): an overwrite releases its hold before it ends its note.
 - [Bug 225](bug-225-second-run-undid-an-erasure.md), open: the next run of a restore brings back a stream that has been erased since the first.

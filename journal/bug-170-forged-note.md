@@ -6,7 +6,7 @@ was a new restore, and deleted what clients had appended since the first. A made
 **The cause.** Whatever was in a note was believed.
 
 **The fix.** Each record has an HMAC of the note's name, its number and its text. The key is in the place for the cluster's backups, and since [bug 219](bug-219-public-secret.md) no client can know it.
-An unsigned record displaces [no other](bug-227-note-with-another-key.md). If it would matter otherwise, the run fails before it changes anything, and names the note. An admin's note needs no signature.
+An unsigned record [ends no restore](bug-227-note-with-another-key.md). If it would matter otherwise, the run fails before it changes anything, and names the note. An admin's note needs no signature.
 
 Such a note is not ignored, since it may be from a restore of another cluster's backups, or from an earlier build. So a forger can still hold up a restore of its own streams, or of a wider prefix, until the note is removed or the token revoked.
 

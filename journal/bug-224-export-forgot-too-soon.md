@@ -9,7 +9,7 @@ a position joins its segments beyond 16 to the weakest, and a run remembers only
 
 **The test** is `a_later_export_drops_a_repeat_however_far_back_its_feed_goes`, which fails without the fix.
 
-**The cost.** `_export.json` grows by about 70 bytes for each stream, up to about 70 MB, and is written after each file. That was calculated, not measured.
+**The cost.** `_export.json` is written after each file, and grows to 69 MB with a million streams. An export that finds nothing new then takes 0.9 s and 313 MB of memory.
 If more than those streams change within 10 s, it now remembers fewer of them.
 
 ## What is left

@@ -269,6 +269,10 @@ impl UnfinishedRestore {
     }
 }
 
+fn is_unfinished(text: &str) -> bool {
+    text != FINISHED && !text.starts_with(SKIPPED)
+}
+
 impl RestoreNote {
     fn parse(name: StreamName, key: &NoteKey) -> Option<Self> {
         let own = name.as_str().strip_prefix(ADMIN_NOTES).unwrap_or(name.as_str());
@@ -309,8 +313,8 @@ impl RestoreNote {
     /// nothing if it is absent, void or a user's stream, or the token may not read it.
     ///
     /// Its last record counts, unless that is about the skipped streams of another backup. Then an
-    /// earlier one about this backup still does. A record that is not trusted displaces none, since even
-    /// another such record may be genuine, and signed with another key.
+    /// earlier one about this backup still does. A record that is not trusted may be forged, or only
+    /// signed with another key. So it ends no restore, and no earlier end hides it.
     async fn read(&self, client: &Client, time: &str) -> Result<Option<NoteRecord>, Error> {
         let mut found: Option<NoteRecord> = None;
         let mut about_this_backup = None;
@@ -334,10 +338,12 @@ impl RestoreNote {
                 for (record, seq) in span.bodies.records().zip(span.first.0..) {
                     let is_trusted = self.name.as_str().starts_with(ADMIN_NOTES)
                         || self.key.has_signed((&self.name, chunk.info.id), Seq(seq), &record);
-                    if !is_trusted && found.is_some() {
+                    let text = String::from_utf8_lossy(record.body).into_owned();
+                    let adds_doubt =
+                        |it: &NoteRecord| !is_unfinished(&it.text) && is_unfinished(&text);
+                    if !is_trusted && !found.as_ref().is_none_or(adds_doubt) {
                         continue;
                     }
-                    let text = String::from_utf8_lossy(record.body).into_owned();
                     let counts = match text.strip_prefix(SKIPPED) {
                         Some(skipped) if skipped.starts_with(time) => {
                             Some(about_this_backup.insert((text, is_trusted)).clone())

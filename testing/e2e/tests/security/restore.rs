@@ -190,6 +190,25 @@ async fn no_restore_is_noted_behind_records_that_would_hide_it_from_another_plac
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_record_of_skipped_streams_hides_a_later_restore_with_another_key() {
+    let scene = Scene::start().await;
+    let writer = scene.node.vault.token("--read orders/ --write orders/");
+    let planted = json!([{"create": {
+        "stream": NOTE,
+        "base64": ["c2tpcHBlZCB4"], // skipped x
+        "headers": [{"freshet-restore-note": "2"}],
+    }}]);
+    scene.ask(&format!("POST /v1/batch {planted}"), 200).await;
+    scene.run("create shared/1 --fork-of orders/1", &scene.operator).unwrap();
+    let said = scene.run("restore --backups backups --prefix orders/ --overwrite", &writer);
+    assert!(said.unwrap_err().contains("some streams failed"));
+
+    scene.node.vault.freshet("backup --backups others");
+    let said = scene.run("restore --backups others --prefix orders/ --overwrite", &writer);
+    assert!(said.unwrap_err().contains("is not from a restore"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_signed_records_of_a_deleted_note_count_for_nothing_in_a_later_one() {
     let scene = Scene::start().await;
     let writer = scene.node.vault.token("--read orders/ --write orders/");
