@@ -75,3 +75,18 @@ Latency has not changed. With log buckets, CPU was higher in each pair of runs, 
 | | Requests to the log buckets, a month | $10,504 to $10,559 | $10,520 to $10,535 |
 
 Nothing differs by more than the runs do. These loads have no forks, deadlines or subscriptions, whose costs are stated in their bugs' entries and were not measured.
+
+## The fixes up to bug 226
+
+`af824904`, against `258646fc`, in the same way.
+
+| Three nodes | | Before | After |
+|---|---|---|---|
+| `bench steady --warm-up 3s --duration 15s -- --threads 2` | Delivery p50, ms | 205, 203, 203 | 202, 200, 203 |
+| | p99, ms | 273, 272, 273 | 271, 267, 274 |
+| | CPU-seconds per million appends | 125, 133, 132 | 125, 129, 138 |
+| `bench steady --warm-up 4s --duration 10s --log-stores 3` | Delivery p50, ms | 32, 32, 33 | 33, 32, 33 |
+| | p99, ms | 41, 40, 43 | 43, 40, 41 |
+| | CPU-seconds per million appends | 362, 349, 395 | 358, 357, 401 |
+
+Nothing differs by more than the runs do. After a stall of the store, [bug 221's fix](bug-221-stuck-confirmations-went-unseen.md) does cost latency.

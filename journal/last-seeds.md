@@ -26,3 +26,8 @@ At `01c5cdf7`, 5 of 20,000 seeds from 114000000 failed, and 3 of 5,000 from 1150
 | 114011871 | The same | All nodes started on a restarted database, and one with 256 KiB adopted 70 shards after 7.7 s. Not traced further. |
 | 114007037, 114016300 | A record outlasted its retention | All nodes had been stopped, and started with wrong clocks, so the stop counted as skipped time: bug 211. |
 | 114017745, 115001002 | A tail waited 2.3 and 2.0 s | Each began at an old record. Not traced further. |
+
+## After the fixes up to bug 229
+
+At `e98aca7c`, 1 of 4,000 seeds from 116000000 failed, and none of 1,000 from 117000000 with three log buckets.
+In seed 116002906, which has a rebuild, some old WAL objects and receipts were not collected in time. It lost no record, was not traced, and has no test.

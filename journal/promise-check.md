@@ -4,7 +4,7 @@ The other checks were written with the server in view. `scripts/promise-check` w
 README, `docs/`, `--help` and the protocol alone, in Python's standard library, with curl and its libnghttp2 for HTTP/2,
 OpenSSL for signatures, and the AWS CLI for the restore drill. It takes about seven minutes after the build, and exits with 1 if anything is
 broken. It has found 25 faults in the server or its documents: [Findings](#findings) says what became of each.
-The latest whole run, the 48th, failed 2 of 366 checks: one for finding 24, which has since been fixed, and one for a 429 that came 0.1 s late. No run has found a lost or wrong record: see [Runs](#runs).
+[The list of promises](../testing/promises.md) has the latest results, of twelve stages. The last whole run that this entry records, the 48th, failed 2 of 366 checks: one for finding 24, which has since been fixed, and one for a 429 that came 0.1 s late. No run has found a lost or wrong record: see [Runs](#runs).
 `--only` picks a stage, `--drill` some drills, `--judge` judges a saved record again, and `FRESHET_BIN` names a server that is already built.
 
 Eleven stages run at once. In every cluster each of four nodes is behind proxies of its own, and the store
@@ -152,7 +152,7 @@ In run 47, a client that should cancel over 100 of its 200 appends cancelled few
 promised. The drill was not changed. Run 48 was made because subscriptions and changes to the WAL's writer had landed meanwhile.
 That control held in it, but a client that waited without the database got its 429 after 9.1 s. The documents say 8 s, and the drill allows one more. That claim had
 held in runs 45 to 47, and the cause was not sought. No whole run has been made since the fix for finding 24.
-No run has had all eleven stages at once.
+None of these runs had all eleven stages at once.
 
 **The check's own mistakes.** In runs 1 and 2 it created its TTL streams just as the first node was killed, so
 some never existed. Run 2 recorded that; for run 1's single 404 it is inferred. An earlier start formed no cluster,

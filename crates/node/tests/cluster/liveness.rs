@@ -457,3 +457,17 @@ async fn a_link_that_carries_only_updates_is_not_closed_as_unused() {
         assert!(tail.next_pushed().await.is_some(), "interrupted at append {counter}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 230")]
+async fn an_idle_cluster_stops_probing_a_slow_store() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    faults.delay_writes(Duration::from_millis(850));
+    faults.delay_reads(Duration::from_millis(850));
+    create(&node, &name_at(&node)).await;
+    rig.host.sleep(Duration::from_secs(60)).await;
+    let before = faults.calls("put probes/").len();
+    rig.host.sleep(Duration::from_secs(20)).await;
+    assert_eq!(faults.calls("put probes/").len(), before, "bug 230");
+}
