@@ -14,7 +14,7 @@ RUN install -d -o 10001 -g 10001 /var/lib/freshet
 WORKDIR /var/lib/freshet
 USER 10001:10001
 
-# On these addresses a node starts only with FRESHET_AUTH_KEYS or FRESHET_ALLOW_ANONYMOUS.
+# On these addresses a node starts only with FRESHET_AUTH_KEYS and TLS, or FRESHET_ALLOW_ANONYMOUS.
 ENV FRESHET_LISTEN=0.0.0.0:4437 FRESHET_ADMIN_LISTEN=0.0.0.0:4438
 EXPOSE 4437 4438 4439
 ENTRYPOINT ["freshet"]

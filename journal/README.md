@@ -216,6 +216,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 112](bug-112-long-call-closed-its-link.md): an owner reports the progress of a long call, so that the relay keeps the link, and new tails take another.
 - [Bug 115](bug-115-change-ran-after-its-answer.md): a change has a deadline in its owner's own time, so it cannot run after its answer.
 - [Bug 210](bug-210-cut-off-relay-answered-late.md): a change has a lease of 7 s, so that a node that is cut off answers in time for a retry (open for appends of over 1 MiB).
+- [Bug 255](bug-255-keep-alive-closed-unannounced.md): a node with memory to spare closed keep-alive connections unannounced.
+- [Bug 256](bug-256-buffered-live-reads.md): live reads delivered nothing through a default nginx or Express.
 
 ### Tokens and subscriptions
 
@@ -240,6 +242,10 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 188](bug-188-unclaimed-wake.md): a pull-wake that nobody claims is sent again.
 - [Bug 21: a restored cluster accepted a later position of the original](bug-21-positions-after-a-restore.md)
 - [Bug 31: a forged feed position aborted a node](bug-31-forged-positions.md)
+- [Bug 234](bug-234-retired-keys-subscription.md): a retired key's subscription went on telling its webhook.
+- [Bug 235](bug-235-slow-clock-and-tokens.md): a node with a slow clock accepted expired tokens.
+- [Bug 236](bug-236-revocations-without-the-flag.md): a node without `--tenants` served a suspended subject.
+- [Bug 240](bug-240-plaintext-by-default.md): tokens and peer links were unencrypted by default.
 
 ### Reads, tails and feeds; salvage and purges
 
@@ -351,6 +357,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bugs 167 and 168](bug-167-shards-for-a-node-far-from-the-database.md): a node whose own way to the database is slow, or drops large packets, is given no shards.
 - [Bug 148](bug-148-stale-copy-of-an-answer.md): a page's copy of an answer adds tools' results, and takes nothing away.
 - [Bug 149](bug-149-closed-worker-went-on.md): `aclose()` ends an asyncio worker's loop. Short loops over one worker advance, but for loops of one change (open).
+- [Bug 243](bug-243-fork-command-failed-late.md): `create --fork-of` failed after it had forked.
+- [Bug 258](bug-258-byte-order-marks.md): files with a byte order mark were refused without the cause.
 
 ### Handoffs and load
 

@@ -12,7 +12,15 @@ a position joins its segments beyond 16 to the weakest, and a run remembers only
 **The cost.** `_export.json` is written after each file, and grows to 69 MB with a million streams. An export that finds nothing new then takes 0.9 s and 313 MB of memory.
 If more than those streams change within 10 s, it now remembers fewer of them.
 
-## What is left
+## The second fix: forget nothing
 
-The feed itself repeats as much as before. So a record is still written twice if it is repeated after a million other streams have changed. Remembering all would take gigabytes for 40 million streams.
-`a_later_export_drops_a_repeat_however_many_streams_have_changed_since` is expected to fail.
+A million was too few: an hourly export of 2 million active streams wrote records twice with no fault at all.
+
+The cache is gone. Every stream's end is a row in SQLite, `_export.db`, and so is the position, so that one transaction commits both.
+Keeping the position in `_export.json` would have needed an undo log for the rows. That file is migrated and deleted.
+`a_later_export_drops_a_repeat_however_many_streams_have_changed_since` now passes.
+
+The same rows fix the export's part of [bug 208](bug-208-positions-in-a-copied-folder.md). A record under an exported number that is newer than the
+stream's last exported record is no repeat, so the export fails instead of dropping it: `a_newer_record_under_an_exported_number_fails_the_export`.
+
+**The cost.** A row for each stream that was ever exported, and up to 256 MiB of page cache. Rows of deleted streams stay, since a feed may still repeat their records.

@@ -16,7 +16,9 @@ pub enum Error {
     Name(#[from] BadName),
     #[error(transparent)]
     Invalid(#[from] Invalid),
-    #[error("give at least one URL, each of the form http://host:port or https://host:port")]
+    #[error(
+        "give at least one URL, each of the form http://host:port or https://host:port, with no path"
+    )]
     Url,
     #[error("give the token as `freshet token` printed it")]
     Token,

@@ -1,9 +1,9 @@
 //! Forking a stream. This uses a PUT of the stream protocol, since batch calls cannot fork.
 
 use bytes::Bytes;
-use freshet_core::stream::Refusal;
-use freshet_core::{LogicalTime, Seq, StreamName};
-use http::Method;
+use freshet_core::stream::{ContentType, Expiry, Info, Refusal, Retention, Settings};
+use freshet_core::{LogicalTime, NodeEpoch, Seq, StreamEpoch, StreamId, StreamName, Timestamp};
+use http::{HeaderMap, Method};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::Error;
@@ -20,7 +20,7 @@ pub async fn create(
     name: &StreamName,
     source: &StreamName,
     before: Option<Seq>,
-) -> Result<(), Error> {
+) -> Result<Info, Error> {
     let path =
         |name: &StreamName| format!("/v1/stream/{}", utf8_percent_encode(name.as_str(), ESCAPED));
     let own = path(name);
@@ -39,9 +39,10 @@ pub async fn create(
         let node = cluster.router.view().pick(name, failed.as_ref());
         let response = node.send(Method::PUT, &own, &headers, Bytes::new(), Some(&backoff)).await;
         let failure = match response {
-            Ok((answer, _)) if answer.contains_key("freshet-stream-epoch") => {
+            Ok((answer, _)) if let Some(info) = described(&answer) => {
                 node.note_progress();
-                break;
+                backoff.succeed();
+                return Ok(info);
             }
             Ok(_) => node.mark_unreachable("the answer is not a node's"),
             Err(failure) => failure,
@@ -61,6 +62,32 @@ pub async fn create(
         }
         failed = Some(node);
     }
-    backoff.succeed();
-    Ok(())
+}
+
+/// The stream that a node's answer to a PUT describes.
+fn described(answer: &HeaderMap) -> Option<Info> {
+    let text = |name| answer.get(name)?.to_str().ok();
+    let number = |name| text(name)?.parse().ok();
+    let offset = |name| text(name)?.split_once('_')?.0.parse().ok().map(Seq);
+    let expiry = match (number("stream-ttl"), text("stream-expires-at")) {
+        (Some(seconds), _) => Expiry::Idle { seconds },
+        (_, Some(time)) => Expiry::At(Timestamp(
+            time.parse::<jiff::Timestamp>().ok()?.as_millisecond().try_into().ok()?,
+        )),
+        _ => Expiry::Never,
+    };
+    let (node, serial) = text("freshet-stream-id")?.split_once('.')?;
+    Some(Info {
+        id: StreamId { node: NodeEpoch(node.parse().ok()?), serial: serial.parse().ok()? },
+        settings: Settings {
+            content_type: ContentType::new(text("content-type")?).ok()?,
+            expiry,
+            retention: number("freshet-retention").map(Retention::from_secs).transpose().ok()?,
+        },
+        first: offset("freshet-first-offset")?,
+        next: offset("stream-next-offset")?,
+        closed: answer.contains_key("stream-closed"),
+        epoch: StreamEpoch(number("freshet-stream-epoch")?),
+        activity: None,
+    })
 }

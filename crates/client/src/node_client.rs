@@ -65,7 +65,12 @@ pub struct RequestFailure {
 
 impl NodeClient {
     pub fn new(url: &str, config: &Config) -> Option<Self> {
-        let uri = url.parse::<Uri>().ok()?.into_parts();
+        let uri = url.parse::<Uri>().ok()?;
+        // Requests would carry neither a path, a query nor a password, and so could reach another service.
+        if uri.path() != "/" || url.contains(['?', '#', '@']) {
+            return None;
+        }
+        let uri = uri.into_parts();
         let scheme = uri.scheme.filter(|scheme| [Scheme::HTTP, Scheme::HTTPS].contains(scheme))?;
         let tls = (scheme == Scheme::HTTPS).then(|| config.trust.clone());
         Some(Self {

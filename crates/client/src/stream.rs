@@ -38,7 +38,7 @@ impl Stream {
     /// Creates the stream as a fork, with the settings of `source` and its records numbered below
     /// `before`: by default, all that it has. No record is copied. It is no error if the same fork
     /// exists already.
-    pub async fn fork_from(&self, source: &StreamName, before: Option<Seq>) -> Result<(), Error> {
+    pub async fn fork_from(&self, source: &StreamName, before: Option<Seq>) -> Result<Info, Error> {
         fork::create(&self.cluster, &self.name, source, before).await
     }
 

@@ -17,6 +17,7 @@ mod security;
 mod serve;
 mod stall;
 mod store;
+mod text;
 mod timing;
 mod tokens;
 mod verify;

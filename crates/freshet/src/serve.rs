@@ -35,8 +35,9 @@ async fn run_node(flags: ServeFlags) -> anyhow::Result<()> {
     let mut stop = StopSignals::new()?;
     let locations = flags.locations.resolve()?;
     crate::volume::check_is_mounted(&locations.sql)?;
-    flags.security.check_exposure("--listen", flags.listen)?;
-    flags.security.check_exposure("--admin-listen", flags.admin_listen)?;
+    flags.security.check_exposure(PortKind::Clients, "--listen", flags.listen)?;
+    flags.security.check_exposure(PortKind::Admin, "--admin-listen", flags.admin_listen)?;
+    flags.security.check_exposure(PortKind::Peers, "--peer-listen", flags.peer_listen)?;
     let security = flags.security.load()?;
     let clients = listen(flags.listen, "--listen")?;
     let operators = listen(flags.admin_listen, "--admin-listen")?;
@@ -48,7 +49,7 @@ async fn run_node(flags: ServeFlags) -> anyhow::Result<()> {
     let admin_url =
         format!("{}://{}", flags.security.scheme(PortKind::Admin), operators.local_addr()?);
     let clients = security.port(PortKind::Clients, clients, &config);
-    let tenants = clients.keyring.as_ref().and_then(|keyring| keyring.tenants());
+    let tenants = clients.keyring.as_ref().map(|keyring| keyring.tenants());
     let operators = security.port(PortKind::Admin, operators, &config);
     let peers = security.network(peers, &config.peer_address)?;
 

@@ -149,7 +149,7 @@ impl SigningKey {
     }
 
     fn read(&self) -> anyhow::Result<EncodingKey> {
-        let text = fs::read(&self.signing_key).context(
+        let text = crate::text::read(&self.signing_key).context(
             "cannot read the key; run this where `freshet key new` wrote it, or give --signing-key",
         )?;
         let key = pem::parse(text).ok().context("give --signing-key a private key in PEM")?;
@@ -160,7 +160,7 @@ impl SigningKey {
 impl TrustedKeys {
     fn read(&self) -> anyhow::Result<JwkSet> {
         let file = self.auth_keys.display();
-        match fs::read(&self.auth_keys) {
+        match crate::text::read(&self.auth_keys) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(JwkSet { keys: Vec::new() }),
             text => serde_json::from_slice(&text.with_context(|| format!("cannot read {file}"))?)
                 .ok()

@@ -19,6 +19,7 @@ names! {
     FRESHET_REFUSAL_REASON = "freshet-refusal-reason",
     FRESHET_RETENTION = "freshet-retention",
     FRESHET_STREAM_EPOCH = "freshet-stream-epoch",
+    FRESHET_STREAM_ID = "freshet-stream-id",
     PREFER = "prefer",
     PRODUCER_EPOCH = "producer-epoch",
     PRODUCER_EXPECTED_SEQ = "producer-expected-seq",
@@ -31,4 +32,5 @@ names! {
     STREAM_SSE_DATA_ENCODING = "stream-sse-data-encoding",
     STREAM_TTL = "stream-ttl",
     STREAM_UP_TO_DATE = "stream-up-to-date",
+    X_ACCEL_BUFFERING = "x-accel-buffering",
 }

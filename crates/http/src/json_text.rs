@@ -7,14 +7,29 @@
 use std::fmt;
 use std::marker::PhantomData;
 
+use encoding_rs::{Encoding, UTF_8};
 use schemars::JsonSchema;
 use serde::de::{Error, IgnoredAny, MapAccess, Visitor};
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 
+use crate::error::ApiError;
+
 /// The name of a struct for which serde_json passes on a value's text, after checking its syntax.
 const RAW_VALUE: &str = "$serde_json::private::RawValue";
+
+/// A body of JSON without the byte order mark that an editor may have saved it with. RFC 8259 lets a
+/// parser ignore that, and allows no encoding but UTF-8.
+pub fn unmarked(body: &[u8]) -> Result<&[u8], ApiError> {
+    match Encoding::for_bom(body) {
+        None => Ok(body),
+        Some((encoding, mark_bytes)) if encoding == UTF_8 => Ok(&body[mark_bytes..]),
+        Some((other, _)) => {
+            Err(ApiError::bad_request(format!("send JSON in UTF-8, not {}", other.name())))
+        }
+    }
+}
 
 /// The text of one valid JSON value, as a `&str` or a `String`. Only parsing makes one.
 #[derive(Clone, Copy, JsonSchema)]

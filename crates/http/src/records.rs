@@ -13,7 +13,7 @@ use serde::de::{SeqAccess, Visitor};
 use smallvec::SmallVec;
 
 use crate::error::ApiError;
-use crate::json_text::JsonText;
+use crate::json_text::{JsonText, unmarked};
 use crate::vectored::VectoredBytes;
 
 /// The most records in one body. Without a limit, splitting an array of one-digit numbers would
@@ -47,7 +47,7 @@ pub fn split(
         return Bodies::new(&pieces(body, record_bytes, content_type.is_text()))
             .map_err(ApiError::too_large);
     }
-    let values = json_values(body)
+    let values = json_values(unmarked(body)?)
         .map_err(|error| ApiError::bad_request(format_args!("send valid JSON: {error}")))?;
     if values.len() > MAX_RECORDS {
         return Err(ApiError::too_large(format_args!(

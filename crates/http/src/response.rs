@@ -4,9 +4,10 @@ use bytes::Bytes;
 use freshet_core::Seq;
 use freshet_core::stream::ContentType;
 use futures::stream::BoxStream;
-use http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 
+use crate::header::X_ACCEL_BUFFERING;
 use crate::offset::Offset;
 use crate::vectored::VectoredBytes;
 
@@ -107,6 +108,16 @@ impl ResponseBuilder {
 pub fn sandbox(headers: &mut HeaderMap) {
     let policy = HeaderValue::from_static("sandbox; default-src 'none'");
     headers.entry(CONTENT_SECURITY_POLICY).or_insert(policy);
+}
+
+/// Asks proxies to pass each piece of a live response on at once. As they come, nginx holds pieces
+/// back to fill its buffers, and compressing proxies do so to compress them.
+pub fn forbid_buffering(response: &mut Response<ResponseBody>) {
+    if matches!(response.body(), ResponseBody::Streaming(_)) {
+        let caching = HeaderValue::from_static("private, no-cache, no-store, no-transform");
+        response.headers_mut().insert(CACHE_CONTROL, caching);
+        response.headers_mut().insert(X_ACCEL_BUFFERING, HeaderValue::from_static("no"));
+    }
 }
 
 impl From<ResponseBuilder> for Response<ResponseBody> {

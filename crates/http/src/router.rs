@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::auth::{Access, AuthResult, Authentication, Authenticator, ConnectionAuthCache};
 use crate::error::ApiError;
-use crate::response::{ResponseBody, ResponseBuilder};
+use crate::response::{ResponseBody, ResponseBuilder, forbid_buffering};
 use crate::subscriptions::{
     SubscriptionRequest, SubscriptionService, WebhookTargets, take_over_forever,
 };
@@ -31,13 +31,13 @@ use crate::{AllowedHosts, AllowedOrigins, Port, batch, cluster_id, openapi, stre
 pub async fn serve(port: Port, node: Node, webhooks: WebhookTargets, closing: CancellationToken) {
     let Port { listener, tls, keyring, origins, hosts } = port;
     let cache_bytes = node.config().token_cache_bytes();
-    let tenants = keyring.as_ref().and_then(|keyring| keyring.tenants());
+    let tenants = keyring.as_ref().map(|keyring| keyring.tenants());
+    keyring.iter().for_each(|keyring| keyring.follow_time_of(node.host()));
     let auth_cache = ConnectionAuthCache::new(
-        keyring.map(|it| Authenticator::new(it, node.tenant_key(), cache_bytes)),
+        keyring.clone().map(|it| Authenticator::new(it, node.tenant_key(), cache_bytes)),
     );
     let admission = node.admission().clone();
-    let subscriptions =
-        SubscriptionService::new(node.clone(), tenants.clone(), webhooks, closing.clone());
+    let subscriptions = SubscriptionService::new(node.clone(), keyring, webhooks, closing.clone());
     let _takeover = AbortOnDropHandle::new(tokio::spawn(take_over_forever(subscriptions.clone())));
     let router = ClientRouter {
         node: node.clone(),
@@ -277,6 +277,7 @@ impl RequestHandler for ClientRouter {
             let response =
                 if is_head { response.content(ResponseBody::default()) } else { response };
             let mut response = access.restrict_caching(response.into(), is_read);
+            forbid_buffering(&mut response);
             cors.write_headers(response.headers_mut());
             response
         }

@@ -141,6 +141,10 @@ pub const SSE_MIN_LIFETIME: Duration = Duration::from_secs(50);
 /// not reconnect together.
 pub const SSE_LIFETIME_JITTER_MS: u64 = 20_000;
 
+/// The time between two comments in a response of server-sent events. They keep a proxy from taking a
+/// quiet stream for a dead node, as many do after 30 or 60 s.
+pub const SSE_COMMENT_INTERVAL: Duration = Duration::from_secs(25);
+
 /// How long a batch tail may be silent before it sends a keep-alive, by which its client tells
 /// quiet streams from a dead node.
 pub const TAIL_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);

@@ -44,7 +44,7 @@ impl CommonConnectionFlags {
     /// What `parse` makes of the authority's certificate, if one was named.
     pub fn authority<T>(&self, parse: impl Fn(&[u8]) -> Result<T>) -> Result<Option<T>> {
         let Some(path) = &self.ca else { return Ok(None) };
-        let parsed = std::fs::read(path).map_err(Into::into).and_then(|pem| parse(&pem));
+        let parsed = crate::text::read(path).map_err(Into::into).and_then(|pem| parse(&pem));
         parsed.map(Some).with_context(|| format!("cannot use --ca {}", path.display()))
     }
 }

@@ -25,6 +25,7 @@ pub fn lines(mut input: impl BufRead, mut take: impl FnMut(Vec<u8>) -> bool) -> 
 
 /// Gives `take` each JSON value, however the values are spread over lines.
 pub fn values(input: impl BufRead, mut take: impl FnMut(Vec<u8>) -> bool) -> anyhow::Result<()> {
+    let input = crate::text::decoded(input);
     let allowance = Cell::new(ALLOWANCE_BYTES);
     let parser =
         serde_json::Deserializer::from_reader(LimitedReader { input, allowance: &allowance });

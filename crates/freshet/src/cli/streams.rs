@@ -140,8 +140,7 @@ pub async fn create(
         None => stream.create(settings.settings()).await.about(name)?,
         Some(source) => {
             let forked = stream.fork_from(&source, before.map(Seq)).await;
-            forked.about(format_args!("cannot fork {source} as {name}"))?;
-            stream.info().await.about(format_args!("{name} was made, but cannot be shown"))?
+            forked.about(format_args!("cannot fork {source} as {name}"))?
         }
     };
     let text = format!("{name} holds {} of {}", extent(&info), info.settings.content_type);

@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::{ArgGroup, Args, ValueEnum};
 use freshet_host::{Network, Tcp};
-use freshet_http::{AllowedHosts, AllowedOrigins, Keyring, Port, WebhookTargets};
+use freshet_http::{AllowedHosts, AllowedOrigins, Keyring, Port, Tenants, WebhookTargets};
 use freshet_node::NodeConfig;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpListener;
@@ -38,11 +38,11 @@ pub struct SecurityFlags {
     #[arg(long, env = "FRESHET_MAX_TOKEN_LIFETIME", value_name = "TIME")]
     #[arg(value_parser = humantime::parse_duration, requires = "authentication")]
     max_token_lifetime: Option<Duration>,
-    // Gains limits, revocation and usage; that was not measured. Off because a starting node then
-    // needs one shard before it serves. An append took 52.2 µs against 48.9, within the runs'
-    // spread. Turn it on when customers share a cluster. See `journal/tenants.md`.
-    /// Record each subject's usage, and enforce its limits and revocations (see `freshet tenant`).
-    /// Give it to every node or to none
+    // Gains limits and usage. Off because every request is then counted, and each node appends its
+    // counts every 10 s: an append took 52.2 µs against 48.9, within the runs' spread. Turn it on
+    // when customers share a cluster. See `journal/tenants.md`.
+    /// Record each subject's usage, and enforce its limits (see `freshet tenant`). Give it to every
+    /// node or to none
     #[arg(long, env = "FRESHET_TENANTS", requires = "authentication")]
     tenants: bool,
     // Spares the keys, and a token's 1 µs or so of each request. Off so that no node is left open
@@ -51,6 +51,12 @@ pub struct SecurityFlags {
     /// Listen beyond loopback without --auth-keys. Whoever reaches a port can do anything
     #[arg(long, env = "FRESHET_ALLOW_ANONYMOUS")]
     allow_anonymous: bool,
+    // Spares the certificates, about 1 µs of each request, and 8 KB of each waiting reader. Off because
+    // whoever sees the traffic gets tokens, records and the cluster's secret. Turn it on where the
+    // network encrypts by itself or is trusted. See `journal/bug-240-plaintext-by-default.md`.
+    /// Go without verified TLS beyond loopback: for tokens, between nodes, and to the database
+    #[arg(long, env = "FRESHET_ALLOW_PLAINTEXT")]
+    pub allow_plaintext: bool,
     // Gains webhooks on one machine; that was not measured. Off because a client could run admin
     // commands that way. Turn it on only for development. See
     // `journal/bug-37-loopback-webhooks.md`.
@@ -108,15 +114,30 @@ impl SecurityFlags {
         }
     }
 
-    /// Refuses a listener beyond loopback that has no authentication. The peer port needs no such
-    /// check, since peers always prove that they know the cluster's secret.
-    pub fn check_exposure(&self, flag: &str, address: SocketAddr) -> anyhow::Result<()> {
-        let is_private = address.ip().to_canonical().is_loopback();
-        ensure!(
-            is_private || self.requires_tokens() || self.allow_anonymous,
-            "{flag} {address} would let in anybody who can reach it; \
-             give --auth-keys (see `freshet key new --help`), or --allow-anonymous"
-        );
+    /// Refuses a listener beyond loopback that lets anybody in, or whose traffic would let an
+    /// eavesdropper in. Peers always prove that they know the cluster's secret.
+    pub fn check_exposure(
+        &self,
+        kind: PortKind,
+        flag: &str,
+        address: SocketAddr,
+    ) -> anyhow::Result<()> {
+        if address.ip().to_canonical().is_loopback() {
+            return Ok(());
+        }
+        if kind == PortKind::Peers || self.requires_tokens() {
+            ensure!(
+                self.encrypts(kind) || self.allow_plaintext,
+                "{flag} {address} would show its traffic to the network; encrypt that port with \
+                 --tls-cert and --tls-key, or give --allow-plaintext"
+            );
+        } else {
+            ensure!(
+                self.allow_anonymous,
+                "{flag} {address} would let in anybody who can reach it; \
+                 give --auth-keys (see `freshet key new --help`), or --allow-anonymous"
+            );
+        }
         Ok(())
     }
 
@@ -145,7 +166,7 @@ impl SecurityFlags {
     }
 
     fn load_keyring(&self) -> anyhow::Result<Arc<Keyring>> {
-        let tenants = self.tenants.then(Arc::default);
+        let tenants = Tenants::new(self.tenants);
         let keyring = Arc::new(Keyring::new(self.oidc.start()?, self.max_token_lifetime, tenants));
         if let Some(keys) = self.auth_keys.clone() {
             let watched = keyring.clone();

@@ -1,12 +1,11 @@
 //! Files that a node reads again while it runs, so that keys and certificates change without a restart.
 
-use std::fs;
 use std::path::PathBuf;
 
 use anyhow::Context;
 use tracing::{info, warn};
 
-use crate::timing;
+use crate::{text, timing};
 
 /// Gives `take` the files' contents now, and again whenever they change. Only this first time is a
 /// failure an error. Later it is logged once, and whatever was taken last stays in force.
@@ -38,7 +37,7 @@ pub fn watch<const N: usize>(
 fn read<const N: usize>(paths: &[PathBuf; N]) -> anyhow::Result<[Vec<u8>; N]> {
     let mut contents = [const { Vec::new() }; N];
     for (path, content) in paths.iter().zip(&mut contents) {
-        *content = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        *content = text::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     }
     Ok(contents)
 }

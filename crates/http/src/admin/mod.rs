@@ -58,7 +58,7 @@ impl AdminServer {
             .route("/tenant/suspend", post(tenants::suspend))
             .route("/tenant/resume", post(tenants::resume))
             .fallback((StatusCode::NOT_FOUND, NO_SUCH_PATH));
-        let tenants = port.keyring.as_ref().and_then(|keyring| keyring.tenants());
+        let tenants = port.keyring.as_ref().map(|keyring| keyring.tenants());
         handler::serve(port, routes, AdminState { tenants, ..self.0 }).await;
     }
 

@@ -17,7 +17,7 @@ pub struct AdminState {
     /// Set when the node begins to shut down.
     pub leaving: Arc<AtomicBool>,
     pub handoffs: HandoffHistory,
-    /// `None` if the node keeps no accounts of tenants.
+    /// `None` if authentication is off.
     pub tenants: Option<Arc<Tenants>>,
 }
 
@@ -30,7 +30,9 @@ impl AdminState {
     /// The accounts of tenants, or an error if the node keeps none or has yet to load their settings.
     pub fn tenants(&self) -> Result<&Tenants, ApiError> {
         match &self.tenants {
-            None => Err(ApiError::conflict("start every node with --tenants")),
+            None => {
+                Err(ApiError::conflict("subjects need tokens: start every node with --auth-keys"))
+            }
             Some(tenants) if tenants.applied().is_none() => {
                 Err(ApiError::unavailable("the node has yet to read the stream _freshet/tenants"))
             }

@@ -64,7 +64,13 @@ pub async fn limit(
     ChangeTarget { subject, position }: ChangeTarget,
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
-    let limits = Some(serde_json::from_slice(&body).map_err(ApiError::bad_request)?);
+    if !admin.tenants()?.is_metered() {
+        return Err(ApiError::conflict("start every node with --tenants"));
+    }
+    let limits = Some(
+        serde_json::from_slice(crate::json_text::unmarked(&body)?)
+            .map_err(ApiError::bad_request)?,
+    );
     change(&admin, position, SettingsChange { subject, limits, ..SettingsChange::default() }).await
 }
 

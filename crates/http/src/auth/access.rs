@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use aws_lc_rs::digest::{self, SHA256};
 use base64::Engine;
@@ -11,17 +11,17 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use freshet_admission::Tenant;
 use freshet_core::StreamName;
 use freshet_core::stream::{Append, Expiry, Op, ProducerId, Retention, Settings};
-use futures::future::OptionFuture;
 use http::header::{CACHE_CONTROL, VARY};
 use http::{HeaderValue, Response, StatusCode};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use super::clock::TokenClock;
 use super::grant::{Permissions, Right};
 use super::keys::VerifyingKey;
 use crate::error::ApiError;
 use crate::response::ResponseBody;
-use crate::tenancy::{Account, Principal};
+use crate::tenancy::{Account, Principal, RevocationWatch, Tenants};
 
 pub const SUBSCRIPTION_PREFIX: &str = StreamName::SUBSCRIPTION_PREFIX;
 
@@ -34,19 +34,19 @@ pub(super) struct VerifiedToken {
     pub subject: Box<str>,
     pub permissions: Permissions,
     pub tenant: Tenant,
-    /// `None` if the node keeps no accounts of tenants.
+    /// `None` unless the node counts and limits what subjects use.
     pub account: Option<Arc<Account>>,
+    pub tenants: Arc<Tenants>,
+    pub revocations: RevocationWatch,
     pub key: Arc<VerifyingKey>,
-}
-
-/// The time since 1970.
-pub(super) fn unix_time() -> Duration {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or(Duration::MAX)
+    pub clock: Arc<TokenClock>,
 }
 
 impl VerifiedToken {
     #[cfg(test)]
     pub fn for_tests(key: Arc<VerifyingKey>, tenant: Tenant, expires: Duration) -> Arc<Self> {
+        static TENANTS: std::sync::LazyLock<Arc<Tenants>> =
+            std::sync::LazyLock::new(|| Tenants::new(false).into());
         Arc::new(Self {
             issued_unix_s: 0,
             expires_unix_s: expires.as_secs(),
@@ -54,13 +54,16 @@ impl VerifiedToken {
             permissions: Permissions::default(),
             tenant,
             account: None,
+            revocations: TENANTS.watch_revocations(""),
+            tenants: TENANTS.clone(),
             key,
+            clock: Arc::default(),
         })
     }
 
     /// The time until the token expires, or a message for the client if it is no longer valid.
     pub fn time_left_at(&self, now: Duration) -> Result<Duration, &'static str> {
-        self.account.as_ref().map_or(Ok(()), |account| account.check_token(self.issued_unix_s))?;
+        self.revocations.check(|| self.tenants.check_token(&self.subject, self.issued_unix_s))?;
         match Duration::from_secs(self.expires_unix_s).checked_sub(now) {
             _ if self.key.is_retired() => Err("the token's key was retired; get a new token"),
             left => left.ok_or("the token has expired; get a new one"),
@@ -85,7 +88,7 @@ impl PresentedToken {
     }
 
     pub fn time_left(&self) -> Result<Duration, ApiError> {
-        self.verified.time_left_at(unix_time()).map_err(ApiError::unauthorized)
+        self.verified.time_left_at(self.verified.clock.latest()).map_err(ApiError::unauthorized)
     }
 
     /// Resolves when the token is no longer valid. A quiet reader is woken only for that. The token
@@ -94,8 +97,7 @@ impl PresentedToken {
     async fn invalidated(self: Arc<Self>) -> ApiError {
         let retirement = self.key_retirement.get_or_init(|| self.verified.key.retirement());
         loop {
-            let account = self.verified.account.as_ref();
-            let revocation = OptionFuture::from(account.map(|it| it.next_revocation()));
+            let revocation = self.verified.revocations.next_change();
             let left = match self.time_left() {
                 Ok(left) => left,
                 Err(error) => return error,
@@ -106,7 +108,7 @@ impl PresentedToken {
                 biased;
                 () = poll_fn(check) => {}
                 () = retirement.cancelled() => {}
-                Some(()) = revocation => {}
+                () = revocation => {}
                 () = sleep(left) => {}
             }
         }
@@ -122,15 +124,19 @@ impl Access {
     /// The permissions of every request when authentication is off.
     pub const EVERYTHING: Self = Self(None);
 
-    /// The account of the token's subject, if the node keeps accounts.
+    /// The account of the token's subject, if its use is to be counted and limited.
     pub fn account(&self) -> Option<&Arc<Account>> {
         self.0.as_ref()?.verified.account.as_ref()
     }
 
     /// Who the token is from, for work that goes on after the request. `None` if there is no token.
     pub fn principal(&self) -> Option<Principal> {
-        let VerifiedToken { subject, issued_unix_s, .. } = &*self.0.as_ref()?.verified;
-        Some(Principal { subject: subject.to_string(), issued_unix_s: *issued_unix_s })
+        let VerifiedToken { subject, issued_unix_s, key, .. } = &*self.0.as_ref()?.verified;
+        Some(Principal {
+            subject: subject.to_string(),
+            issued_unix_s: *issued_unix_s,
+            own_key: key.own_thumbprint.clone(),
+        })
     }
 
     pub fn may(&self, right: Right, name: &StreamName) -> Result<(), ApiError> {
@@ -354,11 +360,12 @@ mod tests {
     use tokio::time::Instant;
 
     use super::*;
+    use crate::auth::clock::machine_time;
 
     const HOUR: Duration = Duration::from_secs(3600);
 
     fn access(key: Arc<VerifyingKey>, lifetime: Duration) -> Access {
-        let verified = VerifiedToken::for_tests(key, Tenant::DEFAULT, unix_time() + lifetime);
+        let verified = VerifiedToken::for_tests(key, Tenant::DEFAULT, machine_time() + lifetime);
         Access(Some(PresentedToken::new(b"", verified).into()))
     }
 

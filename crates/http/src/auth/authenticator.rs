@@ -12,7 +12,7 @@ use http::header::AUTHORIZATION;
 use http::request::Parts;
 use parking_lot::Mutex;
 
-use super::access::{PresentedToken, VerifiedToken, unix_time};
+use super::access::{PresentedToken, VerifiedToken};
 use super::cache::{TokenCache, TokenDigest};
 use super::{Access, Keyring};
 use crate::error::ApiError;
@@ -42,7 +42,7 @@ impl Authenticator {
             return Err(ApiError::unauthorized("use a token of at most 4 KiB"));
         }
         let digest = TokenDigest::of(token);
-        let now = unix_time();
+        let now = self.keyring.clock.latest();
         if let Some(cached) = self.cache.get(digest, now).filter(|it| !it.key.is_retired()) {
             return Ok(cached);
         }

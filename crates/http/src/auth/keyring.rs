@@ -4,13 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_admission::{Tenant, TenantKey};
+use freshet_core::stream::Refusal;
+use freshet_host::Host;
 use parking_lot::RwLock;
+use serde::Deserialize;
 
 use super::access::VerifiedToken;
+use super::clock::TokenClock;
 use super::keys::{BadKeys, KeySet, SignedRights, TokenClaims};
 use super::provider::IdentityProvider;
 use crate::error::ApiError;
-use crate::tenancy::{DEFAULT_SUBJECT, Tenants};
+use crate::tenancy::{DEFAULT_SUBJECT, Principal, Tenants};
 use crate::timing::ISSUER_CLOCK_LEEWAY;
 
 /// The trusted keys, and the rules for their tokens. It has no keys at first.
@@ -19,16 +23,29 @@ pub struct Keyring {
     provider: Option<Arc<IdentityProvider>>,
     /// The time after its issue at which a token expires, whatever it says.
     max_lifetime: Option<Duration>,
-    tenants: Option<Arc<Tenants>>,
+    tenants: Arc<Tenants>,
+    pub(super) clock: Arc<TokenClock>,
+}
+
+/// The claim that says from when a token is valid.
+#[derive(Deserialize)]
+struct NotBefore {
+    nbf: Option<f64>,
 }
 
 impl Keyring {
     pub fn new(
         provider: Option<Arc<IdentityProvider>>,
         max_lifetime: Option<Duration>,
-        tenants: Option<Arc<Tenants>>,
+        tenants: Tenants,
     ) -> Self {
-        Self { own_keys: RwLock::new(KeySet::own()), provider, max_lifetime, tenants }
+        Self {
+            own_keys: RwLock::new(KeySet::own()),
+            provider,
+            max_lifetime,
+            tenants: tenants.into(),
+            clock: Arc::default(),
+        }
     }
 
     /// From now on trusts the keys in this JSON Web Key Set as its own, and only those.
@@ -36,9 +53,25 @@ impl Keyring {
         self.own_keys.write().replace(key_set)
     }
 
-    /// The accounts of the tokens' subjects, if the node keeps any.
-    pub fn tenants(&self) -> Option<Arc<Tenants>> {
+    /// The accounts of the tokens' subjects.
+    pub fn tenants(&self) -> Arc<Tenants> {
         self.tenants.clone()
+    }
+
+    /// From now on judges tokens by the cluster's time too, which `host` keeps.
+    pub(crate) fn follow_time_of(&self, host: &Host) {
+        self.clock.follow(host);
+    }
+
+    /// Fails, with a message for the client, if work that a token began must not go on: the token's
+    /// key is retired, the token is revoked, or its subject is suspended.
+    pub(crate) fn check(&self, principal: &Principal) -> Result<(), &'static str> {
+        match &principal.own_key {
+            Some(key) if !self.own_keys.read().has_thumbprint(key) => {
+                Err("the token's key was retired")
+            }
+            _ => self.tenants.check(principal),
+        }
     }
 
     /// Checks the token's signature, and works out what it allows. `now` is the time since 1970.
@@ -50,21 +83,37 @@ impl Keyring {
     ) -> Result<VerifiedToken, ApiError> {
         let SignedRights { issued_unix_s, expires_unix_s, subject, permissions, key } =
             self.check_signature(token)?;
+        self.check_has_begun(token)?;
         let tenant = subject.as_ref().map_or(Tenant::DEFAULT, |it| tenant_key.tenant_of(it));
         let subject = subject.unwrap_or_default();
-        if self.tenants.is_some() && subject == DEFAULT_SUBJECT {
+        if subject == DEFAULT_SUBJECT {
             let advice = "use a token with another subject than `*`, which could not be revoked";
             return Err(ApiError::unauthorized(advice));
         }
         Ok(VerifiedToken {
             issued_unix_s: issued_unix_s.unwrap_or(0),
             expires_unix_s: self.cap_expiry(issued_unix_s, expires_unix_s, now)?,
-            account: self.tenants.as_ref().map(|tenants| tenants.account(&subject)),
+            account: self.tenants.account(&subject),
+            tenants: self.tenants.clone(),
+            revocations: self.tenants.watch_revocations(&subject),
             subject: subject.into(),
             permissions,
             tenant,
             key,
+            clock: self.clock.clone(),
         })
+    }
+
+    /// Refuses a token before its `nbf`. Its signature must have been checked.
+    fn check_has_begun(&self, token: &[u8]) -> Result<(), ApiError> {
+        let decoded = jsonwebtoken::dangerous::insecure_decode::<NotBefore>(token);
+        let decoded = decoded.map_err(|_| ApiError::unauthorized("give `nbf` as a number"))?;
+        let Some(begins_unix_s) = decoded.claims.nbf else { return Ok(()) };
+        let now = self.clock.cluster_time().ok_or(Refusal::Unavailable)?;
+        match begins_unix_s > (now + ISSUER_CLOCK_LEEWAY).as_secs_f64() {
+            true => Err(ApiError::unauthorized("the token is not valid yet")),
+            false => Ok(()),
+        }
     }
 
     fn check_signature(&self, token: &[u8]) -> Result<SignedRights, ApiError> {

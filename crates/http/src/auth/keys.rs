@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::jwk::{Jwk, JwkSet};
+use jsonwebtoken::jwk::{Jwk, JwkSet, ThumbprintHash};
 use jsonwebtoken::{DecodingKey, Validation};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -64,6 +64,9 @@ pub(super) struct VerifyingKey {
     jwk: Jwk,
     decoding: DecodingKey,
     validation: Validation,
+    /// The thumbprint (RFC 7638) of one of the cluster's own keys. Unlike a `kid`, it cannot pass to a
+    /// later key. An identity provider's keys have none.
+    pub own_thumbprint: Option<String>,
     /// Read by every request, which would contend for the lock inside `retirement`.
     retired: AtomicBool,
     /// Cancelled once `retired` is set.
@@ -78,7 +81,18 @@ impl VerifyingKey {
         // algorithm confusion.
         validation.algorithms = Validation::new_for_family(decoding.family()).algorithms;
         let retirement = CancellationToken::new();
-        Some(Self { jwk: jwk.clone(), decoding, validation, retired: false.into(), retirement })
+        let own_thumbprint = match expected.iss {
+            None => Some(jwk.thumbprint(ThumbprintHash::SHA256).ok()?),
+            Some(_) => None,
+        };
+        Some(Self {
+            jwk: jwk.clone(),
+            decoding,
+            validation,
+            own_thumbprint,
+            retired: false.into(),
+            retirement,
+        })
     }
 
     #[cfg(test)]
@@ -97,7 +111,6 @@ impl VerifyingKey {
         match jsonwebtoken::decode(token, &self.decoding, &self.validation) {
             Ok(token) => Ok(token.claims),
             Err(error) => Err(ApiError::unauthorized(match error.kind() {
-                ErrorKind::ImmatureSignature => "the token is not valid yet",
                 ErrorKind::InvalidAudience => "the token is meant for another service",
                 ErrorKind::InvalidIssuer => "the token's `iss` is not the node's --oidc-issuer",
                 ErrorKind::Json(_) | ErrorKind::MissingRequiredClaim(_) => missing_claims,
@@ -133,9 +146,9 @@ impl KeySet {
     pub fn own() -> Self {
         let mut expected = Validation::default();
         expected.set_audience(&[AUDIENCE]);
-        // Expiry is not checked here, but at each use of the token, and with no leeway.
+        // The library would judge both by the machine's clock alone.
         expected.validate_exp = false;
-        expected.validate_nbf = true;
+        expected.validate_nbf = false;
         Self { by_id: HashMap::new(), expected }
     }
 
@@ -176,6 +189,10 @@ impl KeySet {
 
     pub fn get(&self, id: &str) -> Option<Arc<VerifyingKey>> {
         self.by_id.get(id).cloned()
+    }
+
+    pub fn has_thumbprint(&self, thumbprint: &str) -> bool {
+        self.by_id.values().any(|key| key.own_thumbprint.as_deref() == Some(thumbprint))
     }
 
     pub fn unknown_key() -> ApiError {

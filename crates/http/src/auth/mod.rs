@@ -7,6 +7,7 @@
 mod access;
 mod authenticator;
 mod cache;
+mod clock;
 mod grant;
 mod grant_rules;
 mod hosts;

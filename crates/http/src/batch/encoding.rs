@@ -78,7 +78,8 @@ impl BatchEncoding {
     /// Decodes a request that has no list in it.
     pub fn request<T: DeserializeOwned>(self, body: &[u8]) -> Result<T, ApiError> {
         match self {
-            Self::Json => serde_json::from_slice(body).map_err(ApiError::bad_request),
+            Self::Json => serde_json::from_slice(crate::json_text::unmarked(body)?)
+                .map_err(ApiError::bad_request),
             Self::Binary => batch::decode(body).map_err(ApiError::bad_request),
         }
     }

@@ -15,6 +15,7 @@ use crate::streams::format::NumberedRecord;
 
 const SETTINGS: &str = "Stream-TTL Stream-Expires-At Freshet-Retention Stream-Closed";
 const STATE: &str = "Stream-Next-Offset Freshet-First-Offset Freshet-Stream-Epoch \
+    Freshet-Stream-Id \
     Stream-TTL Stream-Expires-At Freshet-Retention Stream-Closed";
 const RECORDS: &str = "Freshet-First-Seq Freshet-Record-Count";
 const PLACE: &str = "Stream-Next-Offset Stream-Up-To-Date Stream-Closed Stream-Cursor";

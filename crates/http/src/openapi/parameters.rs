@@ -80,6 +80,7 @@ const RESPONSE_HEADERS: &[Definition] = &[
     ("Freshet-Changed-At", Time, "When the stream was last written or trimmed."),
     ("Freshet-Retention", Number, "As the stream was created."),
     ("Freshet-Stream-Epoch", Number, "Rises whenever the stream gets a new owner."),
+    ("Freshet-Stream-Id", Text, "The stream's ID, which differs if its name is used again."),
     ("Freshet-Outcome", OneOf(&["refused", "unknown"]), "Whether anything may have changed."),
     (
         "Freshet-Refusal-Reason",

@@ -15,6 +15,7 @@ pub fn describe(status: StatusCode, info: &Info) -> ResponseBuilder {
         .offset(STREAM_NEXT_OFFSET, info.next)
         .offset(FRESHET_FIRST_OFFSET, info.first)
         .number(FRESHET_STREAM_EPOCH, info.epoch.0)
+        .text(FRESHET_STREAM_ID, info.id.to_string())
         .flag(STREAM_CLOSED, info.closed);
     let response = match info.settings.retention {
         Some(retention) => response.number(FRESHET_RETENTION, retention.as_secs()),

@@ -28,6 +28,7 @@ use crate::auth::{Access, Right};
 use crate::error::ApiError;
 use crate::notation;
 use crate::response::ResponseBuilder;
+use crate::tenancy::Principal;
 use crate::transport::RequestContext;
 
 type HandlerResult = Result<ResponseBuilder, ApiError>;
@@ -112,11 +113,15 @@ impl SubscriptionHandler<'_> {
             if state.config != *config {
                 return Ok(conflict(json!({ "code": "SUBSCRIPTION_ALREADY_EXISTS" })));
             }
+            // The creator's own `PUT` moves the subscription to a new key, before the old one is retired.
+            let caller = self.access.principal();
+            let is_creator =
+                |it: &Principal| caller.as_ref().is_some_and(|by| by.subject == it.subject);
             if is_restored
-                || state.creator.is_none()
+                || state.creator.as_ref().is_none_or(is_creator)
                 || self.service.check(state.creator.as_ref()).is_err()
             {
-                state.creator = self.access.principal();
+                state.creator = caller;
                 state.tenant = self.context.requester().tenant;
             }
             if is_restored {

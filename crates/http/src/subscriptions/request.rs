@@ -153,6 +153,6 @@ fn parse_name(escaped: &str) -> Result<StreamName, ApiError> {
 }
 
 fn parse_json<T: serde::de::DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
-    serde_json::from_slice(body)
+    serde_json::from_slice(crate::json_text::unmarked(body)?)
         .map_err(|error| ApiError::bad_request(format_args!("correct the JSON body: {error}")))
 }

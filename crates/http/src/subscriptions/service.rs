@@ -16,13 +16,13 @@ use super::keys::SubscriptionKeys;
 use super::state::DispatcherId;
 use super::store::LoadedState;
 use super::webhook::{WebhookSender, WebhookTargets};
-use crate::auth::SUBSCRIPTION_PREFIX;
-use crate::tenancy::{Principal, Tenants};
+use crate::auth::{Keyring, SUBSCRIPTION_PREFIX};
+use crate::tenancy::Principal;
 
 pub struct SubscriptionService {
     pub(super) node: Node,
-    /// `None` if the node keeps no accounts, and so knows of no revocation.
-    tenants: Option<Arc<Tenants>>,
+    /// `None` if authentication is off.
+    keyring: Option<Arc<Keyring>>,
     pub(super) webhooks: WebhookSender,
     /// Ends this node's dispatchers.
     pub(super) closing: CancellationToken,
@@ -35,13 +35,13 @@ pub struct SubscriptionService {
 impl SubscriptionService {
     pub fn new(
         node: Node,
-        tenants: Option<Arc<Tenants>>,
+        keyring: Option<Arc<Keyring>>,
         targets: WebhookTargets,
         closing: CancellationToken,
     ) -> Arc<Self> {
         Arc::new(Self {
             node,
-            tenants,
+            keyring,
             webhooks: WebhookSender::new(targets),
             closing,
             dispatchers: Mutex::default(),
@@ -54,9 +54,9 @@ impl SubscriptionService {
         self.keys.get_or_init(|| SubscriptionKeys::of(&self.node))
     }
 
-    /// Fails if the principal's token has been revoked, or its subject is suspended.
+    /// Fails if the principal's token is revoked, its key is retired, or its subject is suspended.
     pub(super) fn check(&self, principal: Option<&Principal>) -> Result<(), &'static str> {
-        self.tenants.as_ref().zip(principal).map_or(Ok(()), |(tenants, it)| tenants.check(it))
+        self.keyring.as_ref().zip(principal).map_or(Ok(()), |(keyring, it)| keyring.check(it))
     }
 
     /// Whether the subscription is this node's, or has no dispatcher on a node that can do the work.

@@ -9,16 +9,12 @@ use freshet_admission::RateLimiter;
 use freshet_host::Host;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
-use tokio::sync::futures::Notified;
 
-use super::settings::{SubjectLimits, SubjectSettings};
+use super::settings::SubjectLimits;
 use crate::error::ApiError;
 
 /// The memory of an account besides its own fields and its subject: its entry in the registry.
 const ENTRY_BYTES: usize = 96;
-/// The value of [`Account::valid_from_unix_s`] for a subject that is suspended.
-const SUSPENDED: u64 = u64::MAX;
 
 /// What is counted, and may have a limit on its rate.
 #[derive(Clone, Copy)]
@@ -72,9 +68,6 @@ impl LimitUse {
 
 pub struct Account {
     pub(super) subject: Arc<str>,
-    /// The tokens that were issued before this time are refused.
-    valid_from_unix_s: AtomicU64,
-    revocations: Notify,
     limits: Mutex<SubjectLimits>,
     limiters: [RateLimiter; 3],
     /// How much of each resource has been used, and not yet taken for the usage log.
@@ -88,8 +81,6 @@ impl Account {
     pub(super) fn new(host: &Host, subject: Arc<str>) -> Self {
         Self {
             subject,
-            valid_from_unix_s: 0.into(),
-            revocations: Notify::new(),
             limits: Mutex::default(),
             limiters: Resource::ALL.map(|_| RateLimiter::new(host)),
             unrecorded: Default::default(),
@@ -102,14 +93,9 @@ impl Account {
         size_of::<Self>() + self.subject.len() + ENTRY_BYTES
     }
 
-    /// Puts the settings in force, given what the subject is using on the other nodes. Of each rate,
+    /// Puts the limits in force, given what the subject is using on the other nodes. Of each rate,
     /// this node may use what the others leave, and in any case an equal share with them.
-    pub(super) fn configure(&self, settings: SubjectSettings, other_nodes: LimitUse) {
-        let SubjectSettings { limits, revoked_before, suspended } = settings;
-        let valid_from = if suspended { SUSPENDED } else { revoked_before };
-        if self.valid_from_unix_s.swap(valid_from, Relaxed) != valid_from {
-            self.revocations.notify_waiters();
-        }
+    pub(super) fn configure(&self, limits: SubjectLimits, other_nodes: LimitUse) {
         *self.limits.lock() = limits;
         for (index, resource) in Resource::ALL.into_iter().enumerate() {
             let share = |limit: f64| {
@@ -121,22 +107,6 @@ impl Account {
         let connections = limits.connections.map_or(u64::MAX, NonZeroU64::get);
         self.allowed_connections
             .store(connections.saturating_sub(other_nodes.connections), Relaxed);
-    }
-
-    /// Fails, with a message for the client, if a token that was issued at this time is refused.
-    pub fn check_token(&self, issued_unix_s: u64) -> Result<(), &'static str> {
-        match self.valid_from_unix_s.load(Relaxed) {
-            SUSPENDED => Err("the token's subject is suspended"),
-            valid_from if issued_unix_s < valid_from => {
-                Err("the subject's tokens were revoked; get a new one, which must have `iat`")
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Resolves at the first change to the result of [`Self::check_token`] after this call.
-    pub fn next_revocation(&self) -> Notified<'_> {
-        self.revocations.notified()
     }
 
     pub fn limiter(&self, resource: Resource) -> &RateLimiter {

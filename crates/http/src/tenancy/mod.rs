@@ -1,4 +1,4 @@
-//! Accounts of tenants: each subject's limits, revocations and usage, for nodes with `--tenants`.
+//! Accounts of tenants: each subject's revocations, and with `--tenants` its limits and usage.
 //!
 //! All that the nodes share of these is in three of the cluster's own streams, as Kafka keeps its
 //! consumers' offsets in a topic. So it survives whatever records survive, and adds nothing to SQL.
@@ -12,6 +12,7 @@
 mod account;
 mod limit_sharing;
 mod registry;
+mod revocation;
 mod settings;
 mod settings_log;
 mod system_stream;
@@ -27,6 +28,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub(crate) use self::account::{Account, AccountConnection, Resource};
 pub(crate) use self::registry::Principal;
 pub use self::registry::Tenants;
+pub(crate) use self::revocation::RevocationWatch;
 pub use self::settings::SubjectLimits;
 pub(crate) use self::settings::{DEFAULT_SUBJECT, SettingsChange};
 pub(crate) use self::settings_log::{
@@ -44,11 +46,12 @@ pub(crate) async fn keep_accounts(
     serving: impl Future<Output = ()>,
 ) {
     let has_served = CancellationToken::new();
-    let _tasks = [
-        tokio::spawn(settings_log::follow_forever(tenants.clone(), node.clone())),
-        tokio::spawn(limit_sharing::share_forever(tenants.clone(), node.clone())),
-    ]
-    .map(AbortOnDropHandle::new);
+    let following = settings_log::follow_forever(tenants.clone(), node.clone());
+    let _following = AbortOnDropHandle::new(tokio::spawn(following));
+    let _sharing = tenants.is_metered().then(|| {
+        let sharing = limit_sharing::share_forever(tenants.clone(), node.clone());
+        AbortOnDropHandle::new(tokio::spawn(sharing))
+    });
     let recording = usage_log::record_until(tenants.clone(), node, has_served.clone());
     let recording = AbortOnDropHandle::new(tokio::spawn(recording));
     if closing.run_until_cancelled(tenants.has_applied(Default::default())).await.is_some() {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::account::{Account, LimitUse};
+use super::revocation::{RevocationSignals, RevocationWatch};
 use super::settings::{SettingsChange, SettingsTable};
 
 /// What is kept of a token by work that outlasts it, so that a revocation can end that work too.
@@ -17,49 +18,77 @@ use super::settings::{SettingsChange, SettingsTable};
 pub struct Principal {
     pub subject: String,
     pub issued_unix_s: u64,
+    /// The thumbprint of the token's key, if that is one of the cluster's own. An identity provider
+    /// drops its keys as a matter of routine, which says nothing against their tokens' work.
+    pub own_key: Option<String>,
 }
 
 pub struct Tenants {
-    /// The clock of the accounts' limiters.
-    host: Host,
+    /// The clock of the accounts' limiters. `None` if the node keeps no accounts.
+    host: Option<Host>,
     /// An account lasts for as long as a cached token or a connection refers to it, and is charged to
     /// the cache of tokens. This lock is taken before the next two.
     accounts: Mutex<HashMap<Arc<str>, Arc<Account>>>,
     settings: RwLock<SettingsTable>,
+    revocations: RevocationSignals,
     /// By subject, how much of its limits the other nodes are using.
     other_nodes: RwLock<HashMap<String, LimitUse>>,
     /// The end of the changes that `settings` has. `None` until they have been loaded.
     applied: watch::Sender<Option<Seq>>,
 }
 
-impl Default for Tenants {
-    fn default() -> Self {
+impl Tenants {
+    /// `is_metered` says whether to count and limit what subjects use. Revocations hold in any case.
+    pub fn new(is_metered: bool) -> Self {
         Self {
-            host: Host::new(RealMachine::on_current_runtime()),
+            host: is_metered.then(|| Host::new(RealMachine::on_current_runtime())),
             accounts: Mutex::default(),
             settings: RwLock::default(),
+            revocations: RevocationSignals::new(),
             other_nodes: RwLock::default(),
             applied: watch::Sender::new(None),
         }
     }
-}
 
-impl Tenants {
-    pub(crate) fn account(&self, subject: &str) -> Arc<Account> {
+    pub(crate) fn is_metered(&self) -> bool {
+        self.host.is_some()
+    }
+
+    pub(crate) fn account(&self, subject: &str) -> Option<Arc<Account>> {
+        let host = self.host.as_ref()?;
         let mut accounts = self.accounts.lock();
         if let Some(account) = accounts.get(subject) {
-            return account.clone();
+            return Some(account.clone());
         }
-        let account = Arc::new(Account::new(&self.host, subject.into()));
+        let account = Arc::new(Account::new(host, subject.into()));
         self.configure(&account);
         accounts.insert(account.subject.clone(), account.clone());
-        account
+        Some(account)
     }
 
     /// Fails, with a message for the client, unless the principal's token is known not to be revoked.
     pub(crate) fn check(&self, principal: &Principal) -> Result<(), &'static str> {
         self.applied().ok_or("the node has yet to read the tenants' settings")?;
-        self.account(&principal.subject).check_token(principal.issued_unix_s)
+        self.check_token(&principal.subject, principal.issued_unix_s)
+    }
+
+    /// Fails, with a message for the client, if the subject's tokens of that time are refused.
+    pub(crate) fn check_token(
+        &self,
+        subject: &str,
+        issued_unix_s: u64,
+    ) -> Result<(), &'static str> {
+        match self.settings.read().in_force_for(subject) {
+            settings if settings.suspended => Err("the token's subject is suspended"),
+            settings if issued_unix_s < settings.revoked_before => {
+                Err("the subject's tokens were revoked; get a new one, which must have `iat`")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn watch_revocations(&self, subject: &str) -> RevocationWatch {
+        self.revocations.watch(subject)
     }
 
     pub(super) fn accounts(&self) -> Vec<Arc<Account>> {
@@ -86,6 +115,7 @@ impl Tenants {
 
     pub(super) fn replace_settings(&self, settings: SettingsTable, end: Seq) {
         *self.settings.write() = settings;
+        self.revocations.signal_all();
         self.accounts().iter().for_each(|account| self.configure(account));
         self.applied.send_replace(Some(end));
     }
@@ -95,6 +125,7 @@ impl Tenants {
     pub(super) fn apply(&self, changes: impl Iterator<Item = SettingsChange>, end: Seq) {
         for change in changes {
             self.settings.write().apply(&change);
+            self.revocations.signal(&change.subject);
             self.accounts.lock().get(&*change.subject).inspect(|account| self.configure(account));
         }
         self.applied.send_replace(Some(end));
@@ -110,6 +141,6 @@ impl Tenants {
         let settings = self.settings.read();
         let other_nodes =
             self.other_nodes.read().get(&*account.subject).copied().unwrap_or_default();
-        account.configure(settings.in_force_for(&account.subject), other_nodes);
+        account.configure(settings.in_force_for(&account.subject).limits, other_nodes);
     }
 }

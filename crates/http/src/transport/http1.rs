@@ -123,9 +123,15 @@ fn has_close_option(headers: &HeaderMap) -> bool {
 /// Whether to close the connection after the response to an admitted request: because the node is
 /// shutting down, or to make room for a client that it could serve.
 fn should_close(response: &Response<MeteredBody>, connection: &ConnectionState) -> bool {
-    let should_make_room =
+    if !response.body().was_admitted() {
+        return false;
+    }
+    let makes_room = !connection.may_stay_idle()
         || response.status() == StatusCode::TOO_MANY_REQUESTS && connection.is_memory_wanted();
-    response.body().was_admitted() && (connection.closing.is_cancelled() || should_make_room())
+    if makes_room {
+        freshet_metrics::count_eviction();
+    }
+    makes_room || connection.closing.is_cancelled()
 }
 
 /// Writes the body in the chunked transfer coding (RFC 9112, section 7.1). Fails if the client

@@ -12,6 +12,10 @@ const MEDIUM_BODY_BYTES: usize = 128 << 10;
 
 /// Accepting a connection.
 pub(super) const CONNECTION: Priority = Priority::fraction(15, 16);
+/// Keeping an HTTP/1.1 connection open after a response. That stops before new connections have to
+/// evict idle ones, because only a response can announce a close. A request that crosses an
+/// unannounced one is lost, and its client cannot tell whether it was stored.
+pub(super) const IDLE_CONNECTION: Priority = Priority::fraction(29, 32);
 /// Letting a connection's buffers grow, which only makes it faster.
 pub(super) const BUFFERS: Priority = Priority::fraction(1, 2);
 /// A tail of one stream, while such tails have under half of the pool. A reader that polls gives up

@@ -268,7 +268,10 @@ impl<S: AsyncRead + Unpin> ThrottledSocket<S> {
     fn note_buffered(&mut self, bytes: usize) {
         self.read_since_write_bytes += bytes;
         if self.read_since_write_bytes > SMALL_BUFFER_BYTES {
-            self.connection.grow_buffers();
+            // h2 has buffers of fixed sizes, which it begins to use.
+            let bytes =
+                if self.frames.is_http2() { usize::MAX } else { self.read_since_write_bytes };
+            self.connection.grow_buffers(bytes);
         }
     }
 

@@ -23,9 +23,12 @@ const UNBUFFERED_CONNECTION_BYTES: usize = 12 << 10;
 /// connection that a client's pool has opened ahead of use is evicted after those that have sent
 /// bytes but no valid token.
 const SILENT_BYTES: usize = 8 << 10;
-/// The further memory of a connection whose buffers have grown. They never shrink again, but
+/// The most further memory of a connection whose buffers have grown. They never shrink again, but
 /// [are released](ConnectionState::release_buffers) for a live read over HTTP/1.1.
 const GROWN_BUFFERS_BYTES: usize = 96 << 10;
+/// How much the buffers grow for each byte that they hold at once. hyper doubles a buffer that a read
+/// has filled, and the request's body may still refer to the one before.
+const GROWTH_PER_BUFFERED_BYTE: usize = 3;
 /// The memory of one entry in h2's table of streams, which stays as large as the most streams that
 /// were ever open at once.
 const STREAM_SLOT_BYTES: usize = 1 << 10;
@@ -67,7 +70,7 @@ struct ConnectionInner {
     is_silent: bool,
     /// The part of `memory` that the connection is charged before any of its buffers have grown.
     base_bytes: usize,
-    has_grown_buffers: bool,
+    grown_bytes: usize,
     /// The entries of h2's table of streams that `memory` covers.
     paid_slots: usize,
     open_requests: usize,
@@ -104,7 +107,7 @@ impl ConnectionState {
                 .await?,
             is_silent: true,
             base_bytes: CONNECTION_BYTES,
-            has_grown_buffers: false,
+            grown_bytes: 0,
             paid_slots: 0,
             open_requests: 0,
             finished_requests: 0,
@@ -155,6 +158,11 @@ impl ConnectionState {
     pub fn is_memory_wanted(&self) -> bool {
         self.has_accept_backlog()
             || !self.admission.connections.admits(self.usage().0, priority::CONNECTION)
+    }
+
+    /// Whether the connection may stay open between requests, without a risk of being evicted then.
+    pub fn may_stay_idle(&self) -> bool {
+        self.admission.connections.admits(self.usage().0, priority::IDLE_CONNECTION)
     }
 
     pub fn patience(&self) -> Patience {
@@ -212,12 +220,14 @@ impl ConnectionState {
         let state = self.state.lock();
         let may_grow =
             || self.admission.connections.admits(state.memory.tenant(), priority::BUFFERS);
-        !state.has_grown_buffers && state.open_requests > 0 && !may_grow()
+        state.grown_bytes < GROWN_BUFFERS_BYTES && state.open_requests > 0 && !may_grow()
     }
 
-    pub fn grow_buffers(&self) {
+    /// Charges the connection for buffers that have held this much at once.
+    pub fn grow_buffers(&self, buffered_bytes: usize) {
         let state = &mut *self.state.lock();
-        state.has_grown_buffers = true;
+        let grown_bytes = buffered_bytes.saturating_mul(GROWTH_PER_BUFFERED_BYTE);
+        state.grown_bytes = grown_bytes.clamp(state.grown_bytes, GROWN_BUFFERS_BYTES);
         self.recharge(state, state.memory.tenant());
     }
 
@@ -225,7 +235,7 @@ impl ConnectionState {
     pub fn release_buffers(&self) {
         let state = &mut *self.state.lock();
         state.base_bytes = UNBUFFERED_CONNECTION_BYTES;
-        state.has_grown_buffers = false;
+        state.grown_bytes = 0;
         self.recharge(state, state.memory.tenant());
     }
 
@@ -244,8 +254,7 @@ impl ConnectionState {
     /// Updates the connection's charge. The memory is in use already, so there is no wait: if the
     /// pool is overdrawn, it evicts.
     fn recharge(&self, state: &mut ConnectionInner, payer: Tenant) {
-        let grown_bytes = if state.has_grown_buffers { GROWN_BUFFERS_BYTES } else { 0 };
-        let bytes = state.base_bytes + grown_bytes + state.paid_slots * STREAM_SLOT_BYTES;
+        let bytes = state.base_bytes + state.grown_bytes + state.paid_slots * STREAM_SLOT_BYTES;
         if (payer, bytes) != (state.memory.tenant(), state.memory.bytes()) {
             state.memory.resize(0);
             state.memory = self.admission.connections.charge(payer, bytes);
@@ -255,7 +264,7 @@ impl ConnectionState {
     pub fn note_write(&self, is_blocked: bool) {
         if is_blocked {
             self.state.lock().write_blocked_since.get_or_insert_with(|| self.now());
-            self.grow_buffers();
+            self.grow_buffers(usize::MAX);
         } else {
             self.state.lock().write_blocked_since = None;
         }

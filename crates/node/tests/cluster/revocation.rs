@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use freshet_host::ThreadPool;
-use freshet_http::{AdminServer, AllowedHosts, AllowedOrigins, Keyring, Port, WebhookTargets};
+use freshet_http::{
+    AdminServer, AllowedHosts, AllowedOrigins, Keyring, Port, Tenants, WebhookTargets,
+};
 use hyper::body::Incoming;
 use hyper::{Request, Response, StatusCode};
 use jsonwebtoken::jwk::Jwk;
@@ -18,17 +20,19 @@ use crate::clocked_store::ClockedStore;
 use crate::clocks::{Skewed, rig_with_database_clock};
 use crate::http::{json_of, send_over};
 
-/// A keyring that keeps accounts of tenants, and an admin's token that it accepts.
-fn keyring_and_token() -> (Arc<Keyring>, String) {
+/// A keyring, and a function that makes an admin's token from its `nbf` and `exp`.
+fn keyring_and_issuer() -> (Arc<Keyring>, impl Fn(u64, u64) -> String) {
     let pair = Ed25519KeyPair::generate().unwrap().to_pkcs8v1().unwrap();
     let key = EncodingKey::from_ed_der(pair.as_ref());
     let mut public = Jwk::from_encoding_key(&key, Algorithm::EdDSA).unwrap();
     public.common.key_id = Some("key".to_owned());
-    let keyring = Keyring::new(None, None, Some(Arc::default()));
+    let keyring = Keyring::new(None, None, Tenants::new(false));
     keyring.trust(json!({ "keys": [public] }).to_string().as_bytes()).unwrap();
     let header = Header { kid: public.common.key_id, ..Header::new(Algorithm::EdDSA) };
-    let claims = json!({ "exp": u32::MAX, "freshet": { "admin": true } });
-    (Arc::new(keyring), jsonwebtoken::encode(&header, &claims, &key).unwrap())
+    (Arc::new(keyring), move |begins, expires| {
+        let claims = json!({ "nbf": begins, "exp": expires, "freshet": { "admin": true } });
+        jsonwebtoken::encode(&header, &claims, &key).unwrap()
+    })
 }
 
 async fn open_port(keyring: &Arc<Keyring>) -> Port {
@@ -57,7 +61,8 @@ async fn a_revocation_at_a_node_whose_time_is_behind_ends_the_tokens_of_this_sec
     let node = Skewed::by(hour_behind, &rig).start(&mut rig).await;
     assert!(rig.host.machine_wall().since(node.host().wall()).as_secs() > 3000);
 
-    let (keyring, token) = keyring_and_token();
+    let (keyring, issue) = keyring_and_issuer();
+    let token = issue(0, u32::MAX.into());
     let clients_port = open_port(&keyring).await;
     let closing = CancellationToken::new();
     let clients = freshet_http::serve(clients_port, node.clone(), WebhookTargets::Public, closing);
@@ -79,4 +84,26 @@ async fn a_revocation_at_a_node_whose_time_is_behind_ends_the_tokens_of_this_sec
         (issued_at + 1..=answered_at).contains(&revoked_before),
         "{issued_at} {revoked_before}"
     );
+}
+
+#[tokio::test]
+async fn a_machine_whose_clock_is_slow_judges_tokens_by_the_clusters_time() {
+    let hour_ahead = 3_600_000;
+    let (mut rig, database_clock) = rig_with_database_clock();
+    database_clock.set(hour_ahead);
+    let node = Skewed::by(hour_ahead, &rig).start(&mut rig).await;
+    assert!(node.host().wall().since(rig.host.machine_wall()).as_secs() > 3000);
+    let now = node.host().wall().0 / 1000;
+
+    let (keyring, issue) = keyring_and_issuer();
+    let port = open_port(&keyring).await;
+    let address = port.listener.local_addr().unwrap();
+    let serving = freshet_http::serve(port, node, WebhookTargets::Public, CancellationToken::new());
+    let _serving = rig.host.spawn(ThreadPool::Requests, serving);
+    for (begins, expires, status) in
+        [(0, now - 1, 401), (now, now + 900, 200), (now + 600, now + 900, 401)]
+    {
+        let answer = ask(address, &issue(begins, expires), "GET", "/v1/map").await;
+        assert_eq!(answer.status(), status, "from {begins} to {expires}, at {now}");
+    }
 }

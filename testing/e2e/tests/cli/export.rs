@@ -47,6 +47,7 @@ async fn an_export_is_whole_at_first_and_then_has_only_what_is_new() {
     assert_eq!(parquet_rows(&parquet.join("part-000001.parquet")), whole);
     assert_eq!(parquet_rows(&parquet.join("part-000002.parquet")), [row("orders/1", 2, b"3")]);
     shell.refuses(&format!("export --to {}", parquet.display()), 1, "has the prefix").await;
+    shell.refuses("export --to s3://bucket/orders", 2, "not a URL").await;
 
     shell.text(&to_jsonl).await;
     let sorted_lines = |text: String| {
@@ -75,10 +76,11 @@ async fn an_interrupted_export_replaces_no_file_and_repeats_no_record() {
     succeeded(shell.feed("append s --create --type json", "0").await);
 
     // An export that cannot save its position gives no file a name.
-    fs::create_dir(path("_export.json.tmp")).unwrap();
-    assert!(!shell.feed(&export, "").await.status.success());
+    let state = rusqlite::Connection::open(path("_export.db")).unwrap();
+    state.execute_batch("CREATE TABLE progress (only_row, json CHECK (false))").unwrap();
+    shell.refuses(&export, 1, "cannot save").await;
     assert!(!path("part-000001.parquet").exists());
-    fs::remove_dir(path("_export.json.tmp")).unwrap();
+    state.execute_batch("DROP TABLE progress").unwrap();
     shell.text(&export).await;
 
     // As if it had died after saving its position, beside a file that the position does not count.

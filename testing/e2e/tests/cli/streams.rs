@@ -156,3 +156,33 @@ async fn a_command_never_acts_on_another_cluster_whose_url_the_map_gives() {
     named.stop().await.unwrap();
     other.stop().await.unwrap();
 }
+
+#[tokio::test]
+async fn no_part_of_a_servers_url_is_dropped() {
+    let (cluster, shell) = start(1).await;
+    let url = &cluster.state().urls()[0];
+    for odd in [format!("{url}/staging"), format!("{url}?a=b"), url.replace("//", "//user:secret@")]
+    {
+        shell.refuses(&format!("create s --server {odd}"), 1, "no path").await;
+    }
+    shell.text(&format!("create s --server {url}/")).await;
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn json_with_a_byte_order_mark_is_stored_without_it() {
+    let (cluster, shell) = start(1).await;
+    let marked = "\u{feff}\"é\"\r\n";
+    let wide = Vec::from_iter(marked.encode_utf16().flat_map(u16::to_le_bytes));
+    let url = format!("{}/v1/stream/s", cluster.state().urls()[0]);
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    for (bytes, status, said) in [(marked.into(), 204, ""), (wide, 400, "UTF-16")] {
+        assert!(shell.feed("append s --create --type json", &bytes).await.status.success());
+        let post = http.post(&url).header("content-type", "application/json").body(bytes);
+        let answer = post.send().await.unwrap();
+        assert_eq!(answer.status(), status);
+        assert!(answer.text().await.unwrap().contains(said));
+    }
+    assert_eq!(shell.text("read s").await, "\"é\"\n".repeat(3));
+    cluster.stop().await.unwrap();
+}

@@ -138,7 +138,7 @@ async fn no_creation_brings_a_deleted_stream_back() -> Result<()> {
         let creation = async {
             match way {
                 "create" => stream.create(ContentType::JSON).await.map(drop),
-                "fork" => stream.fork_from(source.name(), None).await,
+                "fork" => stream.fork_from(source.name(), None).await.map(drop),
                 _ => producer.append(stream.name(), "1").await?.await.map(drop),
             }
         };
@@ -163,7 +163,7 @@ async fn a_creation_ends_within_its_patience_though_its_name_is_deleted_again_an
     for way in ["create", "fork"] {
         let creation = async || match way {
             "create" => stream.create(ContentType::JSON).await.map(drop),
-            _ => stream.fork_from(source.name(), None).await,
+            _ => stream.fork_from(source.name(), None).await.map(drop),
         };
         *proxy.churn.lock().unwrap() = vec![churned.clone(); 2];
         assert_eq!(creation().await, Err(Refusal::Unavailable.into()), "{way}");

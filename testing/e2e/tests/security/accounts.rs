@@ -330,3 +330,22 @@ async fn every_subject_that_a_node_accepts_can_be_suspended_and_revoked() {
     }
     inspect(&token_of("*")).expect(401).await;
 }
+
+#[tokio::test]
+async fn a_node_without_accounts_refuses_a_suspended_subject_and_takes_revocations() {
+    let node = Node::start(&format!("{AUTH} --tenants")).await;
+    let operator = node.vault.token(ALL_RIGHTS);
+    let [alice, mallory] =
+        ["alice", "mallory"].map(|it| node.vault.token(&format!("--read s --subject {it}")));
+    node.ask("PUT /v1/stream/s").bearer_auth(&operator).expect(201).await;
+    node.admin("POST /tenants/mallory/suspend").bearer_auth(&operator).expect(204).await;
+
+    let node = node.restart(AUTH).await;
+    node.ask("GET /v1/stream/s").bearer_auth(mallory).expect(401).await;
+    let tail = node.ask("GET /v1/stream/s?offset=now&live=sse").bearer_auth(&alice);
+    let tail = tail.expect(200).await;
+    node.admin("POST /tenants/alice/revoke").bearer_auth(&operator).expect(204).await;
+    tail.text().await.unwrap();
+    node.ask("GET /v1/stream/s").bearer_auth(alice).expect(401).await;
+    node.admin("PUT /tenants/alice/limits {}").bearer_auth(&operator).expect(409).await;
+}

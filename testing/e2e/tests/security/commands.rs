@@ -6,8 +6,8 @@ use std::process::Stdio;
 use serde_json::Value;
 use tokio::process::Command;
 
-use crate::node::{TLS, eventually};
-use crate::vault::Vault;
+use crate::node::{AUTH, CLIENTS, Node, TLS, eventually};
+use crate::vault::{ALL_RIGHTS, Vault};
 
 #[tokio::test]
 async fn the_commands_bring_their_token_and_authority_to_both_ports_or_say_which_is_missing() {
@@ -53,5 +53,26 @@ async fn the_commands_bring_their_token_and_authority_to_both_ports_or_say_which
             "{code}: {said}"
         );
         assert_eq!(run(&format!("{line} --help"), right).await.0, 0);
+    }
+}
+
+#[tokio::test]
+async fn a_fork_is_made_and_shown_with_a_token_that_may_not_read_it() {
+    let node = Node::start(AUTH).await;
+    let server = node.address(CLIENTS);
+    let run = |line: &str, rights| -> Value {
+        let token = node.vault.token(rights);
+        let line = format!("{line} --json --server http://{server} --token {token}");
+        serde_json::from_str(&node.vault.freshet(&line)).unwrap()
+    };
+    for (name, settings) in
+        [("a", "--ttl 1h --retention 2h"), ("b", "--type text --expires-at 2999-01-01T00:00:00Z")]
+    {
+        run(&format!("create chats/{name} {settings}"), ALL_RIGHTS);
+        let fork = format!("create forks/{name} --fork-of chats/{name}");
+        let shown = run(&fork, "--read chats/ --fork chats/ --write forks/");
+        let mut inspected = run(&format!("info forks/{name}"), ALL_RIGHTS);
+        inspected.as_object_mut().unwrap().retain(|key, _| key != "bytes" && key != "changed_ms");
+        assert_eq!(shown, inspected);
     }
 }

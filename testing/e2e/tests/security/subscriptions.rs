@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::expect::Expect;
-use crate::node::{ADMIN, AUTH, Node, PATIENCE, eventually};
+use crate::node::{ADMIN, AUTH, Node, PATIENCE, eventually, status_of};
 use crate::vault::{ALL_RIGHTS, Vault};
 
 const SUBSCRIPTION: &str = "stream/__ds/subscriptions/a%2Fbilling";
@@ -363,4 +363,34 @@ async fn a_token_that_is_refused_a_subscription_cannot_read_its_stream_in_any_wa
         }
     }
     node.ask("GET /v1/streams?prefix=_freshet/").bearer_auth(&intern).expect(200).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retired_key_pauses_its_subscriptions_unless_their_creator_has_moved_them() {
+    let node = Node::start(&format!("{AUTH} --allow-loopback-webhooks")).await;
+    let old = node.vault.token(ALL_RIGHTS);
+    let subscribe = async |number| {
+        let (url, webhooks) = receive_webhooks().await;
+        let config = json!({"type": "webhook", "pattern": "a/*", "webhook": {"url": url}});
+        let put = format!("PUT /v1/{SUBSCRIPTION}{number} {config}");
+        node.ask(&put).bearer_auth(&old).expect(201).await;
+        (put, webhooks)
+    };
+    let ((put_left, mut left), (put_moved, mut moved)) = (subscribe(1).await, subscribe(2).await);
+    node.vault.freshet("key new --signing-key next.pem");
+    let new = node.vault.token(&format!("{ALL_RIGHTS} --signing-key next.pem"));
+    eventually(async || status_of(node.ask(&put_moved).bearer_auth(&new)).await == 200).await;
+    node.vault.freshet(&format!("key retire {}", node.vault.key_id));
+    let show = |token| node.ask(&format!("GET /v1/{SUBSCRIPTION}1")).bearer_auth(token);
+    eventually(async || status_of(show(&old)).await == 401).await;
+
+    node.ask("PUT /v1/stream/a/new 1").bearer_auth(&new).expect(201).await;
+    timeout(PATIENCE, moved.recv()).await.unwrap();
+    let shown = show(&new).expect(200).await.json::<Value>().await.unwrap();
+    assert!(shown["paused"].to_string().contains("retired"), "{shown}");
+    assert!(left.is_empty());
+
+    node.ask(&put_left).bearer_auth(&new).expect(200).await;
+    let (wake, _) = timeout(PATIENCE, left.recv()).await.unwrap().unwrap();
+    assert_eq!(wake["streams"][0]["path"], "a/new");
 }

@@ -10,7 +10,7 @@ use tokio::net::TcpStream;
 
 use crate::expect::Expect;
 use crate::hostile::{get, http2};
-use crate::node::{AUTH, CLIENTS, Node, eventually, status_of};
+use crate::node::{AUTH, CLIENTS, Node, TLS, eventually, status_of};
 use crate::vault::ALL_RIGHTS;
 
 async fn node_with_a_stream() -> Node {
@@ -173,7 +173,11 @@ async fn a_node_listens_beyond_loopback_only_with_keys_or_when_told_outright() {
     for flag in ["--listen", "--admin-listen"] {
         for (more, said) in [
             ("", "--allow-anonymous"),
-            (AUTH, "cannot listen"),
+            (AUTH, "--allow-plaintext"),
+            (&format!("{AUTH} --allow-anonymous"), "--allow-plaintext"),
+            (&format!("{AUTH} {TLS} --tls-ports peers"), "--allow-plaintext"),
+            (&format!("{AUTH} {TLS}"), "cannot listen"),
+            (&format!("{AUTH} --allow-plaintext"), "cannot listen"),
             ("--allow-anonymous", "cannot listen"),
         ] {
             let mut node = Node::spawn(&format!("{flag} 192.0.2.1:1 {more}"), "info");
@@ -181,6 +185,33 @@ async fn a_node_listens_beyond_loopback_only_with_keys_or_when_told_outright() {
             assert!(node.vault.read("log").contains(said), "{flag} {more}");
         }
     }
+}
+
+#[tokio::test]
+async fn peers_go_beyond_loopback_only_with_tls_or_when_told_outright() {
+    // A node that gets as far as asking for its address was not refused.
+    for (more, said) in [
+        ("--allow-anonymous", "--allow-plaintext"),
+        (&format!("{TLS} --tls-ports clients,admin"), "--allow-plaintext"),
+        (TLS, "give --advertise"),
+        ("--allow-plaintext", "give --advertise"),
+    ] {
+        let mut node = Node::spawn(&format!("--peer-listen 0.0.0.0:0 {more}"), "info");
+        assert_eq!(node.exit().await.code(), Some(1));
+        assert!(node.vault.read("log").contains(said), "{more}");
+    }
+}
+
+#[tokio::test]
+async fn files_of_keys_are_read_with_a_byte_order_mark_too() {
+    let node = node_with_a_stream().await;
+    for name in ["auth-keys.json", "signing-key.pem", "cert.pem", "key.pem"] {
+        let marked = format!("\u{feff}{}", node.vault.read(name));
+        let wide = Vec::from_iter(marked.encode_utf16().flat_map(u16::to_le_bytes));
+        std::fs::write(node.vault.path(name), wide).unwrap();
+    }
+    let node = node.restart(&format!("{AUTH} {TLS}")).await;
+    node.ask("GET /v1/stream/s").bearer_auth(node.vault.token("--read s")).expect(200).await;
 }
 
 #[tokio::test]

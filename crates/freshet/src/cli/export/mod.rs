@@ -12,6 +12,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use freshet_client::{FeedEvent, FeedRequest};
 use futures::TryStreamExt;
 use serde_json::json;
@@ -28,7 +29,7 @@ pub struct ExportFlags {
     #[arg(default_value = "", hide_default_value = true)]
     prefix: String,
     /// The directory. A new one gets every record, and a used one those since the last export to it
-    #[arg(long, value_name = "DIRECTORY")]
+    #[arg(long, value_name = "DIRECTORY", value_parser = PathBufValueParser::new().try_map(local_directory))]
     to: PathBuf,
     #[arg(long = "format", value_name = "FORMAT", value_enum, default_value_t = FileFormat::Parquet)]
     file_format: FileFormat,
@@ -41,6 +42,13 @@ pub struct ExportFlags {
     connection: ConnectionFlags,
 }
 
+fn local_directory(path: PathBuf) -> Result<PathBuf, &'static str> {
+    match path.to_string_lossy().contains("://") {
+        true => Err("give a directory on this machine, not a URL, and copy its files from there"),
+        false => Ok(path),
+    }
+}
+
 pub async fn export(flags: ExportFlags) -> Result<()> {
     let client = flags.connection.open().await?;
     let directory = fs::create_dir_all(&flags.to).and_then(|()| File::open(&flags.to));
@@ -48,23 +56,23 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
     directory.try_lock().context("wait for the other export to this directory")?;
     let mut state = ExportState::load(&flags.to, &flags.prefix)?;
     ensure!(
-        state.prefix == flags.prefix,
+        state.progress.prefix == flags.prefix,
         "use another directory: this one has the prefix {:?}",
-        state.prefix
+        state.progress.prefix
     );
 
-    state.files = publish_parts(&flags.to, state.files)?;
+    state.progress.files = publish_parts(&flags.to, state.progress.files)?;
 
-    let from = state.position.clone();
+    let from = state.progress.position.clone();
     let request = FeedRequest { prefix: flags.prefix, from, records: true, live: Some(false) };
     let mut events = client.feed(request);
     let bar = progress("{spinner} {human_pos} records", None);
-    let files_before = state.files;
+    let files_before = state.progress.files;
     let mut open_part = None::<PartFile>;
     while let Some(event) = events.try_next().await.map_err(CommandFailure::from)? {
         match event {
             FeedEvent::Change(mut change) => {
-                state.exported.drop_repeats(&mut change);
+                state.drop_repeats(&mut change)?;
                 if change.spans.is_empty() {
                     continue;
                 }
@@ -72,7 +80,7 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
                     Some(part) => part,
                     None => open_part.insert(PartFile::create(
                         &flags.to,
-                        state.files + 1,
+                        state.progress.files + 1,
                         flags.file_format,
                     )?),
                 };
@@ -85,21 +93,20 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
                     continue;
                 }
                 if let Some(part) = open_part.take() {
-                    state.files += 1;
+                    state.progress.files += 1;
                     part.finish()?;
                     directory.sync_all()?;
                 }
-                state.position = position.into();
-                state.save(&flags.to)?;
-                directory.sync_all()?;
-                publish_parts(&flags.to, state.files)?;
+                state.progress.position = position.into();
+                state.save()?;
+                publish_parts(&flags.to, state.progress.files)?;
             }
             FeedEvent::DeletionsForgotten => {}
         }
     }
     let records = bar.position();
     drop(bar);
-    let files = state.files - files_before;
+    let files = state.progress.files - files_before;
     let text = format!("Exported {} to {}", count(records, "record"), count(files, "file"));
     flags.format.print(json!({"records": records, "files": files}), text)
 }

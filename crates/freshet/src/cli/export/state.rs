@@ -1,90 +1,140 @@
-//! What a directory remembers from one export to the next.
+//! What a directory remembers from one export to the next: the feed's position, the number of finished
+//! files, and how far every stream has been exported.
+//!
+//! All of that is in one SQLite file, and changes in one transaction for each finished file. No time
+//! bounds how far back a feed may repeat records, so no stream's end is ever forgotten.
 
-use std::cmp::Reverse;
-use std::collections::HashMap;
-use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use freshet_client::{FeedStart, Seq, StreamChange, StreamId, Timestamp};
+use rusqlite::{Connection, OptionalExtension, Row};
 use serde::{Deserialize, Serialize};
 
 /// Readers of a directory of Parquet files skip the names that begin with an underscore.
-const FILE_NAME: &str = "_export.json";
-/// The least number of streams whose last exported record is remembered, during an export and for the next.
-const REMEMBERED_STREAMS: usize = 1 << 20;
+const FILE_NAME: &str = "_export.db";
+/// Where release 0.1.0 kept its state.
+const JSON_FILE_NAME: &str = "_export.json";
+/// A commit is the deletion of the journal, which only `EXTRA` makes durable. The cache is 256 MiB.
+const OPEN: &str = "
+    PRAGMA synchronous = EXTRA;
+    PRAGMA cache_size = -262144;
+    BEGIN IMMEDIATE;
+    CREATE TABLE IF NOT EXISTS progress (only_row INTEGER PRIMARY KEY, json TEXT NOT NULL);
+    CREATE TABLE IF NOT EXISTS ends (
+        node INTEGER, serial INTEGER, next INTEGER NOT NULL, timestamp INTEGER NOT NULL,
+        PRIMARY KEY (node, serial)
+    ) WITHOUT ROWID;";
+
+/// A transaction is always open, so whatever has not been [saved](Self::save) is undone.
+pub struct ExportState {
+    database: Connection,
+    pub progress: ExportProgress,
+}
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct ExportState {
+pub struct ExportProgress {
     pub prefix: String,
     pub position: FeedStart,
     /// How many files have been finished.
     pub files: u64,
-    #[serde(skip)]
-    pub exported: ExportedRecords,
-    /// The latest part of `exported`. No time bounds how far back a feed from `position` may repeat records.
-    overlap: Vec<(StreamId, LastRecord)>,
 }
 
-/// How far the most recently exported streams have got, by which the feed's repeats are recognised.
-#[derive(Default)]
-pub struct ExportedRecords {
-    newer: HashMap<StreamId, LastRecord>,
-    older: HashMap<StreamId, LastRecord>,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Deserialize)]
 struct LastRecord {
     next: Seq,
     timestamp: Timestamp,
 }
 
+/// The contents of [`JSON_FILE_NAME`].
+#[derive(Deserialize)]
+struct JsonExportState {
+    #[serde(flatten)]
+    progress: ExportProgress,
+    overlap: Vec<(StreamId, LastRecord)>,
+}
+
 impl ExportState {
+    /// Loads the directory's state, or begins one for `prefix`.
     pub fn load(directory: &Path, prefix: &str) -> Result<Self> {
-        let path = directory.join(FILE_NAME);
-        let state = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                return Ok(Self { prefix: prefix.to_owned(), ..Self::default() });
-            }
-            read => read.and_then(|bytes| Ok(serde_json::from_slice::<Self>(&bytes)?)),
-        };
-        let mut state = state.with_context(|| format!("cannot read {}", path.display()))?;
-        state.exported.older.extend(state.overlap.drain(..));
+        let [path, json] = [FILE_NAME, JSON_FILE_NAME].map(|name| directory.join(name));
+        let cannot_read = |path: &Path| format!("cannot read {}", path.display());
+        let (database, saved) = Self::open(&path).with_context(|| cannot_read(&path))?;
+        let is_new = saved.is_none();
+        let progress =
+            saved.unwrap_or(ExportProgress { prefix: prefix.into(), ..ExportProgress::default() });
+        let mut state = Self { database, progress };
+        if is_new {
+            state.migrate(&json).with_context(|| cannot_read(&json))?;
+        }
         Ok(state)
     }
 
-    pub fn save(&mut self, directory: &Path) -> Result<()> {
-        self.overlap = self.exported.latest(REMEMBERED_STREAMS);
-        let unfinished = directory.join(format!("{FILE_NAME}.tmp"));
-        let mut file = File::create(&unfinished)?;
-        file.write_all(&serde_json::to_vec(self)?)?;
-        file.sync_all()?;
-        Ok(fs::rename(unfinished, directory.join(FILE_NAME))?)
-    }
-}
-
-impl ExportedRecords {
-    /// At most `count` streams: those whose last records are the latest.
-    fn latest(&self, count: usize) -> Vec<(StreamId, LastRecord)> {
-        let only_older = self.older.iter().filter(|(id, _)| !self.newer.contains_key(id));
-        let mut streams = Vec::from_iter(only_older.chain(&self.newer).map(|(&id, &it)| (id, it)));
-        streams.sort_unstable_by_key(|(_, last)| Reverse(last.timestamp));
-        streams.truncate(count);
-        streams
+    fn open(path: &Path) -> Result<(Connection, Option<ExportProgress>)> {
+        // SQLite would take a relative path that begins with `file:` for a URI.
+        let database = Connection::open(std::path::absolute(path)?)?;
+        database.execute_batch(OPEN)?;
+        let json: Option<String> =
+            database.query_row("SELECT json FROM progress", [], |row| row.get(0)).optional()?;
+        Ok((database, json.as_deref().map(serde_json::from_str).transpose()?))
     }
 
-    /// Takes the records that are known to have been exported out of `change`, and notes the rest.
-    pub fn drop_repeats(&mut self, change: &mut StreamChange) {
-        if let Some(last) = self.newer.get(&change.id).or_else(|| self.older.get(&change.id)) {
+    fn migrate(&mut self, json: &Path) -> Result<()> {
+        let JsonExportState { progress, overlap } = match fs::read(json) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            read => serde_json::from_slice(&read?)?,
+        };
+        self.progress = progress;
+        overlap.into_iter().try_for_each(|(id, last)| self.set_last(id, last))?;
+        self.save()?;
+        Ok(fs::remove_file(json)?)
+    }
+
+    pub fn save(&self) -> Result<()> {
+        let json = serde_json::to_string(&self.progress)?;
+        (self.database.execute("REPLACE INTO progress VALUES (0, ?)", [json]))
+            .and_then(|_| self.database.execute_batch("COMMIT; BEGIN IMMEDIATE"))
+            .with_context(|| format!("cannot save {FILE_NAME}"))
+    }
+
+    /// Takes the records that have been exported out of `change`, and notes the rest.
+    ///
+    /// Timestamps never fall within a stream. So a record that has an exported number, and is newer than
+    /// the last exported record, is no repeat: the cluster has given that number out again.
+    pub fn drop_repeats(&self, change: &mut StreamChange) -> Result<()> {
+        if let Some(last) = self.last(change.id)? {
+            ensure!(
+                change
+                    .spans
+                    .iter()
+                    .all(|it| it.first >= last.next || it.timestamp <= last.timestamp),
+                "{} has other records than were exported, so the cluster has been put back to an \
+                 earlier state; export to a new directory",
+                change.name
+            );
             change.spans =
                 change.spans.drain(..).filter_map(|it| it.starting_at(last.next)).collect();
         }
-        let Some(span) = change.spans.last() else { return };
-        if self.newer.len() == REMEMBERED_STREAMS {
-            self.older = std::mem::take(&mut self.newer);
-        }
-        self.newer.insert(change.id, LastRecord { next: span.end(), timestamp: span.timestamp });
+        let Some(span) = change.spans.last() else { return Ok(()) };
+        self.set_last(change.id, LastRecord { next: span.end(), timestamp: span.timestamp })
+    }
+
+    fn last(&self, id: StreamId) -> Result<Option<LastRecord>> {
+        let select = "SELECT next, timestamp FROM ends WHERE node = ? AND serial = ?";
+        let key = [id.node.0, id.serial].map(u64::cast_signed);
+        let parse = |row: &Row| {
+            let column = |index: usize| row.get(index).map(i64::cast_unsigned);
+            Ok(LastRecord { next: Seq(column(0)?), timestamp: Timestamp(column(1)?) })
+        };
+        Ok(self.database.prepare_cached(select)?.query_row(key, parse).optional()?)
+    }
+
+    fn set_last(&self, id: StreamId, last: LastRecord) -> Result<()> {
+        let row = [id.node.0, id.serial, last.next.0, last.timestamp.0].map(u64::cast_signed);
+        self.database.prepare_cached("REPLACE INTO ends VALUES (?, ?, ?, ?)")?.execute(row)?;
+        Ok(())
     }
 }
 
@@ -95,44 +145,77 @@ mod tests {
 
     use super::*;
 
-    fn change(serial: u64, timestamp: Timestamp) -> StreamChange {
-        StreamChange {
+    /// Whether the first record of the stream `serial`, stored at that time, is to be written.
+    fn is_new(state: &ExportState, serial: u64, stored_ms: u64) -> Result<bool> {
+        let (timestamp, bodies) = (Timestamp(stored_ms), Bodies::one(b"1").unwrap());
+        let mut change = StreamChange {
             name: StreamName::new("orders/1").unwrap(),
             id: StreamId { serial, ..StreamId::default() },
             next: Seq(1),
             closed: false,
             deleted: false,
             is_json: true,
-            spans: vec![Span { first: Seq(0), timestamp, bodies: Bodies::one(b"1").unwrap() }],
-        }
+            spans: vec![Span { first: Seq(0), timestamp, bodies }],
+        };
+        state.drop_repeats(&mut change)?;
+        Ok(!change.spans.is_empty())
+    }
+
+    fn load(directory: &TempDir) -> ExportState {
+        ExportState::load(directory.path(), "").unwrap()
     }
 
     #[test]
     fn a_later_export_drops_a_repeat_however_far_back_its_feed_goes() {
         let directory = TempDir::new().unwrap();
-        let changes = || [change(1, Timestamp(0)), change(2, Timestamp(3_600_000))];
         for is_repeat in [false, true, true] {
-            let mut state = ExportState::load(directory.path(), "orders/").unwrap();
-            for mut change in changes() {
-                state.exported.drop_repeats(&mut change);
-                assert_eq!(change.spans.is_empty(), is_repeat);
+            let state = load(&directory);
+            for (serial, stored_ms) in [(1, 0), (u64::MAX, 3_600_000)] {
+                assert_eq!(is_new(&state, serial, stored_ms).unwrap(), !is_repeat);
             }
-            state.save(directory.path()).unwrap();
-            assert_eq!(Vec::from_iter(state.exported.latest(1).iter().map(|it| it.0.serial)), [2]);
+            state.save().unwrap();
         }
     }
 
     #[test]
-    #[should_panic(expected = "bug 224")]
     fn a_later_export_drops_a_repeat_however_many_streams_have_changed_since() {
         let directory = TempDir::new().unwrap();
-        let mut state = ExportState::default();
-        for serial in 0..=REMEMBERED_STREAMS as u64 {
-            state.exported.drop_repeats(&mut change(serial, Timestamp(serial)));
+        let state = load(&directory);
+        assert!((0..=1 << 20).all(|serial| is_new(&state, serial, serial).unwrap()));
+        state.save().unwrap();
+        drop(state);
+        assert!(!is_new(&load(&directory), 0, 0).unwrap());
+    }
+
+    #[test]
+    fn the_records_of_a_file_that_was_not_finished_are_no_repeats() {
+        let directory = TempDir::new().unwrap();
+        let state = load(&directory);
+        state.save().unwrap();
+        assert!(is_new(&state, 1, 5).unwrap());
+        drop(state);
+        assert!(is_new(&load(&directory), 1, 5).unwrap());
+    }
+
+    #[test]
+    fn a_newer_record_under_an_exported_number_fails_the_export() {
+        let directory = TempDir::new().unwrap();
+        let state = load(&directory);
+        assert!(is_new(&state, 1, 5).unwrap());
+        assert!(is_new(&state, 1, 6).unwrap_err().to_string().contains("put back"));
+    }
+
+    #[test]
+    fn an_export_goes_on_from_the_state_of_the_first_release() {
+        let directory = TempDir::new().unwrap();
+        let json = r#"{"prefix":"a/s/","position":"AQEA____________AQKlnMy8rjQAAK0DoGt3BlVp",
+            "files":3,"overlap":[[{"node":0,"serial":7},{"next":1,"timestamp":5}]]}"#;
+        fs::write(directory.path().join(JSON_FILE_NAME), json).unwrap();
+        for _ in 0..2 {
+            let state = load(&directory);
+            assert_eq!((&*state.progress.prefix, state.progress.files), ("a/s/", 3));
+            assert!(json.contains(&serde_json::to_string(&state.progress.position).unwrap()));
+            assert!(!is_new(&state, 7, 5).unwrap());
         }
-        state.save(directory.path()).unwrap();
-        let mut repeat = change(0, Timestamp(0));
-        ExportState::load(directory.path(), "").unwrap().exported.drop_repeats(&mut repeat);
-        assert!(repeat.spans.is_empty(), "bug 224");
     }
 }

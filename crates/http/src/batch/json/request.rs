@@ -98,7 +98,8 @@ fn list<'a, Given: Deserialize<'a>, T>(
     body: &'a [u8],
     convert: impl Fn(Given) -> Result<T, ApiError>,
 ) -> Result<Vec<T>, ApiError> {
-    let Bounded(list) = serde_json::from_slice(body).map_err(ApiError::bad_request)?;
+    let Bounded(list) =
+        serde_json::from_slice(crate::json_text::unmarked(body)?).map_err(ApiError::bad_request)?;
     let convert = |(index, given)| convert(given).map_err(|error| error.at_item(index));
     list.into_iter().enumerate().map(convert).collect()
 }

@@ -4,14 +4,16 @@ mod event_id;
 mod frames;
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_core::StreamId;
 use freshet_core::stream::{Expiry, Refusal};
 use freshet_node::{Node, Tail};
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use http::StatusCode;
-use http::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE};
+use http::header::{CONNECTION, CONTENT_TYPE};
 use tokio::time::Instant;
 
 pub use self::event_id::EventId;
@@ -22,7 +24,7 @@ use crate::auth::Access;
 use crate::error::ApiError;
 use crate::header::STREAM_SSE_DATA_ENCODING;
 use crate::response::{ResponseBody, ResponseBuilder};
-use crate::timing::{SSE_LIFETIME_JITTER_MS, SSE_MIN_LIFETIME};
+use crate::timing::{SSE_COMMENT_INTERVAL, SSE_LIFETIME_JITTER_MS, SSE_MIN_LIFETIME};
 use crate::transport::RequestContext;
 
 /// Responds with the events of `tail`, until the stream ends, the token expires or the response's
@@ -62,9 +64,8 @@ pub async fn respond(
             return Err(refusal.into());
         }
     };
-    let mut response = ResponseBuilder::new(StatusCode::OK)
-        .static_header(CONTENT_TYPE, "text/event-stream")
-        .static_header(CACHE_CONTROL, "no-cache, no-store");
+    let mut response =
+        ResponseBuilder::new(StatusCode::OK).static_header(CONTENT_TYPE, "text/event-stream");
     if !is_text {
         response = response.static_header(STREAM_SSE_DATA_ENCODING, "base64");
     }
@@ -81,16 +82,44 @@ pub async fn respond(
     // There is one timer for the whole response. A timer for each event took a fifth of the CPU of
     // a fan-out.
     let context = context.clone();
-    let end = async move {
-        context.sleep_unless_closing(deadline).await;
+    let ticks = stream::unfold((context, stream), move |(context, stream)| async move {
+        let due = deadline.min(Instant::now() + SSE_COMMENT_INTERVAL);
+        context.sleep_unless_closing(due).await;
+        if (due..deadline).contains(&Instant::now()) {
+            return Some(((), (context, stream)));
+        }
         context.keep_until_read(stream.and_then(|(node, name)| node.stand_in_for_reader(&name)));
-    };
-    let rest =
-        stream::unfold(reader, SseReader::next).take_until(end).take_until(access.invalidated());
-    // The deadline and the token both end the response between chunks, so no client is left with
-    // half an event.
-    let frames = stream::iter([opening]).chain(rest).flat_map(stream::iter);
+        None
+    });
+    let rest = stream::unfold(reader, SseReader::next).take_until(access.invalidated());
+    let frames = interleave(opening, Box::pin(rest), Box::pin(ticks));
     Ok(response.content(ResponseBody::Streaming(frames.boxed())))
+}
+
+/// The frames of all chunks, with a comment for each tick, until the chunks or the ticks end. Both of
+/// those are looked at only between chunks, so no client is left with half an event.
+fn interleave(
+    opening: EventFrames,
+    mut chunks: impl Stream<Item = EventFrames> + Unpin,
+    mut ticks: impl Stream<Item = ()> + Unpin,
+) -> impl Stream<Item = Bytes> {
+    let mut sending = Some(opening);
+    let frames = stream::poll_fn(move |context| {
+        loop {
+            if let Some(frame) = sending.as_mut().and_then(Iterator::next) {
+                return Poll::Ready(Some(frame));
+            }
+            sending = None;
+            if let Poll::Ready(tick) = ticks.poll_next_unpin(context) {
+                return Poll::Ready(tick.map(|()| Bytes::from_static(b":\n\n")));
+            }
+            match std::task::ready!(chunks.poll_next_unpin(context)) {
+                None => return Poll::Ready(None),
+                chunk => sending = chunk,
+            }
+        }
+    });
+    frames.fuse()
 }
 
 /// Reads the chunks after the first, and turns each into frames.

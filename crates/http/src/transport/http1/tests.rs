@@ -38,10 +38,10 @@ impl RequestHandler for EventSource {
 
     async fn handle(
         _: Arc<ConnectionHandler<Self>>,
-        _: Arc<RequestContext>,
+        context: Arc<RequestContext>,
         _: AuthResult,
         head: Parts,
-        _: Upload,
+        upload: Upload,
     ) -> Response<ResponseBody> {
         let events = match head.uri.path() {
             "/two" => {
@@ -49,6 +49,10 @@ impl RequestHandler for EventSource {
                 stream::iter(["0123456789abcdef", ""]).chain(last).map(Bytes::from).boxed()
             }
             "/flood" => stream::repeat(Bytes::from(vec![0; 100_000])).boxed(),
+            "/upload" => {
+                assert!(upload.read(1 << 20, &context).await.is_ok());
+                return ResponseBuilder::new(StatusCode::NO_CONTENT).into();
+            }
             _ => return ResponseBuilder::new(StatusCode::NO_CONTENT).into(),
         };
         ResponseBuilder::new(StatusCode::OK).content(ResponseBody::Streaming(events)).into()
@@ -166,4 +170,37 @@ async fn a_waiting_reader_is_charged_less_and_its_connection_ends_if_others_take
         read_through(&mut client, "0\r\n\r\n").await;
     }
     assert_closed(&mut client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_is_charged_by_the_size_of_its_requests() {
+    for (body_bytes, charged_kib) in [(100, 32..33), (10_000, 48..64), (500_000, 128..129)] {
+        let admission = admission(PLENTY);
+        let body = "x".repeat(body_bytes);
+        let request =
+            format!("POST /upload HTTP/1.1\r\ncontent-length: {body_bytes}\r\n\r\n{body}");
+        let (mut client, _) = send_with_buffer(1 << 20, &admission, &request).await;
+        read_through(&mut client, "\r\n\r\n").await;
+        let used_kib = admission.connections.memory().used() >> 10;
+        assert!(charged_kib.contains(&used_kib), "{used_kib} KiB for {body_bytes} bytes");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_connections_than_fit_are_closed_only_after_saying_so() {
+    let admission = admission(ClientMemory { connections: 4 << 20, ..PLENTY });
+    let request = "GET /next HTTP/1.1\r\n\r\n";
+    let mut kept = Vec::new();
+    for _ in 0..300 {
+        let (mut client, _) = send_with_buffer(4096, &admission, request).await;
+        if !read_through(&mut client, "\r\n\r\n").await.contains("connection: close") {
+            kept.push(client);
+        }
+        sleep(MOMENT).await;
+    }
+    assert!(kept.len() > 100);
+    for client in &mut kept {
+        client.write_all(request.as_bytes()).await.unwrap();
+        assert!(read_through(client, "\r\n\r\n").await.starts_with("HTTP/1.1 204"));
+    }
 }
