@@ -1,0 +1,104 @@
+//! What each release has stored opens whole. The data is in `testing/releases`.
+
+mod expected;
+mod frozen;
+mod node;
+
+use frozen::Frozen;
+use serde_json::json;
+
+/// Declares the tests of one release's archives.
+macro_rules! release {
+    ($module:ident, $name:literal) => {
+        mod $module {
+            #[tokio::test]
+            async fn its_folder_opens_whole() {
+                super::open_folder($name).await;
+            }
+
+            #[tokio::test]
+            async fn its_postgres_and_log_buckets_open_whole() {
+                super::open_postgres($name).await;
+            }
+
+            #[tokio::test]
+            async fn its_bucket_rebuilds_whole() {
+                super::rebuild($name).await;
+            }
+
+            #[tokio::test]
+            async fn its_backup_restores_whole() {
+                super::restore($name).await;
+            }
+
+            #[tokio::test]
+            async fn a_new_backup_of_its_bucket_restores_whole() {
+                super::back_up_and_restore($name).await;
+            }
+        }
+    };
+}
+
+release!(release_070fa5e, "070fa5e");
+release!(release_67822936, "67822936");
+
+async fn open_folder(release: &str) {
+    let frozen = Frozen::on_sqlite(release).await;
+    frozen.run("verify").await;
+    let node = frozen.start().await;
+    frozen.expected.check(&node).await;
+
+    // A deletion in every shard makes the purge rewrite all of the release's runs.
+    for item in ["create", "delete"] {
+        let items = (0..200).map(|n| json!({item: {"stream": format!("litter/{n}")}}));
+        node.post("/v1/batch", &items.collect()).await;
+    }
+    frozen.run("cluster purge").await;
+    node.kill().await;
+    frozen.run("verify").await;
+    let node = frozen.start().await;
+    frozen.expected.check(&node).await;
+    frozen.expected.check_appends(&node).await;
+}
+
+/// An adopted database is the same cluster, as after an upgrade, so its consumers go on too.
+async fn open_postgres(release: &str) {
+    let mut frozen = Frozen::on_s3(release).await;
+    let _postgres = frozen.restore_dump().await;
+    frozen.run("adopt-database").await;
+    let node = frozen.start().await;
+    frozen.expected.check(&node).await;
+    frozen.expected.check_consumers(&node).await;
+    frozen.expected.check_appends(&node).await;
+}
+
+async fn rebuild(release: &str) {
+    let frozen = Frozen::on_s3(release).await;
+    frozen.run("rebuild").await;
+    let node = frozen.start().await;
+    frozen.expected.check(&node).await;
+    frozen.expected.check_consumers(&node).await;
+}
+
+async fn restore(release: &str) {
+    restore_from(Frozen::on_sqlite(release).await, "backups").await;
+}
+
+async fn back_up_and_restore(release: &str) {
+    let frozen = Frozen::on_sqlite(release).await;
+    frozen.run("backup --backups=new-backups").await;
+    restore_from(frozen, "new-backups").await;
+}
+
+async fn restore_from(frozen: Frozen, backups: &str) {
+    std::fs::remove_dir_all(frozen.path("freshet-data")).unwrap();
+    frozen.run(&format!("backup verify --backups={backups}")).await;
+    frozen.run(&format!("restore --backups={backups}")).await;
+    let node = frozen.start().await;
+    frozen.expected.check(&node).await;
+    for layer in frozen.expected.layer_names() {
+        let names = format!("--prefix={layer}/ --as=again/{layer}/");
+        frozen.run(&format!("restore --backups={backups} {names}")).await;
+    }
+    frozen.expected.check_copies(&node, "again/").await;
+}
