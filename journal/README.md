@@ -45,6 +45,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Restored command logs](restored-logs.md): the database keeps a running hash of the commands, which tells a restored log from the real one.
 - [Rebuilding the database](rebuild.md): progress markers are roots of garbage collection, so the bucket is enough by itself.
 - [Backups](backups.md): a backup only reads the bucket, and begins a shard again if garbage collection gets to an object first.
+- [The cluster's version](cluster-version.md): a node declares its versions in its `Join`, and each release's data is frozen for the tests.
 - [Copies](copies.md): a chain of claims ties a bucket to its database, so a copy of either cannot harm the original.
 
 ## Stores

@@ -1,6 +1,7 @@
 //! Errors after which a node must not go on, and the signal that stops it.
 
 use freshet_core::NodeEpoch;
+use freshet_core::cluster::{ClusterVersion, SupportedVersions};
 use freshet_core::codec::DecodeError;
 use freshet_host::watch;
 use freshet_storage::lsm::checkpoint::ForeignEntry;
@@ -23,6 +24,12 @@ pub enum Fatal {
          changed. To change the release, stop every node first"
     )]
     OtherRelease(NodeEpoch),
+    #[error(
+        "this release is too old for the cluster: the cluster's version is {0}, and this release \
+         supports none after {newest}. Upgrade this node",
+        newest = SupportedVersions::THIS_RELEASE.newest
+    )]
+    TooOld(ClusterVersion),
     #[error("cannot read what the database holds: {0}")]
     Unreadable(#[from] DecodeError),
 }

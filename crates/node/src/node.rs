@@ -12,6 +12,7 @@ use freshet_core::stream::{Op, Outcome, Refusal, Start};
 use freshet_core::timing::STORE_STALL_TIMEOUT;
 use freshet_core::{ClusterLife, HashSeed, LogPosition, NodeEpoch, StreamName, Timestamp};
 use freshet_host::{Host, Network, Task, ThreadPool};
+use freshet_meta::Wanted;
 use freshet_meta::{Database, Unavailable};
 use freshet_storage::Store;
 use freshet_storage::wal::StoreOpener;
@@ -90,8 +91,14 @@ impl Node {
         let if_empty = if config.must_exist { IfEmpty::Fail } else { IfEmpty::CreateCluster };
         let context =
             NodeContext::open(host, store, open_log_store, database, config, if_empty).await?;
-        check_release(&context.host, &context.metadata).await?;
-        context.run_unjoined(context.claims.claim_bucket(Claimant::Starting)).await?;
+        let claim = async {
+            let snapshot = context.metadata.snapshot(&Wanted::Epochs).await;
+            let map = context.map_watcher.reach_snapshot(&snapshot).await;
+            let checked = check_release(&context.host, &context.metadata, &map).await;
+            context.fatal.unwrap_or_stop(checked).await;
+            context.claims.claim_bucket(Claimant::Starting).await
+        };
+        context.run_unjoined(claim).await?;
         context.open_log_folder(&context.claims.pairing());
         let supervisor = Supervisor::new(context, network);
         let running = supervisor.context.host.spawn(ThreadPool::Requests, supervisor.clone().run());

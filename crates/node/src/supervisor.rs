@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{LogBuckets, Member};
+use freshet_core::cluster::{LogBuckets, Member, SupportedVersions};
 use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::{Event, Network, Task, ThreadPool, watch};
@@ -16,6 +16,7 @@ use crate::context::NodeContext;
 use crate::control::{Controller, recover};
 use crate::fatal::{Fatal, Mismatch};
 use crate::listener::listen_forever;
+use crate::metadata::seal_outdated_members;
 use crate::owner::{ForkRefTask, Owner};
 use crate::relay::Relay;
 use crate::timing::control::{LEAVE_TIMEOUT, PROBATION};
@@ -153,6 +154,10 @@ impl Supervisor {
             let fatal = Fatal::behind("it has given this node's epoch to another");
             context.fatal.stop_node(fatal).await;
         }
+        // An outdated node has joined just before this one, and so kept the version from rising.
+        if !SupportedVersions::THIS_RELEASE.contains(map.version()) {
+            return epoch;
+        }
         let _listener = host.spawn(ThreadPool::Control, {
             let network = self.network.clone();
             let owner = owner.clone();
@@ -203,7 +208,9 @@ impl Supervisor {
             window: config.tuning.window,
             log_buckets: log_buckets.clone(),
             sealed: false,
+            versions: SupportedVersions::THIS_RELEASE,
         };
+        seal_outdated_members(&context.metadata, &context.map()).await;
         context.log_upgrade(&context.claims.pairing()).await;
         let epoch = context.metadata.join(member).await;
         self.relay.peers.set_own_epoch(epoch);

@@ -73,7 +73,7 @@ fn call(as_a_peer: bool, bytes: &[u8]) -> Vec<u8> {
 async fn greet(solo: &Solo, connection: &mut DuplexStream) {
     let Pairing { claim, peer_secret: secret, .. } =
         solo.database.metadata_snapshot(&Wanted::Epochs).await.unwrap().pairing;
-    let (magic, epoch) = (u64::from_be_bytes(*b"freshetH"), solo.node.epoch().unwrap());
+    let (magic, epoch) = (u64::from_be_bytes(*b"freshetI"), solo.node.epoch().unwrap());
     let hello = [magic, 0, epoch.0, 0, 0, 0, claim.generation.0, claim.nonce];
     let (hello, mut welcome) = (hello.map(u64::to_be_bytes).concat(), [0; 40 + 32]);
     connection.write_all(&hello).await.unwrap();

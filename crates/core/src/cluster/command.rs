@@ -6,18 +6,20 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::member::Member;
+use super::member::{Member, UnversionedMember};
 use super::purge::PurgeStage;
 use super::quarantine::{Job, JobEvent, WalGap};
 use super::shard::{NewOwner, PlanChange};
 use super::time::TimeSetting;
-use crate::codec::Versioned;
+use super::version::ClusterVersion;
+use crate::codec::{self, DecodeError, Versioned};
 use crate::{BatchNo, HashRange, LogPosition, NameHash, NodeEpoch, StreamEpoch, Timestamp};
 
 /// One change to the cluster map. In each command, a shard is named by a hash in its range.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Adds a node. The command's position in the log becomes the node's epoch.
+    /// Adds a node. The command's position in the log becomes the node's epoch. If the cluster's version
+    /// is too old for the node, this is also a [`RaiseVersion`](Self::RaiseVersion) to the node's newest.
     Join(Member),
     /// Changes a node's share of the load. Weight 0 drains the node.
     SetWeight { node: NodeEpoch, weight: u16 },
@@ -89,11 +91,23 @@ pub enum Command {
     /// The cluster was created by a release that repaired no references. Begins a repair of all, unless
     /// there has been one.
     Upgraded,
+    /// Raises the cluster's version, provided that every live member supports the new one.
+    RaiseVersion(ClusterVersion),
 }
 
 impl Versioned for Command {
-    /// The log's fingerprints cover this byte, so a new last variant must not raise it.
-    const VERSION: u8 = 9;
+    const VERSION: u8 = 10;
+
+    fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
+        const JOIN: u8 = 0;
+        match (version, bytes) {
+            (9, [JOIN, member @ ..]) => {
+                Ok(Self::Join(codec::decode::<UnversionedMember>(member)?.into()))
+            }
+            (9, _) => codec::decode(bytes),
+            _ => Err(DecodeError::Version(version)),
+        }
+    }
 }
 
 /// The result of recovering a sealed node's WAL.

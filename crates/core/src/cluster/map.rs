@@ -7,13 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use super::command::{Command, RecoveryOutcome};
 use super::fingerprint::{Fingerprint, Fingerprints};
-use super::member::{self, FinishedLog, LogBucket, Member, Members};
+use super::member::{self, FinishedLog, LogBucket, Member, Members, UnversionedMember};
 use super::purge::{PurgeRequest, Purges};
 use super::quarantine::{Job, JobEvent, JobStatus, JobTable, WalGap};
 use super::ref_repair::RefRepair;
 use super::shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, Shard};
 use super::shard_table::ShardTable;
 use super::time::TimeSetting;
+use super::version::{ClusterVersion, SupportedVersions};
 use super::wal_audit::{FailedAudit, WalAudits};
 use crate::codec::{self, DecodeError, Versioned};
 use crate::{HashRange, LogPosition, NameHash, NodeEpoch, StreamEpoch, Timestamp};
@@ -49,26 +50,32 @@ pub struct ClusterMap {
     last_loss: Option<LogPosition>,
     /// Whether a repair of all references has begun, such as an upgrade needs.
     has_repaired_all_refs: bool,
+    version: ClusterVersion,
 }
 
 impl Versioned for ClusterMap {
-    const VERSION: u8 = 13;
+    const VERSION: u8 = 14;
 
-    fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        // Each version since 8 has added fields at the end. An empty list, like `None` and `false`, is one zero.
+    fn from_earlier_version(version: u8, mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        // Later versions have added fields at the end. An empty list, like `None`, `false` and 0, is one zero.
         let mut time = Vec::new();
         codec::encode(&TimeSetting::default(), &mut time);
-        let added: [&[u8]; 5] = [&[0], &[0], &time, &[0], &[0, 0]];
         let missing = match version {
-            8..Self::VERSION => added[usize::from(version - 8)..].concat(),
+            8 => [&[0; 2][..], &time, &[0; 4]].concat(),
+            13 => vec![0],
             _ => return Err(DecodeError::Version(version)),
         };
-        let mut map: Self = codec::decode(&[bytes, &missing].concat())?;
+        let (position, members): (LogPosition, BTreeMap<NodeEpoch, UnversionedMember>) =
+            codec::take(&mut bytes)?;
+        let members = members.into_iter().map(|(node, member)| (node, Arc::new(member.into())));
+        let mut start = Vec::new();
+        codec::encode(&(position, Members::from_iter(members)), &mut start);
+        let mut map: Self = codec::decode(&[&start, bytes, &missing].concat())?;
         if version == 8 {
             map.retire_log_buckets(&Vec::from_iter(map.log_buckets().map(|it| it.url.clone())));
+            // Its release repaired no references, and kept no record of its losses.
+            map.require_ref_repair(HashRange::ALL);
         }
-        // Earlier releases repaired no references, and kept no record of their losses.
-        map.require_ref_repair(HashRange::ALL);
         Ok(map)
     }
 }
@@ -88,7 +95,10 @@ impl ClusterMap {
     /// The map with which a rebuilt database begins: no nodes, and these `shards`, which must be in
     /// order and cover every hash.
     pub fn rebuilt(position: LogPosition, shards: Vec<Shard>) -> Self {
-        let mut map = Self { position, shards: ShardTable::new(shards), ..Self::default() };
+        // The bucket may hold any format that this release reads.
+        let version = SupportedVersions::THIS_RELEASE.newest;
+        let mut map =
+            Self { position, shards: ShardTable::new(shards), version, ..Self::default() };
         // The rebuild may have accepted a loss, and only the lost database knew of an unfinished repair.
         map.require_ref_repair(HashRange::ALL);
         map
@@ -118,6 +128,11 @@ impl ClusterMap {
 
 /// Queries.
 impl ClusterMap {
+    /// The version whose formats the nodes write.
+    pub fn version(&self) -> ClusterVersion {
+        self.version
+    }
+
     /// All shards, in the order of their ranges.
     pub fn shards(&self) -> &[Shard] {
         &self.shards
@@ -309,17 +324,35 @@ impl ClusterMap {
 
 /// The state machine's transitions.
 impl ClusterMap {
-    /// Applies the next command of the log. The result depends only on the map and the command.
+    /// Applies the next command of the log, given its stored bytes. The fingerprint is of those bytes,
+    /// which may be in an earlier format than this release would give the command.
+    pub fn apply_stored(&mut self, stored: &[u8]) -> Result<(), DecodeError> {
+        self.step(Command::from_bytes(stored)?, stored);
+        Ok(())
+    }
+
+    /// Applies the next command of the log, as this release stores it.
     pub fn apply(&mut self, command: Command) {
+        let stored = command.to_bytes();
+        self.step(command, &stored);
+    }
+
+    /// The result depends only on the map and the command.
+    fn step(&mut self, command: Command, stored: &[u8]) {
         self.position = self.position + 1;
-        self.fingerprints.extend(&command.to_bytes());
+        self.fingerprints.extend(stored);
         match command {
             Command::Join(member) => {
                 for bucket in member.log_buckets.iter() {
                     self.retired_log_buckets.remove(&bucket.url);
                 }
+                let versions = member.versions;
                 self.members.insert(NodeEpoch(self.position.0), member.into());
+                if self.version < versions.oldest {
+                    self.raise_version(versions.newest);
+                }
             }
+            Command::RaiseVersion(version) => self.raise_version(version),
             Command::SetWeight { node, weight } => self.set_weight(node, weight),
             Command::Drain(node) => {
                 if self.live().any(|(other, member)| other != node && member.weight > 0) {
@@ -435,6 +468,14 @@ impl ClusterMap {
         shards.iter().filter(is_unchanged).map(|&(range, _)| range).collect()
     }
 
+    fn raise_version(&mut self, version: ClusterVersion) {
+        let is_supported = self.live().all(|(_, member)| member.versions.contains(version));
+        // Without a live member, nothing shows that any release supports the version.
+        if is_supported && self.live().next().is_some() {
+            self.version = self.version.max(version);
+        }
+    }
+
     fn set_weight(&mut self, node: NodeEpoch, weight: u16) {
         self.members.entry(node).and_modify(|member| Arc::make_mut(member).weight = weight);
         if weight == 0 {
@@ -531,15 +572,14 @@ mod tests {
     }
 
     #[test]
-    fn maps_of_earlier_versions_are_still_read_and_have_their_fork_refs_repaired() {
+    fn maps_of_earlier_releases_are_read_and_the_first_has_its_fork_refs_repaired() {
         let mut map = after(&[1, 2]);
         let bytes = map.to_bytes();
+        let without = |version, missing| [&[version], &bytes[1..bytes.len() - missing]].concat();
+        assert_eq!(ClusterMap::from_bytes(&without(13, 1)).as_ref(), Ok(&map));
         map.require_ref_repair(HashRange::ALL);
         // The time takes seven bytes, and each other field one.
-        for (version, missing_bytes) in [(8, 12), (9, 11), (10, 10), (11, 3), (12, 2)] {
-            let old = [&[version], &bytes[1..bytes.len() - missing_bytes]].concat();
-            assert_eq!(ClusterMap::from_bytes(&old).as_ref(), Ok(&map));
-        }
+        assert_eq!(ClusterMap::from_bytes(&without(8, 13)), Ok(map));
     }
 
     #[test]

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::version::SupportedVersions;
 use crate::{BatchNo, NodeEpoch};
 
 /// The live and the sealed nodes. Every command copies the map, so its versions share each member.
@@ -30,6 +31,21 @@ pub struct Member {
     pub window: u16,
     pub log_buckets: LogBuckets,
     pub sealed: bool,
+    /// The cluster's versions in which the node's release can serve.
+    pub versions: SupportedVersions,
+}
+
+/// A [`Member`] as it was stored before clusters had versions.
+#[derive(Deserialize)]
+pub(super) struct UnversionedMember(String, String, String, u16, u16, LogBuckets, bool);
+
+impl From<UnversionedMember> for Member {
+    fn from(stored: UnversionedMember) -> Self {
+        let UnversionedMember(url, peer_address, zone, weight, window, log_buckets, sealed) =
+            stored;
+        let versions = SupportedVersions::default();
+        Self { url, peer_address, zone, weight, window, log_buckets, sealed, versions }
+    }
 }
 
 /// The buckets that hold a node epoch's WAL. With none, the WAL is in the main store.

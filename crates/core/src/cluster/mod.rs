@@ -26,6 +26,7 @@ mod shard;
 mod shard_table;
 mod shards_done;
 mod time;
+mod version;
 mod wal_audit;
 pub mod writers;
 
@@ -39,4 +40,5 @@ pub use ref_repair::RefRepair;
 pub use report::{FailingRequest, Heartbeat, Heartbeats, NodeReport, ShardLoad};
 pub use shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, PlanChange, Shard};
 pub use time::{Moment, TimeSetting};
+pub use version::{ClusterVersion, SupportedVersions};
 pub use wal_audit::FailedAudit;

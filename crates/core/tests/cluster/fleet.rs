@@ -30,6 +30,7 @@ pub fn member(weight: u16) -> Member {
         window: 32,
         log_buckets: Default::default(),
         sealed: false,
+        versions: SupportedVersions::THIS_RELEASE,
     }
 }
 

@@ -5,4 +5,5 @@ mod failure_detector;
 mod fleet;
 mod placement;
 mod quarantine;
+mod versions;
 mod writers;

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, Command, Fingerprint};
+use freshet_core::cluster::{ClusterMap, Fingerprint, SupportedVersions};
 use freshet_core::codec::Versioned;
 use freshet_core::{Generation, LogPosition};
 use freshet_host::{Event, Host, Instant, watch};
@@ -222,8 +222,11 @@ impl MapWatcher {
             }
             None => base.clone(),
         };
+        check_version(&map)?;
         for command in &commands {
-            map.apply(Command::from_bytes(command)?);
+            map.apply_stored(command)?;
+            // The next command may be in the new version's format.
+            check_version(&map)?;
         }
         assert_eq!(map.position, end, "the command log has a gap");
         check_history(&map, end, fingerprint)?;
@@ -231,6 +234,13 @@ impl MapWatcher {
         self.accept_if_newer(map);
         Ok(())
     }
+}
+
+fn check_version(map: &ClusterMap) -> Result<(), Fatal> {
+    if map.version() > SupportedVersions::THIS_RELEASE.newest {
+        return Err(Fatal::TooOld(map.version()));
+    }
+    Ok(())
 }
 
 /// Fails if the commands that took `map` up to `position` do not have this `fingerprint`.

@@ -31,7 +31,7 @@ impl Purpose {
     /// The first eight bytes of a connection. The last is the version of the peer protocol.
     const fn magic(self) -> u64 {
         u64::from_be_bytes(match self {
-            Self::Link => *b"freshetH",
+            Self::Link => *b"freshetI",
             // It has the version of a link.
             Self::TailLink => Self::Link.magic().to_le_bytes(),
             Self::Witness => *b"fwitnes1",

@@ -52,6 +52,7 @@ mod subscriptions;
 mod tenants;
 mod three_zones;
 mod ttl;
+mod versions;
 mod wal_damage;
 mod wiretap;
 mod writers;

@@ -6,8 +6,7 @@ use freshet_core::NodeEpoch;
 use freshet_core::cluster::Job;
 use freshet_core::stream::Refusal;
 use freshet_host::Event;
-use freshet_meta::{Database, Incarnation, Wanted};
-use freshet_node::Fatal;
+use freshet_meta::Database;
 use freshet_storage::StoreError;
 
 use crate::faults::Faults;
@@ -272,33 +271,6 @@ async fn a_log_that_is_lost_whole_is_damage_if_a_heartbeat_told_of_it() {
 
 /// Version 6 of a report whose durable prefix is 1.
 const EARLIER_REPORT: &[u8] = &[6, 1, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0];
-
-#[tokio::test(start_paused = true)]
-async fn a_node_writes_nothing_and_does_not_start_until_those_of_an_earlier_release_have_stopped() {
-    let rig = Rig::new();
-    let node = rig.start(1).await.remove(0);
-    create(&node, &name(0)).await;
-    let epoch = node.epoch().unwrap();
-    drop(node);
-    let beat = || rig.database.write_heartbeat(epoch, EARLIER_REPORT.into());
-    beat().await.unwrap();
-    // As after an outage of the database, the heartbeat is old, and the bucket must be claimed anew.
-    rig.host.sleep(Duration::from_secs(60)).await;
-    rig.database.restart_as(Incarnation(7));
-    let before = rig.database.metadata_snapshot(&Wanted::Epochs).await.unwrap();
-
-    let run_earlier_node = async {
-        for _ in 0..100 {
-            rig.host.sleep(Duration::from_millis(100)).await;
-            beat().await.unwrap();
-        }
-    };
-    let (started, ()) = tokio::join!(rig.try_start(), run_earlier_node);
-    assert_eq!(started.err(), Some(Fatal::OtherRelease(epoch)));
-    let after = rig.database.metadata_snapshot(&Wanted::Epochs).await.unwrap();
-    assert_eq!((after.pairing, after.end), (before.pairing, before.end));
-    rig.start(1).await;
-}
 
 #[tokio::test(start_paused = true)]
 async fn a_heartbeat_from_before_an_upgrade_still_tells_of_a_lost_log() {

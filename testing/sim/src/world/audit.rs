@@ -147,7 +147,7 @@ impl Audit {
         let news = at_once(self.memory.catch_up(LogPosition(0)));
         let snapshot = news.snapshot.map(|bytes| ClusterMap::from_bytes(&bytes).expect("a map"));
         let mut map = snapshot.unwrap_or_default();
-        news.commands.iter().for_each(|c| map.apply(Command::from_bytes(c).expect("a command")));
+        news.commands.iter().for_each(|c| map.apply_stored(c).expect("a command"));
         map
     }
 

@@ -1,0 +1,40 @@
+//! The cluster's version, which names the formats that its nodes write.
+//!
+//! Each release supports a range of versions, and declares that range when a node joins. The version
+//! rises only to one that every live member supports, and never falls. So no node meets bytes that it
+//! cannot read, and an earlier release can take a later one's place until the version has risen.
+//!
+//! A node whose `Join` lands just after a rise is a member of a cluster that it does not support. It
+//! reads the command log up to its own `Join` before it serves, and so finds that out in time.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// One version of every stored format, and of the peer protocol. `docs/formats.md` lists them.
+///
+/// The default, 0, stands for the releases that knew of no cluster's version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterVersion(pub u16);
+
+impl fmt::Display for ClusterVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// The versions whose formats a release can write. It also reads those of all earlier versions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SupportedVersions {
+    pub oldest: ClusterVersion,
+    pub newest: ClusterVersion,
+}
+
+impl SupportedVersions {
+    /// While this is a single version, no writer has to look at the cluster's.
+    pub const THIS_RELEASE: Self = Self { oldest: ClusterVersion(1), newest: ClusterVersion(1) };
+
+    pub fn contains(self, version: ClusterVersion) -> bool {
+        (self.oldest..=self.newest).contains(&version)
+    }
+}

@@ -1,0 +1,78 @@
+//! Nodes that meet members and data of other releases.
+
+use std::time::Duration;
+
+use freshet_core::cluster::{ClusterVersion, Command, Member, SupportedVersions};
+use freshet_core::codec::Versioned;
+use freshet_core::{LogPosition, NodeEpoch};
+use freshet_meta::{Database, Incarnation, Wanted, WriteOutcome};
+use freshet_node::Fatal;
+
+use crate::rig::*;
+
+/// A `Join` in version 9, from before clusters had versions.
+const EARLIER_JOIN: &[u8] = b"\x09\x00\x03old\x03old\x00\x01\x20\x00\x00";
+/// Version 6 of a report.
+const EARLIER_REPORT: &[u8] = &[6, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
+
+async fn join(rig: &Rig, command: &[u8]) -> NodeEpoch {
+    match rig.database.join(LogPosition(0), 7, command.to_vec().into()).await.unwrap() {
+        WriteOutcome::Done(position) => NodeEpoch(position.0),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_writes_nothing_and_does_not_start_until_those_of_an_earlier_release_have_stopped() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    create(&node, &name(0)).await;
+    drop(node);
+    let epoch = join(&rig, EARLIER_JOIN).await;
+    let beat = || rig.database.write_heartbeat(epoch, EARLIER_REPORT.into());
+    beat().await.unwrap();
+    // As after an outage of the database, the heartbeat is old, and the bucket must be claimed anew.
+    rig.host.sleep(Duration::from_secs(60)).await;
+    rig.database.restart_as(Incarnation(7));
+    let before = rig.database.metadata_snapshot(&Wanted::Epochs).await.unwrap();
+
+    let run_earlier_node = async {
+        for _ in 0..100 {
+            rig.host.sleep(Duration::from_millis(100)).await;
+            beat().await.unwrap();
+        }
+    };
+    let (started, ()) = tokio::join!(rig.try_start(), run_earlier_node);
+    assert_eq!(started.err(), Some(Fatal::OtherRelease(epoch)));
+    let after = rig.database.metadata_snapshot(&Wanted::Epochs).await.unwrap();
+    assert_eq!((after.pairing, after.end), (before.pairing, before.end));
+    rig.start(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_start_seals_a_killed_node_of_an_earlier_release_and_raises_the_version() {
+    let rig = Rig::new();
+    let earlier = join(&rig, EARLIER_JOIN).await;
+    let map = rig.try_start().await.unwrap().map();
+    assert!(!map.is_live(earlier));
+    assert_eq!(map.version(), SupportedVersions::THIS_RELEASE.newest);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_too_old_says_so_and_writes_nothing() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let member = Member::clone(&node.map().members[&node.epoch().unwrap()]);
+    node.leave().await;
+    let next = ClusterVersion(SupportedVersions::THIS_RELEASE.newest.0 + 1);
+    let later = Member { versions: SupportedVersions { oldest: next, newest: next }, ..member };
+    join(&rig, &Command::Join(later).to_bytes()).await;
+    let unknown_command = vec![Command::VERSION, 127];
+    rig.database.propose(LogPosition(0), unknown_command.into()).await.unwrap();
+    rig.database.restart_as(Incarnation(7));
+    let before = rig.database.metadata_snapshot(&Wanted::Epochs).await.unwrap();
+
+    assert_eq!(rig.try_start().await.err(), Some(Fatal::TooOld(next)));
+    let after = rig.database.metadata_snapshot(&Wanted::Epochs).await.unwrap();
+    assert_eq!((after.pairing, after.end), (before.pairing, before.end));
+}
