@@ -126,7 +126,11 @@ pub const REMOVE_WRITERS_AFTER: Duration = Duration::from_secs(120);
 /// so that is tried rarely.
 pub const KEEP_WRITERS_AFTER_LAG: Duration = Duration::from_secs(3600);
 
-// Streams with a TTL.
+// Streams with a TTL or a retention.
+
+/// The time within which a call is answered, or fails. So a write that is found in a WAL is acknowledged within
+/// this time, or never.
+pub const CALL_ENDS_WITHIN: Duration = Duration::from_secs(10);
 
 /// The least time that a stream must have had no readers before their departure is logged. It spans
 /// the gap between two long-polls, however short the TTL is.

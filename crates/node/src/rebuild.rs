@@ -21,8 +21,8 @@ use freshet_storage::markers::{Adoptions, MarkerBody, ProgressMarker, Root, Root
 use freshet_storage::time_setting;
 use freshet_storage::timing::LOG_BUCKET_DOWN_AFTER;
 use freshet_storage::wal::{
-    BatchRange, GapReport, LastReceipt, LogStores, RecoveryBudget, SealedLog, StoreOpener,
-    WalRecovery, audit, confirm_end, reported_end,
+    BatchRange, GapReport, LogStores, RecoveryBudget, SealedLog, StoreOpener, WalRecovery, audit,
+    confirm_end, receipts_end, reported_end,
 };
 use freshet_storage::{ObjectIdAllocator, ReadError, RetryingStore, Store, claim};
 use futures::{StreamExt, TryStreamExt};
@@ -354,12 +354,11 @@ impl Replayer {
         let lease = ObjectIdAllocator::on_behalf_of(node, bucket.host().random()).lease();
         let log = WalKeys { node, window };
         // The root may be an older marker than its node's last, with all that follows it trimmed.
-        let receipt = LastReceipt::read(&buckets, node, LOG_BUCKET_DOWN_AFTER).await;
-        let reported = reported_end(bucket, node).await.max(receipt.end).max(trim);
+        let receipt = receipts_end(&buckets, node, LOG_BUCKET_DOWN_AFTER).await;
+        let reported = reported_end(bucket, node).await.max(receipt).max(trim);
         let reported = reported.max(runs.wal_end(node));
         let sealed = SealedLog { log, trim, reported, report_age: Duration::ZERO };
         let mut recovery = WalRecovery::open(&buckets, budget, sealed).await;
-        recovery.late_writes.note(receipt.times);
         while let Some(range) = recovery.next_range(config.largest_checkpoint_bytes()).await? {
             let BatchRange { mut batches, end } = range;
             // The other entries are of shards that have moved on, and are in their new roots.

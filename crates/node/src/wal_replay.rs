@@ -1,28 +1,25 @@
 //! WAL replay: reads a sealed node's WAL and writes its entries out as checkpoints.
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use freshet_core::BatchNo;
 use freshet_core::cluster::{Shard, WalGap};
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::Entry;
-use freshet_core::{BatchNo, NodeEpoch};
-use freshet_host::{Task, ThreadPool};
+use freshet_host::ThreadPool;
 use freshet_meta::{TableRow, Wanted};
 use freshet_storage::ObjectIdLease;
 use freshet_storage::keys::WalKeys;
 use freshet_storage::lsm::LostWalEnd;
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::wal::{
-    BatchRange, GapReport, LastReceipt, SealedLog, UndurableUntil, WalBuckets, WalRecovery,
-    confirm_end,
+    BatchRange, GapReport, SealedLog, WalBuckets, WalRecovery, confirm_end,
 };
-use futures::future::{OptionFuture, Shared, join};
+use futures::future::{OptionFuture, join};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use crate::context::NodeContext;
-use crate::timing::control::LAST_RECEIPT_WAIT;
 
 /// Which of a WAL's entries go into checkpoints.
 #[derive(Clone)]
@@ -50,22 +47,6 @@ pub(crate) struct WalReplay {
     pub known_end: Option<BatchNo>,
     /// Whether an earlier attempt found a gap, so that this one probably will too.
     pub had_gap: bool,
-    /// What the writer's last heartbeat tells.
-    pub heartbeat_times: UndurableUntil,
-    pub last_receipt: LastReceiptRead,
-}
-
-/// A read of a WAL's last receipt, which may be under way or done. It gives `None` if it was too slow.
-pub(crate) type LastReceiptRead = Shared<Task<Option<LastReceipt>>>;
-
-pub(crate) fn begin_last_receipt_read(buckets: &WalBuckets, node: NodeEpoch) -> LastReceiptRead {
-    let host = buckets.host();
-    let buckets = buckets.clone();
-    let read = async move {
-        let read = LastReceipt::read(&buckets, node, Duration::ZERO);
-        buckets.host().timeout(LAST_RECEIPT_WAIT, read).await
-    };
-    host.spawn(ThreadPool::Store, read).shared()
 }
 
 impl WalReplay {
@@ -172,7 +153,7 @@ impl WalReplay {
 /// committed together.
 async fn checkpoint_in_ranges(
     context: &Arc<NodeContext>,
-    WalReplay { sealed, reused, buckets, lease, heartbeat_times, last_receipt, .. }: &WalReplay,
+    WalReplay { sealed, reused, buckets, lease, .. }: &WalReplay,
     scope: ReplayScope,
 ) -> Result<(Vec<TableRow>, Result<BatchNo, WalGap>), DecodeError> {
     let mut recovery = WalRecovery::open(buckets, &context.recovery_budget, *sealed).await;
@@ -180,11 +161,6 @@ async fn checkpoint_in_ranges(
     let mut writes = FuturesUnordered::new();
     let mut held_bytes = 0;
     let mut tables = Vec::new();
-    recovery.late_writes.note(heartbeat_times.clone());
-    if let (Some(receipt), _) = join(last_receipt.clone(), recovery.advance()).await {
-        recovery.late_writes.note(receipt.times);
-        recovery.unacknowledged = Some(receipt.end.max(sealed.reported));
-    }
     while let Some(range) = recovery.next_range(range_bytes).await? {
         let bytes: usize = range.batches.iter().flatten().map(Entry::bytes).sum();
         let write = write_checkpoint(context.clone(), lease.clone(), scope.clone(), range);

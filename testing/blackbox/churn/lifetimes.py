@@ -11,6 +11,7 @@ from rig.record import grouped, unless
 from rig.wire import in_seconds
 
 ABSENT = ("not_found", "gone")
+FAILOVER, CALL = 10, 10  # The seconds within which each is over.
 
 
 class Lifetimes(Workload):
@@ -79,9 +80,16 @@ def retention_keeps_a_record_for_its_time(h):
             yield unless(look["got"]["first"] <= write["got"]["first"], look, write)
 
 
+def counts_from(h, write):
+    """The latest start of a write's retention. A failover while it is kept may find it in a WAL, and renew it."""
+    due = write["t1"] + write["seconds"] * 17 / 16
+    ends = [fault["t1"] + FAILOVER for fault in h.fault if fault["t0"] < due]
+    return max([write["t1"]] + [end + CALL for end in ends if write["t0"] < end])
+
+
 def no_read_or_fork_gets_a_record_a_sixteenth_after_its_retention(h):
     for look, write in ages(h):
-        if look["t0"] > write["t1"] + write["seconds"] * 17 / 16:
+        if look["t0"] > counts_from(h, write) + write["seconds"] * 17 / 16:
             yield unless(look["got"]["first"] >= write["got"]["next"], look, write)
 
 

@@ -84,6 +84,7 @@ pub async fn lose_and_rebuild(cluster: &Cluster) -> Result<(), String> {
         try_join(try_to_rebuild(cluster), rival).await?;
     }
     while !try_to_rebuild(cluster).await? {}
+    cluster.audit.note_replay();
     tally::count(Fault::DatabaseRebuilt);
     cluster.weather.mend(&cuts);
     Ok(())

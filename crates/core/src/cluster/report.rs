@@ -37,8 +37,7 @@ pub struct NodeReport {
     pub failing: Vec<FailingRequest>,
     /// The cluster's time of day when the node made the report, as the node knew it.
     pub time: Timestamp,
-    /// The durable batches whose renewals of TTLs and retentions are not durable, each with the time at
-    /// which it became so.
+    /// Always empty, and never read.
     pub unrenewed: Vec<(BatchNo, Timestamp)>,
     /// How long the database took to answer the quicker of the node's last two heartbeats.
     pub database_round_trip: Duration,
@@ -109,9 +108,16 @@ pub struct Heartbeat {
     /// How much of that a slow database can explain, as far as the reader has seen for itself.
     pub allowance: Duration,
     pub report: NodeReport,
+    /// Whether this release cannot decode the report. An empty one then takes its place.
+    pub is_unreadable: bool,
 }
 
 impl Heartbeat {
+    /// The node's durable prefix, unless that is unknown.
+    pub fn durable(&self) -> Option<BatchNo> {
+        (!self.is_unreadable).then_some(self.report.durable)
+    }
+
     /// The part of the age that counts against the node. Only the whole age can show that it is alive.
     pub fn lateness(&self) -> Duration {
         self.age.saturating_sub(self.allowance)

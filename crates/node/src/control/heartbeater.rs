@@ -71,7 +71,7 @@ impl Heartbeater {
                 is_settled |= (is_needed || now - begun >= probation)
                     && peers.link(self.owner.epoch).is_some()
                     && peers.has_tried_neighbours(&map);
-                self.send(&map, &self.report(&map, is_settled, now), now).await;
+                self.send(&map, &self.report(&map, is_settled, now)).await;
             }
             interval.await;
         }
@@ -80,7 +80,6 @@ impl Heartbeater {
     fn report(&self, map: &ClusterMap, settled: bool, now: Instant) -> NodeReport {
         let mut failing = self.context.log_stores.failing_requests();
         failing.extend(self.owner.wal.buckets.losses());
-        // In this order, so that what the report does not call durable was not so at its time.
         let Moment { time, last_step } = self.context.clock.moment();
         let durable = self.owner.wal.durable();
         let [earlier_round_trip, round_trip] = *self.round_trips.lock();
@@ -96,7 +95,7 @@ impl Heartbeater {
             ready_for: self.owner.adopter.ready_for(),
             failing,
             time,
-            unrenewed: self.owner.wal.unrenewed(),
+            unrenewed: Vec::new(),
             database_round_trip: round_trip.min(earlier_round_trip),
             last_step,
         }
@@ -111,15 +110,13 @@ impl Heartbeater {
         if is_excused { lag.min(WAL_STUCK_TIMEOUT) } else { lag }
     }
 
-    /// Sends one heartbeat, whose report was `made` then. If that fails, returns only once the database answers
-    /// again.
-    async fn send(&self, map: &ClusterMap, report: &NodeReport, made: Instant) {
+    /// Sends one heartbeat. If that fails, returns only once the database answers again.
+    async fn send(&self, map: &ClusterMap, report: &NodeReport) {
         let context = &self.context;
         if let Ok(round_trip) = context.metadata.write_heartbeat(self.owner.epoch, report).await {
             let mut round_trips = self.round_trips.lock();
             *round_trips = [round_trips[1], round_trip];
             self.owner.wal.note_witnessed(report.durable);
-            self.owner.wal.note_time_witnessed(made);
             let now = context.host.now();
             let mut contact = self.contact.lock();
             let unbroken = contact.filter(|it| now - it.last <= self.longest_gap(map));

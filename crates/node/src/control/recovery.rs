@@ -9,20 +9,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::{
-    ClusterMap, Command, Heartbeats, Job, NodeReport, RecoveryOutcome, Shard, WalGap,
+    ClusterMap, Command, Heartbeat, Heartbeats, Job, RecoveryOutcome, Shard, WalGap,
 };
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::Event;
 use freshet_meta::{EpochRow, TableRow, Wanted};
 use freshet_storage::ObjectIdAllocator;
 use freshet_storage::keys::WalKeys;
-use freshet_storage::wal::{ProgressReport, SealedLog, UndurableUntil, post_seal_notice};
+use freshet_storage::wal::{ProgressReport, SealedLog, post_seal_notice};
 use futures::future::join;
 
 use crate::context::NodeContext;
 use crate::metadata::retry_until_answered;
 use crate::new_owners;
-use crate::wal_replay::{LastReceiptRead, ReplayScope, WalReplay, begin_last_receipt_read};
+use crate::wal_replay::{ReplayScope, WalReplay};
 
 /// Returns once the recovery of `node` has been committed, by this node or by another.
 pub(crate) async fn recover(context: Arc<NodeContext>, node: NodeEpoch) {
@@ -88,6 +88,7 @@ struct Witnesses {
     /// Those of all nodes.
     heartbeats: Heartbeats,
     report: ProgressReport,
+    /// Whether the node may have stated more than is known: a report may be lost, or its heartbeat unreadable.
     may_lack_reports: bool,
     /// The highest durable prefix that the node has stated. Its WAL cannot end before that.
     durable: BatchNo,
@@ -99,8 +100,10 @@ impl Witnesses {
         let report = ProgressReport::latest(&context.bucket, row.node);
         let (heartbeats, (report, may_lack_reports)) = join(heartbeats, report).await;
         let last_heartbeat = heartbeats.get(&row.node);
-        let durable = last_heartbeat.map_or(row.trim, |heartbeat| heartbeat.report.durable);
-        Self { durable: durable.max(report.durable), heartbeats, report, may_lack_reports }
+        let stated = last_heartbeat.map_or(Some(row.trim), Heartbeat::durable);
+        let may_lack_reports = may_lack_reports || stated.is_none();
+        let durable = stated.unwrap_or(row.trim).max(report.durable);
+        Self { durable, heartbeats, report, may_lack_reports }
     }
 }
 
@@ -113,13 +116,10 @@ async fn replay_witnessed_wal(
     wal: WalKeys,
     shards: Arc<[Shard]>,
 ) -> Result<(Vec<TableRow>, RecoveryOutcome, Heartbeats), WalGap> {
-    let buckets = context.log_stores.buckets(&map.members[&wal.node].log_buckets);
-    let receipt = begin_last_receipt_read(&buckets, wal.node);
     let mut witnesses = Witnesses::read(context, row).await;
     loop {
         let known = witnesses.durable;
-        let (tables, outcome) =
-            replay_wal(context, map, row, wal, &shards, witnesses, &receipt).await?;
+        let (tables, outcome) = replay_wal(context, map, row, wal, &shards, witnesses).await?;
         witnesses = Witnesses::read(context, row).await;
         match outcome {
             RecoveryOutcome::Ends(end) | RecoveryOutcome::Deferred { end, .. }
@@ -137,14 +137,12 @@ async fn replay_wal(
     wal: WalKeys,
     shards: &Arc<[Shard]>,
     Witnesses { heartbeats, report, may_lack_reports, durable }: Witnesses,
-    last_receipt: &LastReceiptRead,
 ) -> Result<(Vec<TableRow>, RecoveryOutcome), WalGap> {
     let node = wal.node;
     let job = Job::Recovery(node);
     let is_reported = report.serial > 0 && report.durable == durable;
     let last_heartbeat = heartbeats.get(&node).filter(|_| !is_reported);
     let age = last_heartbeat.map(|heartbeat| heartbeat.age).unwrap_or_default();
-    let times_of = |it: &NodeReport| UndurableUntil::new(it.unrenewed.clone(), it.durable, it.time);
     let mut replay = WalReplay {
         sealed: SealedLog {
             log: wal,
@@ -158,8 +156,6 @@ async fn replay_wal(
         may_end_at: map.jobs().accepted_end(job),
         known_end: None,
         had_gap: map.jobs().unaccepted_gap(job).is_some(),
-        heartbeat_times: heartbeats.get(&node).map(|it| times_of(&it.report)).unwrap_or_default(),
-        last_receipt: last_receipt.clone(),
     };
     // Earlier attempts have crashed or hung, so each new owner will replay its own shard instead.
     if map.jobs().must_defer(node) {

@@ -276,8 +276,10 @@ impl MetadataClient {
         let allowance = self.heartbeat_allowance();
         let heartbeats = rows.into_iter().map(|row| {
             // A node that has sent no heartbeat yet has an empty report, which asks for no shards.
-            let report = NodeReport::from_bytes(&row.report).unwrap_or_default();
-            (row.node, Heartbeat { age: row.age, allowance, report })
+            let report = NodeReport::from_bytes(&row.report);
+            let is_unreadable = report.is_err() && !row.report.is_empty();
+            let report = report.unwrap_or_default();
+            (row.node, Heartbeat { age: row.age, allowance, report, is_unreadable })
         });
         Ok(heartbeats.collect())
     }

@@ -193,7 +193,8 @@ where
         let skipped = self.backup.time_setting.skipped;
         let at = |now| Context { now, skipped, ..Context::default() };
         let as_of = at(if is_fixed { self.now } else { taken });
-        if !head.is_tailed() && due_expiry_change(head, StreamUsage::default(), &as_of).is_some() {
+        let is_in_use = head.is_tailed() && head.ttl().is_some();
+        if !is_in_use && due_expiry_change(head, StreamUsage::default(), &as_of).is_some() {
             return Err(StreamOutcome::Expired);
         }
         let first = match due_retention_trim(head, head.next, &at(taken)) {

@@ -43,10 +43,6 @@ pub const fn idle_map_query_interval(query_interval: Duration) -> Duration {
     longer(query_interval.saturating_mul(10), Duration::from_millis(250))
 }
 
-/// How long a recovery may take to find a WAL's last receipt. That needs a listing, for which a failover
-/// cannot wait long. Without the receipt, TTLs and retentions count from the writer's last heartbeat.
-pub const LAST_RECEIPT_WAIT: Duration = Duration::from_secs(1);
-
 // The cluster's time of day.
 
 /// How often a node reads the database's clock.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use freshet_core::timing::CALL_ENDS_WITHIN;
+
 use super::control::DoublingWait;
 
 // The WAL writer.
@@ -22,9 +24,6 @@ pub const WAL_MAX_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a written WAL object adds its size to the carry budget. It is short, so that the budget
 /// follows the store's present bandwidth.
 pub const CARRY_CREDIT_LIFETIME: Duration = Duration::from_secs(1);
-/// How old the time in the last receipt or heartbeat may be when a write with a TTL or a retention is
-/// acknowledged. If the owner then dies, they count from that time, and so end this much too early.
-pub const WITNESSED_TIME_MAX_AGE: Duration = Duration::from_secs(1);
 
 /// How long a heartbeat or a commit must go unanswered before the owner writes progress reports, and the
 /// time between those. Each of their keys then gets one write a second, which all stores allow.
@@ -89,6 +88,8 @@ pub const COMMIT_GRACE_AFTER: Duration = Duration::from_secs(2);
 /// How often the presence timers are polled, and so how late one can fire.
 pub const PRESENCE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+// The grace also renews the TTLs of replayed writes, whose calls must have ended by then.
+const _: () = assert!(CALL_ENDS_WITHIN.as_millis() <= READER_RECONNECT_GRACE.as_millis());
 const _: () = assert!(COMMIT_GRACE_AFTER.as_millis() < READER_RECONNECT_GRACE.as_millis());
 
 // Shards and handoffs.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use freshet_core::timing::CALL_ENDS_WITHIN;
+
 // Calls.
 
 /// How long after its request arrived a call fails, if it has no answer. It is a little under the
@@ -169,6 +171,7 @@ pub(crate) const PROMPT_WRITE: Duration = Duration::from_millis(1);
 pub(crate) const LINK_QUANTUM: Duration = Duration::from_millis(100);
 
 const _: () = {
+    assert!(CALL_DEADLINE.as_millis() < CALL_ENDS_WITHIN.as_millis());
     assert!(MIN_CALL_TIME.as_millis() < CALL_DEADLINE.as_millis());
     assert!(CHANGE_LEASE.as_millis() + MIN_CALL_TIME.as_millis() < CALL_DEADLINE.as_millis());
     assert!(CATCH_UP_MAX_DELAY.as_millis() + MIN_CALL_TIME.as_millis() < CALL_DEADLINE.as_millis());

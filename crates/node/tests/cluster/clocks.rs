@@ -574,6 +574,7 @@ async fn a_stop_counts_towards_ttls_and_retentions_even_if_the_next_nodes_clock_
         let mut rig = Rig::new();
         let first = Skewed::by(0, &rig).start(&mut rig).await;
         let names = write_streams_lasting(&first, 32).await;
+        first.drain().await;
         first.leave().await;
         rig.host.sleep(Duration::from_secs(35)).await;
         assert_have_expired(&Skewed::by(skew, &rig).start(&mut rig).await, &names).await;
@@ -817,6 +818,7 @@ async fn a_stop_counts_in_full_and_a_jump_during_it_does_not() {
     let machine = Skewed { boot_id: Some(1), ..machine };
     let node = machine.start(&mut rig).await;
     let names = write_streams_lasting(&node, 64).await;
+    node.drain().await;
     node.leave().await;
     rig.host.sleep(Duration::from_secs(40)).await;
     machine.wall.set(DAY_MS);
@@ -892,6 +894,7 @@ async fn a_stop_counts_in_full_though_the_next_nodes_clock_is_a_little_slow() {
     let mut rig = Rig::new();
     let first = Skewed::by(0, &rig).start(&mut rig).await;
     let names = write_streams_lasting(&first, 32).await;
+    first.drain().await;
     first.leave().await;
     rig.host.sleep(Duration::from_secs(35)).await;
     let next = Skewed::by(-20_000, &rig).start(&mut rig).await;

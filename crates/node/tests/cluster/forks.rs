@@ -257,6 +257,10 @@ async fn a_forks_first_append_does_not_renew_the_retention_of_what_it_inherited(
         append(&node, &name(1), 0, "own").await;
         assert_eq!(read_all(&node, &name(1)).await.unwrap(), ["0", "1", "own"]);
 
+        if !is_checkpointed_between {
+            // One checkpoint takes both writes. A recovery would renew the fork's creation itself.
+            node.drain().await;
+        }
         drop(node);
         rig.host.sleep(Duration::from_secs(15)).await;
         assert_eq!(read_all(&rig.start(1).await[0], &name(1)).await.unwrap(), ["own"]);

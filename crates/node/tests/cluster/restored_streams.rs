@@ -346,6 +346,7 @@ async fn a_fast_clock_expires_nothing_in_a_backup_if_the_cluster_is_in_a_directo
     let settings = Settings { retention: Retention::from_secs(10).ok(), ..Settings::default() };
     let create = Create { settings, bodies: Bodies::one(b"young").unwrap(), closed: false };
     node.call(name(0), Op::Create(create)).await.unwrap();
+    node.drain().await;
     node.leave().await;
     let mut vault = Vault::of(&rig);
     vault.rig.host = Host::new(RealMachine::on_current_runtime());
@@ -365,6 +366,7 @@ async fn a_fast_clock_expires_nothing_in_a_backup_in_a_directory_that_is_restore
     let settings = Settings { retention: Retention::from_secs(10).ok(), ..Settings::default() };
     let create = Create { settings, bodies: Bodies::one(b"young").unwrap(), closed: false };
     node.call(name(0), Op::Create(create)).await.unwrap();
+    node.drain().await;
     node.leave().await;
     let mut vault = Vault::of(&rig);
     vault.rig.host = Host::new(RealMachine::on_current_runtime());

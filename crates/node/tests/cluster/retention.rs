@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshet_core::Seq;
 use freshet_core::cluster::Command;
-use freshet_core::stream::{Answer, Create, Expiry, Op, Retention, Settings};
+use freshet_core::stream::{Answer, Create, Expiry, Op, Retention, Settings, Start};
 use freshet_host::Instant;
 use freshet_node::Node;
 use futures::future::join_all;
@@ -74,16 +74,11 @@ async fn a_retention_and_a_ttl_count_from_the_acknowledgement_under_any_owner() 
         };
         tokio::join!(node.call(name(0), stamped(0, "slow")), mend).0.unwrap();
         let acknowledged = rig.host.now();
-        rig.host.sleep(Duration::from_millis(100)).await;
+        rig.until_trimmed().await;
         drop(node);
 
         let node = rig.try_start().await.unwrap();
-        let has_record = async || match node.call(name(0), Op::Inspect).await {
-            Ok(Answer::Found(info)) => info.first < info.next,
-            _ => false,
-        };
-        rig.until("the record's end", async || !has_record().await).await;
-        let kept_ms = (rig.host.now() - acknowledged).as_millis();
+        let kept_ms = (end_of_last_record(&rig, &node).await - acknowledged).as_millis();
         assert!((5000..5500).contains(&kept_ms), "it was kept for {kept_ms} ms");
     }
 }
@@ -96,7 +91,7 @@ async fn a_slow_record_is_kept_though_its_owner_dies_right_after_acknowledging_i
     let outage = faults.hold("put log/");
     let mend = async {
         rig.host.sleep(Duration::from_secs(6)).await;
-        let _check = faults.hold("get claims/");
+        let _answers = faults.hold_answers("put log/");
         drop(outage);
         rig.host.sleep(Duration::from_millis(10)).await;
         faults.hold("put log/")
@@ -108,7 +103,7 @@ async fn a_slow_record_is_kept_though_its_owner_dies_right_after_acknowledging_i
 
     let records = read_all(&rig.try_start().await.unwrap(), &name(0)).await.unwrap();
     assert!(rig.host.now() - acknowledged < Duration::from_secs(5));
-    assert_eq!(records, ["slow"], "bug 23");
+    assert_eq!(records, ["slow"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -120,7 +115,7 @@ async fn a_slow_record_is_kept_though_its_owner_dies_with_no_heartbeat_to_tell_o
     let outage = faults.hold("put log/");
     let mend = async {
         rig.host.sleep(Duration::from_secs(6)).await;
-        let _check = faults.hold("get claims/");
+        let _answers = faults.hold_answers("put log/");
         drop(outage);
         rig.host.sleep(Duration::from_millis(10)).await;
         faults.hold("put log/")
@@ -131,64 +126,39 @@ async fn a_slow_record_is_kept_though_its_owner_dies_with_no_heartbeat_to_tell_o
     drop(node);
 
     let (node, ()) = tokio::join!(rig.try_start(), six_seconds_later);
-    assert_eq!(read_all(&node.unwrap(), &name(0)).await.unwrap(), ["slow"], "bug 23");
+    assert_eq!(read_all(&node.unwrap(), &name(0)).await.unwrap(), ["slow"]);
 }
 
-/// Appends while the database is silent and the `slow` calls take 6 s. The owner dies as it answers, before
-/// its renewal can land. Returns the records that are left 6 s later.
-async fn records_after_a_slow_confirmation(settings: Settings, slow: &'static str) -> Vec<String> {
-    let rig = Rig::new();
-    let (node, faults) = rig.start_faulty().await;
-    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
-    let _heartbeats = faults.hold("sql heartbeat");
-    let outage = faults.hold(slow);
-    let mend = async {
-        rig.host.sleep(Duration::from_secs(6)).await;
-        faults.delay_writes(Duration::from_millis(50));
-        drop(outage);
-    };
-    tokio::join!(node.call(name(0), stamped(0, "slow")), mend).0.unwrap();
-    let six_seconds_later = rig.host.sleep(Duration::from_secs(6));
-    drop(node);
-
-    let (node, ()) = tokio::join!(rig.try_start(), six_seconds_later);
-    read_all(&node.unwrap(), &name(0)).await.unwrap_or_default()
-}
-
+/// The store holds what it would if its answers had been quick. The owner dies before its renewal can land.
 #[tokio::test(start_paused = true)]
-async fn a_record_is_kept_though_its_receipt_was_slow_and_no_heartbeat_tells_of_it() {
+async fn a_record_is_kept_though_the_stores_answer_was_slow_and_no_heartbeat_tells_of_it() {
     for settings in short_lived_settings() {
-        for slow in ["put acks/", "get claims/", "get log/"] {
-            let records = records_after_a_slow_confirmation(settings.clone(), slow).await;
-            assert_eq!(records, ["slow"], "{slow}");
-        }
+        let rig = Rig::new();
+        let (node, faults) = rig.start_faulty().await;
+        node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+        let _heartbeats = faults.hold("sql heartbeat");
+        let answers = faults.hold_answers("put log/");
+        let mend = async {
+            rig.host.sleep(Duration::from_secs(6)).await;
+            drop(answers);
+            faults.hold("put log/")
+        };
+        let (answer, _renewal) = tokio::join!(node.call(name(0), stamped(0, "slow")), mend);
+        answer.unwrap();
+        let died = rig.host.now();
+        drop(node);
+        assert_is_renewed(&rig, &rig.try_start().await.unwrap(), died).await;
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_write_whose_receipt_was_slow_is_not_acknowledged_while_nothing_can_tell_of_that() {
-    let rig = Rig::new();
-    let (node, faults) = rig.start_faulty().await;
-    create(&node, 8).await;
-    let _heartbeats = faults.hold("sql heartbeat");
-    let outage = faults.hold("put acks/");
-    let mend = async {
-        rig.host.sleep(Duration::from_secs(6)).await;
-        drop(outage);
-        faults.hold("put log/")
-    };
-    let (answer, _renewal) = tokio::join!(node.call(name(0), stamped(0, "slow")), mend);
-    assert!(answer.is_err(), "{answer:?}");
 }
 
 /// Meanwhile the writer fills all the slots that it may.
 #[tokio::test(start_paused = true)]
-async fn a_busy_writer_goes_on_after_slow_receipts_without_the_database() {
+async fn a_busy_writer_goes_on_after_slow_answers_without_the_database() {
     let rig = Rig::new();
     let (node, faults) = rig.start_faulty().await;
     create(&node, 3600).await;
     let _heartbeats = faults.hold("sql heartbeat");
-    let outage = faults.hold("put acks/");
+    let outage = faults.hold_answers("put log/");
     let appends = join_all((0..100).map(async |counter| {
         rig.host.sleep(Duration::from_millis(40) * counter).await;
         node.call(name(0), stamped(counter.into(), "slow")).await.unwrap();
@@ -201,7 +171,7 @@ async fn a_busy_writer_goes_on_after_slow_receipts_without_the_database() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn writes_with_deadlines_go_on_without_the_database_though_every_receipt_is_slow() {
+async fn writes_with_deadlines_go_on_without_the_database_though_every_put_is_slow() {
     let rig = Rig::new();
     let (node, faults) = rig.start_faulty().await;
     create(&node, 3600).await;
@@ -213,43 +183,13 @@ async fn writes_with_deadlines_go_on_without_the_database_though_every_receipt_i
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 214")]
 async fn writes_with_deadlines_go_on_without_the_database_though_each_put_takes_three_seconds() {
     let rig = Rig::new();
     let (node, faults) = rig.start_faulty().await;
     create(&node, 3600).await;
     let _heartbeats = faults.hold("sql heartbeat");
     faults.delay_writes(Duration::from_secs(3));
-    let appended = node.call(name(0), stamped(0, "slow")).await;
-    assert!(appended.is_ok(), "bug 214: {appended:?}");
-}
-
-/// The store holds what it would if the second receipt had been quick.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 23")]
-async fn a_record_is_kept_though_two_receipts_in_a_row_were_slow_and_no_heartbeat_tells_of_it() {
-    let rig = Rig::new();
-    let (node, faults) = rig.start_faulty().await;
-    create(&node, 4).await;
-    let _heartbeats = faults.hold("sql heartbeat");
-    let first = faults.hold("put acks/");
-    let mend = async {
-        rig.host.sleep(Duration::from_secs(2)).await;
-        let next_batch = faults.hold("put log/");
-        drop(first);
-        next_batch.caught(1).await;
-        let _second = faults.hold("put acks/");
-        drop(next_batch);
-        rig.host.sleep(Duration::from_secs(3)).await;
-        faults.hold("put log/")
-    };
-    let (answer, _renewal) = tokio::join!(node.call(name(0), stamped(0, "slow")), mend);
-    answer.unwrap();
-    let three_seconds_later = rig.host.sleep(Duration::from_secs(3));
-    drop(node);
-
-    let (node, ()) = tokio::join!(rig.try_start(), three_seconds_later);
-    assert_eq!(read_all(&node.unwrap(), &name(0)).await.unwrap(), ["slow"], "bug 23");
+    node.call(name(0), stamped(0, "slow")).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -269,7 +209,7 @@ async fn a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement() {
         rig.host.sleep(Duration::from_secs(3)).await;
     };
     tokio::join!(relay.call(name(0), stamped(0, "late")), failover).0.unwrap();
-    assert_eq!(read_all(&relay, &name(0)).await.unwrap(), ["late"], "bug 23");
+    assert_eq!(read_all(&relay, &name(0)).await.unwrap(), ["late"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -293,30 +233,54 @@ async fn a_stream_with_a_ttl_is_kept_though_a_failover_has_delayed_an_acknowledg
     assert_eq!(read_all(&relay, &name(0)).await.unwrap(), ["late"]);
 }
 
-/// The store and the database hold what they would if the owner had acknowledged the record before it died.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 23")]
-async fn a_record_is_kept_though_its_owner_died_between_its_receipt_and_its_acknowledgement() {
-    let rig = Rig::new();
-    let (owner, owner_faults) = rig.start_faulty().await;
-    let (relay, relay_faults) = rig.start_faulty().await;
-    let shard = owner.seed().hash(&name(0));
-    owner.propose(Command::Pin { shard, node: owner.epoch() }).await.unwrap();
-    rig.until("the move", async || owns(&owner, &name(0))).await;
-    create(&relay, 2).await;
-    let answer = owner_faults.hold_answers("put acks/");
-    let failover = async {
-        answer.caught(1).await;
-        let _fences = relay_faults.hold("put log/");
-        drop(owner);
-        rig.host.sleep(Duration::from_secs(3)).await;
-    };
-    tokio::join!(relay.call(name(0), stamped(0, "late")), failover).0.unwrap();
-    assert_eq!(read_all(&relay, &name(0)).await.unwrap(), ["late"], "bug 23");
+async fn a_record_is_kept_however_late_in_a_failover_its_acknowledgement_is_delayed() {
+    let kinds = [
+        Settings { retention: Retention::from_secs(2).ok(), ..Settings::default() },
+        Settings { expiry: Expiry::Idle { seconds: 2 }, ..Settings::default() },
+    ];
+    for slow in ["put log/", "put runs/", "sql finish", "put marks/"] {
+        for settings in kinds.clone() {
+            let rig = Rig::new();
+            let (owner, owner_faults) = rig.start_faulty().await;
+            let (relay, relay_faults) = rig.start_faulty().await;
+            let shard = owner.seed().hash(&name(0));
+            owner.propose(Command::Pin { shard, node: owner.epoch() }).await.unwrap();
+            rig.until("the move", async || owns(&owner, &name(0))).await;
+            let create = Op::Create(Create { settings, ..Create::default() });
+            relay.call(name(0), create).await.unwrap();
+            let answer = owner_faults.hold_answers("put log/");
+            let failover = async {
+                answer.caught(1).await;
+                let _slow = relay_faults.hold(slow);
+                drop(owner);
+                rig.host.sleep(Duration::from_secs(5)).await;
+            };
+            tokio::join!(relay.call(name(0), stamped(0, "late")), failover).0.unwrap();
+            rig.host.sleep(Duration::from_millis(1900)).await;
+            assert_eq!(read_all(&relay, &name(0)).await, Ok(vec!["late".into()]), "{slow}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_slow_write_lasts_its_time_and_no_longer_after_a_rebuild_or_in_a_backup() {
+async fn a_recoverys_renewal_puts_no_later_records_timestamp_ahead() {
+    for settings in short_lived_settings() {
+        let rig = Rig::new();
+        let node = rig.start(1).await.remove(0);
+        node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+        append(&node, &name(0), 0, "replayed").await;
+        drop(node);
+        let node = rig.try_start().await.unwrap();
+        append(&node, &name(0), 1, "new").await;
+        let read = node.call(name(0), Op::read(Start::At(Seq(1)))).await;
+        let Ok(Answer::Read(chunk)) = read else { panic!("{read:?}") };
+        assert!(chunk.spans[0].timestamp <= rig.host.wall());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_write_is_renewed_by_a_rebuild_or_in_a_backup() {
     for (settings, is_restored) in
         short_lived_settings().into_iter().cycle().zip([false, false, true, true])
     {
@@ -326,14 +290,14 @@ async fn a_slow_write_lasts_its_time_and_no_longer_after_a_rebuild_or_in_a_backu
         let outage = faults.hold("put log/");
         let mend = async {
             rig.host.sleep(Duration::from_secs(6)).await;
-            let _check = faults.hold("get claims/");
+            let _answers = faults.hold_answers("put log/");
             drop(outage);
             rig.host.sleep(Duration::from_millis(10)).await;
             faults.hold("put log/")
         };
         let (answer, _renewal) = tokio::join!(node.call(name(0), stamped(0, "slow")), mend);
         answer.unwrap();
-        let acknowledged = rig.host.now();
+        let died = rig.host.now();
         drop(node);
 
         if is_restored {
@@ -344,7 +308,7 @@ async fn a_slow_write_lasts_its_time_and_no_longer_after_a_rebuild_or_in_a_backu
         } else {
             lose_and_rebuild(&rig).await;
         }
-        assert_lasts_its_time(&rig, &rig.try_start().await.unwrap(), acknowledged).await;
+        assert_is_renewed(&rig, &rig.try_start().await.unwrap(), died).await;
     }
 }
 
@@ -357,7 +321,7 @@ async fn a_slow_write_is_listed_though_its_renewal_is_not_durable_yet() {
         let outage = faults.hold("put log/");
         let mend = async {
             rig.host.sleep(Duration::from_secs(9)).await;
-            let _check = faults.hold("get claims/");
+            let _answers = faults.hold_answers("put log/");
             drop(outage);
             rig.host.sleep(Duration::from_millis(10)).await;
             faults.hold("put log/")
@@ -382,19 +346,27 @@ fn short_lived_settings() -> [Settings; 2] {
     ]
 }
 
-/// Asserts that the stream's last record, which was acknowledged `then`, goes 8 s and a sixteenth later.
-async fn assert_lasts_its_time(rig: &Rig, node: &Node, then: Instant) {
+/// Waits until the stream's last record is gone.
+async fn end_of_last_record(rig: &Rig, node: &Node) -> Instant {
     let has_record = async || match node.call(name(0), Op::Inspect).await {
         Ok(Answer::Found(info)) => info.first < info.next,
         _ => false,
     };
     rig.until("the record's end", async || !has_record().await).await;
-    let kept_ms = (rig.host.now() - then).as_millis();
-    assert!((8000..8600).contains(&kept_ms), "it was kept for {kept_ms} ms");
+    rig.host.now()
+}
+
+/// Asserts that the stream's last record lasts for its 8 s and a sixteenth, from 10 s after its replay. That
+/// began after its owner had `died`, and is over once `node` answers.
+async fn assert_is_renewed(rig: &Rig, node: &Node, died: Instant) {
+    node.call(name(0), Op::Inspect).await.unwrap();
+    let served_ms = (rig.host.now() - died).as_millis();
+    let kept_ms = (end_of_last_record(rig, node).await - died).as_millis();
+    assert!((18_000..served_ms + 18_600).contains(&kept_ms), "it was kept for {kept_ms} ms");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_slow_write_lasts_its_time_and_no_longer_if_its_renewal_dies_with_the_owner() {
+async fn a_slow_write_is_renewed_by_the_recovery_if_its_renewal_dies_with_the_owner() {
     for (settings, stuck_ms) in short_lived_settings().into_iter().cycle().zip([0, 0, 2000, 2000]) {
         let rig = Rig::new();
         let (node, faults) = rig.start_faulty().await;
@@ -404,17 +376,17 @@ async fn a_slow_write_lasts_its_time_and_no_longer_if_its_renewal_dies_with_the_
         let outage = faults.hold("put log/");
         let mend = async {
             rig.host.sleep(Duration::from_secs(3)).await;
-            let _check = faults.hold("get claims/");
+            let _answers = faults.hold_answers("put log/");
             drop(outage);
             rig.host.sleep(Duration::from_millis(10)).await;
             faults.hold("put log/")
         };
         let (answer, _renewal) = tokio::join!(node.call(name(0), stamped(1, "slow")), mend);
         answer.unwrap();
-        let acknowledged = rig.host.now();
         rig.host.sleep(Duration::from_millis(stuck_ms)).await;
+        let died = rig.host.now();
         drop(node);
-        assert_lasts_its_time(&rig, &rig.try_start().await.unwrap(), acknowledged).await;
+        assert_is_renewed(&rig, &rig.try_start().await.unwrap(), died).await;
     }
 }
 
@@ -437,17 +409,18 @@ async fn a_slow_write_lasts_its_time_and_no_longer_if_its_shard_is_handed_off_me
             drop(outage);
         };
         tokio::join!(owner.call(name(0), stamped(0, "slow")), hand_off).0.unwrap();
-        assert_lasts_its_time(&rig, &next, rig.host.now()).await;
+        let acknowledged = rig.host.now();
+        let kept_ms = (end_of_last_record(&rig, &next).await - acknowledged).as_millis();
+        assert!((8000..8600).contains(&kept_ms), "it was kept for {kept_ms} ms");
         assert!(owns(&next, &name(0)));
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 211")]
-async fn a_record_that_is_acknowledged_during_its_owners_recovery_lasts_its_time_and_no_longer() {
+async fn a_record_that_is_acknowledged_during_its_owners_recovery_is_renewed_like_any_other() {
     let rig = Rig::new();
     let (owner, owner_faults) = rig.start_faulty().await;
-    create(&owner, 4).await;
+    create(&owner, 8).await;
     rig.until_trimmed().await;
 
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
@@ -455,6 +428,7 @@ async fn a_record_that_is_acknowledged_during_its_owners_recovery_lasts_its_time
         (owner_faults.hold("sql"), faults.hold("put seals/"), rig.intercept(&owner, "owner"));
     let batch = owner_faults.hold("put log/");
     let (fences, receipt_fences) = (faults.hold("put log/1-"), faults.hold("put acks/1/"));
+    let sealed = rig.host.now();
     let recovery_begins = async {
         batch.caught(1).await;
         rig.seal(owner.epoch().unwrap()).await;
@@ -466,10 +440,8 @@ async fn a_record_that_is_acknowledged_during_its_owners_recovery_lasts_its_time
     let (appended, other) = tokio::join!(owner.call(name(0), stamped(0, "old")), recovery_begins);
     appended.unwrap();
     drop(owner);
-    let expiry = rig.host.sleep(Duration::from_millis(4300));
     rig.host.sleep(Duration::from_secs(2)).await;
     drop((fences, receipt_fences));
     assert_eq!(read_all(&other, &name(0)).await.unwrap(), ["old"]);
-    expiry.await;
-    assert_eq!(read_all(&other, &name(0)).await.unwrap(), [""; 0], "bug 211");
+    assert_is_renewed(&rig, &other, sealed).await;
 }

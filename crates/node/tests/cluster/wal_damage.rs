@@ -717,6 +717,18 @@ async fn no_lost_records_number_is_used_again_though_the_store_has_gone_back_to_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_heartbeat_of_an_unknown_version_is_not_taken_to_say_that_nothing_was_durable() {
+    let log = DeadLog::with_forgotten_reports(130).await;
+    log.lose(6..76).await;
+    log.rig.database.write_heartbeat(log.node, Bytes::from_static(&[u8::MAX])).await.unwrap();
+    let faults = log.faults();
+    let _listings = faults.hold("list log/1-");
+    let new_owner = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
+    let stored = new_owner.call(name(0), stamped(5, "new")).await;
+    assert!(stored.is_err(), "the stream goes on from before the gap");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_gap_shows_without_a_listing_though_the_database_has_lost_its_last_heartbeats() {
     let mut rig = Rig::new();
     rig.config.checkpoint_every = Duration::from_secs(3600);

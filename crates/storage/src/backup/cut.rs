@@ -25,8 +25,7 @@ use crate::lsm::TableSizes;
 use crate::lsm::checkpoint::Checkpoint;
 use crate::markers::{MarkedShard, Root, Roots, UnnamedRuns};
 use crate::wal::{
-    BatchRange, LastReceipt, LiveWalReader, LogStores, RecoveryBudget, UndurableUntil,
-    reported_end, written_end,
+    BatchRange, LiveWalReader, LogStores, RecoveryBudget, receipts_end, reported_end, written_end,
 };
 use crate::{ObjectIdAllocator, RetryingStore, timing};
 
@@ -59,7 +58,6 @@ struct WalEnd {
     written: BatchNo,
     /// All batches before this one had been, by the receipts, reports and runs in the bucket.
     reported: BatchNo,
-    times: UndurableUntil,
 }
 
 /// Reads the roots, and fails unless they describe a whole cluster.
@@ -154,7 +152,7 @@ impl ShardCutter {
     async fn replay_wal(
         &self,
         roots: &[Root],
-        WalEnd { written, reported, times }: WalEnd,
+        WalEnd { written, reported }: WalEnd,
     ) -> Result<Option<Vec<MarkedShard>>, BackupError> {
         let narrowed = |root: &Root| MarkedShard { range: root.range, ..root.shard().clone() };
         let mut shards = Vec::from_iter(roots.iter().map(narrowed));
@@ -166,7 +164,6 @@ impl ShardCutter {
         let buckets = self.log_stores.buckets(&roots[0].body.log_buckets);
         let mut wal =
             LiveWalReader::open(&buckets, &self.budget, log, trim..written, reported).await;
-        wal.late_writes.note(times);
         while let Some(range) = wal.next_range(CHECKPOINT_BYTES).await? {
             self.add_checkpoint(log.node, &mut shards, range).await;
         }
@@ -263,12 +260,12 @@ async fn list_wal(
 ) -> Result<WalEnd, BackupError> {
     let buckets = log_stores.buckets(&root.body.log_buckets);
     let written = written_end(&buckets, wal_of(root), root.body.trim);
-    let receipt = LastReceipt::read(&buckets, root.node, timing::LOG_BUCKET_DOWN_AFTER);
+    let receipt = receipts_end(&buckets, root.node, timing::LOG_BUCKET_DOWN_AFTER);
     let (written, receipt, reported) =
         join3(written, receipt, reported_end(source, root.node)).await;
-    let reported = reported.max(receipt.end).max(witnessed);
+    let reported = reported.max(receipt).max(witnessed);
     let written = written.ok_or(BackupError::LogBucketsLost(root.node))?.max(reported);
-    Ok(WalEnd { written, reported, times: receipt.times })
+    Ok(WalEnd { written, reported })
 }
 
 fn describe_gap(log: WalKeys, batch: BatchNo) -> String {

@@ -8,14 +8,14 @@ use std::ops::Range;
 
 use freshet_core::BatchNo;
 use freshet_core::codec::DecodeError;
-use freshet_core::stream::Entry;
+use freshet_core::stream::{Entry, renew_replayed};
 
 use super::audit::last_written_in;
 use super::budget::RecoveryBudget;
 use super::reader::WalReader;
 use super::seal::{BatchRange, next_round};
 use super::visit::Visit;
-use super::{LateWrites, WalBucket, WalBuckets};
+use super::{WalBucket, WalBuckets};
 use crate::keys::WalKeys;
 use crate::timing;
 
@@ -41,7 +41,6 @@ pub struct LiveWalReader {
     reader: WalReader,
     /// The slots that have not been visited.
     unvisited: Range<BatchNo>,
-    pub late_writes: LateWrites,
 }
 
 impl LiveWalReader {
@@ -55,7 +54,7 @@ impl LiveWalReader {
         reported: BatchNo,
     ) -> Self {
         let reader = WalReader::open(buckets, budget, log, slots.start, reported).await;
-        Self { reader, unvisited: slots, late_writes: LateWrites::default() }
+        Self { reader, unvisited: slots }
     }
 
     /// The next batches, up to about `most_bytes` of entries. `None` at the first that is missing.
@@ -67,9 +66,8 @@ impl LiveWalReader {
         let mut bytes = 0;
         while bytes <= most_bytes.min(self.reader.entry_allowance()) {
             self.reader.check_format()?;
-            let batch = self.reader.next();
             if let Some(entries) = self.reader.take_batch() {
-                let entries = self.late_writes.renew(batch, entries, None);
+                let entries = renew_replayed(entries, self.reader.buckets().host().wall());
                 bytes += entries.iter().map(Entry::bytes).sum::<usize>();
                 batches.extend(Some(entries).filter(|entries| !entries.is_empty()));
             } else if !self.advance().await {

@@ -20,7 +20,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
-use super::{UndurableUntil, WalBucket, WalBuckets};
+use super::{WalBucket, WalBuckets};
 use crate::{ListedObject, Put, RetryingStore, StorePriority, UnpacedKind, keys, timing};
 
 /// How many receipts can stand for one batch.
@@ -155,36 +155,15 @@ async fn take(bucket: &RetryingStore, key: &str, body: Bytes) -> bool {
     !body.is_empty()
 }
 
-/// What the latest of a WAL's receipts tells.
-#[derive(Clone, Default)]
-pub struct LastReceipt {
-    /// No batch from here on had been acknowledged when the receipts were listed.
-    pub end: BatchNo,
-    pub times: UndurableUntil,
-}
-
-impl LastReceipt {
-    /// Lists the receipts of `node`, in a quorum of the buckets and in those that answer within `grace`
-    /// of that. It writes nothing.
-    pub async fn read(buckets: &WalBuckets, node: NodeEpoch, grace: Duration) -> Self {
-        let read = |bucket: WalBucket| async move {
-            let store = bucket.store.with_priority(StorePriority::Recovery);
-            let listed = store.list_all(&keys::wal_receipts(node)).await;
-            let batches = Vec::from_iter(listed.iter().filter_map(parse_receipt).map(|it| it.1));
-            let end = *batches.last()? + 1;
-            for &batch in batches.iter().rev().take(SPAN as usize) {
-                let body = store.try_get(&keys::wal_receipt(node, batch), 0, None).await;
-                if let Some(times) =
-                    body.ok().flatten().as_ref().and_then(UndurableUntil::of_receipt)
-                {
-                    return Some(Self { end, times });
-                }
-            }
-            Some(Self { end, ..Self::default() })
-        };
-        let found = buckets.ask_all(grace, read).await;
-        found.into_iter().flatten().max_by_key(|receipt| receipt.end).unwrap_or_default()
-    }
+/// The first batch that had not been acknowledged, by the receipts of `node` in a quorum of the buckets and in
+/// those that answer within `grace` of that. It writes nothing.
+pub async fn receipts_end(buckets: &WalBuckets, node: NodeEpoch, grace: Duration) -> BatchNo {
+    let read = |bucket: WalBucket| async move {
+        let store = bucket.store.with_priority(StorePriority::Recovery);
+        let listed = store.list_all(&keys::wal_receipts(node)).await;
+        listed.iter().filter_map(parse_receipt).map(|(_, batch)| batch + 1).max()
+    };
+    buckets.ask_all(grace, read).await.into_iter().flatten().max().unwrap_or_default()
 }
 
 /// The latest receipt of each WAL in these buckets, of those whose bodies can be decoded.

@@ -20,15 +20,15 @@ use std::time::Duration;
 use freshet_core::BatchNo;
 use freshet_core::cluster::WalGap;
 use freshet_core::codec::DecodeError;
-use freshet_core::stream::{Change, Entry};
+use freshet_core::stream::{Entry, renew_replayed};
 use freshet_host::{Event, Instant, Task, ThreadPool};
 
+use super::WalBuckets;
 use super::audit::last_written;
 use super::budget::RecoveryBudget;
 use super::reader::{PARALLEL_READS, WalReader};
 use super::receipt::fence_receipts;
 use super::visit::Visit;
-use super::{LateWrites, WalBuckets};
 use crate::StorePriority;
 use crate::keys::WalKeys;
 
@@ -76,9 +76,6 @@ pub struct WalRecovery {
     /// The last batch whose receipts have been fenced, or are being.
     receipts_fenced_at: Option<BatchNo>,
     receipt_fences: Option<Task<Option<BatchNo>>>,
-    pub late_writes: LateWrites,
-    /// The writes from this batch on were never acknowledged, and count from now by the host's time.
-    pub unacknowledged: Option<BatchNo>,
 }
 
 /// The search for objects beyond the fences, which begins with the first of them.
@@ -102,8 +99,6 @@ impl WalRecovery {
             listing: SurvivorListing::NotBegun,
             receipts_fenced_at: None,
             receipt_fences: None,
-            late_writes: LateWrites::default(),
-            unacknowledged: None,
         }
     }
 
@@ -123,9 +118,8 @@ impl WalRecovery {
             if self.is_about_to_fence() {
                 self.begin_fences();
             }
-            let batch = self.reader.next();
             if let Some(entries) = self.reader.take_batch() {
-                let entries = self.renew(batch, entries).await;
+                let entries = renew_replayed(entries, self.reader.buckets().host().wall());
                 bytes += entries.iter().map(Entry::bytes).sum::<usize>();
                 batches.extend(Some(entries).filter(|entries| !entries.is_empty()));
                 if bytes > most_bytes.min(self.reader.entry_allowance()) {
@@ -137,18 +131,6 @@ impl WalRecovery {
             }
         }
         Ok((!batches.is_empty()).then(|| BatchRange { batches, end: self.reader.next() }))
-    }
-
-    /// Adds the renewals that a batch may lack. Its retries cannot be acknowledged before the fences are in,
-    /// which may take long, so its writes wait for them. A write does not say whether its stream has a TTL.
-    async fn renew(&mut self, batch: BatchNo, entries: Vec<Entry>) -> Vec<Entry> {
-        let is_unacknowledged = self.unacknowledged.is_some_and(|first| first <= batch);
-        let is_write = |entry: &Entry| matches!(entry.change, Change::Write(_));
-        if is_unacknowledged && entries.iter().any(is_write) {
-            self.finish_fences().await;
-        }
-        let now = is_unacknowledged.then(|| self.reader.buckets().host().wall());
-        self.late_writes.renew(batch, entries, now)
     }
 
     /// The most bytes of entries that the caller may hold, in all of its batch ranges together.

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_core::stream::{Chunk, Expiry, Retention, Start};
+use freshet_core::timing::CALL_ENDS_WITHIN;
 use freshet_core::{Seq, StreamName, Timestamp};
 
 use super::transcript::Transcript;
@@ -81,13 +82,22 @@ impl Stream {
 
     /// No read that began at `asked`, by the owner's clock, may give what was due by then. A record
     /// ages from when it is durable, which it was at the latest when a client first heard of it.
-    pub(super) fn check_ages(&self, chunk: &Chunk, asked: Timestamp, transcript: &Transcript) {
+    ///
+    /// If a WAL has been `replayed` since the record was written, its retention may count from 10 s after that.
+    pub(super) fn check_ages(
+        &self,
+        chunk: &Chunk,
+        asked: Timestamp,
+        replayed: Option<Timestamp>,
+        transcript: &Transcript,
+    ) {
         // What a fork inherits counts as no older than the fork, whatever its timestamps.
         let retention = chunk.info.settings.retention.filter(|_| self.source.is_none());
         let (Some(retention), Some(oldest)) = (retention, chunk.spans.first()) else { return };
         let longest = Duration::from_secs(retention.as_secs()) * 17 / 16;
         let first_heard = || transcript.first_heard_of(oldest);
-        let is_young = asked < oldest.timestamp + longest
+        let renewed = replayed.filter(|&at| at >= oldest.timestamp).map(|at| at + CALL_ENDS_WITHIN);
+        let is_young = asked < renewed.unwrap_or(oldest.timestamp) + longest
             || first_heard().is_none_or(|durable| asked < durable + longest);
         assert!(is_young, "record {} of {} outlasted its retention", oldest.first, self.name);
     }

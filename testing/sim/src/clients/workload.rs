@@ -59,7 +59,9 @@ impl Workload {
         let asked = slowest_clock + executor::now();
         let outcome = self.send(stream, call).await;
         if let Ok(Answer::Read(chunk)) = &outcome {
-            stream.check_ages(chunk, asked, &self.clients.transcript.lock());
+            let fastest_clock = Machine::ORIGIN + self.cluster.plan.clock_error();
+            let replayed = self.cluster.audit.last_replay().map(|at| fastest_clock + at);
+            stream.check_ages(chunk, asked, replayed, &self.clients.transcript.lock());
         }
         outcome
     }

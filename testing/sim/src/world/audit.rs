@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::cluster::{ClusterMap, Command, LogBucket, LogBuckets, RecoveryOutcome};
@@ -17,6 +18,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 
 use super::clock::Clock;
+use super::executor;
 use super::roots::RootAudit;
 use super::stale::StaleAudit;
 
@@ -39,6 +41,7 @@ struct State {
     /// `None` once objects have been damaged. No disaster to the database excuses the roots.
     roots: Option<RootAudit>,
     stale: StaleAudit,
+    last_replay: Option<Duration>,
 }
 
 impl Audit {
@@ -61,6 +64,16 @@ impl Audit {
     pub fn suspend_all(&self) {
         self.suspend();
         self.state.lock().roots = None;
+    }
+
+    /// The replay of a WAL has just been committed.
+    pub fn note_replay(&self) {
+        self.state.lock().last_replay = Some(executor::now());
+    }
+
+    /// When the replay of a WAL was last committed.
+    pub fn last_replay(&self) -> Option<Duration> {
+        self.state.lock().last_replay
     }
 
     /// An object has been written or deleted.
@@ -118,6 +131,10 @@ impl Audit {
     /// An owner's commit has reached the database, whose state was `before`.
     pub(super) fn owner_committed(&self, commit: &Commit, before: MetadataSnapshot) {
         self.committed(&commit.add);
+        let command = commit.command.as_ref().map(|it| Command::from_bytes(it));
+        if matches!(command, Some(Ok(Command::Replayed { .. }))) {
+            self.note_replay();
+        }
         let mut state = self.state.lock();
         if state.suspended || self.epochs().epoch(commit.node) == before.epoch(commit.node) {
             return;
@@ -161,6 +178,7 @@ impl Audit {
     /// The log's seal has just been finished by `command`, so a whole window of slots from its end on must
     /// be open to the writer in no majority of its buckets, or hold objects that do not extend the log.
     pub(super) fn finished(&self, log: WalKeys, buckets: &[LogBucket], command: &[u8]) {
+        self.note_replay();
         let (objects, mut state) = (self.objects.lock(), self.state.lock());
         let Ok(Command::Finish { outcome, .. }) = Command::from_bytes(command) else {
             unreachable!()

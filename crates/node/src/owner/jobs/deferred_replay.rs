@@ -13,11 +13,11 @@ use freshet_core::codec::Versioned;
 use freshet_host::ThreadPool;
 use freshet_meta::Commit;
 use freshet_storage::keys::WalKeys;
-use freshet_storage::wal::{SealedLog, UndurableUntil};
+use freshet_storage::wal::SealedLog;
 
 use crate::context::NodeContext;
 use crate::owner::shards::Committer;
-use crate::wal_replay::{ReplayScope, WalReplay, begin_last_receipt_read};
+use crate::wal_replay::{ReplayScope, WalReplay};
 
 /// Commits the shard's entries to its runs. Returns `false` if the WAL has turned out to have a
 /// gap, in which case the shard is stopped and no longer this owner's.
@@ -44,14 +44,11 @@ pub(super) async fn replay_deferred(
             report_age: Duration::ZERO,
         },
         reused: Vec::new(),
-        last_receipt: begin_last_receipt_read(&buckets, wal.node),
         buckets,
         lease: lease.clone(),
         may_end_at: map.jobs().accepted_end(job),
         known_end: Some(wal.end),
         had_gap: map.jobs().unaccepted_gap(job).is_some(),
-        // The writer's heartbeat has gone with its epoch.
-        heartbeat_times: UndurableUntil::default(),
     };
     let scope = ReplayScope::Only(Shard { epoch: wal.epoch, ..shard.clone() });
     let task_context = context.clone();

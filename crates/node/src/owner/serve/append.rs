@@ -273,9 +273,6 @@ impl Sequencer {
             batch.add_entry(stream.key, Entry { name: stream.name.clone(), change, ..entry });
         }
         stream.apply(&entry, batch.number(), self.context.hasher);
-        if matches!(entry.change, Change::Write(_)) && stream.head.next_deadline().is_some() {
-            batch.note_deadline();
-        }
         batch.add_entry(stream.key, entry);
         if stream.head.is_soft_deleted() {
             check_first_fork_ref(&self.context, stream);

@@ -90,7 +90,7 @@ pub(crate) fn renew_deadlines(server: &StreamServer, key: StreamKey, entry: &Ent
         for change in due_renewals(&stream.head, write, now) {
             let mut batch = sequencer.wal.open_batch();
             sequencer.add_to_wal(stream, &mut batch, entry.stream, change);
-            sequencer.wal.note_renewal(batch.number(), now);
+            sequencer.wal.note_renewal(batch.number());
         }
     }
 }

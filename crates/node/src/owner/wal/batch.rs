@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use freshet_admission::{MemoryPermit, Tenant};
 use freshet_core::BatchNo;
 use freshet_core::stream::{Entry, Outcome};
-use freshet_host::Instant;
 
 use crate::owner::responder::Responder;
 use crate::table_hash::StreamKey;
@@ -21,10 +20,6 @@ pub(super) struct WalBatch {
     pub charges: BTreeMap<Tenant, TenantCharge>,
     /// The answers to send once the batch is durable.
     pub answers: Vec<(Responder, Outcome)>,
-    /// Whether it has a write whose TTL or retention must count from its acknowledgement.
-    pub has_deadlines: bool,
-    /// When the writer first held it back for a newer receipt.
-    pub held_at: Option<Instant>,
 }
 
 /// What one tenant is charged for its entries in a batch.

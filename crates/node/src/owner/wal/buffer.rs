@@ -78,8 +78,6 @@ pub(crate) struct WalBuffer {
     pub(super) witness_advanced: Notify,
     /// Notified when the writer is [short of a witness](Self::until_short_of_witness).
     witness_wanted: Notify,
-    /// When the newest receipt or heartbeat that is known to be stored was made.
-    pub(super) witnessed_time: Mutex<Instant>,
     /// The number of the first batch whose answers have not all been sent. It trails `durable`.
     acknowledged: AtomicU64,
     /// The latest renewals of deadlines, oldest first. It has all that are not durable.
@@ -107,7 +105,6 @@ pub(crate) struct WalBuffer {
 /// The renewals of deadlines that a batch needed, because it was slow to become durable.
 struct Renewal {
     of: BatchNo,
-    durable_at: Timestamp,
     logged_in: BatchNo,
 }
 
@@ -151,7 +148,6 @@ impl WalBuffer {
             witnessed: AtomicU64::new(0),
             witness_advanced: Notify::new(),
             witness_wanted: Notify::new(),
-            witnessed_time: Mutex::default(),
             acknowledged: AtomicU64::new(0),
             renewals: Mutex::default(),
             oldest_in_flight_cut_at: Mutex::default(),
@@ -187,12 +183,6 @@ impl WalBuffer {
     pub fn note_witnessed(&self, durable: BatchNo) {
         self.witnessed.fetch_max(durable.0, Ordering::Relaxed);
         self.witness_advanced.notify_one();
-    }
-
-    /// Records that a recovery would learn which batches were not durable at the time `made`.
-    pub fn note_time_witnessed(&self, made: Instant) {
-        let mut latest = self.witnessed_time.lock();
-        *latest = made.max(*latest);
     }
 
     /// The first slot that a recovery might not look at, and that the writer must therefore not start.
@@ -346,22 +336,15 @@ impl WalBuffer {
         }
     }
 
-    /// Notes a renewal for the batch that is being acknowledged `now`.
-    pub fn note_renewal(&self, logged_in: BatchNo, now: Timestamp) {
+    /// Notes a renewal for the batch that is being acknowledged.
+    pub fn note_renewal(&self, logged_in: BatchNo) {
         let of = self.acknowledged();
         let mut renewals = self.renewals.lock();
         while renewals.pop_front_if(|it| it.logged_in < of).is_some() {}
         match renewals.back_mut().filter(|it| it.of == of) {
             Some(renewal) => renewal.logged_in = logged_in,
-            None => renewals.push_back(Renewal { of, durable_at: now, logged_in }),
+            None => renewals.push_back(Renewal { of, logged_in }),
         }
-    }
-
-    /// The batches whose renewals are not durable, each with the time at which it became durable.
-    pub fn unrenewed(&self) -> Vec<(BatchNo, Timestamp)> {
-        let renewals = self.renewals.lock();
-        let pending = renewals.iter().filter(|it| it.logged_in >= self.durable());
-        pending.map(|it| (it.of, it.durable_at)).collect()
     }
 
     /// The batches from `from` on that no installed checkpoint holds, up to at least the last
@@ -500,11 +483,6 @@ impl OpenBatch<'_> {
         self.unsent.open.largest_entry_bytes = self.unsent.open.largest_entry_bytes.max(bytes);
         self.unsent.open.entries.push(entry);
         self.unsent.open.keys.push(key);
-    }
-
-    /// Notes that this batch has a write to a stream with a TTL or a retention.
-    pub fn note_deadline(&mut self) {
-        self.unsent.open.has_deadlines = true;
     }
 
     /// Holds an answer until this batch is durable.

@@ -14,8 +14,7 @@ use freshet_host::{Event, Instant, ThreadPool};
 use freshet_storage::LogCapacity;
 use freshet_storage::timing::{UNPACED_HEDGE_AFTER, slow_transfer};
 use freshet_storage::wal::{
-    Landing, SlotObject, UndurableUntil, WalReceipts, WalWindow, encode_batch, write_receipt,
-    write_slot,
+    Landing, SlotObject, WalReceipts, WalWindow, encode_batch, write_receipt, write_slot,
 };
 use futures::StreamExt;
 use futures::future::OptionFuture;
@@ -30,15 +29,12 @@ use crate::peer::cut_schedule::CutSchedule;
 use crate::table_hash::StreamKey;
 use crate::timing::owner::{
     BACKPRESSURE_UPDATE_INTERVAL, USUAL_STORE_BASELINE, WAL_HEDGE_AFTER,
-    WAL_INTERVAL_WITHOUT_CARRY, WAL_MAX_INTERVAL, WAL_TARGET_LAG, WITNESSED_TIME_MAX_AGE,
+    WAL_INTERVAL_WITHOUT_CARRY, WAL_MAX_INTERVAL, WAL_TARGET_LAG,
 };
 
 /// A writer that has cut this many batches without being idle is likely to keep to its schedule, and
 /// tells its relays of it.
 const STEADY_AFTER_CUTS: u32 = 32;
-/// How many slots within a recovery's reach are kept free, so that a [held](WalWriter::hold_for_newer_receipt)
-/// batch can get its receipt even if some of them are torn.
-const SLOTS_FOR_NEWER_RECEIPT: u64 = 8;
 
 /// Writes the WAL until it can take no more: it has been fenced, or its window is stuck.
 /// `on_durable` is called for each entry, in order, just before the entry is acknowledged.
@@ -173,8 +169,6 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
                     if self.wal.lag() > WAL_STUCK_TIMEOUT / 2 {
                         self.wal.turns_in_vain.fetch_add(1, Relaxed);
                     }
-                    // A heartbeat may have released a held batch.
-                    self.advance_durable_prefix();
                 }
                 () = self.wal.witness_advanced.notified(), if conditions.is_out_of_reach => {}
                 () = self.wal.batch_begun.notified() => {
@@ -215,7 +209,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let lacks_receipt = has_no_receipts && self.receipts.end() < self.window.durable();
         let is_stranded = has_no_puts && (!self.window.is_empty() || lacks_receipt);
         let next_slot = self.window.durable() + self.in_flight.len() as u64;
-        let is_out_of_reach = next_slot >= self.reach_end();
+        let is_out_of_reach = next_slot >= self.wal.reach_end();
         WriterConditions {
             now,
             capacity,
@@ -240,26 +234,15 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         batch < self.receipts.end() && self.confirmed.contains(&batch)
     }
 
-    /// The first slot that may not be started yet.
-    fn reach_end(&self) -> BatchNo {
-        let landed = self.landed.iter().map(|(.., batch)| batch);
-        let mut undurable = landed.chain(self.in_flight.iter().map(|(_, batch)| batch));
-        let may_be_held = undurable.find(|it| it.has_deadlines).filter(|it| it.held_at.is_none());
-        let reach = self.wal.keys.reach() - SLOTS_FOR_NEWER_RECEIPT;
-        may_be_held.map(|it| it.number + reach).into_iter().fold(self.wal.reach_end(), BatchNo::min)
-    }
-
     /// When to cut the next batch, be it for new entries or as a hedge. `None` if there is no need,
     /// or the next slot may not be started yet.
     fn cut_due_at(&self, conditions: &WriterConditions) -> Option<Instant> {
         let is_awaited = self.in_flight.iter().any(|(_, batch)| !batch.is_empty());
         let next_cut = self.schedule.next_cut.max(self.last_cut + conditions.pause);
-        let held_at = self.landed.front().and_then(|(.., batch)| batch.held_at);
-        let wants_receipt = held_at.is_some_and(|held_at| held_at > self.last_cut);
         let due = match self.in_flight.back() {
             _ if !self.window.has_room() || conditions.is_out_of_reach => return None,
             _ if self.wal.has_full_batch() => conditions.now,
-            _ if conditions.is_stranded || wants_receipt || self.wal.has_work() => next_cut,
+            _ if conditions.is_stranded || self.wal.has_work() => next_cut,
             Some((cut, _)) if is_awaited => next_cut.max(*cut + conditions.hedge_after),
             _ => return None,
         };
@@ -346,7 +329,6 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         while self.is_ready(end) {
             end = end + 1;
         }
-        let end = self.hold_for_newer_receipt(end);
         if end == self.wal.durable() {
             return;
         }
@@ -363,25 +345,6 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         }
         self.wal.is_acknowledging.send_modify(|it| *it = false);
         self.update_lag();
-    }
-
-    /// Of the batches before `ready`, holds back those whose deadlines a recovery would count from too long
-    /// ago. Returns the end of those that may be acknowledged.
-    ///
-    /// A batch waits for one newer receipt, however slow. Otherwise a slow store would acknowledge nothing.
-    fn hold_for_newer_receipt(&mut self, ready: BatchNo) -> BatchNo {
-        let now = self.context.host.now();
-        let witnessed = *self.wal.witnessed_time.lock();
-        if now - witnessed <= WITNESSED_TIME_MAX_AGE {
-            return ready;
-        }
-        let mut end = ready;
-        for (.., batch) in self.landed.iter_mut().take_while(|(.., it)| it.number < ready) {
-            if batch.has_deadlines && *batch.held_at.get_or_insert(now) > witnessed {
-                end = end.min(batch.number);
-            }
-        }
-        end
     }
 
     fn update_lag(&self) {
@@ -427,9 +390,7 @@ async fn confirm(
 
 /// Gives back `batch`, and whether it has its receipt or needs none any more.
 async fn put_receipt(context: &NodeContext, wal: &WalBuffer, batch: BatchNo) -> (BatchNo, bool) {
-    let made = context.host.now();
-    let times = UndurableUntil::new(wal.unrenewed(), wal.durable(), context.host.wall());
-    let body = times.in_receipt(&wal.receipt_body.lock());
+    let body = wal.receipt_body.lock().clone();
     let superfluous = async {
         while wal.durable() <= batch {
             context.host.sleep(UNPACED_HEDGE_AFTER).await;
@@ -437,12 +398,7 @@ async fn put_receipt(context: &NodeContext, wal: &WalBuffer, batch: BatchNo) -> 
     };
     tokio::select! {
         biased;
-        is_stored = write_receipt(&wal.buckets, wal.keys.node, batch, body) => {
-            if is_stored {
-                wal.note_time_witnessed(made);
-            }
-            (batch, is_stored)
-        }
+        is_stored = write_receipt(&wal.buckets, wal.keys.node, batch, body) => (batch, is_stored),
         () = superfluous => (batch, true),
     }
 }
