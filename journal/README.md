@@ -348,7 +348,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 211](bug-211-records-outlast-their-retention.md): records outlast their retention after a recovery, or under a slow clock (open).
 - [Bug 212](bug-212-fork-reads-of-small-appends.md): reads of a fork of small appends took a node past its memory.
 - [Bug 213](bug-213-idle-feeds-starve-another.md): idle feeds can keep another from catching up (open).
-- [Bug 214](bug-214-held-writes-on-a-slow-store.md): without the database, a very slow store fails writes with deadlines (open).
+- [Bug 214](bug-214-held-writes-on-a-slow-store.md): without the database, a very slow store failed writes with deadlines.
+- [Bug 250](bug-250-unreadable-heartbeat.md): a heartbeat of an unknown version said that nothing was durable.
 - [Bug 215](bug-215-fastest-owner-took-every-wake.md): a busy subscription woke only for one node's streams.
 - [Bug 222](bug-222-acknowledged-a-stream-never-seen.md): an offset counts only for a stream that the subscription has seen.
 - [Bug 223](bug-223-webhook-pause.md): the pause after a failed webhook stays between 1 and 60 s.

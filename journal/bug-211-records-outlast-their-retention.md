@@ -4,7 +4,7 @@ Found by the simulation, in 2 of 6,000 seeds. No read that begins a sixteenth af
 
 **A record that was acknowledged during its owner's recovery** lasts longer by as long as the recovery's fences took. The recovery had listed the receipts before that, takes the batch for unacknowledged,
 and so counts its retention anew, as [bug 23](bug-23-retention-before-acknowledgement.md) asks.
-The test is `a_record_that_is_acknowledged_during_its_owners_recovery_lasts_its_time_and_no_longer`, which is expected to fail.
+The promise now allows this: [every replayed write is renewed](bug-23-retention-before-acknowledgement.md#the-rule-for-a-failover). The test is `a_record_that_is_acknowledged_during_its_owners_recovery_is_renewed_like_any_other`.
 
 **What failed.** A recovery read the last receipt again once its fences were in, and that test passed. But a receipt does not show that its acknowledgement was sent.
 A tester had one hang, and land after the first listing, from an owner that was cut off. The retry was then acknowledged with the record already trimmed, in 4 of 7 runs, against none before.

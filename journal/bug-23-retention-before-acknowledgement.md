@@ -17,9 +17,36 @@ sixteenth after its timestamp, which was this bug. It now counts from when a cli
 **Cost.** WAL objects have version 7, and version 6 is still read. A busy stream logs about one more entry in each sixteenth of its retention, or one for
 each batch if the store takes longer than that. Each durable write looks its stream up once more.
 
+## The rule for a failover
+
+Expiry is never early, and possibly late after a failover. [`renew_replayed`](../crates/core/src/stream/replay.rs) renews every write that a recovery, a rebuild or a backup reads from a WAL,
+from 10 s after the reading. The write's call has ended by then, so no acknowledgement can be later.
+
+The earlier promise was "neither early nor late". It needed the writer to tell when each batch became durable, in receipts and heartbeats, and to hold batches back when it could not. That took four fixes,
+which the last section describes, caused bugs [211](bug-211-records-outlast-their-retention.md) and [214](bug-214-held-writes-on-a-slow-store.md), and still left two expected failures. All of it is deleted.
+
+| For a TTL | Outcome |
+|---|---|
+| A `Touch` that lies 10 s ahead | Not built. A stream's timestamps never precede its last touch, so its next records would lie ahead too. |
+| A new time in the stream's head | Not built. It costs a format, and 8 bytes for every resident stream. |
+| The write's client counts as a reader that was cut off | Chosen. The next owner already waits 10 s for those, from when it adopts the shard. |
+
+The choice showed that `restore --prefix` took a stream with a fixed expiry for alive if it was marked as tailed. It now asks that only of a TTL.
+
+**Gains.** A failover no longer lists receipts, and its checkpoint overlaps the fences again. No batch waits for a second receipt.
+**Cost.** The writes of a dead node's last checkpoint interval last longer by their age at the recovery, and 10 s. After a long outage that age is the outage.
+**What is left.** A write that is already in a checkpoint is not renewed. If its answer is lost, and a retry is answered later, it counts from the first answer.
+
+**Tests.** `a_record_is_kept_however_late_in_a_failover_its_acknowledgement_is_delayed`, `a_recoverys_renewal_puts_no_later_records_timestamp_ahead`, and those that call `assert_is_renewed`, which bounds the expiry on both sides.
+The simulation lets a retention count from 10 s after the last committed replay, and the promise check from 10 s after the failover.
+
+## What was tried before
+
+The code and most of the tests that this section names are gone. A handoff and a checkpoint still wait for the owner's renewals.
+
 **When the owner fails or hands off.** The acknowledgement does not wait for the renewal, which could be late again. So the renewal could be lost with the owner, or come too late for a handoff.
 Now a handoff waits for it, and so does a checkpoint of the write. A recovery makes up for it: the last heartbeat says until when each batch was not durable, and
-[`LateWrites`](../crates/storage/src/wal/late_writes.rs) renews those batches' writes from then. Renewing them from the recovery instead would keep quick writes for too long.
+`LateWrites` renews those batches' writes from then. Renewing them from the recovery instead would keep quick writes for too long.
 The tests are `a_slow_record_is_kept_though_its_owner_dies_right_after_acknowledging_it` and the two named `a_slow_write_lasts_its_time_and_no_longer…`.
 
 That costs WAL version 8, in which every write to a stream with a retention names it, and a list in the heartbeat. On a slow store, a checkpoint or a handoff waits for one more batch.
