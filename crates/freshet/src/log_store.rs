@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_metrics::Metered;
 use freshet_storage::wal::StoreOpener;
-use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError};
+use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError, Tag, Tagged};
 use tokio::sync::OnceCell;
 
 use crate::{stall, store};
@@ -37,12 +37,12 @@ impl LazyBucket {
 
 #[async_trait]
 impl Store for LazyBucket {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         self.backend().await?.put(key, body, mode).await
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        self.backend().await?.get(key, range).await
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
+        self.backend().await?.get_tagged(key, range).await
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {

@@ -7,7 +7,7 @@ use std::time::Instant;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::Timestamp;
-use freshet_storage::{ListedObject, Put, Space, Store, StoreError, keys};
+use freshet_storage::{ListedObject, Put, Space, Store, StoreError, Tag, Tagged, keys};
 use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_int_counter_vec};
 
 use crate::common::{LATENCY_BUCKETS, VALID_METRIC};
@@ -29,14 +29,14 @@ pub struct Metered<S>(pub S);
 
 #[async_trait]
 impl<S: Store> Store for Metered<S> {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         count_bytes("put", key, body.iter().map(Bytes::len).sum());
         attempt("put", key, self.0.put(key, body, mode)).await
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        let found = attempt("get", key, self.0.get(key, range)).await;
-        found.inspect(|bytes| count_bytes("get", key, bytes.len()))
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
+        let found = attempt("get", key, self.0.get_tagged(key, range)).await;
+        found.inspect(|found| count_bytes("get", key, found.body.len()))
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {

@@ -19,7 +19,7 @@ use freshet_storage::lsm::compaction::{Compaction, CompactionOutput, DueScan, Sp
 use freshet_storage::lsm::{CacheSizes, Manifest, Part, RowKey, Run, RunReader, Table, TableSizes};
 use freshet_storage::{
     ListedObject, ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, StoreError,
-    verify,
+    Tag, Tagged, verify,
 };
 use futures::future::{join_all, try_join_all};
 
@@ -67,19 +67,20 @@ impl Drop for Answer {
 
 #[async_trait]
 impl Store for Watched {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         self.cloud.put(key, body, mode).await
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
         self.gets.fetch_add(1, Relaxed);
-        let mut bytes = self.cloud.get(key, range).await?.to_vec();
+        let found = self.cloud.get_tagged(key, range).await?;
+        let mut bytes = found.body.to_vec();
         if self.garbles.load(Relaxed) && bytes.len() == WINDOW_BYTES {
             bytes[0] ^= 1;
         }
         let held_bytes = self.held_bytes.fetch_add(bytes.len(), Relaxed) + bytes.len();
         self.most_held_bytes.fetch_max(held_bytes, Relaxed);
-        Ok(Bytes::from_owner(Answer(bytes, self.held_bytes.clone())))
+        Ok(Tagged { body: Bytes::from_owner(Answer(bytes, self.held_bytes.clone())), ..found })
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {

@@ -16,7 +16,7 @@ use freshet_storage::lsm::{CacheSizes, Run, RunReader, TableSizes};
 use freshet_storage::markers::ProgressMarker;
 use freshet_storage::{
     ListedObject, ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, StoreError,
-    UnpacedKind,
+    Tag, Tagged, UnpacedKind,
 };
 use parking_lot::Mutex;
 
@@ -51,12 +51,12 @@ impl Slow {
 
 #[async_trait]
 impl Store for Slow {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         self.serve().await?.put(key, body, mode).await
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        self.serve().await?.get(key, range).await
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
+        self.serve().await?.get_tagged(key, range).await
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {

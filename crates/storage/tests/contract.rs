@@ -9,7 +9,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_host::{Host, RealMachine};
 use freshet_storage::contract::{ContractCheck, StoreRule};
-use freshet_storage::{DirectoryStore, ListedObject, ObjectStoreBackend, Put, Store, StoreError};
+use freshet_storage::{
+    DirectoryStore, ListedObject, ObjectStoreBackend, Put, Store, StoreError, Tag, Tagged,
+};
 use parking_lot::Mutex;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -52,7 +54,7 @@ struct QuirkState {
     puts: usize,
     written_at: BTreeMap<String, freshet_host::Instant>,
     uploading: BTreeMap<String, usize>,
-    cache: BTreeMap<String, Result<Bytes, StoreError>>,
+    cache: BTreeMap<String, Result<Tagged, StoreError>>,
 }
 
 impl QuirkyStore {
@@ -78,7 +80,7 @@ impl QuirkyStore {
 
 #[async_trait]
 impl Store for QuirkyStore {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         let before = self.inner.get(key, None).await.ok();
         let is_raced = self.upload(key, body.iter().map(Bytes::len).sum()).await;
         if self.corrupts_uploads && self.quirk != Quirk::IgnoresChecksums {
@@ -110,14 +112,14 @@ impl Store for QuirkyStore {
         }
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
         let is_whole = range.is_none();
         let range = range.filter(|_| self.quirk != Quirk::IgnoresRanges);
-        let found = self.inner.get(key, range).await;
+        let found = self.inner.get_tagged(key, range).await;
         let cache = &mut self.state.lock().cache;
         match (self.quirk, &found) {
             (Quirk::DeniesAbsentObjects, Err(_)) => Err(StoreError::Denied("403".into())),
-            (Quirk::FailsRangesPastTheEnd, Ok(bytes)) if !is_whole && bytes.is_empty() => {
+            (Quirk::FailsRangesPastTheEnd, Ok(found)) if !is_whole && found.body.is_empty() => {
                 Err(StoreError::Failed("416".into()))
             }
             (Quirk::CachesAbsence, Err(_)) | (Quirk::CachesObjects, Ok(_)) if is_whole => {

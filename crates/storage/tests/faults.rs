@@ -16,7 +16,9 @@ use freshet_storage::wal::{
     Landing, RecoveryBudget, SealedLog, WalBuckets, WalRecovery, WalWindow, encode_batch,
     write_slot,
 };
-use freshet_storage::{ListedObject, ObjectStoreBackend, Put, RetryingStore, Store, StoreError};
+use freshet_storage::{
+    ListedObject, ObjectStoreBackend, Put, RetryingStore, Store, StoreError, Tag, Tagged,
+};
 use parking_lot::Mutex;
 
 const LOG: WalKeys = WalKeys { node: NodeEpoch(2), window: 4 };
@@ -54,12 +56,12 @@ impl<F> Quirky<F> {
 
 #[async_trait]
 impl<F: Fn(Put) -> Result<Put, StoreError> + Send + Sync + 'static> Store for Quirky<F> {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         self.turn().await.put(key, body, (self.quirk)(mode)?).await
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        self.turn().await.get(key, range).await
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
+        self.turn().await.get_tagged(key, range).await
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {

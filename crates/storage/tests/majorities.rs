@@ -17,7 +17,9 @@ use freshet_storage::wal::{
     Landing, LogStores, RecoveryBudget, SealedLog, SlotObject, WalBuckets, WalRecovery, WalWindow,
     encode_batch, read_finished, write_slot,
 };
-use freshet_storage::{ListedObject, ObjectStoreBackend, Put, RetryingStore, Store, StoreError};
+use freshet_storage::{
+    ListedObject, ObjectStoreBackend, Put, RetryingStore, Store, StoreError, Tag, Tagged,
+};
 use futures::FutureExt;
 
 const LOG: WalKeys = WalKeys { node: NodeEpoch(7), window: 4 };
@@ -35,12 +37,12 @@ impl Distant {
 
 #[async_trait]
 impl Store for Distant {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         self.reach().await.put(key, body, mode).await
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        self.reach().await.get(key, range).await
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
+        self.reach().await.get_tagged(key, range).await
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {

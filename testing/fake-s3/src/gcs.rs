@@ -7,12 +7,26 @@ use http::{HeaderMap, HeaderValue, header};
 
 /// Replaces a precondition and a checksum in Google's form with S3's.
 pub fn translate(headers: &mut HeaderMap) {
-    if headers.remove("x-goog-if-generation-match").is_some_and(|generation| generation == "0") {
-        headers.insert(header::IF_NONE_MATCH, HeaderValue::from_static("*"));
+    let generation = headers.remove("x-goog-if-generation-match");
+    match generation.map(|it| it.to_str().ok().and_then(|it| it.parse().ok()).unwrap_or(u64::MAX)) {
+        Some(0) => _ = headers.insert(header::IF_NONE_MATCH, HeaderValue::from_static("*")),
+        Some(generation) => {
+            let etag = format!("\"{generation:032x}\"").try_into().expect("it is ASCII");
+            headers.insert(header::IF_MATCH, etag);
+        }
+        None => {}
     }
     let hash = headers.remove("x-goog-hash");
     let crc = hash.as_ref().and_then(|hash| hash.as_bytes().strip_prefix(b"crc32c="));
     if let Some(crc) = crc.and_then(|crc| HeaderValue::from_bytes(crc).ok()) {
         headers.insert("x-amz-checksum-crc32c", crc);
+    }
+}
+
+/// Adds the object's generation to the headers of an answer. It is the number in the ETag.
+pub fn add_generation(headers: &mut HeaderMap) {
+    let etag = headers.get(header::ETAG).and_then(|it| it.to_str().ok());
+    if let Some(number) = etag.and_then(|it| u64::from_str_radix(it.trim_matches('"'), 16).ok()) {
+        headers.insert("x-goog-generation", number.into());
     }
 }

@@ -119,7 +119,10 @@ async fn call_s3(service: &S3Service, mut request: Request) -> Response {
     request.headers_mut().remove(http::header::AUTHORIZATION);
     gcs::translate(request.headers_mut());
     match service.call(request.map(s3s::Body::http_body_unsync)).await {
-        Ok(response) => response.into_response(),
+        Ok(mut response) => {
+            gcs::add_generation(response.headers_mut());
+            response.into_response()
+        }
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, format!("{error:?}")).into_response(),
     }
 }

@@ -99,6 +99,9 @@ fn put_if(bucket: &mut Bucket, request: &PutObjectInput, body: Bytes) -> S3Resul
         ETagCondition::Any => current.is_some(),
         ETagCondition::ETag(etag) => current.is_some_and(|object| object.etag == etag.value()),
     };
+    if request.if_match.is_some() && current.is_none() {
+        return Err(s3_error!(NoSuchKey));
+    }
     if request.if_none_match.as_ref().is_some_and(matches)
         || !request.if_match.as_ref().is_none_or(matches)
     {

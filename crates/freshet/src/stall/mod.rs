@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_client::Timestamp;
 use freshet_meta::Database;
-use freshet_storage::{ListedObject, Put, Space, Store, StoreError};
+use freshet_storage::{ListedObject, Put, Space, Store, StoreError, Tag, Tagged};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -99,12 +99,12 @@ struct WatchedStore {
 
 #[async_trait]
 impl Store for WatchedStore {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         self.watch.note(self.store.put(key, body, mode).await)
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        self.watch.note(self.store.get(key, range).await)
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
+        self.watch.note(self.store.get_tagged(key, range).await)
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {

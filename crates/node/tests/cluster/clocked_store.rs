@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::Timestamp;
 use freshet_host::{Host, Instant};
-use freshet_storage::{ListedObject, Put, Store, StoreError};
+use freshet_storage::{ListedObject, Put, Store, StoreError, Tag, Tagged};
 use parking_lot::Mutex;
 
 use crate::rig::Rig;
@@ -62,14 +62,14 @@ impl ClockedStore {
 
 #[async_trait]
 impl Store for ClockedStore {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
-        self.inner.put(key, body, mode).await?;
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
+        let tag = self.inner.put(key, body, mode).await?;
         self.written_at.lock().insert(key.to_owned(), self.second());
-        Ok(())
+        Ok(tag)
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        self.inner.get(key, range).await
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
+        self.inner.get_tagged(key, range).await
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {

@@ -15,7 +15,7 @@ use freshet_meta::{
     Answered, CatchUp, Commit, Database, DatabaseLineage, EpochRow, HeartbeatRow, MapSnapshot,
     MemoryDatabase, MetadataSnapshot, Pairing, Rebuilt, TableRow, Wanted, WriteOutcome,
 };
-use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError};
+use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError, Tag, Tagged};
 
 use crate::rig::{soon, wait_for};
 
@@ -191,7 +191,7 @@ impl Drop for Hold {
 
 #[async_trait]
 impl Store for Faults {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         let mode = if self.state.borrow().unconditional { Put::Overwrite } else { mode };
         let latency = self.state.borrow().write_latency;
         if let Some(latency) = latency {
@@ -201,7 +201,7 @@ impl Store for Faults {
             .await
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
         if let Some((prefix, error)) = &self.state.borrow().failing_reads
             && key.starts_with(prefix)
         {
@@ -211,7 +211,8 @@ impl Store for Faults {
         if let Some(latency) = latency {
             Host::new(RealMachine::on_current_runtime()).sleep(latency).await;
         }
-        self.pass(&format!("get {key}"), async { self.store_of(key).get(key, range).await }).await
+        self.pass(&format!("get {key}"), async { self.store_of(key).get_tagged(key, range).await })
+            .await
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {

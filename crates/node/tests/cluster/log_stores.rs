@@ -10,7 +10,7 @@ use bytes::Bytes;
 use freshet_host::{Host, RealMachine};
 use freshet_storage::keys::COOKIES;
 use freshet_storage::wal::StoreOpener;
-use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError};
+use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError, Tag, Tagged};
 use parking_lot::Mutex;
 
 pub const ZONES: [&str; 3] = ["a", "b", "c"];
@@ -128,12 +128,12 @@ impl Folder {
 
 #[async_trait]
 impl Store for Folder {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         self.reach().await?.put(key, body, mode).await
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        self.reach().await?.get(key, range).await
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
+        self.reach().await?.get_tagged(key, range).await
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {

@@ -13,7 +13,7 @@ use freshet_core::cluster::{ClusterMap, Command, Job, JobEvent, Plan};
 use freshet_core::stream::Refusal;
 use freshet_host::Host;
 use freshet_node::Node;
-use freshet_storage::{ListedObject, Put, Store, StoreError};
+use freshet_storage::{ListedObject, Put, Store, StoreError, Tag, Tagged};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -59,16 +59,16 @@ impl Tripwire {
 
 #[async_trait]
 impl Store for Tripwire {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         let has_poison = key.starts_with("runs/")
             && body.concat().windows(POISON.len()).any(|bytes| bytes == POISON.as_bytes());
         self.crash_if(|it| has_poison && matches!(it, Trigger::WritingPoisonToARun)).await;
         self.store.put(key, body, mode).await
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
         self.crash_if(|it| matches!(it, Trigger::Reading(fatal) if key.starts_with(fatal))).await;
-        self.store.get(key, range).await
+        self.store.get_tagged(key, range).await
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_host::{Host, Instant};
 use freshet_storage::keys::WalKeys;
-use freshet_storage::{ListedObject, Put, Store, StoreError, keys};
+use freshet_storage::{ListedObject, Put, Store, StoreError, Tag, Tagged, keys};
 use parking_lot::Mutex;
 
 use crate::rig::Rig;
@@ -105,7 +105,7 @@ impl ShortStore {
 
 #[async_trait]
 impl Store for ShortStore {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         let bytes = body.iter().map(Bytes::len).sum();
         let is_admitted = !key.starts_with(keys::LOG) || self.admits_log_put(bytes);
         if key.starts_with(keys::WAL_RECEIPTS) && *self.has_instant_checks.lock() {
@@ -119,19 +119,19 @@ impl Store for ShortStore {
         }
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        let found = self.objects.get(key, range).await;
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
+        let found = self.objects.get_tagged(key, range).await;
         if key.starts_with(keys::LOG) {
             let is_stuck = WalKeys::parse_slot(key).is_some_and(|(_, slot)| slot.0 % 8 == 0);
             if let Some(stuck_for) = { self.limits.lock().log_gets_stuck_for }.filter(|_| is_stuck)
             {
                 self.host.sleep(stuck_for).await;
             }
-            self.traffic.lock().log_bytes_read += found.as_ref().map_or(0, Bytes::len);
+            self.traffic.lock().log_bytes_read += found.as_ref().map_or(0, |it| it.body.len());
         }
         let is_check = key.starts_with(keys::CLAIMS) || key.starts_with(keys::LOG);
         if !(is_check && *self.has_instant_checks.lock()) {
-            self.serve(found.as_ref().map_or(0, Bytes::len)).await;
+            self.serve(found.as_ref().map_or(0, |it| it.body.len())).await;
         }
         found
     }

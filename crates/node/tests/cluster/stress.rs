@@ -13,7 +13,7 @@ use freshet_core::stream::{Answer, Append, Op, Outcome, Refusal, Start};
 use freshet_core::{Seq, StreamName};
 use freshet_host::{Event, Host};
 use freshet_node::Node;
-use freshet_storage::{ListedObject, Put, Store, StoreError};
+use freshet_storage::{ListedObject, Put, Store, StoreError, Tag, Tagged};
 use futures::future::{join_all, try_join_all};
 
 use crate::rig::{Rig, name, read_all, stamped};
@@ -46,12 +46,12 @@ impl Unhurried {
 
 #[async_trait]
 impl Store for Unhurried {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         self.after_a_moment().await.put(key, body, mode).await
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        self.after_a_moment().await.get(key, range).await
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
+        self.after_a_moment().await.get_tagged(key, range).await
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {

@@ -81,7 +81,8 @@ impl BackupHold {
     async fn put(&self, store: &BackupStore, key: &str) -> Result<(), StoreError> {
         let mut stored = Ok(());
         for _ in 0..HOLD_ATTEMPTS {
-            stored = store.without_retries.put(key, vec![framed(self)], Put::Overwrite).await;
+            stored =
+                store.without_retries.put(key, vec![framed(self)], Put::Overwrite).await.map(drop);
             if stored.is_ok() {
                 break;
             }

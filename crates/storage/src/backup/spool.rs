@@ -65,7 +65,7 @@ impl Spool {
 
 impl SpooledCopy {
     pub async fn write(&self, index: u64, op: &SpooledOp) -> Result<(), SpoolError> {
-        Ok(self.store.put(&self.key(index), vec![framed(op)], Put::Overwrite).await?)
+        Ok(self.store.put(&self.key(index), vec![framed(op)], Put::Overwrite).await.map(drop)?)
     }
 
     /// Returns `None` beyond the last op.

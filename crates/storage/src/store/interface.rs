@@ -1,6 +1,7 @@
 //! What Freshet asks of an object store.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -14,10 +15,16 @@ pub const KEYS_PER_DELETE: usize = 1000;
 /// have taken effect, or may take effect later.
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError>;
+    /// Writes an object, and returns its tag.
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError>;
 
     /// Reads an object, or a range of its bytes. A range that reaches past the end is cut short.
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError>;
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError>;
+
+    /// Like [`Self::get_tagged`], for a caller that needs only the bytes.
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        Ok(self.get_tagged(key, range).await?.body)
+    }
 
     /// The objects in `folder` whose keys lie strictly between the ends of `keys`, in order.
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError>;
@@ -68,11 +75,51 @@ pub struct Space {
     pub is_low: bool,
 }
 
-/// What a PUT does if the key exists.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What a PUT demands of its key.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Put {
     IfAbsent,
     Overwrite,
+    /// The key must exist, and its object must have this tag.
+    IfMatch(Tag),
+}
+
+impl Put {
+    /// Whether a store must take the PUT, given the tag of the key's object, if it has one.
+    pub fn allows(&self, current: Option<&Tag>) -> bool {
+        match self {
+            Self::IfAbsent => current.is_none(),
+            Self::Overwrite => true,
+            Self::IfMatch(tag) => current == Some(tag),
+        }
+    }
+}
+
+/// A store's name for what one key holds: an ETag, or on Google Cloud Storage a generation.
+///
+/// A tag means nothing for another key or another bucket. Writing other bytes changes the tag.
+/// Writing the same bytes again may keep it, as on S3, or change it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Tag(Arc<str>);
+
+impl Tag {
+    pub fn new(text: &str) -> Self {
+        Self(text.into())
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+/// The answer to a GET. All of it describes one write to the key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tagged {
+    /// The bytes that were asked for.
+    pub body: Bytes,
+    /// The size in bytes of the whole object.
+    pub size: u64,
+    pub tag: Tag,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,8 +131,8 @@ pub struct ListedObject {
 /// Why one attempt at a request did not succeed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
-    /// A conditional write was refused. This does not prove that the object exists: S3 clients
-    /// report a conflict with a concurrent write in the same way.
+    /// A conditional write was refused. This does not say what the key holds: a conflict with a
+    /// concurrent write is reported in the same way, and so is a key that [`Put::IfMatch`] finds missing.
     #[error("the object exists already")]
     Exists,
     #[error("the object does not exist")]

@@ -1,6 +1,7 @@
 //! An object store in memory, at the far end of an unreliable connection.
 
 use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::Timestamp;
-use freshet_storage::{ListedObject, Put, Store, StoreError};
+use freshet_storage::{ListedObject, Put, Store, StoreError, Tag, Tagged};
 use parking_lot::Mutex;
 
 use super::audit::Audit;
@@ -93,43 +94,57 @@ pub fn with_flipped_bit(bytes: &Bytes) -> Bytes {
     flipped.into()
 }
 
+/// As on S3, equal bytes have equal tags. Objects carry checksums, so their ends tell them apart.
+fn tag_of(object: &Bytes) -> Tag {
+    let end = object.len().min(512);
+    let mut hasher = DefaultHasher::new();
+    (object.len(), &object[..end], &object[object.len() - end..]).hash(&mut hasher);
+    Tag::new(&hasher.finish().to_string())
+}
+
 #[async_trait]
 impl Store for RetryingStore {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         let (key, body, mishaps) = (self.full_key(key), Bytes::from(body.concat()), self.mishaps());
         trace::record((&key, &body));
         self.audit.putting(&key, &body);
         self.transfer(body.len()).await;
         self.call(move |audit| {
-            let exists = audit.objects.lock().contains_key(&key);
-            if mode == Put::IfAbsent
-                && (exists || dice::befalls(mishaps.spurious_exists, Fault::SpuriousExists))
+            let current = audit.objects.lock().get(&key).map(tag_of);
+            let exists = current.is_some();
+            if !mode.allows(current.as_ref())
+                || (mode != Put::Overwrite
+                    && dice::befalls(mishaps.spurious_exists, Fault::SpuriousExists))
             {
                 return Err(StoreError::Exists);
             }
             tracing::trace!(key, bytes = body.len(), "put");
             if exists {
                 audit.removing(&key, false);
-            } else if body.len() > 1 && dice::befalls(mishaps.torn, Fault::TornUpload) {
+            }
+            let can_tear = !(exists && mode == Put::Overwrite) && body.len() > 1;
+            if can_tear && dice::befalls(mishaps.torn, Fault::TornUpload) {
                 audit.objects.lock().insert(key, body.slice(..1 + dice::below(body.len() - 1)));
                 return Err(StoreError::Failed("the upload broke off".into()));
             }
-            audit.objects.lock().insert(key.clone(), body);
+            audit.objects.lock().insert(key.clone(), body.clone());
             audit.changed(&key);
-            Ok(())
+            Ok(tag_of(&body))
         })
         .await
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
         let wanted = self.full_key(key);
         let read = move |audit: &Audit| {
             let object = audit.objects.lock().get(&wanted).cloned().ok_or(StoreError::NotFound)?;
             let within = |at: u64| object.len().min(at as usize);
             let range = range.unwrap_or(0..u64::MAX);
-            Ok(object.slice(within(range.start)..within(range.end)))
+            let body = object.slice(within(range.start)..within(range.end));
+            Ok(Tagged { body, size: object.len() as u64, tag: tag_of(&object) })
         };
-        let bytes = self.call(read).await?;
+        let found = self.call(read).await?;
+        let bytes = &found.body;
         self.transfer(bytes.len()).await;
         if !bytes.is_empty() && dice::per_mille(self.mishaps().flipped) {
             let mut flips = self.flips.lock();
@@ -137,10 +152,10 @@ impl Store for RetryingStore {
             if *flips < MOST_FLIPS {
                 tally::count(Fault::FlippedBit);
                 *flips += 1;
-                return Ok(with_flipped_bit(&bytes));
+                return Ok(Tagged { body: with_flipped_bit(bytes), ..found });
             }
         }
-        Ok(bytes)
+        Ok(found)
     }
 
     /// A listing is no snapshot: its two pages are read at different times.

@@ -12,7 +12,7 @@ use freshet_core::stream::Op;
 use freshet_host::{Host, RealMachine};
 use freshet_meta::Incarnation;
 use freshet_storage::backup::{self, Backup, BackupError, BackupHold, BackupStore, EarlierCopies};
-use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError};
+use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError, Tag, Tagged};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -136,19 +136,20 @@ struct SpoilsSecondRead {
 
 #[async_trait]
 impl Store for SpoilsSecondRead {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         self.store.put(key, body, mode).await
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
         let is_whole_run = range.is_none() && key.starts_with("runs/");
-        let mut body = self.store.get(key, range).await?.to_vec();
+        let found = self.store.get_tagged(key, range).await?;
+        let mut body = found.body.to_vec();
         if is_whole_run {
             let count = *self.reads.lock().entry(key.into()).and_modify(|it| *it += 1).or_insert(1);
             body[0] ^= u8::from(count == 2);
             self.host.sleep(Duration::from_millis(if count == 2 { 20 } else { 2 })).await;
         }
-        Ok(body.into())
+        Ok(Tagged { body: body.into(), ..found })
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {

@@ -145,19 +145,19 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
-    use crate::{ListedObject, Put, Store, StoreError};
+    use crate::{ListedObject, Put, Store, StoreError, Tag, Tagged};
 
     struct Empty(Host);
 
     #[async_trait::async_trait]
     impl Store for Empty {
-        async fn get(&self, _: &str, _: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        async fn get_tagged(&self, _: &str, _: Option<Range<u64>>) -> Result<Tagged, StoreError> {
             self.0.sleep(Duration::from_millis(5)).await;
             Err(StoreError::NotFound)
         }
 
-        async fn put(&self, _: &str, _: Vec<Bytes>, _: Put) -> Result<(), StoreError> {
-            Ok(())
+        async fn put(&self, _: &str, _: Vec<Bytes>, _: Put) -> Result<Tag, StoreError> {
+            Ok(Tag::new("1"))
         }
 
         async fn list(&self, _: &str, _: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {

@@ -4,6 +4,7 @@
 mod clients;
 mod errors;
 mod express;
+mod tags;
 mod uploads;
 
 use std::ops::Range;
@@ -21,8 +22,9 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload};
 use tokio::runtime::Handle;
 
+use self::tags::TagKind;
 use self::uploads::{AnswerDate, ObjectUpload};
-use crate::{ListedObject, Put, Store, StoreError};
+use crate::{ListedObject, Put, Store, StoreError, Tag, Tagged};
 
 /// A [`Store`] on top of an `object_store` client.
 #[derive(Clone)]
@@ -33,6 +35,7 @@ pub struct ObjectStoreBackend {
     corrupts_uploads: bool,
     /// Whether listings come in the order of their keys, so that they can be cut short.
     lists_in_order: bool,
+    tags: TagKind,
 }
 
 impl ObjectStoreBackend {
@@ -43,12 +46,16 @@ impl ObjectStoreBackend {
     /// Opens `path`, which is `bucket` or `bucket/prefix`. `builder` has the endpoint and credentials.
     pub fn s3(builder: AmazonS3Builder, path: &str) -> object_store::Result<Self> {
         let lists_in_order = !express::is_directory_bucket(clients::split(path).0);
-        Ok(Self { lists_in_order, ..Self::new(clients::s3(builder, path)?) })
+        Ok(Self {
+            lists_in_order,
+            tags: TagKind::BareETag,
+            ..Self::new(clients::s3(builder, path)?)
+        })
     }
 
     /// As [`Self::s3`], for Google Cloud Storage.
     pub fn gcs(builder: GoogleCloudStorageBuilder, path: &str) -> object_store::Result<Self> {
-        clients::gcs(builder, path).map(Self::new)
+        Ok(Self { tags: TagKind::Generation, ..Self::new(clients::gcs(builder, path)?) })
     }
 
     /// As [`Self::s3`], for Azure Blob Storage, whose buckets are called containers.
@@ -62,6 +69,7 @@ impl ObjectStoreBackend {
             runtime: Handle::current(),
             corrupts_uploads: false,
             lists_in_order: true,
+            tags: TagKind::ETag,
         }
     }
 
@@ -89,19 +97,28 @@ impl ObjectStoreBackend {
 
 #[async_trait]
 impl Store for ObjectStoreBackend {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         let objects = self.objects.clone();
         let path = Path::from(key);
-        let mode = if mode == Put::IfAbsent { PutMode::Create } else { PutMode::Overwrite };
+        let is_replacement = matches!(mode, Put::IfMatch(_));
+        let mode = match mode {
+            Put::IfAbsent => PutMode::Create,
+            Put::Overwrite => PutMode::Overwrite,
+            Put::IfMatch(tag) => PutMode::Update(self.tags.condition(&tag)),
+        };
         let body = PutPayload::from_iter(body);
         let mut options = PutOptions::from(mode);
         let upload = ObjectUpload { body: body.clone(), is_corrupted: self.corrupts_uploads };
         options.extensions.insert(upload);
         let put = async move { objects.put_opts(&path, body, options).await };
-        self.run(put.map_err(errors::of_put)).await.map(drop)
+        match self.run(put.map_err(errors::of_put)).await {
+            Ok(stored) => self.tags.of_answer(stored.e_tag, stored.version),
+            Err(StoreError::NotFound) if is_replacement => Err(StoreError::Exists),
+            Err(error) => Err(error),
+        }
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
         let objects = self.objects.clone();
         let path = Path::from(key);
         let start = range.as_ref().map(|range| range.start);
@@ -110,15 +127,18 @@ impl Store for ObjectStoreBackend {
             match (objects.get_opts(&path, options).await, start) {
                 // A range that begins past the end fails like an outage, and would be retried for ever.
                 (Err(error @ object_store::Error::Generic { .. }), Some(start))
-                    if !errors::is_throttling(&error)
-                        && objects.head(&path).await.is_ok_and(|object| object.size <= start) =>
+                    if !errors::is_throttling(&error) =>
                 {
-                    Ok(Bytes::new())
+                    let object = objects.head(&path).await.ok().filter(|it| it.size <= start);
+                    Ok((object.ok_or(error)?, Bytes::new()))
                 }
-                (found, _) => found?.bytes().await,
+                (Err(error), _) => Err(error),
+                (Ok(found), _) => Ok((found.meta.clone(), found.bytes().await?)),
             }
         };
-        self.run(get.map_err(errors::of_request)).await
+        let (object, body) = self.run(get.map_err(errors::of_request)).await?;
+        let tag = self.tags.of_answer(object.e_tag, object.version)?;
+        Ok(Tagged { body, size: object.size, tag })
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {

@@ -50,7 +50,7 @@ async fn race(scratch: &ScratchSpace, number: usize) -> Result<bool, BrokenRule>
     let mut winners = Vec::<&Bytes>::new();
     for (body, answer) in bodies.iter().zip(answers) {
         match answer {
-            Ok(()) => winners.push(body),
+            Ok(_) => winners.push(body),
             Err(error @ StoreError::Denied(_)) => return Err(failed("conditional PUT", error)),
             Err(_) => {}
         }

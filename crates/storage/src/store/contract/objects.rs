@@ -106,7 +106,7 @@ pub async fn checksums(
     match scratch.retry(|| scratch.put_once(corrupting, &key, &body, Put::Overwrite)).await {
         Err(StoreError::Denied(_)) => {}
         Err(error) => return Err(failed("PUT", error)),
-        Ok(()) => return Err(BrokenRule("an upload with a flipped bit was accepted".to_owned())),
+        Ok(_) => return Err(BrokenRule("an upload with a flipped bit was accepted".to_owned())),
     }
     let is_absent = scratch.get(&key, None).await?.is_none();
     require(is_absent, "an upload with a flipped bit was refused, but stored")?;

@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::store::interface::KEYS_PER_DELETE;
-use crate::{ListedObject, Put, Store, StoreError, keys, timing};
+use crate::{ListedObject, Put, Store, StoreError, Tag, keys, timing};
 
 /// The most requests or races under way, so that the tests take little from a cluster that shares the
 /// bucket.
@@ -71,7 +71,7 @@ impl ScratchSpace {
         key: &str,
         body: &Bytes,
         mode: Put,
-    ) -> Result<(), StoreError> {
+    ) -> Result<Tag, StoreError> {
         self.written.lock().insert(key.to_owned());
         let middle = body.len() / 2;
         let parts = [body.slice(..middle), body.slice(middle..)];
@@ -81,7 +81,7 @@ impl ScratchSpace {
 
     pub async fn put(&self, key: &str, body: &Bytes) -> Result<(), BrokenRule> {
         let put = || self.put_once(&*self.store, key, body, Put::Overwrite);
-        self.retry(put).await.map_err(|error| match error {
+        self.retry(put).await.map(drop).map_err(|error| match error {
             StoreError::NotFound => BrokenRule("the bucket does not exist".to_owned()),
             error => failed("PUT", error),
         })
@@ -90,7 +90,7 @@ impl ScratchSpace {
     /// Returns whether the store reported that it wrote the object.
     pub async fn put_if_absent(&self, key: &str, body: &Bytes) -> Result<bool, BrokenRule> {
         match self.retry(|| self.put_once(&*self.store, key, body, Put::IfAbsent)).await {
-            Ok(()) => Ok(true),
+            Ok(_) => Ok(true),
             Err(StoreError::Exists) => Ok(false),
             Err(error) => Err(failed("conditional PUT", error)),
         }

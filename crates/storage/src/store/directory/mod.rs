@@ -7,6 +7,7 @@
 mod missing;
 mod space;
 mod staging;
+mod tags;
 
 use std::collections::{BTreeSet, BinaryHeap};
 use std::fs::{self, File};
@@ -23,7 +24,7 @@ use tokio::runtime::Handle;
 use self::missing::unless_missing;
 use self::space::DiskSpace;
 use self::staging::Staging;
-use crate::{ListedObject, Put, Space, Store, StoreError, keys};
+use crate::{ListedObject, Put, Space, Store, StoreError, Tag, Tagged, keys};
 
 /// A [`Store`] in a local directory, which several processes may share. Cheap to clone.
 #[derive(Clone)]
@@ -86,12 +87,13 @@ impl DirectoryStore {
 }
 
 impl DirectoryFiles {
-    fn get(&self, key: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
+    fn get(&self, key: &str, range: Range<u64>) -> io::Result<Option<Tagged>> {
         let Some(file) = unless_missing(File::open(self.root.join(key)))? else { return Ok(None) };
-        let end = range.end.min(file.metadata()?.len());
+        let metadata = file.metadata()?;
+        let end = range.end.min(metadata.len());
         let mut bytes = vec![0; end.saturating_sub(range.start) as usize];
         file.read_exact_at(&mut bytes, range.start)?;
-        Ok(Some(bytes.into()))
+        Ok(Some(Tagged { body: bytes.into(), size: metadata.len(), tag: tags::of(&metadata) }))
     }
 
     /// The first `limit` objects below `folder`, which ends in a slash, between the two `keys`.
@@ -121,8 +123,8 @@ impl DirectoryFiles {
     /// folder of an absent file is synced too, since an earlier attempt may have stopped before that.
     fn delete(&self, keys: &[String]) -> io::Result<()> {
         let paths = Vec::from_iter(keys.iter().map(|key| self.root.join(key)));
-        for path in &paths {
-            unless_missing(fs::remove_file(path))?;
+        for (key, path) in keys.iter().zip(&paths) {
+            self.staging.delete(key, path)?;
         }
         let folders = BTreeSet::from_iter(paths.iter().filter_map(|path| path.parent()));
         folders.into_iter().try_for_each(sync_folder)
@@ -157,13 +159,13 @@ fn listed_size(folder: &str, entry: &fs::DirEntry) -> io::Result<Option<u64>> {
 
 #[async_trait]
 impl Store for DirectoryStore {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
-        let path = self.files.root.join(key);
-        let stored = self.run(move |files| files.staging.store(&path, &body, mode)).await?;
-        stored.then_some(()).ok_or(StoreError::Exists)
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
+        let (path, key) = (self.files.root.join(key), key.to_owned());
+        let stored = self.run(move |files| files.staging.store(&key, &path, &body, &mode)).await?;
+        stored.ok_or(StoreError::Exists)
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
         let key = key.to_owned();
         let range = range.unwrap_or(0..u64::MAX);
         self.run(move |files| files.get(&key, range)).await?.ok_or(StoreError::NotFound)

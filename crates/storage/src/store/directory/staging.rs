@@ -2,6 +2,18 @@
 //!
 //! The writer holds an advisory lock on its file, which the kernel drops when the process dies.
 //! So a file that can be locked has been abandoned, however many processes share the folder.
+//!
+//! No system call replaces a file only if it is unchanged, and a lock on the key would let a paused node
+//! hold up its own failover. So a conditional replacement takes these steps:
+//!
+//! 1. It stages its file, under a name that tells the key.
+//! 2. It deletes the staged files of its *rivals*, the other writes to that key.
+//! 3. It compares the tag.
+//! 4. It renames its file into place. That fails if a rival has deleted the file.
+//!
+//! Of two rivals, the one that staged later finds the other's file in step 2, unless that file is in
+//! place already. So no rival's rename comes between steps 3 and 4 of a replacement that succeeds.
+//! Rivals can delete each other's files. Then both fail, and are retried.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -10,9 +22,11 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tempfile::Builder;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::missing::unless_missing;
-use crate::Put;
+use super::tags;
+use crate::{Put, Tag};
 
 pub(super) struct Staging {
     folder: PathBuf,
@@ -28,32 +42,86 @@ impl Staging {
         Self { folder, creating: Mutex::default() }
     }
 
-    /// Writes `body` to `path`. Returns false if a file is there and `mode` forbids replacing it.
-    pub fn store(&self, path: &Path, body: &[Bytes], mode: Put) -> io::Result<bool> {
+    /// Writes `body` to `path`, the file of `key`. Returns `None` if the condition of `mode` fails.
+    pub fn store(
+        &self,
+        key: &str,
+        path: &Path,
+        body: &[Bytes],
+        mode: &Put,
+    ) -> io::Result<Option<Tag>> {
         let parent = path.parent().expect("an object lies below the root");
+        // A write that is bound to be refused must not disturb its rivals, or make any folder.
+        let stored = if allows(mode, path)? { self.swap(key, path, body, mode)? } else { None };
+        // Sync the folder after a refusal too: the caller may rely on the file that is there, and its
+        // writer may not have synced the folder yet.
+        match File::open(parent) {
+            Err(error) if error.kind() == ErrorKind::NotFound && stored.is_none() => {}
+            folder => folder?.sync_all()?,
+        }
+        Ok(stored)
+    }
+
+    fn swap(&self, key: &str, path: &Path, body: &[Bytes], mode: &Put) -> io::Result<Option<Tag>> {
+        // The other kinds of write are each one system call, so they are not each other's rivals.
+        let (own_kind, rivals) = match mode {
+            Put::IfMatch(_) => (replacements_of(key), writes_of(key)),
+            Put::IfAbsent | Put::Overwrite => (writes_of(key), replacements_of(key)),
+        };
         let mut file = {
             let _creating = self.creating.lock();
             create_folder(&self.folder)?;
-            create_folder(parent)?;
+            create_folder(path.parent().expect("an object lies below the root"))?;
             let open = |path: &Path| File::create_new(path);
-            let file = Builder::new().make_in(&self.folder, open)?;
+            let file =
+                Builder::new().prefix(&own_kind).rand_bytes(16).make_in(&self.folder, open)?;
             file.as_file().lock()?;
             file
         };
         body.iter().try_for_each(|part| file.write_all(part))?;
+        let random = xxh3_64(file.path().as_os_str().as_encoded_bytes());
+        let tag = tags::assign(file.as_file(), random)?;
         file.as_file().sync_all()?;
+
+        // A write that has lost already leaves the winner alone.
+        if file.path().try_exists()? {
+            self.delete_staged(&rivals, Some(file.path()))?;
+        }
+        if !allows(mode, path)? {
+            return Ok(None);
+        }
         let renamed = match mode {
             Put::IfAbsent => file.persist_noclobber(path),
-            Put::Overwrite => file.persist(path),
+            Put::Overwrite | Put::IfMatch(_) => file.persist(path),
         };
-        // Sync the folder even if the file was there already: the caller may rely on that file, and
-        // its writer may not have synced the folder yet.
-        File::open(parent)?.sync_all()?;
         match renamed {
-            Ok(_) => Ok(true),
-            Err(failed) if failed.error.kind() == ErrorKind::AlreadyExists => Ok(false),
+            Ok(_) => Ok(Some(tag)),
+            Err(failed) if failed.error.kind() == ErrorKind::AlreadyExists => Ok(None),
             Err(failed) => Err(failed.error),
         }
+    }
+
+    /// Deletes `path`, the file of `key`, so that no replacement that is under way can bring it back.
+    pub fn delete(&self, key: &str, path: &Path) -> io::Result<()> {
+        unless_missing(fs::remove_file(path))?;
+        loop {
+            self.delete_staged(&replacements_of(key), None)?;
+            if unless_missing(fs::remove_file(path))?.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Deletes the staged files whose names begin with `prefix`, but for the caller's `own`.
+    fn delete_staged(&self, prefix: &str, own: Option<&Path>) -> io::Result<()> {
+        for entry in unless_missing(fs::read_dir(&self.folder))?.into_iter().flatten() {
+            let entry = entry?;
+            let is_wanted = entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes());
+            if is_wanted && own != Some(&entry.path()) {
+                unless_missing(fs::remove_file(entry.path()))?;
+            }
+        }
+        Ok(())
     }
 
     pub fn delete_abandoned(&self) -> io::Result<()> {
@@ -69,6 +137,22 @@ impl Staging {
         }
         Ok(())
     }
+}
+
+/// What the names of all staged files for `key` begin with.
+fn writes_of(key: &str) -> String {
+    format!("{:016x}.", xxh3_64(key.as_bytes()))
+}
+
+/// What the names of the staged files of conditional replacements of `key` begin with.
+fn replacements_of(key: &str) -> String {
+    writes_of(key) + "if-match."
+}
+
+/// Whether the file at `path`, or the lack of one, meets the condition of `mode`.
+fn allows(mode: &Put, path: &Path) -> io::Result<bool> {
+    let current = unless_missing(fs::metadata(path))?.map(|file| tags::of(&file));
+    Ok(mode.allows(current.as_ref()))
 }
 
 /// Makes the folder and those above it, durably.

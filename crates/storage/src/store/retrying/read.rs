@@ -12,7 +12,7 @@ use freshet_host::Event;
 use super::congestion::{StoreRequest, UnpacedKind};
 use super::unreadable::get_if_present;
 use super::{ReadError, RetryingStore, Unreadable};
-use crate::{ListedObject, Store, StoreError, keys, timing};
+use crate::{ListedObject, Store, StoreError, Tagged, keys, timing};
 
 /// How many reads must return wrong bytes before the object counts as damaged. Bits can also flip
 /// in transit.
@@ -31,7 +31,7 @@ impl RetryingStore {
     /// The same, with no look for a [landmark](Self::with_landmark).
     pub(super) async fn get_unconfirmed(&self, key: &str, bytes: u64) -> Option<Bytes> {
         let call = |store| get_if_present(store, key.to_owned(), None);
-        self.retry_forever(key, StoreRequest::GetUpTo(bytes), call).await
+        self.retry_forever(key, StoreRequest::GetUpTo(bytes), call).await.map(|it| it.body)
     }
 
     /// [`Store::written_at`], retrying for ever. It is `None` too if the object is absent.
@@ -70,7 +70,7 @@ impl RetryingStore {
     pub(crate) async fn has_whole(&self, key: &str, bytes: u64) -> bool {
         let last = Some(bytes.saturating_sub(1)..bytes);
         let found = self.get_or_diagnose(key, last, StoreRequest::Get(1), Duration::MAX).await;
-        found.map_or(true, |found| found.is_some_and(|last| !last.is_empty()))
+        found.map_or(true, |found| found.is_some_and(|last| !last.body.is_empty()))
     }
 
     /// Whether the bucket has all `bytes` of an object, for a caller that must not queue behind others.
@@ -112,10 +112,18 @@ impl RetryingStore {
         if matches!(found, Ok(None)) && self.look_for_landmark().await {
             found = get().await;
         }
-        match found {
-            Err(ReadError::Unreadable(object)) => Err(object),
-            found => Ok(found.expect("its patience has no end")),
-        }
+        Ok(unless_unreadable(found)?.map(|it| it.body))
+    }
+
+    /// Like [`Self::try_get`], with the object's size and tag, and with no look for a landmark.
+    pub async fn try_get_tagged(
+        &self,
+        key: &str,
+        bytes: u64,
+        limit: Option<u64>,
+    ) -> Result<Option<Tagged>, Unreadable> {
+        let (range, request) = (limit.map(|limit| 0..limit), StoreRequest::GetUpTo(bytes));
+        unless_unreadable(self.get_or_diagnose(key, range, request, Duration::MAX).await)
     }
 
     /// Reads a range of an object, and decodes it with `check`. If `check` returns `None`, the
@@ -137,7 +145,7 @@ impl RetryingStore {
         let request = StoreRequest::Get(range.end - range.start);
         for _ in 0..READS_BEFORE_DAMAGE {
             let found = self.get_or_diagnose(key, Some(range.clone()), request, patience).await?;
-            match check(found.ok_or_else(|| ReadError::Gone(key.to_owned()))?) {
+            match check(found.ok_or_else(|| ReadError::Gone(key.to_owned()))?.body) {
                 Some(value) => return Ok(value),
                 None => self.host.note(Event::ChecksumFailed),
             }
@@ -169,13 +177,21 @@ impl RetryingStore {
     }
 }
 
+/// The outcome of a read whose patience has no end.
+fn unless_unreadable<T>(found: Result<T, ReadError>) -> Result<T, Unreadable> {
+    match found {
+        Err(ReadError::Unreadable(object)) => Err(object),
+        found => Ok(found.expect("its patience has no end")),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use freshet_host::{Host, RealMachine};
     use parking_lot::Mutex;
 
     use super::*;
-    use crate::{Put, StoreError};
+    use crate::{Put, StoreError, Tag};
 
     /// A store that answers GETs as a function of the key and of how many it has had, this one
     /// included. The function returns `None` to lose the request.
@@ -185,16 +201,18 @@ mod tests {
 
     #[async_trait::async_trait]
     impl<F: Fn(&str, u32) -> Answer + Send + Sync + 'static> Store for Scripted<F> {
-        async fn get(&self, key: &str, _: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        async fn get_tagged(&self, key: &str, _: Option<Range<u64>>) -> Result<Tagged, StoreError> {
             *self.1.lock() += 1;
             let gets = *self.1.lock();
             match self.0(key, gets) {
-                Some(answer) => answer,
+                Some(answer) => {
+                    answer.map(|body| Tagged { size: body.len() as u64, body, tag: Tag::new("1") })
+                }
                 None => std::future::pending().await,
             }
         }
 
-        async fn put(&self, _: &str, _: Vec<Bytes>, _: Put) -> Result<(), StoreError> {
+        async fn put(&self, _: &str, _: Vec<Bytes>, _: Put) -> Result<Tag, StoreError> {
             unreachable!()
         }
 

@@ -9,13 +9,12 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bytes::Bytes;
 use freshet_core::Generation;
 use freshet_host::Backoff;
 
 use super::congestion::StoreRequest;
 use super::{ReadError, RetryingStore, Unreadable};
-use crate::{Store, StoreError, keys};
+use crate::{Store, StoreError, Tagged, keys};
 
 /// How many denials in a row make an object unreadable. While new credentials spread through a
 /// store, it may deny requests at random. At worst, when it denies half, one read in 4^8 is
@@ -31,7 +30,7 @@ impl RetryingStore {
         range: Option<Range<u64>>,
         request: StoreRequest,
         patience: Duration,
-    ) -> Result<Option<Bytes>, ReadError> {
+    ) -> Result<Option<Tagged>, ReadError> {
         // Patience runs from the first failure, so that time in this node's own queue does not
         // count.
         let first_failure = OnceLock::new();
@@ -69,8 +68,8 @@ pub(super) async fn get_if_present(
     store: Arc<dyn Store>,
     key: String,
     range: Option<Range<u64>>,
-) -> Result<Option<Bytes>, StoreError> {
-    match store.get(&key, range).await {
+) -> Result<Option<Tagged>, StoreError> {
+    match store.get_tagged(&key, range).await {
         Err(StoreError::NotFound) => Ok(None),
         found => found.map(Some),
     }

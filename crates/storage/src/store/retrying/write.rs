@@ -12,34 +12,61 @@ use tokio::sync::oneshot;
 use super::congestion::StoreRequest;
 use super::{RetryingStore, StorePriority};
 use crate::store::interface::KEYS_PER_DELETE;
-use crate::{ObjectIdLease, Put, Store, StoreError, keys, timing};
+use crate::{ObjectIdLease, Put, Store, StoreError, Tag, keys, timing};
 
 impl RetryingStore {
     /// Writes an object, and returns whether this call is known to have stored it. If not, the key
     /// may hold another writer's object, or one from an earlier attempt of this call.
     pub(crate) async fn put(&self, key: &str, body: &[Bytes], mode: Put) -> bool {
-        let call = |store: Arc<dyn Store>| {
-            let key = key.to_owned();
-            let body = body.to_vec();
-            async move {
-                match store.put(&key, body, mode).await {
-                    Err(StoreError::Exists) if mode == Put::IfAbsent => Ok(false),
-                    // Otherwise `Exists` is a race with another writer of the key, and is retried.
-                    stored => stored.map(|()| true),
-                }
-            }
-        };
         loop {
-            let is_stored = self.retry_forever(key, put_of(body), &call).await;
+            let is_stored =
+                self.put_each(key, put_of(body), || body.to_vec(), &mode).await.is_some();
             if self.confirm_write(key, is_stored.then_some(body)).await {
                 return is_stored;
             }
         }
     }
 
+    /// Replaces the object that has `tag`, and returns the new object's tag.
+    ///
+    /// `None` means that an attempt was refused, and only a read tells why. The key may be missing, or
+    /// hold another writer's object. It may hold `body`, now or later, from an earlier attempt of this
+    /// call. After a conflict with another write, it may even be unchanged.
+    pub async fn replace(&self, key: &str, body: &[Bytes], tag: &Tag) -> Option<Tag> {
+        self.put_each(key, put_of(body), || body.to_vec(), &Put::IfMatch(tag.clone())).await
+    }
+
+    /// Writes a small object if its key is free, and returns its tag. Each attempt calls `body` anew.
+    /// `None` means what it does for [`Self::replace`].
+    pub async fn create(&self, key: &str, mut body: impl FnMut() -> Bytes) -> Option<Tag> {
+        self.put_each(key, put_of(&[]), || vec![body()], &Put::IfAbsent).await
+    }
+
+    /// Attempts a PUT until the store takes it, or refuses its condition.
+    async fn put_each(
+        &self,
+        key: &str,
+        request: StoreRequest,
+        mut body: impl FnMut() -> Vec<Bytes>,
+        mode: &Put,
+    ) -> Option<Tag> {
+        let is_conditional = *mode != Put::Overwrite;
+        let call = |store: Arc<dyn Store>| {
+            let (key, body, mode) = (key.to_owned(), body(), mode.clone());
+            async move {
+                match store.put(&key, body, mode).await {
+                    Err(StoreError::Exists) if is_conditional => Ok(None),
+                    // Otherwise `Exists` is a race with another writer of the key, and is retried.
+                    stored => stored.map(Some),
+                }
+            }
+        };
+        self.retry_forever(key, request, call).await
+    }
+
     /// Makes one attempt to write a small object if its key is free, outside congestion control.
     pub(crate) async fn put_unpaced(&self, key: &str, body: Bytes) -> Result<(), StoreError> {
-        self.store.put(key, vec![body], Put::IfAbsent).await
+        self.store.put(key, vec![body], Put::IfAbsent).await.map(drop)
     }
 
     /// Stores `body` as a new object, and returns its ID. Each attempt has an ID of its own, so an
@@ -56,7 +83,7 @@ impl RetryingStore {
             tried.push(object);
             let key = key_of(object);
             let body = body.to_vec();
-            async move { store.put(&key, body, Put::Overwrite).await.map(|()| object) }
+            async move { store.put(&key, body, Put::Overwrite).await.map(|_| object) }
         };
         let stored = loop {
             let stored = self.retry_forever("a new object", put_of(body), &mut call).await;
@@ -92,7 +119,7 @@ impl RetryingStore {
         let call = |store: Arc<dyn Store>| {
             let number = self.host.random();
             let key = keys::cookie(number);
-            async move { store.put(&key, Vec::new(), Put::Overwrite).await.map(|()| number) }
+            async move { store.put(&key, Vec::new(), Put::Overwrite).await.map(|_| number) }
         };
         self.retry_forever("a new cookie", put_of(&[]), call).await
     }
@@ -144,7 +171,10 @@ impl RetryingStore {
     /// its own, and seals no other node, since the recovery would be throttled too.
     pub async fn probe(&self) -> bool {
         let put = async || {
-            self.store.put(&keys::probe(self.host.random()), Vec::new(), Put::Overwrite).await
+            self.store
+                .put(&keys::probe(self.host.random()), Vec::new(), Put::Overwrite)
+                .await
+                .map(drop)
         };
         self.probe_with(StoreRequest::Put(0), put).await
     }
@@ -180,7 +210,8 @@ impl RetryingStore {
         self.host.detach_on(ThreadPool::Store, async move {
             let key = keys::large_probe(this.host.random());
             let put = this.store.put(&key, vec![vec![0; BYTES].into()], Put::Overwrite);
-            _ = tell.send(this.host.timeout(timing::PROBE_TIMEOUT, put).await == Some(Ok(())));
+            let answer = this.host.timeout(timing::PROBE_TIMEOUT, put).await;
+            _ = tell.send(matches!(answer, Some(Ok(_))));
             this.host.timeout(timing::RARE_REQUEST_LINGER, this.delete(&[key])).await;
         });
         is_stored.await == Ok(true)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_sim::sandbox;
-use freshet_storage::{ListedObject, Put, Store, StoreError, keys};
+use freshet_storage::{ListedObject, Put, Store, StoreError, Tag, Tagged, keys};
 use parking_lot::Mutex;
 
 use super::projection::Usage;
@@ -28,9 +28,14 @@ async fn round_trip() {
     sandbox::sleep(Duration::from_millis(sandbox::random_within(LATENCY_MS))).await;
 }
 
+/// No write comes late here, so an object's address tells it from the one that it has replaced.
+fn tag_of(object: &Bytes) -> Tag {
+    Tag::new(&format!("{:p}", object.as_ptr()))
+}
+
 #[async_trait]
 impl Store for CountingStore {
-    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         round_trip().await;
         let body = Bytes::from(body.concat());
         let mut usage = self.usage.lock();
@@ -45,14 +50,14 @@ impl Store for CountingStore {
             usage.others.put += 1.0;
         }
         let mut objects = self.objects.lock();
-        if mode == Put::IfAbsent && objects.contains_key(key) {
+        if !mode.allows(objects.get(key).map(tag_of).as_ref()) {
             return Err(StoreError::Exists);
         }
-        objects.insert(key.to_owned(), body);
-        Ok(())
+        objects.insert(key.to_owned(), body.clone());
+        Ok(tag_of(&body))
     }
 
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
         round_trip().await;
         let mut usage = self.usage.lock();
         if key.starts_with(keys::STREAMS) {
@@ -65,7 +70,8 @@ impl Store for CountingStore {
         let object = self.objects.lock().get(key).cloned().ok_or(StoreError::NotFound)?;
         let within = |at: u64| object.len().min(at as usize);
         let range = range.unwrap_or(0..u64::MAX);
-        Ok(object.slice(within(range.start)..within(range.end)))
+        let body = object.slice(within(range.start)..within(range.end));
+        Ok(Tagged { body, size: object.len() as u64, tag: tag_of(&object) })
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
