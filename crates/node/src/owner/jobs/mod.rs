@@ -22,6 +22,7 @@ mod progress_reporter;
 mod purger;
 mod ref_repairer;
 mod refusal;
+mod shard_progress;
 mod stagger;
 
 pub(super) use adopter::Adopter;

@@ -11,6 +11,7 @@ use freshet_storage::lsm::compaction::{PurgeGoal, may_have_costly_fork_refs};
 
 use super::fork_ref_walk::{ForkRefTask, ForkRefWalker};
 use super::gc::GarbageCollector;
+use super::shard_progress::work_and_report;
 use crate::context::NodeContext;
 use crate::owner::shards::{Committer, OwnedShard, OwnedShards};
 use crate::timing::owner::PURGE_POLL_INTERVAL;
@@ -25,33 +26,30 @@ pub(crate) struct Purger {
 
 impl Purger {
     pub async fn run(self) {
-        let NodeContext { host, map_watcher, metadata, .. } = &*self.context;
-        let node = self.committer.epoch;
+        let NodeContext { host, map_watcher, .. } = &*self.context;
         loop {
             let map = map_watcher.wait_for(|map| map.purges().running.is_some()).await;
             let purge = map.purges().running.as_ref().expect("it was waited for");
             let id = purge.request.id;
-            let stage = purge.stage;
             let awaited = self.awaited_shards(&map, |shard| purge.awaits(shard));
-            let done = match stage {
+            match purge.stage {
                 // No shard has a part in this stage. It may wait for this node's floor, and its marker.
                 PurgeStage::Sweep => {
                     self.committer.commit_floor().await;
                     self.gc.flush().await;
-                    awaited
                 }
-                _ if awaited.is_empty() => awaited,
-                PurgeStage::Checkpoint => self.checkpoint_deletions(awaited).await,
+                _ if awaited.is_empty() => {}
+                PurgeStage::Checkpoint => self.checkpoint_deletions(id, awaited).await,
                 PurgeStage::Compaction => self.compact_and_sweep(id, awaited).await,
-            };
-            if !done.is_empty() {
-                let shards = done.iter().map(|shard| (shard.range(), shard.epoch)).collect();
-                metadata
-                    .propose_and_wait(&Command::PurgeProgress { node, id, stage, shards })
-                    .await;
             }
             host.sleep(PURGE_POLL_INTERVAL).await;
         }
+    }
+
+    async fn report(&self, id: LogPosition, stage: PurgeStage, done: &[OwnedShard]) {
+        let shards = done.iter().map(|shard| (shard.range(), shard.epoch)).collect();
+        let progress = Command::PurgeProgress { node: self.committer.epoch, id, stage, shards };
+        self.context.metadata.propose_and_wait(&progress).await;
     }
 
     /// The open shards that the purge waits for, with their committed manifests. A damaged shard holds
@@ -68,18 +66,16 @@ impl Purger {
         self.shards.current().committed().open_shards().filter(is_wanted).cloned().collect()
     }
 
-    /// Returns those of the `shards` whose deletions are in committed runs. That includes the dropping of
+    /// Reports those of the `shards` whose deletions are in committed runs. That includes the dropping of
     /// the references of deleted forks, which no node may have got round to.
-    async fn checkpoint_deletions(&self, shards: Vec<OwnedShard>) -> Vec<OwnedShard> {
+    async fn checkpoint_deletions(&self, id: LogPosition, shards: Vec<OwnedShard>) {
         self.walker.await_checkpoint().await;
-        let mut settled = Vec::new();
-        for shard in shards {
-            if self.settle_fork_refs(&shard).await.is_some() {
-                settled.push(shard);
-            }
-        }
-        self.walker.await_checkpoint().await;
-        settled
+        let settle = |shard| async move { self.settle_fork_refs(&shard).await.is_some() };
+        let report = |settled: Vec<OwnedShard>| async move {
+            self.walker.await_checkpoint().await;
+            self.report(id, PurgeStage::Checkpoint, &settled).await;
+        };
+        work_and_report(&self.context.host, shards, settle, report).await;
     }
 
     /// Settles each fork reference that keeps records in the shard's committed runs. Gives `None` if the
@@ -97,8 +93,8 @@ impl Purger {
     }
 
     /// Gives each shard its goal, which the compactor works towards. Sweeps the shards that have reached
-    /// theirs, and returns those whose unreferenced stream objects have all been deleted.
-    async fn compact_and_sweep(&self, id: LogPosition, shards: Vec<OwnedShard>) -> Vec<OwnedShard> {
+    /// theirs, and reports those whose unreferenced stream objects have all been deleted.
+    async fn compact_and_sweep(&self, id: LogPosition, shards: Vec<OwnedShard>) {
         let mut compacted = Vec::new();
         for shard in shards {
             match shard.purge_goal.filter(|&(own, _)| own == id) {
@@ -108,7 +104,7 @@ impl Purger {
             }
         }
         if compacted.is_empty() {
-            return compacted;
+            return;
         }
         // A sweep spares the objects of compactions that are still running. One that began before its
         // shard split will be abandoned, and may have copied deleted records.
@@ -117,15 +113,13 @@ impl Purger {
         while object_ids.floor() < ceiling {
             self.context.host.sleep(PURGE_POLL_INTERVAL).await;
         }
-        let mut swept = Vec::new();
-        for shard in compacted {
-            if self.gc.sweep(&shard).await {
-                swept.push(shard);
-            }
-        }
-        self.gc.flush().await;
-        swept.iter().for_each(|shard| self.set_goal(shard, None));
-        swept
+        let sweep = |shard| async move { self.gc.sweep(&shard).await };
+        let report = |swept: Vec<OwnedShard>| async move {
+            self.gc.flush().await;
+            swept.iter().for_each(|shard| self.set_goal(shard, None));
+            self.report(id, PurgeStage::Compaction, &swept).await;
+        };
+        work_and_report(&self.context.host, compacted, sweep, report).await;
     }
 
     fn set_goal(&self, shard: &OwnedShard, goal: Option<(LogPosition, PurgeGoal)>) {

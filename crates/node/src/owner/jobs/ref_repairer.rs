@@ -11,6 +11,7 @@ use freshet_core::{NodeEpoch, StreamName, stand_in};
 use freshet_host::Backoff;
 
 use super::fork_ref_walk::{ForkRefTask, ForkRefWalker};
+use super::shard_progress::work_and_report;
 use crate::context::NodeContext;
 use crate::owner::shards::OwnedShard;
 use crate::timing::owner::PURGE_POLL_INTERVAL;
@@ -40,20 +41,17 @@ impl RefRepairer {
                 self.walker.await_checkpoint().await;
             }
             let find = |name: &StreamName, head: &StreamHead| self.find_task(repair, name, head);
-            let mut shards = Vec::new();
-            for shard in &awaited {
-                let walked = self.walker.walk(shard, find).await;
-                shards.extend(walked.map(|()| (shard.range(), shard.epoch)));
-            }
-            let has_failed = shards.len() < awaited.len();
-            if !shards.is_empty() {
-                let seen = map.position;
+            let walker = &self.walker;
+            let walk = |shard| async move { walker.walk(&shard, find).await.is_some() };
+            let seen = map.position;
+            let report = |done: Vec<OwnedShard>| async move {
+                let shards = done.iter().map(|shard| (shard.range(), shard.epoch)).collect();
                 metadata.propose_and_wait(&Command::RefsRepaired { node, seen, shards }).await;
-            }
-            if has_failed {
-                backoff.wait("a shard, or one with a fork's source, cannot be read").await;
-            } else {
+            };
+            if work_and_report(host, awaited, walk, report).await {
                 backoff = new_backoff();
+            } else {
+                backoff.wait("a shard, or one with a fork's source, cannot be read").await;
             }
             host.sleep(PURGE_POLL_INTERVAL).await;
         }
