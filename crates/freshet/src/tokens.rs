@@ -65,7 +65,7 @@ pub struct TokenFlags {
     /// May delete these
     #[arg(long, value_name = "SCOPE", group = "grant")]
     delete: Vec<Scope>,
-    /// May create these as forks of streams that it may read
+    /// May create forks among these. A fork needs this on its own name, and with --read on its source
     #[arg(long, value_name = "SCOPE", group = "grant")]
     fork: Vec<Scope>,
     /// May use the admin port

@@ -22,6 +22,8 @@ pub fn parse(fields: &WriteHeaders, access: &Access) -> Result<Option<Box<Fork>>
     };
     let source = source_name(source)?;
     access.may(Right::Read, &source)?;
+    // A fork keeps its source's records and name from being removed, which no mere reader may do.
+    access.may(Right::Fork, &source)?;
     let sub_offset = sub_offset.map(|text| notation::number("Stream-Fork-Sub-Offset", text));
     let last_deletion =
         last_deletion.map(|it| notation::last_deletion("Freshet-Last-Deletion", it));

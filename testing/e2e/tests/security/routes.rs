@@ -168,7 +168,7 @@ async fn a_batch_with_one_item_out_of_scope_does_nothing() {
 }
 
 #[tokio::test]
-async fn a_fork_needs_the_right_to_read_its_source_and_to_write_its_own_name() {
+async fn a_fork_needs_the_rights_to_read_and_fork_its_source_and_to_write_its_own_name() {
     let node = Node::start(AUTH).await;
     node.ask("PUT /v1/stream/a/s 1").bearer_auth(node.vault.token(WRITE)).expect(201).await;
     let fork = |source: &str, flags: &str| {
@@ -179,7 +179,8 @@ async fn a_fork_needs_the_right_to_read_its_source_and_to_write_its_own_name() {
     fork("a/missing", "--read b/ --write *").expect(403).await;
     fork("b/../a/s", "--read b/ --write *").expect(400).await;
     fork("a/s", "--read * --write a/").expect(403).await;
-    fork("a/s", "--read a/s --write b/s").expect(201).await;
+    fork("a/s", "--read a/s --write b/s").expect(403).await;
+    fork("a/s", "--read a/s --fork a/s --write b/s").expect(201).await;
 }
 
 #[tokio::test]
