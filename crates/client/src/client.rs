@@ -96,7 +96,8 @@ impl Client {
     }
 
     /// [Erases](Stream::erase) one page of the streams whose names begin with `prefix`, which must not
-    /// be empty, and sort after `after`. The erasure ends when `next_after` is `None`.
+    /// be empty, and sort after `after`. The erasure ends when `next_after` is `None`. A prefix that ends
+    /// inside a segment of a stream's name, as `users/4` does in `users/42`, is rejected with 409.
     pub async fn erase(
         &self,
         prefix: &str,

@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::stream::Refusal;
 use crate::{Seq, StreamId, StreamName};
 
 /// A stream's source, and one page of its forks.
@@ -36,6 +37,20 @@ pub struct ErasurePlan {
     pub streams: Vec<ErasureRoot>,
     /// The page is complete up to this name. `None` at the end.
     pub next_after: Option<StreamName>,
+}
+
+/// Why a prefix cannot be erased.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PrefixError {
+    /// To erase the neighbour may destroy a stranger's records, and to pass over it may keep records
+    /// that were meant to go.
+    #[error(
+        "the prefix {prefix} ends inside a segment of {neighbour}; give whole segments, as in \
+         {prefix}/, or erase streams by name"
+    )]
+    InsideSegment { prefix: String, neighbour: StreamName },
+    #[error(transparent)]
+    Refused(#[from] Refusal),
 }
 
 /// A stream to erase. Its ID tells it from any later stream of the name.

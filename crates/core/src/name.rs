@@ -54,6 +54,14 @@ impl StreamName {
     pub fn as_str(&self) -> &str {
         &self.0
     }
+
+    /// Whether the name begins with `prefix`, and that ends where a segment does. `users/4` and
+    /// `users/4/chat` are within `users/4`, and `users/42` is not. Every name is within the empty prefix.
+    pub fn is_within(&self, prefix: &str) -> bool {
+        let is_folder = prefix.is_empty() || prefix.ends_with('/');
+        let rest = self.0.strip_prefix(prefix);
+        rest.is_some_and(|rest| is_folder || rest.is_empty() || rest.starts_with('/'))
+    }
 }
 
 impl fmt::Display for StreamName {

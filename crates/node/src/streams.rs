@@ -1,6 +1,6 @@
 //! The streams of the cluster, as one tenant uses them through this node.
 
-use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot};
+use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot, PrefixError};
 use freshet_core::feed::{Assignment, CommitRequest, FeedError, FeedQuery, FeedStart};
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::{Fork, ForkStep, Relatives};
@@ -119,23 +119,54 @@ impl<'a> Streams<'a> {
             .unwrap_or(Err(Refusal::Unavailable))
     }
 
-    /// [Erases](Self::erase) the page that [`Self::plan_erasure`] gives now.
+    /// Like [`Self::plan_erasure`], but fails if the prefix ends inside a segment of a stored name. The first
+    /// page looks for such names in all pages, so that nothing has been erased by then.
+    pub async fn plan_erasure_of_segments(
+        self,
+        prefix: &str,
+        after: Option<StreamName>,
+    ) -> Result<ErasurePlan, PrefixError> {
+        let this = self.for_steps();
+        let checked_page = |after| async move {
+            let plan = this.plan_erasure(prefix, after).await?;
+            match plan.streams.iter().find(|root| !root.name.is_within(prefix)) {
+                Some(ErasureRoot { name, .. }) => Err(PrefixError::InsideSegment {
+                    prefix: prefix.into(),
+                    neighbour: name.clone(),
+                }),
+                None => Ok(plan),
+            }
+        };
+        let may_hide_neighbours = after.is_none() && !prefix.ends_with('/');
+        let plan = checked_page(after).await?;
+        let end_of_folder = StreamName::new(&format!("{prefix}/{}", char::MAX)).ok();
+        let mut unseen_after = plan.next_after.clone().filter(|_| may_hide_neighbours);
+        while let Some(last) = unseen_after {
+            let skipped = end_of_folder.clone().filter(|_| last.is_within(&format!("{prefix}/")));
+            unseen_after = checked_page(Some(last).max(skipped)).await?.next_after;
+        }
+        Ok(plan)
+    }
+
+    /// [Erases](Self::erase) the page that [`Self::plan_erasure_of_segments`] gives now.
     pub async fn erase_prefix(
         self,
         prefix: &str,
         after: Option<StreamName>,
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
-    ) -> Result<ErasedPage, Refusal> {
-        let erasure = self.erasure(may_delete);
-        let erase = async {
-            let ErasurePlan { streams, next_after } = self.plan_erasure(prefix, after).await?;
-            Ok(ErasedPage { next_after, ..erasure.erase(streams).await? })
-        };
-        erasure.within_deadline(erase).await
+    ) -> Result<ErasedPage, PrefixError> {
+        let this = self.for_steps();
+        let ErasurePlan { streams, next_after } =
+            this.plan_erasure_of_segments(prefix, after).await?;
+        Ok(ErasedPage { next_after, ..this.erase_roots(streams, may_delete).await? })
+    }
+
+    /// A handle whose calls all have the deadline of a request that begins now.
+    fn for_steps(self) -> Self {
+        Self { requester: self.requester.for_steps(self.relay.context.host.now()), ..self }
     }
 
     fn erasure(self, may_delete: &'a (dyn Fn(&StreamName) -> bool + Sync)) -> Erasure<'a> {
-        let requester = self.requester.for_steps(self.relay.context.host.now());
-        Erasure { calls: &self.relay.calls, requester, may_delete }
+        Erasure { calls: &self.relay.calls, requester: self.for_steps().requester, may_delete }
     }
 }

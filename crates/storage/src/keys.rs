@@ -24,7 +24,6 @@
 //! backup-holds/{time}-{restore}-{prefix}              a restore needs this backup
 //! backup-pending                                      the last backup that was about to enter it
 //! backup-pruning                                      the last prune that has begun
-//! backup-secret                                       the key that signs the notes of restores
 //! backup-source                                       the cluster that the backups are of
 //! ```
 
@@ -47,7 +46,6 @@ pub const RECEIPTS: &str = "receipts/";
 pub const WAL_RECEIPTS: &str = "acks/";
 pub const BACKUPS: &str = "backups/";
 pub(crate) const BACKUP_SOURCE: &str = "backup-source";
-pub(crate) const BACKUP_SECRET: &str = "backup-secret";
 pub(crate) const BACKUP_CLAIM: &str = "backup-claim";
 pub(crate) const BACKUP_CUTS: &str = "backup-cuts/";
 pub(crate) const BACKUP_HOLDS: &str = "backup-holds/";

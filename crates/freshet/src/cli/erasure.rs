@@ -47,7 +47,7 @@ struct EraseSelection {
     /// One stream
     #[arg(value_parser = name)]
     name: Option<StreamName>,
-    /// Every stream whose name begins with this, such as users/42/
+    /// Every stream whose name begins with these whole segments, such as users/42/
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     prefix: Option<String>,
 }
@@ -69,7 +69,12 @@ pub async fn erase(EraseFlags { selection, format, connection }: EraseFlags) -> 
     if let Some(prefix) = &selection.prefix {
         let bar = progress("{spinner} {human_pos} streams deleted", None);
         loop {
-            let page = client.erase(prefix, all.next_after).await.map_err(CommandFailure::from);
+            let page = match client.erase(prefix, all.next_after).await {
+                Err(error @ Error::Rejected { status: 409, .. }) if all.deleted == 0 => {
+                    return Err(CommandFailure::from(error)).context("nothing is erased");
+                }
+                page => page.map_err(CommandFailure::from),
+            };
             let page = page
                 .map_err(|failure| if all.deleted > 0 { failure.after_a_change() } else { failure })
                 .with_context(|| format!("erasing {prefix} is unfinished; run this again"))?;

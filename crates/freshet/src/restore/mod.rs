@@ -1,12 +1,11 @@
 //! `freshet restore`: makes a new cluster out of a backup, or brings some of its streams into a running one.
 
-mod signature;
 mod spool;
 mod unfinished;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
 use freshet_client::{Client, ConditionalItem, Error, StreamName};
 use freshet_host::Host;
@@ -19,7 +18,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::json;
 
-use self::signature::NoteKey;
 use self::spool::SpoolFolder;
 use self::unfinished::UnfinishedRestore;
 use crate::backup::{
@@ -100,10 +98,17 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     }
     let backup = flags.choice.find(&backups).await?;
     let client = flags.connection.open().await?;
+    let reader = BackupReader::new(&backups, &backup);
+    let selection =
+        StreamSelection { prefix, new_prefix: new_prefix.clone(), overwrite, ..<_>::default() };
+    if overwrite && let Some(neighbour) = selection.find_neighbour(&reader).await? {
+        bail!(
+            "nothing is restored: the prefix ends inside a segment of {neighbour}, which --overwrite \
+             would replace too; give whole segments, and end them with /"
+        );
+    }
     let new_id = overwrite.then(|| host.random());
-    let key = NoteKey::new(&backups.secret().await?);
-    let mut note =
-        UnfinishedRestore::begin(&client, &key, &new_prefix, backup.time, new_id).await?;
+    let mut note = UnfinishedRestore::begin(&client, &new_prefix, backup.time, new_id).await?;
     let restore_id = note.restore_id.unwrap_or_default();
     let hold = |prefix: &str| BackupHold::new(backup.clone(), restore_id, prefix, host.wall());
     // This run also finishes those of narrower prefixes.
@@ -119,23 +124,19 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
         spool = Some(spool_folder.create()?);
     }
     let mut restore = StreamRestore {
-        now: note.cluster_time.unwrap_or(host.wall()),
+        now: note.cluster_time,
         backup: &backup,
-        reader: BackupReader::new(&backups, &backup),
+        reader,
         selection: StreamSelection {
-            prefix,
-            new_prefix,
-            overwrite,
             restore_id: note.restore_id,
             surveys: note.surveys.clone(),
             notes: note.names().cloned().collect(),
             spool,
+            ..selection
         },
         send: |items| send(&client, items),
     };
-    if note.is_noted()
-        && let Some(survey) = restore.survey().await?
-    {
+    if let Some(survey) = restore.survey().await? {
         restore.selection.surveys.push(survey.clone());
         note.add(&client, survey).await?;
     }
@@ -143,11 +144,6 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     let restoring = restore.run(|name, outcome| tally.lock().add(name, outcome));
     with_progress(restoring, || tally.lock().describe()).await?;
     let tally = tally.into_inner();
-    if tally.has_skipped() && note.is_for_admins() {
-        eprintln!(
-            "Go on only with an admin's token. With another, --overwrite replaces every stream."
-        );
-    }
     if !tally.has_failures() {
         // The note goes last. A run that is killed after that has finished, and its repeat is a new restore.
         for hold in holds.into_iter().filter(|_| overwrite) {

@@ -5,28 +5,29 @@
 //! Nor could a second `--overwrite` tell what the first has restored, and clients have appended to since,
 //! from what it is to replace. For that, the note also outlasts a run that has skipped streams.
 //!
+//! Notes are among the cluster's own streams, so only an admin's token can write one, or void it.
+//!
 //! A deletion cannot name the length that it expects. So a note is closed first, by an append that can. No later
 //! restore can then be noted in the stream that the deletion is for, however late that arrives.
 
 use std::collections::BTreeMap;
 use std::iter::once;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use freshet_client::{
-    Answer, Append, Bodies, Chunk, Client, ConditionalItem, Create, Error, Expiry, Headers, Info,
-    Item, Op, Record, Refusal, Seq, Start, StreamName, Timestamp,
+    Answer, Append, Bodies, Client, ConditionalItem, Create, Error, Expiry, Headers, Info, Item,
+    Op, Record, Refusal, Start, StreamName, Timestamp,
 };
-use freshet_core::{LogicalTime, StreamId};
+use freshet_core::LogicalTime;
 use freshet_node::{StreamSelection, StreamSurvey};
 use futures::TryStreamExt;
 use serde_json::json;
 
-use super::signature::NoteKey;
 use crate::backup::show_time;
 use crate::cli::CommandFailure;
 
-/// Where an admin's notes are, so that no feed or subscription of their prefixes shows them.
-const ADMIN_NOTES: &str = "_freshet/restores/";
+/// Where the notes are.
+const FOLDER: &str = "_freshet/restores/";
 /// The record that voids a note. Every note also begins with it.
 const FINISHED: &str = "finished";
 /// What a note begins with once only skipped streams remain. It then matters only to runs from the same backup.
@@ -35,7 +36,7 @@ const OVERTAKEN: &str = "this restore has been given up meanwhile, or another ru
     run has changed no stream";
 
 pub struct UnfinishedRestore {
-    /// The notes of narrower prefixes, and last its own. There are none if the token may leave none.
+    /// The notes of narrower prefixes, and last its own.
     notes: Vec<RestoreNote>,
     /// The first line of its own note.
     heading: String,
@@ -44,9 +45,7 @@ pub struct UnfinishedRestore {
     /// As in [`StreamSelection`].
     pub restore_id: Option<u64>,
     /// When the cluster stored the note.
-    pub cluster_time: Option<Timestamp>,
-    /// The ID and the length of its own note, if its token may not read that, and so knows it only by these.
-    unreadable_note: Option<(StreamId, Seq)>,
+    pub cluster_time: Timestamp,
 }
 
 /// A stream whose last record is the time of the backup with any ID of the restore, and then a line
@@ -55,7 +54,6 @@ struct RestoreNote {
     name: StreamName,
     /// What the names of the streams that are being restored begin with.
     prefix: String,
-    key: NoteKey,
 }
 
 /// The record of a note that counts.
@@ -63,19 +61,12 @@ struct NoteRecord {
     text: String,
     /// When the note was last written.
     written: Timestamp,
-    /// Whether an admin has written it, or somebody who can read these backups.
-    is_trusted: bool,
 }
 
 enum NoteWrite {
-    /// The note has this ID, and now this length.
-    Stored(StreamId, Seq),
+    Stored,
     Deleted,
-    /// The note exists, and is left as it is, since the token may not read it.
-    Unreadable,
-    /// The note is closed, and the token may not delete it, or it is not void.
-    Undeletable,
-    /// A user's stream has the note's name.
+    /// The stream with the note's name is closed or has other settings, and is no note that has ended.
     NameTaken,
     /// The note has changed since this run read it.
     Overtaken,
@@ -87,20 +78,21 @@ impl UnfinishedRestore {
     /// the restore gets only if this is its first run.
     pub async fn begin(
         client: &Client,
-        key: &NoteKey,
         prefix: &str,
         time: Timestamp,
         new_id: Option<u64>,
     ) -> anyhow::Result<Self> {
         let time = show_time(time);
+        let own =
+            RestoreNote::of(prefix).context("give a shorter prefix that names can begin with")?;
         let mut notes = Vec::new();
         let mut earlier_id = None;
         let mut surveys = Vec::new();
         let mut texts = BTreeMap::new();
-        let overlapping = RestoreNote::overlapping(client, key, prefix).await;
-        for note in overlapping.map_err(CommandFailure::from)? {
-            let found = note.read(client, &time).await.map_err(CommandFailure::from)?;
-            let Some(NoteRecord { text, is_trusted, .. }) = found else { continue };
+        let overlapping = RestoreNote::overlapping(client, prefix).await;
+        for note in overlapping.map_err(advise)? {
+            let found = note.read(client, &time).await.map_err(advise)?;
+            let Some(NoteRecord { text, .. }) = found else { continue };
             let skipped = text.strip_prefix(SKIPPED);
             let mut lines = skipped.unwrap_or(&text).lines();
             let heading = lines.next().unwrap_or_default();
@@ -108,12 +100,6 @@ impl UnfinishedRestore {
             let id = id.parse().ok();
             let is_covered = note.prefix.starts_with(prefix);
             let is_over = skipped.is_some() && !(is_covered && noted == time);
-            ensure!(
-                is_over || is_trusted,
-                "the note {0} is not from a restore of these backups. If it is from one of another cluster's, or \
-                 from an earlier release, finish that. Otherwise remove it with `freshet rm {0}`",
-                note.name
-            );
             ensure!(
                 is_over || noted == time,
                 "a restore of '{}' from the backup of {noted} is unfinished, so later backups may have only a \
@@ -138,40 +124,22 @@ impl UnfinishedRestore {
         }
         let restore_id = earlier_id.unwrap_or(new_id);
         let heading = restore_id.map_or(time.clone(), |id| format!("{time} {id}"));
-        let mut restore =
-            Self { notes, heading, surveys, restore_id, cluster_time: None, unreadable_note: None };
-        for note in RestoreNote::of(prefix, key) {
-            let expected = texts.get(&note.name).map(String::as_str);
-            let end = match note.write_first(client, &time, expected, &restore.text()).await {
-                Ok(NoteWrite::Stored(id, next)) => (id, next),
-                Ok(NoteWrite::Undeletable) => bail!(
-                    "the note {0} is closed, and this run may not delete it. Remove it with `freshet rm {0}`, which \
-                     gives up any restore that it still tells of",
-                    note.name
-                ),
-                Ok(NoteWrite::Overtaken | NoteWrite::Deleted) => bail!(OVERTAKEN),
-                Ok(NoteWrite::Unreadable) if new_id.is_some() => bail!(
-                    "an earlier run has left the note {0}, which this token may not read, so --overwrite \
-                     would also replace what that run has restored. Use a token that may read it, or give \
-                     that restore up with `freshet rm {0}`",
-                    note.name
-                ),
-                Ok(NoteWrite::Unreadable | NoteWrite::NameTaken)
-                | Err(Error::Rejected { status: 403, .. }) => continue,
-                Err(error) => return Err(CommandFailure::from(error).into()),
-            };
-            let stored = note.read(client, &time).await.map_err(CommandFailure::from)?;
-            ensure!(stored.is_some() || !note.is_readable(client).await, OVERTAKEN);
-            restore.unreadable_note = stored.is_none().then_some(end);
-            restore.cluster_time = stored.map(|it| it.written);
-            restore.notes.retain(|it| it.name != note.name);
-            restore.notes.push(note);
-            return Ok(restore);
+        let cluster_time = Timestamp::default();
+        let mut restore = Self { notes, heading, surveys, restore_id, cluster_time };
+        let expected = texts.get(&own.name).map(String::as_str);
+        match own.write_first(client, &time, expected, &restore.text()).await.map_err(advise)? {
+            NoteWrite::Stored => {}
+            NoteWrite::NameTaken => bail!(
+                "{0} is in the way of this restore's note. Remove it with `freshet rm {0}`, which \
+                 gives up any restore that it still tells of",
+                own.name
+            ),
+            NoteWrite::Overtaken | NoteWrite::Deleted => bail!(OVERTAKEN),
         }
-        eprintln!(
-            "This token may leave no note, or a stream has its name. If this is interrupted, run it again with --at {time}. \
-             With --overwrite, that replaces every stream again."
-        );
+        let stored = own.read(client, &time).await.map_err(advise)?;
+        restore.cluster_time = stored.context(OVERTAKEN)?.written;
+        restore.notes.retain(|it| it.name != own.name);
+        restore.notes.push(own);
         Ok(restore)
     }
 
@@ -183,16 +151,6 @@ impl UnfinishedRestore {
         self.notes.iter().map(|note| &note.name)
     }
 
-    /// Whether it has a note that its token may read.
-    pub fn is_noted(&self) -> bool {
-        self.cluster_time.is_some()
-    }
-
-    /// Whether only an admin's run will find it.
-    pub fn is_for_admins(&self) -> bool {
-        self.notes.last().is_some_and(|own| own.name.as_str().starts_with(ADMIN_NOTES))
-    }
-
     /// Adds a survey to its own note. No stream may be restored before. Fails unless the note is as this run
     /// has left it, since the survey may otherwise have counted what another run has restored.
     pub async fn add(&mut self, client: &Client, survey: StreamSurvey) -> anyhow::Result<()> {
@@ -200,7 +158,7 @@ impl UnfinishedRestore {
         self.surveys.push(survey);
         let own = self.notes.last().context("the restore has no note")?;
         let written = own.compare_and_write(client, self.time(), Some(&before), &self.text()).await;
-        ensure!(matches!(written.map_err(CommandFailure::from)?, NoteWrite::Stored(..)), OVERTAKEN);
+        ensure!(matches!(written.map_err(advise)?, NoteWrite::Stored), OVERTAKEN);
         Ok(())
     }
 
@@ -249,8 +207,6 @@ impl UnfinishedRestore {
             if !is_of_this && (has_skipped || skipped.is_none()) {
                 return Ok(NoteWrite::Overtaken);
             }
-        } else if self.unreadable_note.is_some_and(|own| own != (info.id, info.next)) {
-            return Ok(NoteWrite::Overtaken);
         }
         if has_skipped {
             return note.append(client, &format!("{SKIPPED}{}", self.text()), &info, since).await;
@@ -258,7 +214,7 @@ impl UnfinishedRestore {
         // An expiry takes the right to delete, so no token closes a note that it cannot remove. The condition keeps
         // the append from creating a stream.
         let or_create = Some(Expiry::Idle { seconds: 1 });
-        let close = Append { close: true, or_create, ..note.next_append(FINISHED, &info)? };
+        let close = Append { close: true, or_create, ..next_append(FINISHED, &info)? };
         match note.call_if(client, Op::Append(close), since).await {
             Ok(_) => note.call_if(client, Op::Delete, since).await.map(|_| NoteWrite::Deleted),
             Err(Error::Rejected { status: 403, .. }) => {
@@ -269,40 +225,48 @@ impl UnfinishedRestore {
     }
 }
 
-fn is_unfinished(text: &str) -> bool {
-    text != FINISHED && !text.starts_with(SKIPPED)
+fn advise(error: Error) -> anyhow::Error {
+    match error {
+        Error::Rejected { status: 403, .. } => anyhow!(
+            "restoring streams takes an admin's token that may read and write them and {0}, such as \
+             that of `freshet token --admin --read '*' --write '*'` (give it in FRESHET_TOKEN)",
+            StreamName::SYSTEM_PREFIX
+        ),
+        error => CommandFailure::from(error).into(),
+    }
+}
+
+/// The one record that has this `text`.
+fn note_record(text: &str) -> Result<Bodies, Error> {
+    let headers = Headers::new([StreamSelection::NOTE_HEADER]).expect("it is short and plain");
+    Ok(Bodies::from_records(once(Record { headers, body: text.as_bytes() }))?)
+}
+
+/// The append of `text` as the record that follows those that `info` tells of.
+fn next_append(text: &str, info: &Info) -> Result<Append, Error> {
+    Ok(Append { bodies: note_record(text)?, if_next: Some(info.next), ..Append::default() })
 }
 
 impl RestoreNote {
-    fn parse(name: StreamName, key: &NoteKey) -> Option<Self> {
-        let own = name.as_str().strip_prefix(ADMIN_NOTES).unwrap_or(name.as_str());
+    fn parse(name: StreamName) -> Option<Self> {
+        let own = name.as_str().strip_prefix(FOLDER)?;
         let prefix = own.strip_suffix(StreamSelection::NOTE_SUFFIX)?.to_owned();
-        Some(Self { name, prefix, key: key.clone() })
+        Some(Self { name, prefix })
     }
 
-    /// The places for the note of `prefix`: an admin's, and any other token's.
-    fn of(prefix: &str, key: &NoteKey) -> Vec<Self> {
-        let own = format!("{prefix}{}", StreamSelection::NOTE_SUFFIX);
-        let names = [format!("{ADMIN_NOTES}{own}"), own];
-        names
-            .into_iter()
-            .filter_map(|name| Self::parse(StreamName::new(&name).ok()?, key))
-            .collect()
+    /// The note of `prefix`, unless its name would not be valid.
+    fn of(prefix: &str) -> Option<Self> {
+        let name = format!("{FOLDER}{prefix}{}", StreamSelection::NOTE_SUFFIX);
+        Self::parse(StreamName::new(&name).ok()?)
     }
 
     /// The places for the notes of `prefix` and of wider ones, and the notes of narrower ones.
-    async fn overlapping(client: &Client, key: &NoteKey, prefix: &str) -> Result<Vec<Self>, Error> {
+    async fn overlapping(client: &Client, prefix: &str) -> Result<Vec<Self>, Error> {
         let ends = prefix.char_indices().map(|(at, _)| at).chain([prefix.len()]);
-        let mut notes = Vec::from_iter(ends.flat_map(|end| Self::of(&prefix[..end], key)));
-        for folder in [format!("{ADMIN_NOTES}{prefix}"), prefix.to_owned()] {
-            let mut listing = client.list_all(&folder);
-            loop {
-                match listing.try_next().await {
-                    Ok(Some(listed)) => notes.extend(Self::parse(listed.name, key)),
-                    Ok(None) | Err(Error::Rejected { status: 403, .. }) => break,
-                    Err(error) => return Err(error),
-                }
-            }
+        let mut notes = Vec::from_iter(ends.filter_map(|end| Self::of(&prefix[..end])));
+        let mut listing = client.list_all(&format!("{FOLDER}{prefix}"));
+        while let Some(listed) = listing.try_next().await? {
+            notes.extend(Self::parse(listed.name));
         }
         notes.sort_by(|one, other| one.name.cmp(&other.name));
         notes.dedup_by(|one, other| one.name == other.name);
@@ -310,54 +274,37 @@ impl RestoreNote {
     }
 
     /// What the note says to a run from the backup of this `time`. That is
-    /// nothing if it is absent, void or a user's stream, or the token may not read it.
+    /// nothing if it is absent or void.
     ///
     /// Its last record counts, unless that is about the skipped streams of another backup. Then an
-    /// earlier one about this backup still does. A record that is not trusted may be forged, or only
-    /// signed with another key. So it ends no restore, and no earlier end hides it.
+    /// earlier one about this backup still does.
     async fn read(&self, client: &Client, time: &str) -> Result<Option<NoteRecord>, Error> {
         let mut found: Option<NoteRecord> = None;
         let mut about_this_backup = None;
         let mut from = Start::Oldest;
         loop {
             let chunk = match self.call(client, Op::read(from)).await {
-                Ok(Answer::Read(chunk)) if from == Start::Oldest && !self.is_note(&chunk, time) => {
-                    return Ok(None);
-                }
                 Ok(Answer::Read(chunk)) => chunk,
                 Ok(_) => return Err(Refusal::Unavailable.into()),
-                Err(
-                    Error::Refused(Refusal::NotFound | Refusal::Gone)
-                    | Error::Rejected { status: 403, .. },
-                ) => {
-                    return Ok(None);
-                }
+                Err(Error::Refused(Refusal::NotFound | Refusal::Gone)) => return Ok(None),
                 Err(error) => return Err(error),
             };
             for span in &chunk.spans {
-                for (record, seq) in span.bodies.records().zip(span.first.0..) {
-                    let is_trusted = self.name.as_str().starts_with(ADMIN_NOTES)
-                        || self.key.has_signed((&self.name, chunk.info.id), Seq(seq), &record);
-                    let text = String::from_utf8_lossy(record.body).into_owned();
-                    let adds_doubt =
-                        |it: &NoteRecord| !is_unfinished(&it.text) && is_unfinished(&text);
-                    if !is_trusted && !found.as_ref().is_none_or(adds_doubt) {
-                        continue;
-                    }
+                for body in span.bodies.iter() {
+                    let text = String::from_utf8_lossy(body).into_owned();
                     let counts = match text.strip_prefix(SKIPPED) {
                         Some(skipped) if skipped.starts_with(time) => {
-                            Some(about_this_backup.insert((text, is_trusted)).clone())
+                            Some(about_this_backup.insert(text).clone())
                         }
-                        Some(_) => about_this_backup.clone().or(Some((text, is_trusted))),
+                        Some(_) => about_this_backup.clone().or(Some(text)),
                         None if text == FINISHED => {
                             about_this_backup = None;
                             None
                         }
-                        None => Some((text, is_trusted)),
+                        None => Some(text),
                     };
                     let written = span.timestamp;
-                    found =
-                        counts.map(|(text, is_trusted)| NoteRecord { text, written, is_trusted });
+                    found = counts.map(|text| NoteRecord { text, written });
                 }
             }
             if chunk.is_up_to_date() {
@@ -365,14 +312,6 @@ impl RestoreNote {
             }
             from = Start::At(chunk.end());
         }
-    }
-
-    /// Whether the stream that begins with this chunk is a note, and not a user's. The notes of earlier
-    /// builds have no header, so one of those is known only by the `time` of this run's backup.
-    fn is_note(&self, first_chunk: &Chunk, time: &str) -> bool {
-        first_chunk.records().next().is_some_and(|first| {
-            StreamSelection::is_note(&self.name, &first) || first.body.starts_with(time.as_bytes())
-        })
     }
 
     /// Writes a run's first `text`, unless the note says anything but what the run has `expected` from reading it.
@@ -398,16 +337,10 @@ impl RestoreNote {
         }
         match created {
             Ok(Answer::Created(info)) => {
-                return unless_overtaken(self.append(client, text, &info, None).await);
+                unless_overtaken(self.append(client, text, &info, None).await)
             }
-            Ok(_) => {}
-            Err(Error::Refused(Refusal::Gone)) => return Ok(NoteWrite::NameTaken),
-            Err(error) => return Err(error),
-        }
-        match self.call(client, Op::read(Start::Oldest)).await {
-            Ok(Answer::Read(chunk)) if !self.is_note(&chunk, time) => Ok(NoteWrite::NameTaken),
             Ok(_) => self.compare_and_write(client, time, None, text).await,
-            Err(Error::Rejected { status: 403, .. }) => Ok(NoteWrite::Unreadable),
+            Err(Error::Refused(Refusal::Gone)) => Ok(NoteWrite::NameTaken),
             Err(error) => Err(error),
         }
     }
@@ -417,28 +350,19 @@ impl RestoreNote {
         let Answer::Read(chunk) = self.call(client, Op::read(Start::Oldest)).await? else {
             return Err(Refusal::Unavailable.into());
         };
-        let is_closed_note = chunk.info.closed && self.is_note(&chunk, time);
-        Ok(is_closed_note && self.read(client, time).await?.is_none())
+        Ok(chunk.info.closed && self.read(client, time).await?.is_none())
     }
 
     /// Deletes the note for a run that has closed it, and was then killed or held up.
     async fn delete_if_ended(&self, client: &Client, time: &str) -> Result<NoteWrite, Error> {
         let since = Some(self.look_up(client).await?);
-        match self.has_ended(client, time).await {
-            Ok(true) => {}
-            // The stream that was in the way may have been replaced by another run's note.
-            Ok(false) => {
-                return match self.create(client, since).await {
-                    Err(Error::Refused(Refusal::Exists)) => Ok(NoteWrite::NameTaken),
-                    found => found.map(|_| NoteWrite::Overtaken),
-                };
-            }
-            Err(Error::Rejected { status: 403, .. }) => return Ok(NoteWrite::Unreadable),
-            Err(error) => return Err(error),
+        if self.has_ended(client, time).await? {
+            return self.call_if(client, Op::Delete, since).await.map(|_| NoteWrite::Deleted);
         }
-        match self.call_if(client, Op::Delete, since).await {
-            Err(Error::Rejected { status: 403, .. }) => Ok(NoteWrite::Undeletable),
-            deleted => deleted.map(|_| NoteWrite::Deleted),
+        // The stream that was in the way may have been replaced by another run's note.
+        match self.create(client, since).await {
+            Err(Error::Refused(Refusal::Exists)) => Ok(NoteWrite::NameTaken),
+            found => found.map(|_| NoteWrite::Overtaken),
         }
     }
 
@@ -458,9 +382,9 @@ impl RestoreNote {
             if self.read(client, time).await?.map(|found| found.text).as_deref() != expected {
                 return Ok(NoteWrite::Overtaken);
             }
-            // No run closes a note without voiding it, so another token has.
+            // No run closes a note without voiding it, so an operator has.
             if info.closed && expected.is_some() {
-                return Ok(NoteWrite::Undeletable);
+                return Ok(NoteWrite::NameTaken);
             }
             self.append(client, text, &info, Some(last_deletion)).await
         };
@@ -475,19 +399,13 @@ impl RestoreNote {
         }
     }
 
-    async fn is_readable(&self, client: &Client) -> bool {
-        let read = self.call(client, Op::read(Start::Oldest)).await;
-        !matches!(read, Err(Error::Rejected { status: 403, .. }))
-    }
-
-    /// Creates the note, or finds it. A new one is void, since nothing can be signed until its ID is known.
+    /// Creates the note, or finds it. A new one is void, so a creation that arrives late notes nothing.
     async fn create(
         &self,
         client: &Client,
         last_deletion: Option<LogicalTime>,
     ) -> Result<Answer, Error> {
-        let headers = Headers::new([StreamSelection::NOTE_HEADER]).expect("it is short and plain");
-        let bodies = Bodies::from_records(once(Record { headers, body: FINISHED.as_bytes() }))?;
+        let bodies = note_record(FINISHED)?;
         self.call_if(client, Op::Create(Create { bodies, ..Create::default() }), last_deletion)
             .await
     }
@@ -515,16 +433,9 @@ impl RestoreNote {
         info: &Info,
         last_deletion: Option<LogicalTime>,
     ) -> Result<NoteWrite, Error> {
-        let op = Op::Append(self.next_append(text, info)?);
+        let op = Op::Append(next_append(text, info)?);
         self.call_if(client, op, last_deletion).await?;
-        Ok(NoteWrite::Stored(info.id, info.next + 1))
-    }
-
-    /// The append of `text` as the record that follows those that `info` tells of.
-    fn next_append(&self, text: &str, info: &Info) -> Result<Append, Error> {
-        let record = self.key.record((&self.name, info.id), info.next, text);
-        let bodies = Bodies::from_records(once(record))?;
-        Ok(Append { bodies, if_next: Some(info.next), ..Append::default() })
+        Ok(NoteWrite::Stored)
     }
 }
 

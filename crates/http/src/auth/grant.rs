@@ -40,7 +40,7 @@ pub enum Right {
     Append,
     Trim,
     Delete,
-    /// Creating a stream as a fork of another.
+    /// Creating a fork. It is needed both on the fork's name and on its source.
     Fork,
 }
 
@@ -67,7 +67,7 @@ impl fmt::Display for Right {
             Self::Append => "append to",
             Self::Trim => "trim",
             Self::Delete => "delete",
-            Self::Fork => "create the fork",
+            Self::Fork => "fork from or to",
         })
     }
 }
@@ -135,7 +135,7 @@ impl Scope {
     const ALL: &str = "*";
 
     pub(super) fn covers(&self, name: &StreamName) -> bool {
-        self.covers_all_with(name.as_str()) || *self.0 == *name.as_str()
+        *self.0 == *Self::ALL || name.is_within(&self.0)
     }
 
     /// Whether every name that begins with `prefix` is in the scope.

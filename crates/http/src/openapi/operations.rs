@@ -140,6 +140,7 @@ fn plan_erasure(schemas: &mut Schemas) -> Operation {
     Operation::new("planErasure", "Show the streams to erase under a prefix", &["prefix after"])
         .answers(200, "A page. Only a null `next_after` is the end.", &[])
         .with(json!({json::MEDIA_TYPE: schemas.response::<ErasurePlan>()}))
+        .fails(&[409])
 }
 
 fn erase(schemas: &mut Schemas) -> Operation {
@@ -148,7 +149,7 @@ fn erase(schemas: &mut Schemas) -> Operation {
         .takes(json!({json::MEDIA_TYPE: schemas.request::<Vec<ErasureRoot>>()}), false)
         .answers(200, "A page is done. Only a null `next_after` is the end.", &[])
         .with(json!({json::MEDIA_TYPE: schemas.response::<ErasedPage>()}))
-        .fails(&[408, 413])
+        .fails(&[408, 409, 413])
 }
 
 fn batch(schemas: &mut Schemas) -> Operation {

@@ -3,7 +3,7 @@
 
 use freshet_admission::cost;
 use freshet_core::batch::Bounded;
-use freshet_core::erasure::{ErasureRoot, ForksPage, Relative};
+use freshet_core::erasure::{ErasureRoot, ForksPage, PrefixError, Relative};
 use freshet_core::listing::MAX_LIMIT;
 use freshet_core::stream::fork::ForkRef;
 use freshet_core::{StreamId, StreamName};
@@ -119,15 +119,24 @@ impl ErasureRequest {
                 respond_with(&streams.erase(name, &may_delete).await?, context)
             }
             Self::ErasePrefix { prefix, after } => {
-                respond_with(&streams.erase_prefix(&prefix, after, &may_delete).await?, context)
+                let erased = streams.erase_prefix(&prefix, after, &may_delete).await;
+                respond_with(&erased.map_err(prefix_error)?, context)
             }
             Self::PlanErasure { prefix, after } => {
-                respond_with(&streams.plan_erasure(&prefix, after).await?, context)
+                let plan = streams.plan_erasure_of_segments(&prefix, after).await;
+                respond_with(&plan.map_err(prefix_error)?, context)
             }
             Self::EraseRoots => {
                 respond_with(&streams.erase_roots(roots, &may_delete).await?, context)
             }
         }
+    }
+}
+
+fn prefix_error(error: PrefixError) -> ApiError {
+    match error {
+        PrefixError::InsideSegment { .. } => ApiError::new(StatusCode::CONFLICT, error),
+        PrefixError::Refused(refusal) => refusal.into(),
     }
 }
 

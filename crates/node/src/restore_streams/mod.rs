@@ -35,6 +35,7 @@ const GROUP_BYTES: usize = 8 << 20;
 const PARALLEL_READS: usize = 16;
 
 /// Which streams to restore, and how.
+#[derive(Default)]
 pub struct StreamSelection {
     pub prefix: String,
     /// What replaces the prefix in their names.
@@ -59,8 +60,9 @@ impl StreamSelection {
     /// The header of a note's records. Its value is the version of their format.
     pub const NOTE_HEADER: (&str, &str) = ("freshet-restore-note", "2");
 
-    /// Whether a stream whose name ends like a note's is one, and not a user's.
-    pub fn is_note(name: &StreamName, first_record: &Record) -> bool {
+    /// Whether a stream whose name ends like a note's is one, and not a user's. The backups of release
+    /// 0.1.0 can have notes among the users' streams.
+    fn is_note(name: &StreamName, first_record: &Record) -> bool {
         name.as_str().starts_with(StreamName::SYSTEM_PREFIX)
             || first_record.headers.get(Self::NOTE_HEADER.0).is_some()
     }
@@ -72,12 +74,37 @@ impl StreamSelection {
         !is_system(name.as_str()) || is_system(&self.prefix)
     }
 
+    /// The old or the new name of a selected stream, if its prefix ends inside one of that name's segments.
+    pub async fn find_neighbour(
+        &self,
+        reader: &BackupReader,
+    ) -> Result<Option<StreamName>, BackupError> {
+        if [&self.prefix, &self.new_prefix].iter().all(|it| it.is_empty() || it.ends_with('/')) {
+            return Ok(None);
+        }
+        for shard in reader.shards() {
+            let mut names = NameRange { prefix: self.prefix.clone(), after: None };
+            loop {
+                let (page, through) = reader.page(shard, &names).await?;
+                for old in page.into_iter().map(|it| it.name).filter(|it| self.wants(it)) {
+                    let new = self.new_name(&old).ok().filter(|it| !it.is_within(&self.new_prefix));
+                    if let Some(found) = (!old.is_within(&self.prefix)).then_some(old).or(new) {
+                        return Ok(Some(found));
+                    }
+                }
+                let Some(last) = through else { break };
+                names.after = Some(last);
+            }
+        }
+        Ok(None)
+    }
+
     fn new_name(&self, saved: &StreamName) -> Result<StreamName, StreamOutcome> {
         let name = format!("{}{}", self.new_prefix, &saved.as_str()[self.prefix.len()..]);
         let invalid = |error| StreamOutcome::Failed(format!("its new name is not valid: {error}"));
         let name = StreamName::new(&name).map_err(invalid)?;
         if self.notes.contains(&name) {
-            let why = "this restore's note has its name; use --as, or an admin's token";
+            let why = "this restore's note has its name; use --as";
             return Err(StreamOutcome::Failed(why.into()));
         }
         Ok(name)

@@ -227,38 +227,6 @@ async fn a_wal_that_is_trimmed_while_it_is_read_is_not_taken_for_an_empty_one() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_secret_of_a_place_for_backups_stays_and_follows_from_nothing_in_the_cluster() {
-    let rig = Rig::new();
-    let _nodes = rig.start(1).await;
-    let secret_after_backup = async |vault: &Vault| {
-        vault.take().await;
-        vault.backups.secret().await.unwrap()
-    };
-    let (vault, other) = (Vault::of(&rig), Vault::of(&rig));
-    let secret = secret_after_backup(&vault).await;
-    assert_eq!(secret_after_backup(&vault).await, secret);
-    assert_ne!(secret_after_backup(&other).await, secret);
-
-    // An earlier release has left none.
-    vault.rig.store.delete(&["backup-secret".to_owned()]).await.unwrap();
-    let stand_in = vault.backups.secret().await.unwrap();
-    assert_ne!(secret_after_backup(&vault).await, stand_in);
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 219")]
-async fn the_secret_of_an_earlier_releases_backups_follows_from_nothing_in_the_cluster() {
-    let rig = Rig::new();
-    let _nodes = rig.start(1).await;
-    let stand_in = async |vault: Vault| {
-        vault.take().await;
-        vault.rig.store.delete(&["backup-secret".to_owned()]).await.unwrap();
-        vault.backups.secret().await.unwrap()
-    };
-    assert_ne!(stand_in(Vault::of(&rig)).await, stand_in(Vault::of(&rig)).await, "bug 219");
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_fork_that_is_newer_than_the_cut_of_its_source_is_left_out_with_its_own_forks() {
     let rig = Rig::new();
     let nodes = rig.start(2).await;

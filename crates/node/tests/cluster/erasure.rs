@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::cluster::{Plan, PurgeStage};
+use freshet_core::erasure::PrefixError;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Append, Create, Expiry, Op, Refusal, Settings};
 use freshet_core::{Bodies, LogPosition, NodeEpoch, ObjectId, Seq, StreamId, StreamName};
@@ -15,6 +16,7 @@ use freshet_storage::{Put, RetryingStore, keys};
 use futures::future::join_all;
 
 use crate::backups::Vault;
+use crate::faults::Faults;
 use crate::log_stores::ZONES;
 use crate::rebuild::lose_and_rebuild;
 use crate::rig::{Rig, append, create, name, name_at, plan_shard, read_all, soon};
@@ -146,6 +148,52 @@ async fn an_erasure_whose_node_dies_at_any_step_is_completed_through_another() {
         assert_eq!(soon(erase(&nodes[0], "alice/", |_| true)).await, []);
         assert_erased(&nodes[1], &doomed).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_neighbour_on_any_page_stops_the_erasure_of_a_prefix_before_it_begins() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let own = Vec::from_iter((0..1100).map(|n| format!("users/4/{n}")));
+    join_all(own.iter().map(async |name| create(node, &named(name)).await)).await;
+    // One sorts before the folder, and one after it.
+    for neighbour in ["users/4-old", "users/42/chat"].map(named) {
+        create(node, &neighbour).await;
+        let erased = node.streams(Tenant::DEFAULT).erase_prefix("users/4", None, &|_| true).await;
+        node.call(neighbour.clone(), Op::Delete).await.unwrap();
+        assert_eq!(erased, Err(PrefixError::InsideSegment { prefix: "users/4".into(), neighbour }));
+        node.call(named(&own[0]), Op::Inspect).await.unwrap();
+    }
+    soon(erase(node, "users/4", |_| true)).await;
+    assert_erased(node, &own).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_keeps_the_shards_that_a_repair_has_finished() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    create(&node, &named("source")).await;
+    join_all((0..200).map(async |n| fork(&node, &format!("forks/{n}"), "source").await)).await;
+    drop(node);
+    lose_and_rebuild(&rig).await;
+    let awaited = |node: &Node| {
+        let map = node.map();
+        let is_awaited = |shard: &_| map.ref_repair().is_some_and(|it| it.awaits(shard));
+        map.shards().iter().filter(|shard| is_awaited(shard)).count()
+    };
+
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    faults.delay_writes(Duration::from_millis(200));
+    let node = rig.try_start_with(faults.clone(), faults).await.unwrap();
+    let all = node.map().shards().len();
+    rig.until("the first report", async || awaited(&node) < all).await;
+    let left = awaited(&node);
+    assert!(left > 0, "no shard was reported before the last had finished");
+    drop(node);
+    let node = &rig.start(1).await[0];
+    assert!(awaited(node) <= left);
+    soon(erase(node, "source", |_| true)).await;
+    assert_erased(node, &["forks/0".to_owned()]).await;
 }
 
 /// Random bytes, which compression leaves as they are.

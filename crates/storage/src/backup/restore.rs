@@ -21,7 +21,6 @@ pub async fn verify(
 ) -> Result<(), BackupError> {
     store.read::<SourceIdentity>(keys::BACKUP_SOURCE).await?;
     store.read::<BucketClaim>(keys::BACKUP_CLAIM).await?;
-    store.secret().await?;
     // A copy onto itself reads everything back, and has nothing to write.
     copy_all(store, backup, &store.bucket, progress).await
 }

@@ -108,7 +108,6 @@ async fn take_into(
     progress: BackupProgress,
 ) -> Result<Backup, BackupError> {
     store.follow_claims(&source).await?;
-    store.ensure_secret().await;
     let last_prune = PruneNote::read(store).await?;
     let earlier_backups = store.keys_in(keys::BACKUPS).await;
     let objects = ObjectCopier::open(&source, &store.bucket, progress).await;

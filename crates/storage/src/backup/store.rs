@@ -74,14 +74,6 @@ impl Versioned for SourceIdentity {
     const VERSION: u8 = 1;
 }
 
-/// Random numbers that only those can know who may read the backups.
-#[derive(Serialize, Deserialize)]
-struct BackupSecret([u64; 4]);
-
-impl Versioned for BackupSecret {
-    const VERSION: u8 = 1;
-}
-
 /// A bucket or prefix that holds the backups of one cluster. Cheap to clone.
 #[derive(Clone)]
 pub struct BackupStore {
@@ -125,25 +117,6 @@ impl BackupStore {
             }
         }
         Err(BackupError::NoBackup)
-    }
-
-    /// Bytes that are the same for all of these backups, and that no client of the cluster is told.
-    pub async fn secret(&self) -> Result<Bytes, BackupError> {
-        if let Some(secret) = self.read::<BackupSecret>(keys::BACKUP_SECRET).await? {
-            return Ok(secret.to_bytes());
-        }
-        // An earlier release has taken all of them. Clients know a claim's nonce, but not its incarnation.
-        let source = self.read::<SourceIdentity>(keys::BACKUP_SOURCE).await?;
-        let first_claim = source.and_then(|source| source.first_claim).unwrap_or_default();
-        Ok(first_claim.to_bytes())
-    }
-
-    /// Gives the store a [secret](Self::secret), unless it has a sound one.
-    pub(super) async fn ensure_secret(&self) {
-        if !matches!(self.read::<BackupSecret>(keys::BACKUP_SECRET).await, Ok(Some(_))) {
-            let secret = BackupSecret(std::array::from_fn(|_| self.bucket.host().random()));
-            self.write(keys::BACKUP_SECRET, &secret, Put::Overwrite).await;
-        }
     }
 
     /// Reads an entry of the list, unless it has been pruned or is a torn upload. Any other that ends too

@@ -64,3 +64,17 @@ async fn a_prefix_is_erased_with_its_forks_and_purged_through_a_kill() {
     assert_eq!(succeeded(shell.feed("read users/10/chat", "").await), kept);
     cluster.stop().await.unwrap();
 }
+
+#[tokio::test]
+async fn a_prefix_that_ends_inside_a_segment_erases_nothing() {
+    let (cluster, shell) = start(1).await;
+    for stream in ["users/4/chat", "users/42", "users/42/chat"] {
+        shell.text(&format!("create {stream}")).await;
+    }
+    shell.refuses("erase --prefix users/4", 4, "inside a segment of users/42").await;
+    let url = format!("{}/v1/erase?prefix=users/4", cluster.state().nodes[0].url);
+    assert_eq!(reqwest::Client::new().post(url).send().await.unwrap().status(), 409);
+    assert_eq!(shell.json("erase --prefix users/42").await["deleted"], 2);
+    assert_eq!(shell.text("ls").await, "users/4/chat\n");
+    cluster.stop().await.unwrap();
+}

@@ -99,7 +99,7 @@ async fn a_second_run_of_an_overwrite_keeps_a_stream_that_was_created_again_sinc
         assert_eq!(shell.text("read orders/2").await, "2\n", "{prefix}");
     }
     for _ in 0..2 {
-        assert!(shell.feed("restore --prefix user --overwrite", "").await.status.success());
+        assert!(shell.feed("restore --prefix users --overwrite", "").await.status.success());
         assert_eq!(shell.text("read users/1").await, "1\n");
         assert_eq!(shell.text("read users/2").await, "2\n");
     }
@@ -444,6 +444,29 @@ async fn a_held_up_overwrite_leaves_a_later_restores_note_in_the_stream_of_its_o
 }
 
 #[tokio::test]
+async fn a_run_removes_the_closed_note_of_one_that_was_killed_at_its_very_end() {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    succeeded(shell.feed("append orders/1 --create --type text", "the record\n").await);
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    let overwrite = "restore --prefix orders/ --overwrite";
+    let note = "_freshet/restores/orders/.unfinished-restore";
+    let earlier = [vec!["the record"], vec![note; 4]].concat();
+    let (_resume, resumed) = watch::channel(false);
+    let (proxy, held) = hold_after(&cluster.state().nodes[0].url, earlier, note, resumed).await;
+    let mut run = shell.spawn(&format!("{overwrite} --server {proxy}"));
+    timeout(PATIENCE, held.notified()).await.unwrap();
+    run.kill().await.unwrap();
+    assert_eq!(shell.json(&format!("info {note}")).await["closed"], true);
+
+    assert!(shell.feed(overwrite, "").await.status.success());
+    assert_eq!(shell.text("ls").await, "orders/1\n");
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
 async fn an_overwrite_that_may_not_hold_its_backup_finishes_a_stream_from_its_local_copy() {
     let (cluster, mut shell) = start(1).await;
     let (folder, state) = (TempDir::new().unwrap(), TempDir::new().unwrap());
@@ -475,5 +498,26 @@ async fn an_overwrite_that_may_not_hold_its_backup_finishes_a_stream_from_its_lo
 
     shell.refuses(overwrite, 1, "finished from its local copy: orders/1").await;
     assert!(shell.text("read orders/1").await == records);
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn an_overwrite_of_a_prefix_that_ends_inside_a_segment_replaces_nothing() {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    for stream in ["users/4/chat", "users/42/chat", "old/2/chat"] {
+        succeeded(shell.feed(&format!("append {stream} --create"), "1\n").await);
+    }
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    succeeded(shell.feed("append users/42/chat", "2\n").await);
+    for selection in ["users/4", "old/ --as users/4"] {
+        let line = format!("restore --overwrite --prefix {selection}");
+        shell.refuses(&line, 1, "inside a segment of users/42/chat").await;
+    }
+    assert_eq!(shell.text("read users/42/chat").await, "1\n2\n");
+    assert!(shell.feed("restore --overwrite --prefix users/42", "").await.status.success());
+    assert_eq!(shell.text("read users/42/chat").await, "1\n");
     cluster.stop().await.unwrap();
 }

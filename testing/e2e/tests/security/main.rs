@@ -7,8 +7,6 @@ mod commands;
 #[path = "../expect/mod.rs"]
 mod expect;
 mod hoarders;
-#[path = "../hold/mod.rs"]
-mod hold;
 mod hostile;
 mod memory;
 mod node;

@@ -442,7 +442,7 @@ async fn a_check_of_a_backup_finds_damage_in_what_names_its_cluster() {
     let _nodes = rig.start(1).await;
     let vault = Vault::of(&rig);
     let backup = vault.take().await;
-    for key in ["backup-source", "backup-claim", "backup-secret"] {
+    for key in ["backup-source", "backup-claim"] {
         let sound = vault.rig.store.get(key, None).await.unwrap();
         let mut damaged = sound.to_vec();
         *damaged.last_mut().unwrap() ^= 1;
