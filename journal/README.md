@@ -170,7 +170,10 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 203](bug-203-uploads-of-a-killed-backup.md): a prune deletes what a killed backup was writing to a directory.
 - [Bug 204](bug-204-replayed-note.md): a note's signatures hold only in the stream that they were made for.
 - [Bug 206](bug-206-late-end-of-an-overwrite.md): an overwrite ends only the note that it has read, and closes it before it deletes it.
-- [Bug 219](bug-219-public-secret.md), partly open: the key of those signatures is random, and no longer a number that clients know.
+- [Bug 219](bug-219-public-secret.md): only an admin restores streams, so notes have no signatures any more.
+- [Bug 232](bug-232-prefix-took-the-neighbours.md): an erasure or an overwrite refuses a prefix that ends inside a segment.
+- [Bug 237](bug-237-readers-fork.md): a fork needs the right to fork its source.
+- [Bug 245](bug-245-restarts-starved-an-erasure.md): a repair and a purge report each shard as it finishes.
 - [Bug 227](bug-227-note-with-another-key.md): an untrusted record of a note ends no restore, and hides none.
 - [Bug 228](bug-228-verify-missed-the-secret.md): `backup verify` reads the secret too.
 - [Bug 220](bug-220-hang-after-the-note.md): an overwrite releases its hold before it ends its note.

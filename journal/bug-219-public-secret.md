@@ -11,7 +11,12 @@
 **The cost.** One more object, and a GET for each backup. A note that was signed before a place had its secret is refused afterwards, like a forged one. So is a note from another place with backups of the same cluster.
 The fix caused bugs [227](bug-227-note-with-another-key.md) and [228](bug-228-verify-missed-the-secret.md).
 
-## What is left
+## The second fix deleted the first
 
-Until this release has taken a backup into a place, the key is the whole first claim. No client is told that, but it could be searched for, which nobody has tried.
-A restore cannot make the secret, since it may only be allowed to read the backups. `the_secret_of_an_earlier_releases_backups_follows_from_nothing_in_the_cluster` is expected to fail.
+A place with only an earlier release's backups still had a key that could be searched for, and a restore could not make a secret, since it may only be allowed to read the backups.
+The signatures had by then needed five fixes (170, 204, 219, 227 and 228), all because a note could lie among the users' streams.
+
+Now `restore --prefix` needs an admin's token, and notes lie only under `_freshet/restores/`, where no other token can write. The signatures, the secret, notes under the prefix,
+unreadable notes and restores without a note are gone, with their tests. It costs tenants the ability to restore by themselves. But whoever reads the backups reads every tenant's records, so that was never a tenant's task.
+
+**The tests** are `a_token_that_cannot_keep_a_note_restores_nothing_and_leaves_nothing` and `no_token_but_an_admins_voids_a_note_or_forges_one`.
