@@ -83,7 +83,8 @@ impl Stream {
     /// No read that began at `asked`, by the owner's clock, may give what was due by then. A record
     /// ages from when it is durable, which it was at the latest when a client first heard of it.
     ///
-    /// If a WAL has been `replayed` since the record was written, its retention may count from 10 s after that.
+    /// A retention may count from 10 s after a WAL was `replayed`. That holds for records written within those
+    /// 10 s too, since a trim cannot pass the renewed records before them.
     pub(super) fn check_ages(
         &self,
         chunk: &Chunk,
@@ -96,7 +97,7 @@ impl Stream {
         let (Some(retention), Some(oldest)) = (retention, chunk.spans.first()) else { return };
         let longest = Duration::from_secs(retention.as_secs()) * 17 / 16;
         let first_heard = || transcript.first_heard_of(oldest);
-        let renewed = replayed.filter(|&at| at >= oldest.timestamp).map(|at| at + CALL_ENDS_WITHIN);
+        let renewed = replayed.map(|at| at + CALL_ENDS_WITHIN).filter(|&at| at > oldest.timestamp);
         let is_young = asked < renewed.unwrap_or(oldest.timestamp) + longest
             || first_heard().is_none_or(|durable| asked < durable + longest);
         assert!(is_young, "record {} of {} outlasted its retention", oldest.first, self.name);
