@@ -1,9 +1,8 @@
 //! The layout of the bucket. Numbers that are listed in order are padded.
 //!
 //! ```text
-//! acks/{node epoch}/{batch}                           receipts of WAL batches, and fences
 //! claims/{generation}                                 whose bucket this is
-//! log/{node epoch}-{window}/{slot}                    write-ahead objects and fences
+//! log/{node epoch}-{window}/r{ring}-{index}           write-ahead objects, blanks and fences
 //! progress/{node epoch}-{turn}                        progress reports
 //! seals/{node epoch}                                  notices of seals
 //! runs/{object}                                       checkpoints and parts of runs
@@ -12,6 +11,9 @@
 //!                                                     progress markers
 //! receipts/{the same}                                 their receipts
 //! ```
+//!
+//! A WAL of an earlier release has `log/{node epoch}-{window}/{slot}` for its objects and fences, and
+//! `acks/{node epoch}/{batch}` for its receipts.
 //!
 //! A log bucket has only `log/`, `acks/`, `cookies/` and `epochs/`, below [a folder](log_bucket_folder) of the cluster's own.
 //!
@@ -27,6 +29,7 @@
 //! backup-source                                       the cluster that the backups are of
 //! ```
 
+use freshet_core::cluster::RingKey;
 use freshet_core::{
     BatchNo, ClusterLife, Generation, HashSeed, NameHash, NodeEpoch, ObjectId, StreamId, Timestamp,
 };
@@ -112,15 +115,30 @@ impl WalKeys {
         format!("{}{}/", log_prefix(self.node), self.window)
     }
 
+    pub fn key(self, RingKey { ring, index }: RingKey) -> String {
+        format!("{}r{:012}-{index:05}", self.folder(), ring.0)
+    }
+
+    pub fn parse_key(key: &str) -> Option<(Self, RingKey)> {
+        let (log, name) = Self::parse_folder(key)?;
+        let (ring, index) = name.strip_prefix('r')?.split_once('-')?;
+        Some((log, RingKey { ring: BatchNo(ring.parse().ok()?), index: index.parse().ok()? }))
+    }
+
+    /// The key of a slot in a WAL of an earlier release.
     pub fn slot(self, slot: BatchNo) -> String {
         format!("{}{:012}", self.folder(), slot.0)
     }
 
     pub fn parse_slot(key: &str) -> Option<(Self, BatchNo)> {
-        let (log, slot) = key.strip_prefix(LOG)?.split_once('/')?;
-        let (node, window) = log.split_once('-')?;
-        let log = Self { node: NodeEpoch(node.parse().ok()?), window: window.parse().ok()? };
+        let (log, slot) = Self::parse_folder(key)?;
         Some((log, BatchNo(slot.parse().ok()?)))
+    }
+
+    fn parse_folder(key: &str) -> Option<(Self, &str)> {
+        let (log, name) = key.strip_prefix(LOG)?.split_once('/')?;
+        let (node, window) = log.split_once('-')?;
+        Some((Self { node: NodeEpoch(node.parse().ok()?), window: window.parse().ok()? }, name))
     }
 }
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::member::{Member, UnversionedMember};
 use super::purge::PurgeStage;
 use super::quarantine::{Job, JobEvent, WalGap};
+use super::rings::Rings;
 use super::shard::{NewOwner, PlanChange};
 use super::time::TimeSetting;
 use super::version::ClusterVersion;
@@ -93,6 +94,9 @@ pub enum Command {
     Upgraded,
     /// Raises the cluster's version, provided that every live member supports the new one.
     RaiseVersion(ClusterVersion),
+    /// Says where the WAL of `node` is. Its writer commits this before it cuts its first slot, and before
+    /// any trim point once its rings have changed. A recovery adds the rings that only the WAL names.
+    NameRings { node: NodeEpoch, rings: Rings },
 }
 
 impl Versioned for Command {

@@ -11,6 +11,7 @@ use super::member::{self, FinishedLog, LogBucket, Member, Members, UnversionedMe
 use super::purge::{PurgeRequest, Purges};
 use super::quarantine::{Job, JobEvent, JobStatus, JobTable, WalGap};
 use super::ref_repair::RefRepair;
+use super::rings::Rings;
 use super::shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, Shard};
 use super::shard_table::ShardTable;
 use super::time::TimeSetting;
@@ -51,6 +52,8 @@ pub struct ClusterMap {
     /// Whether a repair of all references has begun, such as an upgrade needs.
     has_repaired_all_refs: bool,
     version: ClusterVersion,
+    /// The rings of the WALs that may still be read.
+    rings: BTreeMap<NodeEpoch, Rings>,
 }
 
 impl Versioned for ClusterMap {
@@ -61,8 +64,8 @@ impl Versioned for ClusterMap {
         let mut time = Vec::new();
         codec::encode(&TimeSetting::default(), &mut time);
         let missing = match version {
-            8 => [&[0; 2][..], &time, &[0; 4]].concat(),
-            13 => vec![0],
+            8 => [&[0; 2][..], &time, &[0; 5]].concat(),
+            13 => vec![0; 2],
             _ => return Err(DecodeError::Version(version)),
         };
         let (position, members): (LogPosition, BTreeMap<NodeEpoch, UnversionedMember>) =
@@ -220,6 +223,17 @@ impl ClusterMap {
         self.finished.iter().find(|log| log.node == node)
     }
 
+    /// The rings of the WAL of `node`. `None` if it has named none, or the map has forgotten the WAL.
+    pub fn named_rings(&self, node: NodeEpoch) -> Option<&Rings> {
+        self.rings.get(&node)
+    }
+
+    /// The rings in which to read the WAL of `node`. A node that has named none is of an earlier
+    /// release, or has cut no slot.
+    pub fn rings(&self, node: NodeEpoch) -> Rings {
+        self.named_rings(node).cloned().unwrap_or_default()
+    }
+
     pub fn unaudited_logs(&self) -> impl Iterator<Item = &FinishedLog> {
         self.audits.pending()
     }
@@ -353,6 +367,7 @@ impl ClusterMap {
                 }
             }
             Command::RaiseVersion(version) => self.raise_version(version),
+            Command::NameRings { node, rings } => self.name_rings(node, rings),
             Command::SetWeight { node, weight } => self.set_weight(node, weight),
             Command::Drain(node) => {
                 if self.live().any(|(other, member)| other != node && member.weight > 0) {
@@ -362,6 +377,7 @@ impl ClusterMap {
             Command::Seal(node) => self.seal(node),
             Command::Finish { node, new_owners, outcome, .. } => {
                 self.finish(node, outcome, &new_owners);
+                self.forget_rings();
             }
             Command::Release { node, shards, new_owners } => {
                 self.release(node, &shards, &new_owners);
@@ -474,6 +490,21 @@ impl ClusterMap {
         if is_supported && self.live().next().is_some() {
             self.version = self.version.max(version);
         }
+    }
+
+    /// A live node's own commits are in order, and leave out the rings that it has deleted.
+    fn name_rings(&mut self, node: NodeEpoch, rings: Rings) {
+        if self.is_live(node) {
+            self.rings.insert(node, rings);
+        } else if self.members.contains_key(&node) {
+            self.rings.entry(node).or_default().merge(&rings);
+        }
+    }
+
+    fn forget_rings(&mut self) {
+        let mut known = self.kept_logs();
+        known.extend(self.finished.iter().map(|log| log.node));
+        self.rings.retain(|node, _| known.contains(node) || self.members.contains_key(node));
     }
 
     fn set_weight(&mut self, node: NodeEpoch, weight: u16) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::rings::Rings;
 use crate::codec::{self, DecodeError, Versioned};
 use crate::timing::{STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT};
 use crate::{BatchNo, NameHash, NodeEpoch, Timestamp};
@@ -43,6 +44,8 @@ pub struct NodeReport {
     pub database_round_trip: Duration,
     /// The [last step](super::Moment::last_step) of the cluster's time that the node has made.
     pub last_step: Timestamp,
+    /// The rings of the node's WAL, when it had that `durable` prefix or later.
+    pub rings: Rings,
 }
 
 impl NodeReport {
@@ -61,20 +64,22 @@ impl NodeReport {
 impl Versioned for NodeReport {
     /// No node starts beside one whose reports have another version. So raise this too for any
     /// release that cannot run beside the last.
-    const VERSION: u8 = 10;
+    const VERSION: u8 = 11;
 
-    /// Versions 9 to 6 each lack one more of the last fields. After an upgrade, a killed node's last
+    /// Versions 10 to 6 each lack one more of the last fields. After an upgrade, a killed node's last
     /// report is still needed as the witness of where its WAL ends.
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
         let Self { time, unrenewed, database_round_trip, last_step, .. } = Self::default();
         let mut extended = bytes.to_vec();
         match version {
+            10 => {}
             9 => codec::encode(&last_step, &mut extended),
             8 => codec::encode(&(database_round_trip, last_step), &mut extended),
             7 => codec::encode(&(unrenewed, database_round_trip, last_step), &mut extended),
             6 => codec::encode(&(time, unrenewed, database_round_trip, last_step), &mut extended),
             _ => return Err(DecodeError::Version(version)),
         }
+        codec::encode(&Rings::default(), &mut extended);
         codec::decode(&extended)
     }
 }

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::fmt;
 
 use bytes::Bytes;
-use freshet_core::cluster::{ClusterMap, Fingerprint, LogBuckets};
+use freshet_core::cluster::{ClusterMap, Fingerprint, LogBuckets, Rings};
 use freshet_core::codec::{self, DecodeError, Versioned};
 use freshet_core::{
     BatchNo, ClusterLife, Generation, HashRange, HashSeed, LogPosition, NodeEpoch, StreamEpoch,
@@ -57,6 +57,8 @@ pub struct MarkerBody {
     pub life: Option<ClusterLife>,
     /// As in the node's [map](ClusterMap::uncleared_log_buckets). Empty before version 5.
     pub uncleared_log_buckets: Vec<String>,
+    /// The rings of the node's WAL. There were none before version 6.
+    pub rings: Rings,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,16 +94,19 @@ impl MarkedShard {
 }
 
 impl Versioned for MarkerBody {
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
         // Each version has added fields at the end. An empty list, like `None` and 0, is one zero.
         let missing: &[u8] = match version {
             3 => &[0; 4],
             4 => &[0],
+            5 => &[],
             _ => return Err(DecodeError::Version(version)),
         };
-        codec::decode(&[bytes, missing].concat())
+        let mut extended = [bytes, missing].concat();
+        codec::encode(&Rings::default(), &mut extended);
+        codec::decode(&extended)
     }
 }
 

@@ -66,7 +66,7 @@ impl WalBucket {
         !self.store.honours_conditions(node).await && self.is_intact().await
     }
 
-    fn is_lost(&self) -> bool {
+    pub(super) fn is_lost(&self) -> bool {
         self.cookie.as_ref().is_some_and(|cookie| cookie.lost_at.get().is_some())
     }
 }

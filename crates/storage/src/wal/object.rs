@@ -1,71 +1,148 @@
-//! The format of a write-ahead object: a preamble, a header and the batches, each in its own frame
-//! so that damage to one spares the others. A fence is an empty object.
-
-use std::ops::RangeInclusive;
+//! The formats of what a ring's key can hold: a blank, a fence, or a write-ahead object.
+//!
+//! Each begins with a [`Preamble`], and a fence is nothing more. A write-ahead object goes on with a
+//! header and the batches, each in its own frame so that damage to one spares the others.
 
 use bytes::Bytes;
+use freshet_core::cluster::Rings;
 use freshet_core::codec::{self, DecodeError};
 use freshet_core::stream::Entry;
 use freshet_core::{BatchNo, NodeEpoch};
 use serde::{Deserialize, Serialize};
 
+use super::protocol::CutSlot;
 use crate::compression::{compress, decompress};
 use crate::{Unreadable, frame};
 
 const MAGIC: [u8; 3] = *b"FWL";
-const VERSION: u8 = b'9';
-/// The earlier ones differ only in lacking the adoptions, some kinds of entry and of cohort choice, and some fields of
-/// entries and of forks' links.
-const READABLE_VERSIONS: RangeInclusive<u8> = b'6'..=VERSION;
-/// The preamble holds those and the object's length. Its size is fixed and its checksum is its own,
-/// so that no flipped bit can make a whole object pass for a torn one.
-pub(super) const PREAMBLE_BYTES: usize = frame::HEADER_BYTES + 12;
+/// Version 10. The byte counts on from the digits of the earlier versions.
+const VERSION: u8 = b'9' + 1;
+/// The first frame holds those and the object's length, in every version. Its size is fixed and its
+/// checksum is its own, so that no flipped bit can make a whole object pass for a torn one.
+const FIRST_FRAME_BYTES: usize = frame::HEADER_BYTES + 12;
+/// The second frame holds the kind, the node epoch and the slot.
+pub const PREAMBLE_BYTES: usize = FIRST_FRAME_BYTES + frame::HEADER_BYTES + 17;
+/// A listing tells a fence by this size. A torn upload that has it too holds no record.
+pub const FENCE_BYTES: u64 = PREAMBLE_BYTES as u64;
+pub const BLANK_BYTES: u64 = FENCE_BYTES + 8;
 
 /// Many times what an owner lets into one batch.
 const LARGEST_BATCH_BYTES: usize = 1 << 30;
 
-/// The rest of its frame is the writer's encoded [adoptions](crate::markers::Adoptions).
-#[derive(Serialize, Deserialize)]
-struct Header {
-    node: NodeEpoch,
-    slot: BatchNo,
-    durable: BatchNo,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WalObjectKind {
+    Blank = 0,
+    Batches = 1,
+    Fence = 2,
+}
+
+/// What the first [`PREAMBLE_BYTES`] of an object say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Preamble {
+    pub kind: WalObjectKind,
+    pub node: NodeEpoch,
+    /// Zero in a blank.
+    pub slot: BatchNo,
+    /// The size of the whole object, in bytes.
+    pub length: u64,
+}
+
+impl Preamble {
+    /// `None` unless `front` begins with a sound preamble of this version.
+    pub fn parse(front: &Bytes) -> Option<Self> {
+        let (VERSION, length) = version_and_length(front)? else { return None };
+        let second = frame::read(&front.slice(FIRST_FRAME_BYTES..))?;
+        let (&kind, rest) = second.split_first()?;
+        let (node, slot) = rest.split_first_chunk()?;
+        let kinds = [WalObjectKind::Blank, WalObjectKind::Batches, WalObjectKind::Fence];
+        Some(Self {
+            kind: *kinds.get(usize::from(kind))?,
+            node: NodeEpoch(u64::from_le_bytes(*node)),
+            slot: BatchNo(u64::from_le_bytes(slot.try_into().ok()?)),
+            length,
+        })
+    }
+
+    fn encode(self) -> Vec<u8> {
+        let mut front = Vec::new();
+        frame::write(&mut front, |bytes| {
+            bytes.extend(MAGIC);
+            bytes.push(VERSION);
+            bytes.extend(self.length.to_le_bytes());
+        });
+        frame::write(&mut front, |bytes| {
+            bytes.push(self.kind as u8);
+            bytes.extend(self.node.0.to_le_bytes());
+            bytes.extend(self.slot.0.to_le_bytes());
+        });
+        front
+    }
+}
+
+/// The version and the length that an object of any version states, if its first frame is sound.
+pub(super) fn version_and_length(front: &Bytes) -> Option<(u8, u64)> {
+    let first = frame::read(&front.slice(..FIRST_FRAME_BYTES.min(front.len())))?;
+    let (&version, length) = first.strip_prefix(&MAGIC)?.split_first()?;
+    Some((version, u64::from_le_bytes(length.try_into().ok()?)))
+}
+
+/// What closes `slot` to its writer.
+pub fn fence_body(node: NodeEpoch, slot: BatchNo) -> Bytes {
+    Preamble { kind: WalObjectKind::Fence, node, slot, length: FENCE_BYTES }.encode().into()
+}
+
+/// What a new key holds. Some stores derive a tag from the bytes, so `random` must be new at each
+/// attempt: an attempt that went to another bucket would otherwise leave the same tag there.
+pub fn blank_body(node: NodeEpoch, random: u64) -> Bytes {
+    let kind = WalObjectKind::Blank;
+    let mut body = Preamble { kind, node, slot: BatchNo(0), length: BLANK_BYTES }.encode();
+    body.extend(random.to_le_bytes());
+    body.into()
+}
+
+/// What the writer knew when it cut a slot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WalHeader {
+    /// The batches before this one may have been acknowledged.
+    pub durable: BatchNo,
+    /// Each batch before this one was in an object that had landed.
+    pub landed: BatchNo,
+    pub rings: Rings,
     /// Each batch's number and the size of its frame.
-    batches: Vec<(BatchNo, usize)>,
+    pub batches: Vec<(BatchNo, usize)>,
+    /// The writer's encoded [adoptions](crate::markers::Adoptions).
+    pub adoptions: Bytes,
+}
+
+impl WalHeader {
+    /// The header of the write-ahead object that begins with `front`, if it is sound.
+    pub fn parse(front: &Bytes) -> Option<Self> {
+        Preamble::parse(front).filter(|preamble| preamble.kind == WalObjectKind::Batches)?;
+        codec::decode(&frame::read(&front.slice(PREAMBLE_BYTES..))?).ok()
+    }
 }
 
 /// The bytes for one slot. They are the same at every attempt.
 #[derive(Clone, Debug)]
 pub struct SlotObject {
-    pub slot: BatchNo,
-    pub covers: Vec<BatchNo>,
+    pub cut: CutSlot,
     pub(super) body: Vec<Bytes>,
 }
 
 impl SlotObject {
-    pub(super) fn new(
-        node: NodeEpoch,
-        slot: BatchNo,
-        durable: BatchNo,
-        adoptions: &[u8],
-        batches: Vec<(BatchNo, Bytes)>,
-    ) -> Self {
-        let sizes = batches.iter().map(|(number, frame)| (*number, frame.len())).collect();
+    /// `frames` are those of the batches that the slot covers.
+    pub fn new(node: NodeEpoch, cut: CutSlot, adoptions: Bytes, frames: Vec<Bytes>) -> Self {
+        assert_eq!(cut.covers.len(), frames.len(), "each batch has one frame");
+        let batches = cut.covers.iter().copied().zip(frames.iter().map(Bytes::len)).collect();
+        let CutSlot { slot, durable, landed, .. } = cut;
+        let stated = WalHeader { durable, landed, rings: cut.rings.clone(), batches, adoptions };
         let mut header = Vec::new();
-        frame::write(&mut header, |bytes| {
-            codec::encode(&Header { node, slot, durable, batches: sizes }, bytes);
-            bytes.extend(adoptions);
-        });
-        let (covers, frames): (_, Vec<_>) = batches.into_iter().unzip();
+        frame::write(&mut header, |bytes| codec::encode(&stated, bytes));
         let length = PREAMBLE_BYTES + header.len() + frames.iter().map(Bytes::len).sum::<usize>();
-        let mut front = Vec::with_capacity(PREAMBLE_BYTES + header.len());
-        frame::write(&mut front, |bytes| {
-            bytes.extend(MAGIC);
-            bytes.push(VERSION);
-            bytes.extend((length as u64).to_le_bytes());
-        });
+        let kind = WalObjectKind::Batches;
+        let mut front = Preamble { kind, node, slot, length: length as u64 }.encode();
         front.extend(header);
-        Self { slot, covers, body: std::iter::once(front.into()).chain(frames).collect() }
+        Self { cut, body: std::iter::once(front.into()).chain(frames).collect() }
     }
 
     pub fn bytes(&self) -> usize {
@@ -74,7 +151,7 @@ impl SlotObject {
 
     /// The size of the earlier batches in it, which lie between the header and the slot's own.
     pub fn carried_bytes(&self) -> usize {
-        self.body[1..self.covers.len()].iter().map(Bytes::len).sum()
+        self.body[1..self.cut.covers.len()].iter().map(Bytes::len).sum()
     }
 
     pub fn to_bytes(&self) -> Bytes {
@@ -82,21 +159,28 @@ impl SlotObject {
     }
 }
 
-/// What was found in a slot.
+/// What was found in a slot's key.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Contents {
-    Fence,
-    /// An upload that broke off. Its writer cannot have counted it, so it covers nothing.
+    /// A blank or an earlier lap, which the writer or a fence may replace.
+    Open,
+    /// An upload that broke off. Nobody can have counted it, so it may be replaced too.
     Torn,
-    /// It may have covered any batch up to its own.
+    /// A fence, for whichever slot.
+    Fence,
+    /// A later lap, so the slot has been trimmed.
+    Lapped,
+    /// It may have been any of the others.
     Unreadable,
     /// The same, since the store refuses to give it.
     Denied(Unreadable),
     /// Sound, but in a format that only another release can read.
     Foreign(u8),
+    /// The writer's object. [`WalHeader`] explains what it states.
     Batches {
-        /// The writer's durable prefix when it cut this slot.
         durable: BatchNo,
+        landed: BatchNo,
+        rings: Rings,
         /// `None` for one that fails its checksum.
         batches: Vec<(BatchNo, Option<Bytes>)>,
     },
@@ -104,31 +188,36 @@ pub enum Contents {
 
 impl Contents {
     pub fn parse(node: NodeEpoch, slot: BatchNo, object: &Bytes) -> Self {
-        match object.len() {
-            0 => Self::Fence,
-            1..PREAMBLE_BYTES => Self::Torn,
-            _ => Self::parse_whole(node, slot, object).unwrap_or(Self::Unreadable),
+        match version_and_length(object) {
+            Some((version, _)) if version != VERSION => Self::Foreign(version),
+            _ if object.len() < PREAMBLE_BYTES => Self::Torn,
+            _ => Self::parse_sound(node, slot, object).unwrap_or(Self::Unreadable),
         }
     }
 
-    fn parse_whole(node: NodeEpoch, slot: BatchNo, object: &Bytes) -> Option<Self> {
-        let (version, length) = preamble(object)?;
-        if !READABLE_VERSIONS.contains(&version) {
-            return Some(Self::Foreign(version));
+    fn parse_sound(node: NodeEpoch, slot: BatchNo, object: &Bytes) -> Option<Self> {
+        let preamble = Preamble::parse(object).filter(|preamble| preamble.node == node)?;
+        match preamble.kind {
+            WalObjectKind::Blank => Some(Self::Open),
+            WalObjectKind::Fence => Some(Self::Fence),
+            WalObjectKind::Batches if preamble.slot < slot => Some(Self::Open),
+            WalObjectKind::Batches if preamble.slot > slot => Some(Self::Lapped),
+            WalObjectKind::Batches if (object.len() as u64) < preamble.length => Some(Self::Torn),
+            WalObjectKind::Batches => Self::parse_batches(slot, object),
         }
-        if (object.len() as u64) < length {
-            return Some(Self::Torn);
-        }
+    }
+
+    fn parse_batches(slot: BatchNo, object: &Bytes) -> Option<Self> {
+        let WalHeader { durable, landed, rings, batches: sizes, .. } = WalHeader::parse(object)?;
         let rest = object.slice(PREAMBLE_BYTES..);
-        let header: Header = codec::take(&mut &frame::read(&rest)?[..]).ok()?;
-        let in_place = header.node == node && header.slot == slot && header.durable <= slot;
-        let mut rest = in_place.then_some(rest.slice(frame::size(&rest)?..))?;
+        let is_in_place = durable <= landed && landed <= slot && !rings.is_earlier();
+        let mut rest = is_in_place.then_some(rest.slice(frame::size(&rest)?..))?;
         let mut batches = Vec::new();
-        for (number, size) in header.batches {
+        for (number, size) in sizes {
             let frame = (number <= slot && size <= rest.len()).then(|| rest.split_to(size))?;
             batches.push((number, frame::read(&frame)));
         }
-        Some(Self::Batches { durable: header.durable, batches })
+        Some(Self::Batches { durable, landed, rings, batches })
     }
 
     /// Whether this is the writer's object, whole and without damage.
@@ -138,34 +227,10 @@ impl Contents {
 
     pub(super) fn is_damaged(&self) -> bool {
         match self {
-            Self::Fence | Self::Torn | Self::Denied(_) | Self::Foreign(_) => false,
-            Self::Unreadable => true,
             Self::Batches { batches, .. } => batches.iter().any(|(_, batch)| batch.is_none()),
+            _ => *self == Self::Unreadable,
         }
     }
-}
-
-/// The version and the length that an object states, if its preamble is sound.
-fn preamble(object: &Bytes) -> Option<(u8, u64)> {
-    let preamble = frame::read(&object.slice(..PREAMBLE_BYTES.min(object.len())))?;
-    let (&version, length) = preamble.strip_prefix(&MAGIC)?.split_first()?;
-    Some((version, u64::from_le_bytes(length.try_into().ok()?)))
-}
-
-/// The length in bytes of the object that begins with `front`, if its version is readable.
-pub(super) fn declared_length(front: &Bytes) -> Option<u64> {
-    preamble(front)
-        .filter(|(version, _)| READABLE_VERSIONS.contains(version))
-        .map(|(_, length)| length)
-}
-
-/// The encoded adoptions in the object that begins with `front`, if its header is sound.
-pub(super) fn adoptions_in(front: &Bytes) -> Option<Bytes> {
-    declared_length(front)?;
-    let header = frame::read(&front.slice(PREAMBLE_BYTES..))?;
-    let mut rest = &header[..];
-    codec::take::<Header>(&mut rest).ok()?;
-    Some(header.slice_ref(rest))
 }
 
 /// The frame of a batch, compressed once however many objects carry it.

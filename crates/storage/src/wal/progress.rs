@@ -1,18 +1,17 @@
 //! Progress reports: what a WAL's writer puts into the main store while it cannot tell the database.
 //!
-//! A recovery needs a *witness* outside the WAL for how far the WAL went, or it would take lost objects
-//! for the end. Usually that is the writer's last heartbeat. A report stands in for it, and also for
+//! A recovery uses a *witness* outside the WAL for how far the WAL went, in case the store has forgotten
+//! its last objects. Usually that is the writer's last heartbeat. A report stands in for it, and also for
 //! the commits that are waiting, so that the recovery need not replay their batches.
 //!
-//! Reports take turns in a few fixed keys, so that no listing is needed to find them. An upload can
-//! be torn, or land late on top of a newer one. So a writer relies only on what two reports say.
-//! The keys are filled as the epoch begins, so that reports which are lost do not pass for none.
+//! Reports take turns in a few fixed keys, so that no listing is needed to find them, and so that an
+//! upload which is torn, or lands late on top of a newer one, leaves the report before it.
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use freshet_core::cluster::Shard;
-use freshet_core::codec::Versioned;
+use freshet_core::cluster::{Rings, Shard};
+use freshet_core::codec::{self, DecodeError, Versioned};
 use freshet_core::{BatchNo, NodeEpoch};
 use futures::StreamExt;
 use futures::future::join_all;
@@ -33,10 +32,19 @@ pub struct ProgressReport {
     pub durable: BatchNo,
     /// Oldest first.
     pub checkpoints: Vec<UncommittedCheckpoint>,
+    pub rings: Rings,
 }
 
 impl Versioned for ProgressReport {
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
+
+    fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
+        if version != 1 {
+            return Err(DecodeError::Version(version));
+        }
+        let (serial, durable, checkpoints) = codec::decode(bytes)?;
+        Ok(Self { serial, durable, checkpoints, rings: Rings::default() })
+    }
 }
 
 /// A checkpoint that is in the bucket, and awaits its commit. Garbage collection spares its objects
@@ -54,20 +62,6 @@ impl ProgressReport {
         bucket.put(&key, &[self.framed()], Put::Overwrite).await;
     }
 
-    /// Puts an empty report under each of the keys of `node` that has none yet. The first attempts bypass
-    /// congestion control, which would learn the store's latency from these few of a starting node.
-    pub async fn fill_keys(bucket: &RetryingStore, node: NodeEpoch) {
-        let fill = async |turn| {
-            let key = keys::progress_report(node, turn);
-            let body = Self::default().framed();
-            let first = bucket.put_unpaced(&key, body.clone());
-            if bucket.host().timeout(timing::PROBE_TIMEOUT, first).await != Some(Ok(())) {
-                bucket.put(&key, &[body], Put::IfAbsent).await;
-            }
-        };
-        join_all((0..REPORT_KEYS).map(fill)).await;
-    }
-
     fn framed(&self) -> Bytes {
         let mut body = Vec::new();
         frame::write(&mut body, |payload| payload.extend(self.to_bytes()));
@@ -75,8 +69,7 @@ impl ProgressReport {
     }
 
     /// The latest sound report of `node`, or an empty one. One key that does not answer is left out.
-    /// Also returns whether so many keys have no sound report that a later one may be lost.
-    pub async fn latest(bucket: &RetryingStore, node: NodeEpoch) -> (Self, bool) {
+    pub async fn latest(bucket: &RetryingStore, node: NodeEpoch) -> Self {
         let bucket = bucket.with_priority(StorePriority::Recovery);
         let read = async |turn| {
             let found =
@@ -87,12 +80,10 @@ impl ProgressReport {
         let mut reports: Vec<_> = reads.by_ref().take(REPORT_KEYS as usize - 1).collect().await;
         let last = bucket.host().timeout(timing::LAST_PROGRESS_REPORT_WAIT, reads.next()).await;
         reports.extend(last.flatten());
-        let may_be_lost = reports.iter().flatten().count() < REPORT_KEYS as usize - 1;
-        let latest = reports.into_iter().flatten().max_by_key(|report| report.serial);
-        (latest.unwrap_or_default(), may_be_lost)
+        reports.into_iter().flatten().max_by_key(|report| report.serial).unwrap_or_default()
     }
 
-    /// Deletes the reports of all nodes. Their recoveries then rely on the heartbeats and a listing. The
+    /// Deletes the reports of all nodes. Their recoveries then rely on the heartbeats and the WALs. The
     /// [gap reports](super::GapReport) beside them stay.
     pub async fn delete_all(bucket: &RetryingStore) {
         let listed = bucket.list_all(keys::PROGRESS).await;

@@ -1,33 +1,31 @@
-//! The writer's view of the batches that it has cut and that are not durable yet. No I/O.
+//! The bytes of the batches that are not durable yet, and the choice of which an object carries. No I/O.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use freshet_core::BatchNo;
+use freshet_core::{BatchNo, NodeEpoch};
 
-use super::SlotObject;
-use crate::keys::WalKeys;
+use super::object::SlotObject;
+use super::protocol::WriterProtocol;
 
 pub struct WalWindow {
-    log: WalKeys,
+    node: NodeEpoch,
     carry_bytes: usize,
     carry_batches: usize,
     adoptions: Bytes,
-    durable: BatchNo,
-    /// From the durable prefix on. `None` for a batch that a landed object covers.
-    frames: VecDeque<Option<Bytes>>,
+    frames: BTreeMap<BatchNo, BatchFrame>,
+}
+
+struct BatchFrame {
+    bytes: Bytes,
+    /// An empty batch takes a few bytes, so no limit keeps it from being carried.
+    is_empty: bool,
 }
 
 impl WalWindow {
-    pub fn new(log: WalKeys, carry_bytes: usize) -> Self {
-        Self {
-            log,
-            carry_bytes,
-            carry_batches: usize::MAX,
-            adoptions: Bytes::new(),
-            durable: BatchNo(0),
-            frames: VecDeque::new(),
-        }
+    pub fn new(node: NodeEpoch, carry_bytes: usize) -> Self {
+        let (adoptions, frames) = Default::default();
+        Self { node, carry_bytes, carry_batches: usize::MAX, adoptions, frames }
     }
 
     /// Sets how many earlier batches each object may carry from now on.
@@ -40,45 +38,49 @@ impl WalWindow {
         self.adoptions = adoptions;
     }
 
-    /// The first batch that no landed object covers. Only what lies before it may be shown.
-    pub fn durable(&self) -> BatchNo {
-        self.durable
+    /// Whether the limits on carry let an object carry `batch`, if it carries no other.
+    pub fn can_carry(&self, batch: BatchNo) -> bool {
+        let frame = &self.frames[&batch];
+        frame.is_empty || self.carry_batches > 0 && frame.bytes.len() <= self.carry_bytes
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.frames.is_empty()
+    /// Cuts the next slot for the batch with this `frame`, and makes its object. With `rescue`, that
+    /// carries the oldest batch that has not landed, whatever the limits.
+    pub fn cut(
+        &mut self,
+        protocol: &mut WriterProtocol,
+        frame: Bytes,
+        is_empty: bool,
+        rescue: bool,
+    ) -> SlotObject {
+        let carried = self.choose_carried(protocol, rescue);
+        let cut = protocol.cut(is_empty, |batch| carried.contains(&batch));
+        self.frames.insert(cut.slot, BatchFrame { bytes: frame, is_empty });
+        let frames = cut.covers.iter().map(|batch| self.frames[batch].bytes.clone()).collect();
+        SlotObject::new(self.node, cut, self.adoptions.clone(), frames)
     }
 
-    /// Whether the next slot may be started: a recovery fences no further than this.
-    pub fn has_room(&self) -> bool {
-        self.frames.len() < self.log.window.into()
+    /// Records that `object` has landed, which may advance the durable prefix.
+    pub fn landed(&mut self, protocol: &mut WriterProtocol, object: &SlotObject) {
+        protocol.note_landed(&object.cut);
+        self.frames = self.frames.split_off(&protocol.durable());
     }
 
-    /// Makes the object for the next batch. It carries the earlier ones that fit, oldest first;
-    /// with `rescue`, also the oldest if it does not fit.
-    pub fn cut(&mut self, frame: Bytes, rescue: bool) -> SlotObject {
-        assert!(self.has_room(), "a slot past the window could not be fenced");
-        let slot = self.durable + self.frames.len() as u64;
-        let (mut batches, mut room) = (Vec::new(), self.carry_bytes);
-        for (age, carried) in self.frames.iter().enumerate() {
-            let fits = |frame: &Bytes| frame.len() <= room && batches.len() < self.carry_batches;
-            if let Some(carried) = carried.as_ref().filter(|it| fits(it) || rescue && age == 0) {
-                room = room.saturating_sub(carried.len());
-                batches.push((self.durable + age as u64, carried.clone()));
+    /// If not all batches fit, those that have no second copy yet come first, and then the oldest.
+    fn choose_carried(&self, protocol: &WriterProtocol, rescue: bool) -> BTreeSet<BatchNo> {
+        let rescued = rescue.then(|| protocol.landed());
+        let mut batches = Vec::from_iter(protocol.worth_carrying());
+        batches.sort_by_key(|batch| (Some(batch.number) != rescued, batch.is_carried));
+        let (mut bytes_left, mut batches_left) = (self.carry_bytes, self.carry_batches);
+        let takes = |&batch: &BatchNo| {
+            let BatchFrame { bytes, is_empty } = &self.frames[&batch];
+            let fits = Some(batch) == rescued || bytes.len() <= bytes_left && batches_left > 0;
+            if fits && !is_empty {
+                bytes_left = bytes_left.saturating_sub(bytes.len());
+                batches_left = batches_left.saturating_sub(1);
             }
-        }
-        batches.push((slot, frame.clone()));
-        self.frames.push_back(Some(frame));
-        SlotObject::new(self.log.node, slot, self.durable, &self.adoptions, batches)
-    }
-
-    /// Records that `object` is in the bucket, which may advance the durable prefix.
-    pub fn landed(&mut self, object: &SlotObject) {
-        for &batch in object.covers.iter().filter(|&&batch| batch >= self.durable) {
-            self.frames[(batch - self.durable) as usize] = None;
-        }
-        while self.frames.pop_front_if(|frame| frame.is_none()).is_some() {
-            self.durable = self.durable + 1;
-        }
+            fits || *is_empty
+        };
+        batches.iter().map(|batch| batch.number).filter(takes).collect()
     }
 }

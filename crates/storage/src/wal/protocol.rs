@@ -1,0 +1,293 @@
+//! The writer's half of the commit protocol, without I/O or time. The node and the model both run it.
+//!
+//! Its caller makes the requests, and says what became of them. The protocol decides:
+//!
+//! | What | Rule | Otherwise |
+//! |---|---|---|
+//! | A slot's key | A key is used again only once a marker shows its last slot trimmed. If not, a new ring begins. | A batch would be overwritten that a recovery or a rebuild needs. |
+//! | When a slot may be cut | It is less than a window past the durable prefix. | A sealer's fences would not stop the writer. |
+//! | | The keys of a whole window after it are ready. | A sealer could not tell a lost key from one that was never made. |
+//! | | The window's last slot states a landed prefix beyond the durable one. | A window of batches that are too large to carry would never be acknowledged. |
+//! | When a batch is durable | Two landed objects hold it, or a landed object states that it had landed. All earlier batches are durable. | One forgotten write would look like the WAL's end. |
+//!
+//! In several buckets an object has landed once a majority has it. Those are two copies already, so
+//! one object is enough there.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use freshet_core::BatchNo;
+use freshet_core::cluster::{MOST_WAL_BUCKETS, RingKey, Rings};
+
+use super::buckets::majority_of;
+
+/// What is fixed for the life of a WAL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct WalShape {
+    pub window: u16,
+    /// How many keys a ring has.
+    pub ring_size: u32,
+    /// For how many slots, from the next one on, keys are chosen. More than the window.
+    pub lookahead: u32,
+    pub buckets: usize,
+    pub has_two_objects: bool,
+}
+
+/// A slot that has been cut: where its object goes, what it states, and which batches it holds.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct CutSlot {
+    pub slot: BatchNo,
+    pub key: RingKey,
+    pub durable: BatchNo,
+    pub landed: BatchNo,
+    pub rings: Rings,
+    /// In order, so the slot's own batch is the last.
+    pub covers: Vec<BatchNo>,
+}
+
+/// A batch that has been cut, and is not durable yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct PendingBatch {
+    pub number: BatchNo,
+    /// Whether a second object that holds it has been cut.
+    pub is_carried: bool,
+    holders: LandedHolders,
+}
+
+/// The landed objects that hold a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum LandedHolders {
+    None,
+    /// The object of this slot.
+    One(BatchNo),
+    Enough,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct WriterProtocol {
+    shape: WalShape,
+    rings: Rings,
+    /// For each bucket, the chosen keys that it is not known to have.
+    unmade: Vec<BTreeSet<RingKey>>,
+    /// A marker in the store shows the slots before this one trimmed.
+    trimmed: BatchNo,
+    durable: BatchNo,
+    /// The batches from the durable prefix on.
+    pending: VecDeque<PendingBatch>,
+    /// The batch after the last one that is not empty. Nobody waits for the batches from here on.
+    awaited_end: BatchNo,
+    /// The prefixes that the last object to be cut states.
+    stated_durable: BatchNo,
+    stated_landed: BatchNo,
+    /// The highest landed prefix that a landed object states.
+    witnessed: BatchNo,
+}
+
+/// Keys.
+impl WriterProtocol {
+    pub fn new(shape: WalShape) -> Self {
+        let WalShape { window, ring_size, lookahead, buckets, has_two_objects } = shape;
+        assert!(window > u16::from(has_two_objects), "the window has no room for a batch's objects");
+        assert!(lookahead > window.into(), "no slot could ever be cut");
+        assert!((1..=MOST_WAL_BUCKETS).contains(&buckets), "a WAL has one to three buckets");
+        let first_keys = (0..window.into()).map(|index| RingKey { ring: BatchNo(0), index });
+        Self {
+            shape,
+            rings: Rings::new(ring_size, window, has_two_objects),
+            unmade: vec![first_keys.collect(); buckets],
+            trimmed: BatchNo(0),
+            durable: BatchNo(0),
+            pending: VecDeque::new(),
+            awaited_end: BatchNo(0),
+            stated_durable: BatchNo(0),
+            stated_landed: BatchNo(0),
+            witnessed: BatchNo(0),
+        }
+    }
+
+    /// What to state beside the durable prefix, or beside any earlier one.
+    pub fn rings(&self) -> &Rings {
+        &self.rings
+    }
+
+    /// The first slot of the newest ring.
+    pub fn newest_ring(&self) -> BatchNo {
+        *self.rings.firsts().last().expect("the newest ring is never forgotten")
+    }
+
+    /// Fixes the key of one more slot, unless enough are chosen.
+    pub fn choose_key(&mut self) -> Option<(BatchNo, RingKey)> {
+        let slot = self.rings.chosen;
+        if slot >= self.next_slot() + u64::from(self.shape.lookahead) {
+            return None;
+        }
+        let lap = u64::from(self.shape.ring_size);
+        if slot >= self.newest_ring().max(self.trimmed) + lap {
+            self.rings.begin_ring();
+        }
+        self.rings.chosen = slot + 1;
+        let key = self.key(slot);
+        if key.first_slot() == slot {
+            self.unmade.iter_mut().for_each(|unmade| _ = unmade.insert(key));
+        } else {
+            assert!(slot < self.trimmed + lap, "a key would be used again before its trim");
+        }
+        self.advance_ready();
+        Some((slot, key))
+    }
+
+    /// The keys that `bucket` needs blanks in, the most urgent first.
+    pub fn unmade_keys(&self, bucket: usize) -> impl Iterator<Item = RingKey> {
+        let slots = (self.rings.ready[bucket].0..self.rings.chosen.0).map(BatchNo);
+        slots.map(|slot| self.key(slot)).filter(move |key| self.unmade[bucket].contains(key))
+    }
+
+    /// Notes that `key` has been read in `bucket`, after that had shown its claim or its cookie.
+    pub fn note_ready(&mut self, bucket: usize, key: RingKey) {
+        self.unmade[bucket].remove(&key);
+        self.advance_ready();
+    }
+
+    /// Notes that the trim point `marked` is committed, and that a marker in the store shows it.
+    pub fn note_trimmed(&mut self, marked: BatchNo) {
+        assert!(marked <= self.durable, "a batch was trimmed before it was durable");
+        self.trimmed = self.trimmed.max(marked);
+    }
+
+    /// Begins a new ring at the first slot whose key is not chosen, and returns that slot.
+    pub fn leave_ring(&mut self) -> BatchNo {
+        self.rings.begin_ring();
+        self.newest_ring()
+    }
+
+    /// The first ring that is still needed, and the keys of the rings before it, which may be deleted.
+    pub fn spent_rings(&self) -> (BatchNo, Vec<RingKey>) {
+        let firsts = Vec::from_iter(self.rings.firsts().range(..=self.trimmed).copied());
+        let keys_of = |pair: &[BatchNo]| {
+            let (ring, used) = (pair[0], (pair[1] - pair[0]).min(self.shape.ring_size.into()));
+            (0..used as u32).map(move |index| RingKey { ring, index })
+        };
+        (firsts[firsts.len() - 1], firsts.windows(2).flat_map(keys_of).collect())
+    }
+
+    /// Notes that the rings before `first` have been deleted.
+    pub fn note_deleted(&mut self, first: BatchNo) {
+        assert!(first <= self.trimmed, "a ring was deleted before its trim");
+        self.rings.forget_before(first);
+        self.unmade.iter_mut().for_each(|unmade| unmade.retain(|key| key.ring >= first));
+    }
+
+    /// Whether a majority of the buckets has the keys of the next slot, and of a whole window after it.
+    pub fn has_keys(&self) -> bool {
+        let last = self.next_slot() + u64::from(self.shape.window);
+        let ready = self.rings.ready.iter().filter(|&&ready| ready > last);
+        ready.count() >= majority_of(self.shape.buckets)
+    }
+
+    fn key(&self, slot: BatchNo) -> RingKey {
+        self.rings.key(slot).expect("the slot's key is chosen, and its ring is not trimmed")
+    }
+
+    fn advance_ready(&mut self) {
+        for bucket in 0..self.shape.buckets {
+            let mut ready = self.rings.ready[bucket].max(self.durable);
+            while ready < self.rings.chosen && !self.unmade[bucket].contains(&self.key(ready)) {
+                ready = ready + 1;
+            }
+            self.rings.ready[bucket] = ready;
+        }
+    }
+}
+
+/// Batches.
+impl WriterProtocol {
+    /// The first batch that may not be acknowledged or shown.
+    pub fn durable(&self) -> BatchNo {
+        self.durable
+    }
+
+    /// The first batch that no landed object holds.
+    pub fn landed(&self) -> BatchNo {
+        let unlanded = self.pending.iter().find(|batch| batch.holders == LandedHolders::None);
+        unlanded.map_or(self.next_slot(), |batch| batch.number)
+    }
+
+    pub fn next_slot(&self) -> BatchNo {
+        self.durable + self.pending.len() as u64
+    }
+
+    /// Whether a batch that is not empty has yet to become durable.
+    pub fn is_awaited(&self) -> bool {
+        self.durable < self.awaited_end
+    }
+
+    /// The batches that one more copy would bring nearer to being durable, oldest first.
+    pub fn worth_carrying(&self) -> impl Iterator<Item = PendingBatch> {
+        self.pending.iter().copied().filter(|batch| !self.is_safe(batch))
+    }
+
+    /// The first batch that somebody waits for, and that would not be durable even if every object that
+    /// has been cut were to land. It needs another object, which carries it or is cut once it has landed.
+    pub fn lacks_second_object(&self) -> Option<BatchNo> {
+        let unstated = self.stated_landed..self.awaited_end;
+        let mut alone = self.worth_carrying().filter(|it| !it.is_carried).map(|it| it.number);
+        alone.find(|batch| self.shape.has_two_objects && unstated.contains(batch))
+    }
+
+    /// Whether the last batches that are not empty are durable, and no object says so.
+    pub fn has_unstated_end(&self) -> bool {
+        !self.is_awaited() && self.stated_durable < self.awaited_end
+    }
+
+    /// Whether the window has room for the next slot.
+    pub fn has_room(&self) -> bool {
+        let keeps_last_slot = self.shape.has_two_objects && self.landed() == self.durable;
+        self.pending.len() + usize::from(keeps_last_slot) < self.shape.window.into()
+    }
+
+    pub fn may_cut(&self) -> bool {
+        self.has_room() && self.has_keys()
+    }
+
+    /// Cuts the next slot. Its object holds a new batch, and those of the batches that are
+    /// [worth carrying](Self::worth_carrying) for which `carry` is true.
+    pub fn cut(&mut self, is_empty: bool, mut carry: impl FnMut(BatchNo) -> bool) -> CutSlot {
+        assert!(self.has_room(), "a slot past the window could not be fenced");
+        assert!(self.has_keys(), "a sealer would take keys that were never made for lost ones");
+        let (slot, durable, landed) = (self.next_slot(), self.durable, self.landed());
+        let mut covers = Vec::from_iter(self.worth_carrying().map(|batch| batch.number));
+        covers.retain(|&batch| carry(batch));
+        covers.iter().for_each(|&batch| self.pending[(batch - durable) as usize].is_carried = true);
+        covers.push(slot);
+        let holders = LandedHolders::None;
+        self.pending.push_back(PendingBatch { number: slot, is_carried: false, holders });
+        if !is_empty {
+            self.awaited_end = slot + 1;
+        }
+        (self.stated_durable, self.stated_landed) = (durable, landed);
+        CutSlot { slot, key: self.key(slot), durable, landed, rings: self.rings.clone(), covers }
+    }
+
+    /// Notes that a majority of the buckets has taken the slot's object. Saying so twice changes nothing.
+    pub fn note_landed(&mut self, cut: &CutSlot) {
+        assert!(cut.slot < self.next_slot(), "an object landed before it was cut");
+        for &batch in cut.covers.iter().filter(|&&batch| batch >= self.durable) {
+            let holders = &mut self.pending[(batch - self.durable) as usize].holders;
+            let is_alone = [LandedHolders::None, LandedHolders::One(cut.slot)].contains(holders);
+            let needs_another = is_alone && self.shape.has_two_objects;
+            *holders =
+                if needs_another { LandedHolders::One(cut.slot) } else { LandedHolders::Enough };
+        }
+        self.witnessed = self.witnessed.max(cut.landed);
+        assert!(self.witnessed <= self.landed(), "an object states more than has landed");
+        while self.pending.front().is_some_and(|batch| self.is_safe(batch)) {
+            self.pending.pop_front();
+            self.durable = self.durable + 1;
+        }
+        self.advance_ready();
+    }
+
+    /// Whether the batch is durable once all before it are.
+    fn is_safe(&self, batch: &PendingBatch) -> bool {
+        batch.holders == LandedHolders::Enough || batch.number < self.witnessed
+    }
+}

@@ -1,0 +1,239 @@
+//! A writer's requests for its rings' keys: making them, replacing what they hold, and deleting them.
+//!
+//! A write names the tag that the writer last saw in the key. No other bucket has that key with that
+//! tag, so a write that succeeds has proved which bucket took it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_core::BatchNo;
+use freshet_core::cluster::RingKey;
+use freshet_host::{Backoff, Event, ThreadPool, watch};
+use futures::future::{BoxFuture, join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+
+use super::buckets::{WalBucket, WalBuckets};
+use super::object::{BLANK_BYTES, Contents, SlotObject, blank_body};
+use crate::keys::WalKeys;
+use crate::store::retrying::READS_BEFORE_DAMAGE;
+use crate::{StorePriority, Tag, Tagged, Unreadable, timing};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Landing {
+    Landed,
+    /// The slot's key is lost or damaged, or its buckets are. A later object must carry its batch.
+    Spoiled,
+    /// The node epoch has been sealed.
+    Fenced,
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct RingStore {
+    buckets: WalBuckets,
+    log: WalKeys,
+    /// Returns once the main store has shown the cluster's claim.
+    check_claim: Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>,
+    /// The keys that have been made in each bucket. Each has the tag of what it last held, if that was
+    /// something that the next lap may replace.
+    tags: Arc<[watch::Sender<BTreeMap<RingKey, Option<Tag>>>]>,
+    /// The newest ring in which a key has been found lost or damaged.
+    damaged_ring: Arc<Mutex<Option<BatchNo>>>,
+}
+
+impl RingStore {
+    pub fn new<F: Future<Output = ()> + Send + 'static>(
+        buckets: &WalBuckets,
+        log: WalKeys,
+        check_claim: impl Fn() -> F + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            buckets: buckets.clone(),
+            log,
+            check_claim: Arc::new(move || check_claim().boxed()),
+            tags: buckets.all().map(|_| watch::Sender::default()).collect(),
+            damaged_ring: Arc::default(),
+        }
+    }
+
+    pub fn bucket_count(&self) -> usize {
+        self.tags.len()
+    }
+
+    /// The newest ring in which a key has been found lost or damaged.
+    pub fn damaged_ring(&self) -> Option<BatchNo> {
+        *self.damaged_ring.lock()
+    }
+
+    /// Puts blanks into new `keys` of one bucket, and returns those that are ready. `None` if the bucket
+    /// is lost.
+    ///
+    /// A PUT's answer does not tell which bucket took it. So the bucket must show whose it is afterwards,
+    /// and then each key.
+    pub async fn make_keys(&self, bucket: usize, keys: &[RingKey]) -> Option<Vec<RingKey>> {
+        let (tags, bucket) = (&self.tags[bucket], self.bucket(bucket));
+        let store = bucket.store.with_priority(StorePriority::Recovery);
+        let blank = || blank_body(self.log.node, store.host().random());
+        join_all(keys.iter().map(async |&key| store.create(&self.log.key(key), blank).await)).await;
+        if !self.is_own(bucket).await {
+            return None;
+        }
+        let read_back = async |&key: &RingKey| {
+            let found = self.read(bucket, key, BLANK_BYTES).await.transpose()?.ok();
+            let is_open = |found: &Tagged| {
+                let contents = Contents::parse(self.log.node, key.first_slot(), &found.body);
+                matches!(contents, Contents::Open | Contents::Torn)
+            };
+            let tag = found.filter(is_open).map(|found| found.tag);
+            tags.send_modify(|tags| _ = tags.insert(key, tag));
+            Some(key)
+        };
+        Some(join_all(keys.iter().map(read_back)).await.into_iter().flatten().collect())
+    }
+
+    /// Writes the object to all buckets. It has landed once a majority has taken it.
+    pub async fn write(&self, object: &SlotObject) -> Landing {
+        if self.buckets.recorded().is_empty() {
+            return self.write_to_bucket(0, object).await;
+        }
+        // Each of the requests would otherwise wait for a turn of the caller, whose threads may be busy.
+        let (this, object) = (self.clone(), Arc::new(object.clone()));
+        let write = async move { this.write_to_majority(object).await };
+        self.buckets.host().spawn(ThreadPool::Store, write).await
+    }
+
+    /// Deletes the keys of rings that are spent. No late write can bring a record back into them.
+    pub async fn delete(&self, keys: &[RingKey]) {
+        self.buckets.delete(keys.iter().map(|&key| self.log.key(key)).collect()).await;
+        for tags in &*self.tags {
+            tags.send_modify(|tags| keys.iter().for_each(|key| _ = tags.remove(key)));
+        }
+    }
+
+    async fn write_to_majority(&self, object: Arc<SlotObject>) -> Landing {
+        let write = |bucket| {
+            let (this, object) = (self.clone(), object.clone());
+            async move { this.write_to_bucket(bucket, &object).await }
+        };
+        let remaining = (0..self.bucket_count()).filter(|&bucket| !self.bucket(bucket).is_lost());
+        let mut writes = FuturesUnordered::from_iter(remaining.map(write));
+        let mut taken = 0;
+        while taken < self.buckets.majority() {
+            match writes.next().await {
+                None => return Landing::Spoiled,
+                Some(Landing::Fenced) => return Landing::Fenced,
+                Some(Landing::Spoiled) => {}
+                Some(Landing::Landed) => taken += 1,
+            }
+        }
+        self.buckets.linger(writes, timing::SLOT_REQUEST_LINGER);
+        Landing::Landed
+    }
+
+    async fn write_to_bucket(&self, bucket: usize, object: &SlotObject) -> Landing {
+        let (tags, key) = (&self.tags[bucket], object.cut.key);
+        // A slot is cut once a majority has its key, so this bucket's may still be on its way.
+        let mut made = tags.subscribe();
+        let tag = loop {
+            if let Some(tag) = made.borrow_and_update().get(&key) {
+                break tag.clone();
+            }
+            _ = made.changed().await;
+        };
+        match self.replace(self.bucket(bucket), object, tag).await {
+            Ok(tag) => {
+                tags.send_modify(|tags| _ = tags.entry(key).and_modify(|it| *it = Some(tag)));
+                Landing::Landed
+            }
+            Err(Landing::Fenced) => {
+                self.buckets.host().note(Event::SlotFoundFenced);
+                Landing::Fenced
+            }
+            Err(landing) => {
+                self.buckets.host().note(Event::SlotFoundSpoiled);
+                landing
+            }
+        }
+    }
+
+    /// Replaces what the slot's key holds, and returns the object's tag, or else why it has not landed.
+    ///
+    /// A refusal may mean an earlier attempt, a torn one, a fence, a lost key, a write of the last lap
+    /// whose answer nobody waited for, or nothing at all. Only a read tells which.
+    async fn replace(
+        &self,
+        bucket: &WalBucket,
+        object: &SlotObject,
+        mut tag: Option<Tag>,
+    ) -> Result<Tag, Landing> {
+        let store = bucket.store.with_priority(StorePriority::Log);
+        let key = self.log.key(object.cut.key);
+        let mut backoff = Backoff::new(store.host(), "a write to the log");
+        let mut bad_reads = 0;
+        while bad_reads < READS_BEFORE_DAMAGE {
+            let tried = tag.take();
+            if let Some(tried) = &tried
+                && let Some(tag) = store.replace(&key, &object.body, tried).await
+            {
+                return Ok(tag);
+            }
+            let own: Bytes = object.to_bytes();
+            match self.read(bucket, object.cut.key, own.len() as u64).await {
+                Ok(Some(found)) if found.body == own => {
+                    store.host().note(Event::SlotFoundOwn);
+                    return Ok(found.tag);
+                }
+                Ok(Some(found)) => match Contents::parse(self.log.node, object.cut.slot, &found.body) {
+                    Contents::Open | Contents::Torn => tag = Some(found.tag),
+                    Contents::Fence => return Err(Landing::Fenced),
+                    Contents::Lapped => return Err(Landing::Spoiled),
+                    _ => bad_reads += 1,
+                },
+                Ok(None) if !self.is_own(bucket).await => return Err(Landing::Spoiled),
+                Ok(None) | Err(_) => bad_reads += 1,
+            }
+            if tag.is_some() && tag == tried {
+                backoff.wait("the store refuses the tag that it shows").await;
+            }
+        }
+        tracing::warn!(key, "a key of the WAL is lost or damaged, so its ring will be left");
+        let mut damaged = self.damaged_ring.lock();
+        *damaged = damaged.max(Some(object.cut.key.ring));
+        Err(Landing::Spoiled)
+    }
+
+    /// Reads up to `limit` bytes of a key. An answer that broke off is not taken for a torn upload, since
+    /// the writer would then replace what may be a fence.
+    async fn read(
+        &self,
+        bucket: &WalBucket,
+        key: RingKey,
+        limit: u64,
+    ) -> Result<Option<Tagged>, Unreadable> {
+        let store = bucket.store.with_priority(StorePriority::Recovery);
+        let mut backoff = Backoff::new(store.host(), "a read of the log");
+        loop {
+            match store.try_get_tagged(&self.log.key(key), limit, Some(limit)).await? {
+                Some(found) if (found.body.len() as u64) < found.size.min(limit) => {
+                    backoff.wait("the answer is shorter than the object").await;
+                }
+                found => return Ok(found),
+            }
+        }
+    }
+
+    /// Whether the bucket's address still leads to the bucket that the WAL began in.
+    async fn is_own(&self, bucket: &WalBucket) -> bool {
+        if self.buckets.recorded().is_empty() {
+            (self.check_claim)().await;
+        }
+        bucket.is_intact().await
+    }
+
+    fn bucket(&self, index: usize) -> &WalBucket {
+        self.buckets.all().nth(index).expect("the WAL has that many buckets")
+    }
+}
