@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use freshet_host::Host;
 use freshet_meta::{Database, Wanted};
-use freshet_storage::wal::{ProgressReport, StoreOpener, delete_receipts};
+use freshet_storage::wal::{ProgressReport, StoreOpener, end_copied_wal};
 use freshet_storage::{Store, keys};
 
 use crate::config::NodeConfig;
 use crate::context::NodeContext;
 use crate::fatal::{Fatal, Mismatch};
-use crate::metadata::{Claimant, IfEmpty};
+use crate::metadata::{Claimant, IfEmpty, retry_until_answered};
+use crate::wal_replay::known_to_database;
 
 /// What an operator says of a database and a bucket.
 #[derive(Clone, Copy, PartialEq)]
@@ -65,10 +66,7 @@ async fn adopt_copies(context: &NodeContext) -> Vec<String> {
     let original = context.metadata.snapshot(&Wanted::Epochs).await.pairing;
     context.claims.claim_bucket(Claimant::AdoptCopy).await;
     context.log_upgrade(&original).await;
-    // A bucket is not copied at one moment, so its reports and receipts may tell of batches that its
-    // WALs lack. The heartbeats can still be believed, since the database is copied first.
-    ProgressReport::delete_all(&context.bucket).await;
-    delete_receipts(&context.bucket).await;
+    end_copied_wals(context).await;
     // The nodes in the copied map are the original's. Sealing them keeps clients away from them.
     for row in context.metadata.snapshot(&Wanted::Epochs).await.epochs {
         context.metadata.seal_with_retries(row.node).await;
@@ -76,4 +74,22 @@ async fn adopt_copies(context: &NodeContext) -> Vec<String> {
     let folder =
         keys::log_bucket_folder(context.identity.seed, &original.bucket_name, original.life);
     context.map().uncleared_log_buckets().iter().map(|url| format!("{url}/{folder}/")).collect()
+}
+
+/// A bucket is not copied at one moment, so its reports, and the WAL objects that were copied last, may tell
+/// of batches that the copy lacks. The heartbeats can still be believed, since the database is copied first.
+async fn end_copied_wals(context: &NodeContext) {
+    ProgressReport::delete_all(&context.bucket).await;
+    let snapshot = context.metadata.snapshot(&Wanted::Epochs).await;
+    let map = context.map_watcher.reach_snapshot(&snapshot).await;
+    let heartbeats =
+        retry_until_answered(&context.host, || context.metadata.read_heartbeats()).await;
+    for row in &snapshot.epochs {
+        let is_in_copy = map.members.get(&row.node).is_some_and(|it| it.log_buckets.is_empty());
+        // A gap that the original has found is not the copy's doing.
+        if is_in_copy && map.shards_of(row.node).next().is_some() && !map.has_stopped(row.node) {
+            let known = known_to_database(&map, row, &heartbeats);
+            end_copied_wal(&context.bucket, &context.recovery_budget, known).await;
+        }
+    }
 }

@@ -7,22 +7,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, FinishedLog, Ownership, Shard, TimeSetting};
+use freshet_core::cluster::{ClusterMap, Ownership, Shard, TimeSetting, WalGap};
 use freshet_core::codec::{DecodeError, Versioned};
 use freshet_core::{ClusterLife, HashRange, LogPosition, NodeEpoch, Timestamp};
 use freshet_host::{Host, ThreadPool};
 use freshet_meta::{BucketClaim, Database, Incarnation, Pairing, Rebuilt, TableRow, Wanted};
-use freshet_storage::keys::{self, WalKeys};
+use freshet_storage::keys;
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{LostWalEnd, RunReader};
 use freshet_storage::markers::{Adoptions, MarkerBody, ProgressMarker, Root, Roots, UnnamedRuns};
 use freshet_storage::time_setting;
-use freshet_storage::timing::LOG_BUCKET_DOWN_AFTER;
 use freshet_storage::wal::{
-    BatchRange, GapReport, LogStores, RecoveryBudget, SealedLog, StoreOpener, WalRecovery, audit,
-    confirm_end, receipts_end, reported_end,
+    BatchRange, GapReport, LogStores, ReadPurpose, RecoveryBudget, StoreOpener, WalReader,
+    add_stored_witnesses, fence_all_keys,
 };
 use freshet_storage::{ObjectIdAllocator, ReadError, RetryingStore, Store, claim};
 use futures::{StreamExt, TryStreamExt};
@@ -331,20 +329,10 @@ struct Replayer {
 impl Replayer {
     /// Fences and replays the WAL of one node, given its `roots`. Returns their whole manifests.
     async fn recover(self: Arc<Self>, roots: Vec<Root>) -> Result<Vec<TableRow>, RebuildError> {
-        loop {
-            if let Some(tables) = self.try_to_recover(&roots).await? {
-                return Ok(tables);
-            }
-        }
-    }
-
-    /// Gives `None` if a fence does not read back, as when a log bucket's address has led elsewhere.
-    async fn try_to_recover(&self, roots: &[Root]) -> Result<Option<Vec<TableRow>>, RebuildError> {
-        let Self { bucket, log_stores, runs, budget, config, consent } = self;
+        let Self { bucket, log_stores, runs, budget, config, consent } = &*self;
         let node = roots[0].node;
-        let MarkerBody { seed, window, trim, .. } = *roots[0].body;
-        let log_buckets = roots[0].body.log_buckets.clone();
-        let buckets = log_stores.buckets(&log_buckets);
+        let MarkerBody { seed, trim, .. } = *roots[0].body;
+        let buckets = log_stores.buckets(&roots[0].body.log_buckets);
         let rows = |root: &Root| {
             Vec::from_iter(root.shard().tables.iter().map(|it| it.row(root.range.start)))
         };
@@ -352,14 +340,12 @@ impl Replayer {
 
         let shards = Vec::from_iter(roots.iter().map(free_shard));
         let lease = ObjectIdAllocator::on_behalf_of(node, bucket.host().random()).lease();
-        let log = WalKeys { node, window };
+        let (mut known, _) = add_stored_witnesses(bucket, &buckets, roots[0].wal()).await;
         // The root may be an older marker than its node's last, with all that follows it trimmed.
-        let receipt = receipts_end(&buckets, node, LOG_BUCKET_DOWN_AFTER).await;
-        let reported = reported_end(bucket, node).await.max(receipt).max(trim);
-        let reported = reported.max(runs.wal_end(node));
-        let sealed = SealedLog { log, trim, reported, report_age: Duration::ZERO };
-        let mut recovery = WalRecovery::open(&buckets, budget, sealed).await;
-        while let Some(range) = recovery.next_range(config.largest_checkpoint_bytes()).await? {
+        known.stated = known.stated.max(runs.wal_end(node));
+        let log = known.log;
+        let mut reader = WalReader::open(&buckets, budget, known, ReadPurpose::Seal).await;
+        while let Some(range) = reader.next_range(config.largest_checkpoint_bytes()).await? {
             let BatchRange { mut batches, end } = range;
             // The other entries are of shards that have moved on, and are in their new roots.
             for batch in &mut batches {
@@ -379,24 +365,18 @@ impl Replayer {
             let written = written.expect("a node marks a shard before it logs entries for it");
             tables.extend(written.iter().map(|it| it.table.row(it.table.hashes.start)));
         }
-        let (end, gap) = match recovery.outcome() {
-            Ok(end) if !confirm_end(&buckets, node, end).await => return Ok(None),
-            Ok(end) => {
-                (end, audit(&buckets, &FinishedLog { node, window, log_buckets, end }).await)
-            }
-            Err(gap) => (gap.from, Some(gap.reason)),
-        };
-        if let Some(gap) = gap {
+        if let Err(WalGap { from: end, reason: gap, .. }) = reader.outcome() {
             if !consent.accept_loss {
                 return Err(RebuildError::Gap(gap));
             }
             tracing::warn!(%node, gap, "going on without the rest of this log");
+            fence_all_keys(&buckets, log, trim).await;
             let run_reader = &RunReader::new(bucket.clone(), config.cache_sizes());
             let lost =
                 LostWalEnd { run_reader, lease: &lease, seed, sizes: config.sizes(), from: end };
             tables.extend(lost.write_runs(&shards, &tables).await?);
         }
-        Ok(Some(tables))
+        Ok(tables)
     }
 }
 

@@ -83,7 +83,8 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
         }
     }
     for log in map.unaudited_logs() {
-        findings.problems.extend(audit(&context.log_stores.buckets(&log.log_buckets), log).await);
+        let buckets = context.log_stores.buckets(&log.log_buckets);
+        findings.problems.extend(audit(&buckets, log, map.rings(log.node)).await);
     }
     let roots = Roots::read(&context.bucket).await;
     findings.problems.extend(roots.damaged().iter().map(ToString::to_string));

@@ -3,23 +3,46 @@
 use std::sync::Arc;
 
 use freshet_core::BatchNo;
-use freshet_core::cluster::{Shard, WalGap};
+use freshet_core::cluster::{ClusterMap, Heartbeats, Rings, Shard, SupportedVersions, WalGap};
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::Entry;
 use freshet_host::ThreadPool;
-use freshet_meta::{TableRow, Wanted};
+use freshet_meta::{EpochRow, TableRow, Wanted};
 use freshet_storage::ObjectIdLease;
 use freshet_storage::keys::WalKeys;
 use freshet_storage::lsm::LostWalEnd;
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::wal::{
-    BatchRange, GapReport, SealedLog, WalBuckets, WalRecovery, confirm_end,
+    BatchRange, GapReport, KnownLog, ReadPurpose, WalBuckets, WalReader, fence_all_keys,
 };
-use futures::future::{OptionFuture, join};
+use futures::future::join;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use crate::context::NodeContext;
+
+/// What the database knows of the WAL of the member with this `row`.
+pub(crate) fn known_to_database(
+    map: &ClusterMap,
+    row: &EpochRow,
+    heartbeats: &Heartbeats,
+) -> KnownLog {
+    let EpochRow { node, trim, .. } = *row;
+    let member = &map.members[&node];
+    let window = member.window;
+    let rings = match map.named_rings(node) {
+        Some(named) => named.clone().with_committed(trim, window, member.log_buckets.len()),
+        // The releases without rings declared no versions either.
+        None if member.versions == SupportedVersions::default() => Rings::default(),
+        // The node has cut no slot. The keys of its first window are the same in a ring of any size.
+        None => Rings::new(u32::from(window) + 1, window, false),
+    };
+    let known = KnownLog { log: WalKeys { node, window }, trim, stated: trim, rings };
+    match heartbeats.get(&node) {
+        Some(heartbeat) => known.witnessed(heartbeat.report.durable, &heartbeat.report.rings),
+        None => known,
+    }
+}
 
 /// Which of a WAL's entries go into checkpoints.
 #[derive(Clone)]
@@ -34,8 +57,9 @@ pub(crate) enum ReplayScope {
 
 /// One attempt to turn a sealed node's WAL into checkpoints.
 pub(crate) struct WalReplay {
-    pub sealed: SealedLog,
-    /// The uncommitted tables that hold the batches before the trim point in `sealed`.
+    pub sealed: KnownLog,
+    pub committed_trim: BatchNo,
+    /// The uncommitted tables that hold the batches from there up to the trim point in `sealed`.
     pub reused: Vec<TableRow>,
     pub buckets: WalBuckets,
     pub lease: Arc<ObjectIdLease>,
@@ -49,14 +73,23 @@ pub(crate) struct WalReplay {
     pub had_gap: bool,
 }
 
+/// What a replay has made of a WAL.
+pub(crate) struct ReplayedWal {
+    /// The tables that hold its entries.
+    pub tables: Vec<TableRow>,
+    pub end: BatchNo,
+    /// All that the WAL has told of its rings.
+    pub rings: Rings,
+}
+
 impl WalReplay {
-    /// Fences and replays the WAL. Returns the tables that hold its entries, and its end. Never
-    /// returns if this release cannot decode the WAL, which leaves it to a node that can.
+    /// Fences and replays the WAL. Never returns if this release cannot decode the WAL, which
+    /// leaves it to a node that can.
     pub async fn checkpoint(
         &self,
         context: &Arc<NodeContext>,
         scope: ReplayScope,
-    ) -> Result<(Vec<TableRow>, BatchNo), WalGap> {
+    ) -> Result<ReplayedWal, WalGap> {
         // Look for the gap first, or each retry would upload checkpoints that nothing will commit.
         if self.had_gap && !matches!(scope, ReplayScope::Nothing) {
             self.read_through(context, ReplayScope::Nothing).await?;
@@ -68,16 +101,16 @@ impl WalReplay {
         &self,
         context: &Arc<NodeContext>,
         scope: ReplayScope,
-    ) -> Result<(Vec<TableRow>, BatchNo), WalGap> {
+    ) -> Result<ReplayedWal, WalGap> {
         match self.read_in_right_bucket(context, &scope).await {
-            Ok((tables, Ok(end))) => Ok((tables, end)),
-            Ok((tables, Err(gap))) if self.known_end.is_some_and(|end| end <= gap.from) => {
-                Ok((tables, gap.from))
+            Ok((replayed, None)) => Ok(replayed),
+            Ok((replayed, _)) if self.known_end.is_some_and(|end| end <= replayed.end) => {
+                Ok(replayed)
             }
-            Ok((tables, Err(gap))) if self.may_end_at.is_some_and(|end| end <= gap.from) => {
-                Ok(self.cut_short(context, scope, tables, gap.from).await)
+            Ok((replayed, _)) if self.may_end_at.is_some_and(|end| end <= replayed.end) => {
+                Ok(self.cut_short(context, scope, replayed).await)
             }
-            Ok((_, Err(gap))) => {
+            Ok((_, Some(gap))) => {
                 context.claims.check_not_deposed().await;
                 let reason = gap.reason.clone();
                 let report = GapReport { stated_end: gap.stated_end, gone_on: Vec::new(), reason };
@@ -92,21 +125,21 @@ impl WalReplay {
         }
     }
 
-    /// Replays the WAL, and again if its end or its checkpoints are not in the cluster's bucket.
+    /// Replays the WAL, and again if its checkpoints are not in the cluster's bucket.
     async fn read_in_right_bucket(
         &self,
         context: &Arc<NodeContext>,
         scope: &ReplayScope,
-    ) -> Result<(Vec<TableRow>, Result<BatchNo, WalGap>), DecodeError> {
+    ) -> Result<(ReplayedWal, Option<WalGap>), DecodeError> {
         let node = self.sealed.log.node;
         loop {
-            let replay = checkpoint_in_ranges(context, self, scope.clone());
-            let (tables, end) =
-                context.bucket_check.check_fencing(node, &self.buckets, replay).await?;
-            let confirm = end.as_ref().ok().map(|&end| confirm_end(&self.buckets, node, end));
-            let read_back = context.bucket_check.has_uploads(&self.lease);
-            if let (Some(true) | None, true) = join(OptionFuture::from(confirm), read_back).await {
-                return Ok((tables, end));
+            // The first reads go out beside the checks that must come before any fence.
+            let (budget, sealed) = (&context.recovery_budget, self.sealed.clone());
+            let reader = WalReader::open(&self.buckets, budget, sealed, ReadPurpose::Seal).await;
+            let replay = checkpoint_in_ranges(context, self, reader, scope.clone());
+            let replayed = context.bucket_check.check_fencing(node, &self.buckets, replay).await?;
+            if context.bucket_check.has_uploads(&self.lease).await {
+                return Ok(replayed);
             }
         }
     }
@@ -117,16 +150,21 @@ impl WalReplay {
         &self,
         context: &NodeContext,
         scope: ReplayScope,
-        mut tables: Vec<TableRow>,
-        gap: BatchNo,
-    ) -> (Vec<TableRow>, BatchNo) {
+        ReplayedWal { mut tables, end: gap, rings }: ReplayedWal,
+    ) -> ReplayedWal {
         let WalKeys { node, window } = self.sealed.log;
+        // The recovery that has fixed an end has stopped the writer too.
+        if self.known_end.is_none() {
+            fence_all_keys(&self.buckets, self.sealed.log, self.committed_trim).await;
+        }
         let shards = match scope {
             ReplayScope::All(shards) => shards,
             ReplayScope::Only(shard) => [shard].into(),
             // Only a replay that meets the gap adds those runs. So the end is put beyond it, by more
             // than the window that a deferred replay may miss.
-            ReplayScope::Nothing => return (tables, gap + u64::from(window) + 1),
+            ReplayScope::Nothing => {
+                return ReplayedWal { tables, end: gap + u64::from(window) + 1, rings };
+            }
         };
         let wanted = Wanted::Shards(node, shards.iter().map(Shard::id).collect());
         let mut all_tables = context.metadata.snapshot(&wanted).await.tables;
@@ -144,7 +182,7 @@ impl WalReplay {
             .check_uploading(&self.lease, || lost.write_runs(&shards, &all_tables))
             .await;
         tables.extend(context.fatal.unwrap_or_stop(runs).await);
-        (tables, gap)
+        ReplayedWal { tables, end: gap, rings }
     }
 }
 
@@ -153,29 +191,30 @@ impl WalReplay {
 /// committed together.
 async fn checkpoint_in_ranges(
     context: &Arc<NodeContext>,
-    WalReplay { sealed, reused, buckets, lease, .. }: &WalReplay,
+    WalReplay { reused, lease, .. }: &WalReplay,
+    mut reader: WalReader,
     scope: ReplayScope,
-) -> Result<(Vec<TableRow>, Result<BatchNo, WalGap>), DecodeError> {
-    let mut recovery = WalRecovery::open(buckets, &context.recovery_budget, *sealed).await;
+) -> Result<(ReplayedWal, Option<WalGap>), DecodeError> {
     let range_bytes = context.config.batch_range_bytes();
     let mut writes = FuturesUnordered::new();
     let mut held_bytes = 0;
     let mut tables = Vec::new();
-    while let Some(range) = recovery.next_range(range_bytes).await? {
+    while let Some(range) = reader.next_range(range_bytes).await? {
         let bytes: usize = range.batches.iter().flatten().map(Entry::bytes).sum();
         let write = write_checkpoint(context.clone(), lease.clone(), scope.clone(), range);
         writes.push(context.host.spawn(ThreadPool::Compute, write).map(move |it| (it, bytes)));
         held_bytes += bytes;
         // Until there is memory for another range, wait for a checkpoint. Meanwhile, read on.
-        while !writes.is_empty() && held_bytes + range_bytes > recovery.entry_allowance() {
-            let ((written, bytes), _) = join(writes.select_next_some(), recovery.advance()).await;
+        while !writes.is_empty() && held_bytes + range_bytes > reader.entry_allowance() {
+            let ((written, bytes), _) = join(writes.select_next_some(), reader.advance()).await;
             tables.extend(written);
             held_bytes -= bytes;
         }
     }
     tables.extend(writes.map(|(written, _)| written).concat().await);
     tables.extend_from_slice(reused);
-    Ok((tables, recovery.outcome()))
+    let replayed = ReplayedWal { tables, end: reader.next(), rings: reader.rings().clone() };
+    Ok((replayed, reader.outcome().err()))
 }
 
 async fn write_checkpoint(

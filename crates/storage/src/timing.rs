@@ -43,9 +43,9 @@ pub const UNPACED_HEDGE_AFTER: Duration = Duration::from_millis(300);
 pub const LAST_PROGRESS_REPORT_WAIT: Duration = Duration::from_millis(200);
 /// How long the stop of a damaged WAL's shards waits for its gap report to be saved.
 pub const GAP_REPORT_PATIENCE: Duration = Duration::from_secs(3);
-/// How long a recovery waits for the last few reads of a round, before it looks for their batches in
-/// other objects. It is many times a healthy store's latency.
-pub const STRAGGLER_WAIT: Duration = Duration::from_millis(500);
+/// How long one key of a WAL is waited for, once all others have answered, before it is taken to fail for
+/// good. Several attempts fit in. Doing without the key is safe unless the store has lost a write as well.
+pub const SILENT_KEY_PATIENCE: Duration = Duration::from_secs(3);
 
 // Log buckets
 
@@ -53,7 +53,7 @@ pub const STRAGGLER_WAIT: Duration = Duration::from_millis(500);
 /// the latency of a healthy one, and a failover waits for it only if something seems to be missing.
 pub const LAST_LOG_BUCKET_WAIT: Duration = Duration::from_millis(200);
 /// How long the last log bucket is waited for before a WAL's end is fixed, or audited, without it. While
-/// a bucket is down, each round of fences takes this long.
+/// a bucket is down, a recovery takes this much longer.
 pub const LOG_BUCKET_DOWN_AFTER: Duration = Duration::from_secs(1);
 /// How long a joining node waits for the last log bucket, if the map has no cookie for that. The node
 /// then does without the bucket until it is restarted, so this outlasts a few failed attempts.

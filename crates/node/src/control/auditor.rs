@@ -1,7 +1,7 @@
 //! The coordinator's [audit] of each recovered WAL.
 //!
-//! An audit lists the WAL, to find objects beyond the end that the recovery found. It runs after the
-//! failover, so no client waits for the listing, and before the sweep, which would delete them.
+//! An audit looks into every key of the WAL, for objects beyond the end that the recovery found. It runs
+//! after the failover, so that no client waits for it, and before the sweep, which would delete them.
 
 use std::sync::Arc;
 
@@ -57,7 +57,8 @@ impl WalAuditor {
             map.coordinator() == Some(self.own) && map.unaudited_logs().next().is_some()
         };
         let audit_one = |wal: FinishedLog| async move {
-            let damage = audit(&context.log_stores.buckets(&wal.log_buckets), &wal).await;
+            let buckets = context.log_stores.buckets(&wal.log_buckets);
+            let damage = audit(&buckets, &wal, context.map().rings(wal.node)).await;
             if let Some(damage) = &damage {
                 tracing::error!(node = %wal.node, damage, "stopped a sealed node's shards");
                 let gone_on = context.map().unaudited_ranges(wal.node).to_vec();

@@ -1,10 +1,10 @@
 //! Cutting shards: fixing the moment of each that a backup holds.
 //!
-//! A cut is a root's manifest, and a prefix of the WAL that follows it. The WAL's end is listed first,
+//! A cut is a root's manifest, and a prefix of the WAL that follows it. The WAL's end is found first,
 //! and the root is read afterwards. That order has two effects:
 //!
 //! - The WAL up to that end has no entry from an adoption that the root does not show.
-//! - A writer cannot outrun the reader. If it deletes the slots first, its next marker has them in its
+//! - A writer cannot outrun the reader. If it reuses the keys first, its next marker has them in its
 //!   manifests, and the cut needs less of the WAL or none.
 
 use std::collections::BTreeMap;
@@ -14,18 +14,17 @@ use freshet_core::cluster::{Ownership, Shard};
 use freshet_core::stream::Entry;
 use freshet_core::{BatchNo, HashRange, HashSeed, LogicalTime, NodeEpoch};
 use freshet_host::ThreadPool;
-use futures::future::{join, join3, try_join_all};
+use futures::future::{join, try_join_all};
 
 use super::copier::run_objects;
 use super::error::BackupError;
 use super::shard::ShardCopier;
 use super::store::BackupStore;
-use crate::keys::WalKeys;
 use crate::lsm::TableSizes;
 use crate::lsm::checkpoint::Checkpoint;
 use crate::markers::{MarkedShard, Root, Roots, UnnamedRuns};
 use crate::wal::{
-    BatchRange, LiveWalReader, LogStores, RecoveryBudget, receipts_end, reported_end, written_end,
+    BatchRange, KnownLog, LogStores, ReadPurpose, RecoveryBudget, WalReader, add_stored_witnesses,
 };
 use crate::{ObjectIdAllocator, RetryingStore, timing};
 
@@ -56,8 +55,45 @@ pub(super) struct ShardCut {
 struct WalEnd {
     /// No batch from here on had been acknowledged.
     written: BatchNo,
-    /// All batches before this one had been, by the receipts, reports and runs in the bucket.
-    reported: BatchNo,
+    /// What the objects, reports and runs in the bucket told then.
+    known: KnownLog,
+}
+
+impl WalEnd {
+    /// Begins to read the WAL from the trim point of a `root` that was read after this end was found. The reader
+    /// looks a window further, where the keys of the last batches would be if they were lost.
+    async fn read(
+        &self,
+        log_stores: &LogStores,
+        budget: &RecoveryBudget,
+        root: &Root,
+    ) -> WalReader {
+        let known = root.wal().witnessed(self.known.stated, &self.known.rings);
+        let purpose = ReadPurpose::Observe { limit: self.written + u64::from(known.log.window) };
+        WalReader::open(&log_stores.buckets(&root.body.log_buckets), budget, known, purpose).await
+    }
+
+    /// Reads the rest of the WAL. Returns whether all that had been acknowledged has been found, or `false` if
+    /// the writer may have trimmed it first. An error describes a gap.
+    async fn is_reached(
+        &self,
+        source: &RetryingStore,
+        mut reader: WalReader,
+    ) -> Result<bool, BackupError> {
+        reader.skip_to_end().await?;
+        let (next, outcome) = (reader.next(), reader.outcome());
+        drop(reader);
+        if next >= self.written && outcome.is_ok() {
+            return Ok(true);
+        }
+        // A marker precedes every reuse or deletion of a key. So if the roots still need the next batch, its
+        // key has been left alone: the batch was not durable yet, or else it is lost.
+        let needed_from = read_roots(source).await?.need_wal_from(self.known.log.node);
+        if needed_from.is_none_or(|from| from > next) {
+            return Ok(false);
+        }
+        outcome.map(|_| true).map_err(|gap| BackupError::DamagedCluster(gap.reason))
+    }
 }
 
 /// Reads the roots, and fails unless they describe a whole cluster.
@@ -152,33 +188,18 @@ impl ShardCutter {
     async fn replay_wal(
         &self,
         roots: &[Root],
-        WalEnd { written, reported }: WalEnd,
+        wal_end: WalEnd,
     ) -> Result<Option<Vec<MarkedShard>>, BackupError> {
         let narrowed = |root: &Root| MarkedShard { range: root.range, ..root.shard().clone() };
         let mut shards = Vec::from_iter(roots.iter().map(narrowed));
-        let log = wal_of(&roots[0]);
-        let trim = roots[0].body.trim;
-        if written <= trim {
+        if wal_end.written < roots[0].body.trim {
             return Ok(Some(shards));
         }
-        let buckets = self.log_stores.buckets(&roots[0].body.log_buckets);
-        let mut wal =
-            LiveWalReader::open(&buckets, &self.budget, log, trim..written, reported).await;
-        while let Some(range) = wal.next_range(CHECKPOINT_BYTES).await? {
-            self.add_checkpoint(log.node, &mut shards, range).await;
+        let mut wal = wal_end.read(&self.log_stores, &self.budget, &roots[0]).await;
+        while let Some(range) = wal.next_range_before(wal_end.written, CHECKPOINT_BYTES).await? {
+            self.add_checkpoint(roots[0].node, &mut shards, range).await;
         }
-        if wal.next() < written {
-            // A marker precedes every deletion. So if the roots still need the missing batch, it has
-            // not been deleted: it was not durable yet, or else it is lost.
-            let needed_from = read_roots(&self.source).await?.need_wal_from(log.node);
-            if needed_from.is_none_or(|from| from > wal.next()) {
-                return Ok(None);
-            }
-            if wal.has_gap() {
-                return Err(BackupError::DamagedCluster(describe_gap(log, wal.next())));
-            }
-        }
-        Ok(Some(shards))
+        Ok(wal_end.is_reached(&self.source, wal).await?.then_some(shards))
     }
 
     /// Writes those of the entries that belong to `shards` into the destination, as one more run of
@@ -225,27 +246,17 @@ pub async fn check_wals(
 ) -> Vec<String> {
     let budget = RecoveryBudget::new(WAL_BUDGET_BYTES);
     let check = async |root: &Root, durable: BatchNo| {
-        let WalEnd { written, reported, .. } =
-            list_wal(source, log_stores, root, durable).await.map_err(|it| it.to_string())?;
-        let (log, trim) = (wal_of(root), root.body.trim);
-        if written <= trim {
-            return Ok(());
-        }
-        let buckets = log_stores.buckets(&root.body.log_buckets);
-        let mut wal = LiveWalReader::open(&buckets, &budget, log, trim..written, reported).await;
-        while wal.next_range(CHECKPOINT_BYTES).await.map_err(|it| it.to_string())?.is_some() {}
-        // A marker precedes every deletion.
-        let is_needed =
-            |roots: Roots| roots.need_wal_from(log.node).is_some_and(|it| it <= wal.next());
-        if wal.next() < written && wal.has_gap() && is_needed(Roots::read(source).await) {
-            return Err(describe_gap(log, wal.next()));
-        }
-        Ok(())
+        let wal_end = list_wal(source, log_stores, root, durable).await?;
+        wal_end.is_reached(source, wal_end.read(log_stores, &budget, root).await).await
+    };
+    let describe = |error| match error {
+        BackupError::DamagedCluster(damage) => damage,
+        error => error.to_string(),
     };
     let mut problems = Vec::new();
     for (node, roots) in roots_within(roots, &[HashRange::ALL]) {
         if let Some(&durable) = nodes.get(&node) {
-            problems.extend(check(&roots[0], durable).await.err());
+            problems.extend(check(&roots[0], durable).await.err().map(describe));
         }
     }
     problems
@@ -259,21 +270,13 @@ async fn list_wal(
     witnessed: BatchNo,
 ) -> Result<WalEnd, BackupError> {
     let buckets = log_stores.buckets(&root.body.log_buckets);
-    let written = written_end(&buckets, wal_of(root), root.body.trim);
-    let receipt = receipts_end(&buckets, root.node, timing::LOG_BUCKET_DOWN_AFTER);
-    let (written, receipt, reported) =
-        join3(written, receipt, reported_end(source, root.node)).await;
-    let reported = reported.max(receipt).max(witnessed);
-    let written = written.ok_or(BackupError::LogBucketsLost(root.node))?.max(reported);
-    Ok(WalEnd { written, reported })
-}
-
-fn describe_gap(log: WalKeys, batch: BatchNo) -> String {
-    format!("{} is lost or unreadable", log.slot(batch))
-}
-
-fn wal_of(root: &Root) -> WalKeys {
-    WalKeys { node: root.node, window: root.body.window }
+    let mut known = root.wal();
+    known.stated = known.stated.max(witnessed);
+    let (known, written) = add_stored_witnesses(source, &buckets, known).await;
+    if buckets.has_lost_recovery_quorum() {
+        return Err(BackupError::LogBucketsLost(root.node));
+    }
+    Ok(WalEnd { written, known })
 }
 
 /// The parts of the roots that lie within `ranges`, by their nodes and in order.

@@ -9,6 +9,8 @@ use futures::future::join_all;
 
 use super::marker::{MarkedShard, MarkerBody, ProgressMarker};
 use super::receipt::MarkerReceipt;
+use crate::keys::WalKeys;
+use crate::wal::KnownLog;
 use crate::{ReadError, RetryingStore};
 
 /// What a rebuild of the database would start from.
@@ -40,6 +42,17 @@ pub struct Root {
 impl Root {
     pub fn shard(&self) -> &MarkedShard {
         &self.body.shards[self.index]
+    }
+
+    /// The WAL that follows the manifest.
+    pub fn wal(&self) -> KnownLog {
+        let MarkerBody { window, trim, ref rings, .. } = *self.body;
+        KnownLog {
+            log: WalKeys { node: self.node, window },
+            trim,
+            stated: trim,
+            rings: rings.clone(),
+        }
     }
 }
 

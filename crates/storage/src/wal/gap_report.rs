@@ -5,10 +5,10 @@
 
 use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, HashRange, NodeEpoch};
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use serde::{Deserialize, Serialize};
 
-use super::ProgressReport;
+use super::{KnownLog, ProgressReport, WalBuckets, WalSurvey};
 use crate::{Put, RetryingStore, StorePriority, frame, keys, timing};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -51,9 +51,20 @@ impl GapReport {
     }
 }
 
-/// The highest durable prefix of `node`'s WAL that the bucket tells of, outside that WAL.
-pub async fn reported_end(bucket: &RetryingStore, node: NodeEpoch) -> BatchNo {
-    let ((progress, _), gap) =
-        join(ProgressReport::latest(bucket, node), GapReport::read(bucket, node)).await;
-    gap.map_or(progress.durable, |gap| gap.stated_end.max(progress.durable))
+/// Adds all that the buckets tell of how far a WAL went, for a reader that has no database. The main
+/// `bucket` has the reports. Also returns the slot after the last one that was [written](WalSurvey::written).
+pub async fn add_stored_witnesses(
+    bucket: &RetryingStore,
+    buckets: &WalBuckets,
+    known: KnownLog,
+) -> (KnownLog, BatchNo) {
+    let node = known.log.node;
+    let survey = WalSurvey::of(buckets, &known, StorePriority::Recovery);
+    let (survey, progress, gap) =
+        join3(survey, ProgressReport::latest(bucket, node), GapReport::read(bucket, node)).await;
+    let mut known =
+        known.witnessed(survey.stated, &survey.rings).witnessed(progress.durable, &progress.rings);
+    known.stated = gap.map_or(known.stated, |gap| gap.stated_end.max(known.stated));
+    let written = survey.written.max(known.stated);
+    (known, written)
 }

@@ -3,35 +3,34 @@
 //!
 //! The *durable prefix* is the first batch that may not be acknowledged yet. A [writer](WriterProtocol)
 //! never starts a slot a whole window past it, so another node can stop the writer by putting fences into
-//! that many slots. That is *sealing*, which is BookKeeper's ledger fencing: see [`WalRecovery`].
+//! that many slots. That is *sealing*, which is BookKeeper's ledger fencing: see [`Sealer`].
 //!
 //! A log is in the main store, in one log bucket or in three. An object has *landed* once it is in a
 //! majority of them, and a slot is fenced once it is in a majority: see [`WalBuckets`].
 
-mod audit;
 mod buckets;
 mod budget;
+mod closing;
+mod earlier;
 mod gap_report;
-mod live;
 mod log_stores;
 mod notice;
 mod object;
 mod progress;
 mod protocol;
 mod reader;
-mod receipt;
 mod ring_store;
-mod seal;
+mod sealer;
+mod survey;
 mod used_epochs;
 mod visit;
 mod window;
 
-pub use audit::audit;
-pub(crate) use audit::latest_adoptions;
 pub use buckets::{WalBucket, WalBuckets};
 pub use budget::RecoveryBudget;
-pub use gap_report::{GapReport, reported_end};
-pub use live::{LiveWalReader, written_end};
+pub use closing::{end_copied_wal, fence_all_keys};
+pub(crate) use earlier::parse_receipt;
+pub use gap_report::{GapReport, add_stored_witnesses};
 pub use log_stores::{LogFolder, LogStores, StoreOpener};
 pub use notice::{has_seal_notice, post_seal_notice};
 pub use object::{
@@ -40,9 +39,10 @@ pub use object::{
 };
 pub use progress::{ProgressReport, REPORT_KEYS, UncommittedCheckpoint};
 pub use protocol::{CutSlot, PendingBatch, WalShape, WriterProtocol};
-pub use receipt::{WalReceipts, confirm_end, delete_receipts, receipts_end, write_receipt};
-pub(crate) use receipt::{latest_receipts, parse_receipt};
+pub use reader::{BatchRange, KnownLog, WalReader};
 pub use ring_store::{Landing, RingStore};
-pub use seal::{BatchRange, SealedLog, WalRecovery, read_finished};
+pub use sealer::{Awaited, KeyAction, KeyFinding, KeyRequest, ReadPurpose, Sealer, WalEnding};
+pub(crate) use survey::latest_adoptions;
+pub use survey::{WalSurvey, audit};
 pub use used_epochs::{last_epoch_after, note_epoch};
 pub use window::WalWindow;

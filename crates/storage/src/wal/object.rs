@@ -219,18 +219,6 @@ impl Contents {
         }
         Some(Self::Batches { durable, landed, rings, batches })
     }
-
-    /// Whether this is the writer's object, whole and without damage.
-    pub(super) fn is_sound(&self) -> bool {
-        matches!(self, Self::Batches { .. } | Self::Foreign(_)) && !self.is_damaged()
-    }
-
-    pub(super) fn is_damaged(&self) -> bool {
-        match self {
-            Self::Batches { batches, .. } => batches.iter().any(|(_, batch)| batch.is_none()),
-            _ => *self == Self::Unreadable,
-        }
-    }
 }
 
 /// The frame of a batch, compressed once however many objects carry it.

@@ -1,141 +1,182 @@
-//! Reading a log's objects within a memory budget, and handing out its batches in order.
+//! The driver of a [`Sealer`]: makes its requests within a memory budget, and hands out the WAL's batches
+//! in order. Recoveries, rebuilds, backups and the look-ups of in-doubt writes all read through it.
 //!
 //! Nothing says how large a slot's object is, so a first read asks only for as many bytes as the
 //! budget has for each of the slots that are read together. That is usually the whole object. A larger
 //! one states its length, and is fetched when there is room. Of each batch one copy is kept.
+//!
+//! There are no rounds: a key is fenced as soon as it has been read, so a slow request holds up no other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use freshet_core::BatchNo;
+use freshet_core::cluster::{FinishedLog, Rings, WalGap};
 use freshet_core::codec::DecodeError;
-use freshet_core::stream::Entry;
-use freshet_host::{Task, ThreadPool};
-use futures::future::select_all;
+use freshet_core::stream::{Entry, renew_replayed};
+use freshet_host::{Event, Instant, Task, ThreadPool};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use tokio::sync::mpsc;
 
 use super::WalBuckets;
-use super::audit::last_written;
 use super::budget::{RecoveryBudget, RecoveryReservation};
-use super::object::{Contents, PREAMBLE_BYTES, decode_batch};
-use super::visit::{FoundObject, ObjectSource, Visit, visit_slot};
+use super::object::decode_batch;
+use super::sealer::{Awaited, KeyAction, KeyFinding, KeyRequest, ReadPurpose, Sealer, WalEnding};
+use super::visit::{KeyAnswer, SMALLEST_READ, SlotKey};
 use crate::keys::WalKeys;
-use crate::{StorePriority, Unreadable, timing};
+use crate::{Tag, Unreadable, timing};
 
-/// The most slots that are read at once.
-pub(super) const PARALLEL_READS: u64 = 512;
+/// How many slots beyond the final window are read. With that window they cover the writer's
+/// [reach](WalKeys::reach).
+const LOOK_AHEAD: u64 = 32;
 /// The most bytes that a first read asks for. Its timeout grows with this.
 const LARGEST_FIRST_READ: u64 = 2 << 20;
-/// The most reads that go on after their round. Each holds memory that the next round does not count.
-const MOST_STRAGGLERS: usize = 4;
+/// The same beyond the final window, where a key usually holds an earlier lap, which is of no use.
+const LARGEST_READ_AHEAD: u64 = 64 << 10;
+/// First reads share the free memory with at least so many others, since more will follow them.
+const LEAST_SHARERS: usize = 32;
 
-pub(super) struct WalReader {
+/// What is known of a WAL before it is read.
+#[derive(Clone, Debug)]
+pub struct KnownLog {
+    pub log: WalKeys,
+    /// The batch to begin with. Every one before it is in a checkpoint, or is not wanted.
+    pub trim: BatchNo,
+    /// The highest prefix that the writer has told a witness. The WAL cannot end before it.
+    pub stated: BatchNo,
+    /// Those that the writer has named with either.
+    pub rings: Rings,
+}
+
+impl KnownLog {
+    /// A recovered WAL, `from` one of its batches on, with the `rings` that the cluster map names.
+    pub fn finished(finished: &FinishedLog, rings: Rings, from: BatchNo) -> Self {
+        let FinishedLog { node, window, ref log_buckets, end } = *finished;
+        let rings = rings.with_committed(end, window, log_buckets.len());
+        Self { log: WalKeys { node, window }, trim: from, stated: end, rings }
+    }
+
+    /// Adds what one more witness tells.
+    pub fn witnessed(mut self, stated: BatchNo, rings: &Rings) -> Self {
+        self.stated = self.stated.max(stated);
+        self.rings.merge(rings);
+        self
+    }
+}
+
+/// Consecutive batches of a WAL, for one checkpoint.
+#[derive(Debug, PartialEq, Eq)]
+pub struct BatchRange {
+    /// Those that are not empty, in order.
+    pub batches: Vec<Vec<Entry>>,
+    /// The first batch that is not included.
+    pub end: BatchNo,
+}
+
+/// A slot and the index of a bucket.
+type Place = (BatchNo, usize);
+
+pub struct WalReader {
+    sealer: Sealer,
     buckets: WalBuckets,
     log: WalKeys,
     memory: RecoveryReservation,
-    /// Visits that have been begun, and whose results have not been taken in.
-    begun: FuturesUnordered<Task<Option<FoundObject>>>,
-    /// The reads that have outlasted their round, by slot. Each is dropped once its slot can add nothing.
-    stragglers: BTreeMap<BatchNo, Task<Option<FoundObject>>>,
-    /// The first batch that has not been handed out. All that lies before it is forgotten.
-    next: BatchNo,
-    /// The first batch that, by all that has been read, the writer cannot have acknowledged.
-    end: BatchNo,
-    /// The highest durable prefix that the writer is known to have stated.
-    stated_end: BatchNo,
-    /// The batches that some object covers.
+    visits: BTreeMap<Place, Visit>,
+    /// Each visit sends one answer, with its number. So their count bounds the queue.
+    answers: mpsc::UnboundedReceiver<(Place, u64, KeyAnswer)>,
+    answer_sender: mpsc::UnboundedSender<(Place, u64, KeyAnswer)>,
+    visits_begun: u64,
+    /// The objects that did not fit in a first read, with their lengths.
+    oversized: BTreeMap<Place, u64>,
+    /// The tags of the keys that were open when they were last read.
+    tags: BTreeMap<Place, Tag>,
     batches: BTreeMap<BatchNo, BufferedBatch>,
     /// The size of those that are [`BufferedBatch::Held`].
     held_bytes: u64,
-    /// The slots whose object is known, or that a majority of the buckets has closed to the writer.
-    occupied: BTreeSet<BatchNo>,
-    /// Those of them whose objects did not fit in a first read, with their lengths.
-    oversized: BTreeMap<BatchNo, u64>,
-    /// The highest slot that is known to hold something of the writer's.
-    last_written: Option<BatchNo>,
+    /// The slots whose keys the store refuses to give.
+    denials: BTreeMap<BatchNo, Unreadable>,
     /// The version of an object that only another release can read.
     foreign_version: Option<u8>,
-    /// The slots whose objects the store refuses to give.
-    denials: BTreeMap<BatchNo, Unreadable>,
+    /// Since when a conclusion has stood at this end, but for the answers that it can do without.
+    concluded: Option<(BatchNo, Instant)>,
+    has_fenced: bool,
+    /// Whether a range has been handed out early, to be checkpointed while the fences go in.
+    has_cut_early: bool,
+}
+
+/// A request that is under way.
+struct Visit {
+    number: u64,
+    kind: VisitKind,
+    /// The most that it reads.
+    bytes: u64,
+    task: Task<()>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum VisitKind {
+    FirstRead,
+    /// The read of an object whose length is known.
+    Fetch,
+    Fence,
 }
 
 enum BufferedBatch {
     /// A sound copy, still compressed.
-    Held(ObjectSource, Bytes),
-    /// A sound copy was dropped to make room while an earlier batch was missing.
-    Evicted(ObjectSource),
-    /// Every copy so far is damaged.
-    Damaged,
+    Held(Bytes),
+    /// A sound copy is in this slot, but there was no room for it while an earlier batch was missing.
+    Dropped(BatchNo),
 }
 
 impl WalReader {
-    /// Waits for a part of the budget. The log is known not to end before `least_end`.
+    /// Waits for a part of the budget, which it holds until it is dropped. The first reads begin at once,
+    /// but nothing is fenced before another call.
     pub async fn open(
         buckets: &WalBuckets,
         budget: &RecoveryBudget,
-        log: WalKeys,
-        from: BatchNo,
-        least_end: BatchNo,
+        KnownLog { log, trim, stated, rings }: KnownLog,
+        purpose: ReadPurpose,
     ) -> Self {
-        Self {
+        let (answer_sender, answers) = mpsc::unbounded_channel();
+        let mut reader = Self {
+            sealer: Sealer::new(
+                purpose,
+                log.window,
+                buckets.count(),
+                rings,
+                trim,
+                stated,
+                LOOK_AHEAD,
+            ),
             buckets: buckets.clone(),
             log,
             memory: budget.reserve().await,
-            begun: FuturesUnordered::new(),
-            stragglers: BTreeMap::new(),
-            next: from,
-            end: least_end.max(from),
-            stated_end: least_end,
+            visits: BTreeMap::new(),
+            answers,
+            answer_sender,
+            visits_begun: 0,
+            oversized: BTreeMap::new(),
+            tags: BTreeMap::new(),
             batches: BTreeMap::new(),
             held_bytes: 0,
-            occupied: BTreeSet::new(),
-            oversized: BTreeMap::new(),
-            last_written: None,
-            foreign_version: None,
             denials: BTreeMap::new(),
-        }
+            foreign_version: None,
+            concluded: None,
+            has_fenced: false,
+            has_cut_early: false,
+        };
+        reader.begin_visits();
+        reader
     }
 
-    pub fn buckets(&self) -> &WalBuckets {
-        &self.buckets
-    }
-
+    /// The first batch that has not been handed out.
     pub fn next(&self) -> BatchNo {
-        self.next
+        self.sealer.next()
     }
 
-    pub fn end(&self) -> BatchNo {
-        self.end
-    }
-
-    pub fn stated_end(&self) -> BatchNo {
-        self.stated_end
-    }
-
-    /// Records that the writer has stated `durable` as its durable prefix.
-    pub fn note_stated(&mut self, durable: BatchNo) {
-        self.end = self.end.max(durable);
-        self.stated_end = self.stated_end.max(durable);
-        self.skip_covered();
-    }
-
-    /// The store's refusal to give an object that may hold the next batch or a later one.
-    pub fn first_denial(&self) -> Option<&Unreadable> {
-        self.denials.values().next()
-    }
-
-    pub fn last_written(&self) -> Option<BatchNo> {
-        self.last_written
-    }
-
-    pub fn is_occupied(&self, slot: BatchNo) -> bool {
-        self.occupied.contains(&slot)
-    }
-
-    /// Fails if the log is not damaged but merely not for this release to judge.
-    pub fn check_format(&self) -> Result<(), DecodeError> {
-        self.foreign_version.map_or(Ok(()), |version| Err(DecodeError::Version(version)))
+    /// All that the objects read so far have told of the rings.
+    pub fn rings(&self) -> &Rings {
+        self.sealer.rings()
     }
 
     /// The most decoded entries, in bytes, that the caller may hold. Half of the reservation is for
@@ -144,247 +185,336 @@ impl WalReader {
         self.memory.bytes() / 4
     }
 
+    /// The next batches with their [renewals](renew_replayed), up to about `most_bytes` of entries or as many
+    /// as the budget allows. `None` once there is an [outcome](Self::outcome). An error means that the WAL is
+    /// not damaged, but in a format that only another release can read.
+    pub async fn next_range(
+        &mut self,
+        most_bytes: usize,
+    ) -> Result<Option<BatchRange>, DecodeError> {
+        self.next_range_before(BatchNo(u64::MAX), most_bytes).await
+    }
+
+    /// The same, but `None` too once the batches before `end` have been handed out.
+    pub(crate) async fn next_range_before(
+        &mut self,
+        end: BatchNo,
+        most_bytes: usize,
+    ) -> Result<Option<BatchRange>, DecodeError> {
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        while self.next() < end && bytes <= most_bytes.min(self.entry_allowance()) {
+            if let Some(version) = self.foreign_version {
+                return Err(DecodeError::Version(version));
+            } else if let Some(entries) = self.take_batch() {
+                let entries = renew_replayed(entries, self.buckets.host().wall());
+                bytes += entries.iter().map(Entry::bytes).sum::<usize>();
+                batches.extend(Some(entries).filter(|entries| !entries.is_empty()));
+            } else if !batches.is_empty() && !self.has_cut_early && self.waits_only_for_fences() {
+                self.has_cut_early = true;
+                break;
+            } else if !self.advance().await {
+                break;
+            }
+        }
+        Ok((!batches.is_empty()).then(|| BatchRange { batches, end: self.next() }))
+    }
+
+    /// Reads and checks all batches that are left, for the [outcome](Self::outcome) alone.
+    pub async fn skip_to_end(&mut self) -> Result<(), DecodeError> {
+        while self.next_range(0).await?.is_some() {}
+        Ok(())
+    }
+
+    /// Passes each batch up to an observer's limit to `take`, as it was logged, with `None` for one that has
+    /// been collected or cannot be read. The WAL must be known to reach that limit.
+    pub async fn read_past_gaps(mut self, mut take: impl FnMut(BatchNo, Option<Vec<Entry>>)) {
+        loop {
+            let batch = self.next();
+            if let Some(entries) = self.take_batch() {
+                take(batch, Some(entries));
+            } else if !self.advance().await {
+                if self.outcome().is_ok() {
+                    return;
+                }
+                self.pass_batch();
+                take(batch, None);
+            }
+        }
+    }
+
+    /// Waits for more answers, which a caller may do while it works on a range of batches. Returns `false`
+    /// once there is an [outcome](Self::outcome).
+    pub async fn advance(&mut self) -> bool {
+        self.begin_visits();
+        let host = self.buckets.host().clone();
+        let answer = match self.sealer.conclusion().map(|(_, awaited)| awaited) {
+            Some(Awaited::Nothing) => None,
+            Some(awaited) => {
+                let patience = match awaited {
+                    Awaited::SilentKey => timing::SILENT_KEY_PATIENCE,
+                    _ => timing::LOG_BUCKET_DOWN_AFTER,
+                };
+                self.concluded.take_if(|(end, _)| *end != self.sealer.end());
+                let (_, since) = *self.concluded.get_or_insert((self.sealer.end(), host.now()));
+                let left = patience.saturating_sub(host.now() - since);
+                host.timeout(left, self.answers.recv()).await.flatten()
+            }
+            None if self.visits.is_empty() => {
+                assert!(
+                    self.sealer.has_next(),
+                    "the sealer has neither a request nor a conclusion"
+                );
+                return true;
+            }
+            // A request that hangs must not keep the caller from batches that it could take.
+            None if self.sealer.has_next() => {
+                self.absorb_ready();
+                return true;
+            }
+            None => self.answers.recv().await,
+        };
+        let Some(answer) = answer else { return false };
+        self.absorb(answer);
+        if !self.absorb_ready() {
+            self.begin_visits();
+        }
+        true
+    }
+
+    /// The end of the WAL, or else what is wrong with it. Ask when there are no more batches.
+    pub fn outcome(&self) -> Result<BatchNo, WalGap> {
+        let from = match self.sealer.conclusion().expect("the WAL has been read through").0 {
+            WalEnding::Ends(end) => return Ok(end),
+            WalEnding::Gap(from) => from,
+        };
+        let name = SlotKey::describe(self.log, self.rings(), from);
+        let mut reason = format!("{name} is lost or unreadable, and may have been acknowledged");
+        if let Some(denial) = self.denials.values().next() {
+            reason += &format!(" ({denial})");
+        }
+        for loss in self.buckets.losses() {
+            reason += &format!(" ({} is missing, so its bucket does not count)", loss.key);
+        }
+        Err(WalGap { from, stated_end: self.sealer.stated(), reason })
+    }
+
+    /// Hands out the next batch, if it is in memory and sound.
+    fn take_batch(&mut self) -> Option<Vec<Entry>> {
+        // Decoding a long WAL takes a while, and no fence should wait for that.
+        self.absorb_ready();
+        if !self.sealer.has_next() {
+            return None;
+        }
+        let next = self.next();
+        let Some(BufferedBatch::Held(frame)) = self.batches.get(&next) else {
+            self.read_dropped_again();
+            return None;
+        };
+        let entries = decode_batch(frame).ok();
+        self.held_bytes -= frame.len() as u64;
+        self.batches.remove(&next);
+        self.concluded = None;
+        match entries {
+            Some(_) => self.pass_batch(),
+            None => self.sealer.forget_batch(next),
+        }
+        entries
+    }
+
+    fn pass_batch(&mut self) {
+        let slot = self.next();
+        self.sealer.pass_batch();
+        self.denials.remove(&slot);
+        self.abandon(slot);
+    }
+
+    fn read_dropped_again(&mut self) {
+        for (batch, buffered) in std::mem::take(&mut self.batches) {
+            if let BufferedBatch::Dropped(slot) = buffered {
+                self.sealer.forget_batch(batch);
+                self.sealer.forget_slot(slot);
+                self.abandon(slot);
+            } else {
+                self.batches.insert(batch, buffered);
+            }
+        }
+    }
+
+    /// Stops waiting for a slot's requests.
+    fn abandon(&mut self, slot: BatchNo) {
+        let unanswered = FuturesUnordered::new();
+        for place in (0..self.buckets.count()).map(|bucket| (slot, bucket)) {
+            self.oversized.remove(&place);
+            self.tags.remove(&place);
+            if let Some(visit) = self.visits.remove(&place) {
+                unanswered.push(visit.task);
+            }
+        }
+        self.buckets.linger(unanswered, timing::SLOT_REQUEST_LINGER);
+    }
+
+    /// Whether every batch has been handed out, unless one beats a fence or is only in the last bucket.
+    fn waits_only_for_fences(&self) -> bool {
+        let end = self.sealer.end();
+        let window = (end, 0)..(end + u64::from(self.log.window), 0);
+        let is_reading = |bucket: &usize| {
+            let visits = self.visits.range(window.clone());
+            let reads = visits.filter(|(_, visit)| visit.kind != VisitKind::Fence);
+            let places = reads.map(|(place, _)| place);
+            places.chain(self.oversized.keys()).any(|place| place.1 == *bucket)
+        };
+        let done = (0..self.buckets.count()).filter(|bucket| !is_reading(bucket));
+        self.has_fenced && self.next() == end && done.count() >= self.buckets.recovery_quorum()
+    }
+
     fn read_allowance(&self) -> u64 {
         self.memory.bytes() as u64 / 2
     }
 
-    /// The most bytes that may be asked of each bucket at once.
-    fn room(&self) -> u64 {
-        self.read_allowance().saturating_sub(self.held_bytes) / self.buckets.count() as u64
-    }
-
-    /// Whether the next batch is in memory.
-    pub fn has_batch(&self) -> bool {
-        matches!(self.batches.get(&self.next), Some(BufferedBatch::Held(..)))
-    }
-
-    /// Whether [`fetch_known`](Self::fetch_known) has anything to fetch.
-    pub fn has_known_objects(&self) -> bool {
-        !self.oversized.is_empty()
-            || matches!(self.batches.get(&self.next), Some(BufferedBatch::Evicted(_)))
-    }
-
-    /// Hands out the next batch, if it is in memory and sound.
-    pub fn take_batch(&mut self) -> Option<Vec<Entry>> {
-        let batch = self.batches.get_mut(&self.next)?;
-        let BufferedBatch::Held(_, frame) = batch else { return None };
-        let entries = decode_batch(frame);
-        self.held_bytes -= frame.len() as u64;
-        *batch = BufferedBatch::Damaged;
-        entries.ok().inspect(|_| self.skip_batch())
-    }
-
-    /// Moves past the next batch, which is not in memory.
-    pub fn skip_batch(&mut self) {
-        self.batches.remove(&self.next);
-        self.occupied.remove(&self.next);
-        self.oversized.remove(&self.next);
-        self.denials.remove(&self.next);
-        self.stragglers.remove(&self.next);
-        self.next = self.next + 1;
-    }
-
-    /// Frees at least half of the memory for reading, unless the caller should do that by taking
-    /// batches. Returns whether it is free.
-    pub fn make_room(&mut self) -> bool {
-        self.memory.grow();
-        if self.held_bytes <= self.read_allowance() / 2 {
-            return true;
-        } else if self.has_batch() {
-            return false;
+    /// The bytes that may still be asked of each bucket. One that is down uses up only its own share.
+    fn rooms(&self) -> Vec<u64> {
+        let share =
+            self.read_allowance().saturating_sub(self.held_bytes) / self.buckets.count() as u64;
+        let mut rooms = vec![share; self.buckets.count()];
+        for (&(_, bucket), visit) in &self.visits {
+            rooms[bucket] = rooms[bucket].saturating_sub(visit.bytes);
         }
-        for batch in self.batches.values_mut() {
-            if let BufferedBatch::Held(source, _) = batch {
-                *batch = BufferedBatch::Evicted(*source);
+        rooms
+    }
+
+    fn begin_visits(&mut self) {
+        self.memory.grow();
+        self.begin_fetches();
+        let requests = self.sealer.requests();
+        if requests.is_empty() {
+            return;
+        }
+        let rooms = self.rooms();
+        let sharers = requests.len().div_ceil(rooms.len()).max(LEAST_SHARERS) as u64;
+        let beyond_window = self.sealer.end() + u64::from(self.log.window);
+        for KeyRequest { slot, bucket, action } in requests {
+            let most = if slot < beyond_window { LARGEST_FIRST_READ } else { LARGEST_READ_AHEAD };
+            let bytes = (rooms[bucket] / sharers).clamp(SMALLEST_READ, most);
+            let kind = match action {
+                KeyAction::Read => VisitKind::FirstRead,
+                KeyAction::Fence => VisitKind::Fence,
+            };
+            self.begin_visit((slot, bucket), kind, bytes);
+        }
+    }
+
+    /// Fetches oversized objects in order, as many as there is room for. A bucket without room fetches one
+    /// at a time, of those that the next batch depends on.
+    fn begin_fetches(&mut self) {
+        if self.oversized.is_empty() {
+            return;
+        }
+        for (bucket, mut room) in self.rooms().into_iter().enumerate() {
+            let is_fetch =
+                |(place, it): (&Place, &Visit)| place.1 == bucket && it.kind == VisitKind::Fetch;
+            let mut is_stuck = !self.sealer.has_next() && !self.visits.iter().any(is_fetch);
+            let queue = self.oversized.iter().filter(|(place, _)| place.1 == bucket);
+            for (place, bytes) in Vec::from_iter(queue.map(|(&place, &bytes)| (place, bytes))) {
+                if bytes <= room || is_stuck && self.sealer.is_decisive(place.0) {
+                    self.oversized.remove(&place);
+                    self.begin_visit(place, VisitKind::Fetch, bytes);
+                    is_stuck = false;
+                } else if !is_stuck {
+                    break;
+                }
+                room = room.saturating_sub(bytes);
             }
         }
-        self.held_bytes = 0;
-        true
     }
 
-    /// Visits all of these slots at once. Returns whether there were any.
-    pub async fn visit(&mut self, visits: Vec<(BatchNo, Visit)>) -> bool {
-        self.begin_visits(visits);
-        self.finish_visits().await
-    }
-
-    /// The requests go on in the background, while the caller takes batches.
-    pub fn begin_visits(&mut self, visits: Vec<(BatchNo, Visit)>) {
-        let limit = self.first_read_bytes(visits.len());
-        for (slot, visit) in visits {
-            self.begun.push(self.spawn_visit(slot, visit, limit));
-        }
-    }
-
-    /// Like [`visit`](Self::visit), but the last few visits become *stragglers* if they take long. One
-    /// key can fail for good, and other objects may carry all that it holds.
-    pub async fn visit_most(&mut self, visits: Vec<(BatchNo, Visit)>) -> bool {
-        let has_any = !visits.is_empty();
-        let limit = self.first_read_bytes(visits.len());
-        let begin = |(slot, visit)| (slot, self.spawn_visit(slot, visit, limit));
-        let mut unanswered = BTreeMap::from_iter(visits.into_iter().map(begin));
-        let needed = (unanswered.len() + self.stragglers.len()).saturating_sub(MOST_STRAGGLERS);
-        let host = self.buckets.host().clone();
-        let reads = unanswered.iter_mut().map(|(&slot, task)| task.map(move |found| (slot, found)));
-        let mut reads = FuturesUnordered::from_iter(reads);
-        let mut answered = Vec::new();
-        loop {
-            let read = if answered.len() < needed {
-                reads.next().await
-            } else {
-                host.timeout(timing::STRAGGLER_WAIT, reads.next()).await.flatten()
+    fn begin_visit(&mut self, place @ (slot, bucket): Place, kind: VisitKind, bytes: u64) {
+        let bucket = self.buckets.all().nth(bucket).expect("the sealer counts the same buckets");
+        let key = SlotKey::new(bucket, self.log, self.rings(), slot);
+        let (purpose, tag) = (self.sealer.purpose(), self.tags.remove(&place));
+        let (number, answers) = (self.visits_begun, self.answer_sender.clone());
+        let visit = async move {
+            let answer = match kind {
+                VisitKind::FirstRead | VisitKind::Fetch => key.read(bytes, purpose).await,
+                VisitKind::Fence => key.fence(tag, bytes).await,
             };
-            let Some((slot, found)) = read else { break };
-            answered.push(slot);
-            self.absorb(found);
+            _ = answers.send((place, number, answer));
+        };
+        let task = self.buckets.host().spawn(ThreadPool::Compute, visit);
+        self.visits.insert(place, Visit { number, kind, bytes, task });
+        self.visits_begun += 1;
+        self.has_fenced |= kind == VisitKind::Fence;
+    }
+
+    /// Takes in the answers that have come, and follows them up. Returns whether there were any.
+    fn absorb_ready(&mut self) -> bool {
+        let has_any = !self.answers.is_empty();
+        while let Ok(answer) = self.answers.try_recv() {
+            self.absorb(answer);
         }
-        drop(reads);
-        answered.iter().for_each(|slot| drop(unanswered.remove(slot)));
-        self.stragglers.extend(unanswered);
+        if has_any {
+            self.begin_visits();
+        }
         has_any
     }
 
-    /// Waits for one straggler, unless the caller should take a batch first. Returns whether there
-    /// were any. The log must be fenced. A listing stands in for the stragglers beyond the fences, if it
-    /// shows their slots to be free.
-    pub async fn wait_for_straggler(&mut self) -> bool {
-        if self.stragglers.is_empty() {
-            return false;
+    fn absorb(&mut self, (place @ (slot, bucket), number, answer): (Place, u64, KeyAnswer)) {
+        if self.visits.get(&place).is_none_or(|visit| visit.number != number) {
+            return;
         }
-        if self.has_batch() {
-            return true;
-        }
-        let fences_end = self.end + u64::from(self.log.window);
-        let last_straggler = *self.stragglers.keys().next_back().expect("there are some");
-        let first_free = async {
-            if last_straggler >= fences_end {
-                let priority = StorePriority::Recovery;
-                let last = last_written(&self.buckets, priority, self.log, fences_end).await;
-                if last.is_none_or(|last| last < last_straggler) {
-                    return last.map_or(fences_end, |last| last + 1);
+        let kind = self.visits.remove(&place).map(|visit| visit.kind);
+        let finding = match answer {
+            KeyAnswer::Oversized(bytes) => return drop(self.oversized.insert(place, bytes)),
+            KeyAnswer::Object { stated, rings, frames, bytes } => {
+                let is_whole = frames.iter().all(|(_, frame)| frame.is_some());
+                let mut batches = Vec::new();
+                for (batch, frame) in frames.into_iter().filter_map(|(n, it)| Some((n, it?))) {
+                    batches.push(batch);
+                    self.keep(batch, frame, slot, bytes);
                 }
+                KeyFinding::Object { stated, rings, batches, is_whole }
             }
-            std::future::pending().await
+            KeyAnswer::Open(tag) => {
+                self.tags.insert(place, tag);
+                KeyFinding::Open
+            }
+            KeyAnswer::Denied(denial) => {
+                self.denials.insert(slot, denial);
+                KeyFinding::Unusable
+            }
+            KeyAnswer::Foreign(version) => {
+                self.foreign_version = Some(version);
+                KeyFinding::Unusable
+            }
+            KeyAnswer::Fence => KeyFinding::Fence,
+            KeyAnswer::Missing => KeyFinding::Missing,
+            KeyAnswer::LaterLap | KeyAnswer::Damaged => KeyFinding::Unusable,
+            KeyAnswer::BucketLost => KeyFinding::BucketLost,
         };
-        tokio::select! {
-            biased;
-            (found, index, _) = select_all(self.stragglers.values_mut()) => {
-                let slot = *self.stragglers.keys().nth(index).expect("it has just answered");
-                self.stragglers.remove(&slot);
-                self.absorb(found);
-            }
-            first_free = first_free => self.stragglers.retain(|&slot, _| slot < first_free),
+        if matches!(finding, KeyFinding::Object { is_whole: true, .. }) {
+            self.abandon(slot);
         }
-        true
+        let end = self.sealer.end();
+        self.sealer.found(slot, bucket, finding);
+        if kind == Some(VisitKind::Fence) && self.sealer.end() > end {
+            self.buckets.host().note(Event::FencedAgain);
+        }
     }
 
-    /// The most bytes that each of so many first reads may ask for.
-    fn first_read_bytes(&self, reads: usize) -> u64 {
-        (self.room() / reads.max(1) as u64).clamp(PREAMBLE_BYTES as u64, LARGEST_FIRST_READ)
-    }
-
-    fn spawn_visit(&self, slot: BatchNo, visit: Visit, bytes: u64) -> Task<Option<FoundObject>> {
-        let visit = visit_slot(self.buckets.clone(), self.log, slot, visit, bytes);
-        self.buckets.host().spawn(ThreadPool::Compute, visit)
-    }
-
-    pub fn has_begun_visits(&self) -> bool {
-        !self.begun.is_empty()
-    }
-
-    /// Waits for the visits that have been begun. Returns whether there were any.
-    pub async fn finish_visits(&mut self) -> bool {
-        let had_begun = self.has_begun_visits();
-        let begun = std::mem::take(&mut self.begun);
-        self.absorb_all(begun).await;
-        had_begun
-    }
-
-    /// Fetches objects whose lengths are known, in order, as many as there is room for and at least
-    /// one. Returns whether there were any.
-    pub async fn fetch_known(&mut self) -> bool {
-        let mut room = self.room();
-        let mut sources = BTreeSet::new();
-        let mut admit = |source: ObjectSource| {
-            let fits = sources.is_empty() || source.bytes <= room;
-            let is_admitted = fits && sources.len() < PARALLEL_READS as usize;
-            if is_admitted && sources.insert(source) {
-                room = room.saturating_sub(source.bytes);
-            }
-            is_admitted
+    /// Keeps the first copy of a batch, from an object of `object_bytes` in `slot`, if there is room for it
+    /// or it is the next.
+    fn keep(&mut self, batch: BatchNo, frame: Bytes, slot: BatchNo, object_bytes: u64) {
+        if batch < self.next() || matches!(self.batches.get(&batch), Some(BufferedBatch::Held(_))) {
+            return;
+        }
+        let bytes = frame.len() as u64;
+        let buffered = if batch > self.next() && self.held_bytes + bytes > self.read_allowance() {
+            BufferedBatch::Dropped(slot)
+        } else {
+            self.held_bytes += bytes;
+            // A slice keeps the whole object in memory, with all that it carries.
+            let is_alone = bytes >= object_bytes - object_bytes / 64;
+            BufferedBatch::Held(if is_alone { frame } else { Bytes::copy_from_slice(&frame) })
         };
-        for number in (self.next.0..).map(BatchNo) {
-            match self.batches.get(&number) {
-                // It stays so only if its object can no longer be read.
-                Some(&BufferedBatch::Evicted(source)) if admit(source) => {
-                    self.batches.insert(number, BufferedBatch::Damaged);
-                }
-                _ => break,
-            }
-        }
-        while let Some(first) = self.oversized.first_entry()
-            && admit(ObjectSource { slot: *first.key(), bytes: *first.get() })
-        {
-            first.remove();
-        }
-
-        // An object may turn out to be a torn upload in one bucket, with the slot free in the others.
-        for source in &sources {
-            self.occupied.remove(&source.slot);
-        }
-        let reads = sources.iter().map(|it| self.spawn_visit(it.slot, Visit::Fetch, it.bytes));
-        self.absorb_all(reads.collect()).await;
-        !sources.is_empty()
-    }
-
-    async fn absorb_all(
-        &mut self,
-        mut reads: FuturesUnordered<impl Future<Output = Option<FoundObject>>>,
-    ) {
-        while let Some(found) = reads.next().await {
-            self.absorb(found);
-        }
-    }
-
-    fn absorb(&mut self, found: Option<FoundObject>) {
-        let Some((source, contents)) = found else { return };
-        self.stragglers.remove(&source.slot);
-        self.occupied.insert(source.slot);
-        if source.bytes > 0 {
-            self.last_written = self.last_written.max(Some(source.slot));
-        }
-        match contents {
-            None => drop(self.oversized.insert(source.slot, source.bytes)),
-            Some(Contents::Fence | Contents::Torn) => {}
-            Some(Contents::Unreadable) => self.end = self.end.max(source.slot + 1),
-            Some(Contents::Denied(denial)) => {
-                self.end = self.end.max(source.slot + 1);
-                self.denials.insert(source.slot, denial);
-            }
-            Some(Contents::Foreign(version)) => self.foreign_version = Some(version),
-            Some(Contents::Batches { durable, batches }) => {
-                self.note_stated(durable);
-                for (number, frame) in batches.into_iter().filter(|(n, _)| *n >= self.next) {
-                    let batch = self.batches.entry(number).or_insert(BufferedBatch::Damaged);
-                    if let (BufferedBatch::Damaged | BufferedBatch::Evicted(_), Some(frame)) =
-                        (&batch, frame)
-                    {
-                        self.held_bytes += frame.len() as u64;
-                        // A slice keeps the whole object in memory, with all that it carries.
-                        let is_alone = frame.len() as u64 >= source.bytes - source.bytes / 64;
-                        let frame = if is_alone { frame } else { Bytes::copy_from_slice(&frame) };
-                        *batch = BufferedBatch::Held(source, frame);
-                    }
-                }
-            }
-        }
-        self.skip_covered();
-    }
-
-    /// Moves the end past the batches that some object covers.
-    fn skip_covered(&mut self) {
-        while self.batches.contains_key(&self.end) {
-            self.end = self.end + 1;
-        }
+        self.batches.insert(batch, buffered);
     }
 }

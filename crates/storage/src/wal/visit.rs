@@ -1,246 +1,205 @@
-//! Finding out what is in a slot, or fencing it, in all of a log's buckets.
-//!
-//! A slot's bytes never change, so one sound copy from any bucket tells all that the slot can ever
-//! hold. To show that a slot holds nothing that counts takes a majority of intact buckets.
+//! Reading or fencing the key of one slot, in one bucket.
 
 use std::pin::pin;
-use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::BatchNo;
+use freshet_core::cluster::Rings;
 use freshet_host::{Backoff, Event};
-use futures::StreamExt;
 use futures::future::select;
-use futures::stream::FuturesUnordered;
 
-use super::object::{Contents, PREAMBLE_BYTES, declared_length};
-use super::{WalBucket, WalBuckets};
+use super::object::{Contents, Preamble, fence_body};
+use super::sealer::ReadPurpose;
+use super::{WalBucket, earlier};
 use crate::keys::WalKeys;
 use crate::store::retrying::READS_BEFORE_DAMAGE;
-use crate::{Put, RetryingStore, StorePriority, Unreadable, timing};
+use crate::{RetryingStore, StorePriority, Tag, Tagged, Unreadable};
 
-/// What to do about a slot.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Visit {
-    Read,
-    /// Read it, and wait a little for a copy that only the last bucket may have.
-    Search,
-    /// The same for a slot that a listing has shown, so the last bucket is heard unless it seems down.
-    Listed,
-    /// Search for an object whose length is known, and read all of it.
-    Fetch,
-    /// Put a fence into it, or else read what got there first.
+/// The fewest bytes that are asked for. They cover a blank, a fence, and the preamble of any other object.
+pub(super) const SMALLEST_READ: u64 = 128;
+
+/// What a key holds, as seen from one of its slots.
+pub(super) enum KeyAnswer {
+    /// The slot's object, whose header is sound.
+    Object {
+        stated: BatchNo,
+        rings: Rings,
+        /// `None` for a batch that fails its checksum.
+        frames: Vec<(BatchNo, Option<Bytes>)>,
+        /// The length of the whole object.
+        bytes: u64,
+    },
+    /// The slot's object has this length, which is more than was read.
+    Oversized(u64),
     Fence,
+    /// A blank, a torn upload or an earlier lap.
+    Open(Tag),
+    LaterLap,
+    Missing,
+    Damaged,
+    Denied(Unreadable),
+    /// Sound, but in a format that only another release can read.
+    Foreign(u8),
+    /// No object, in a bucket that has been emptied.
+    BucketLost,
 }
 
-/// An object of the log whose length is known.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct ObjectSource {
-    pub slot: BatchNo,
-    pub bytes: u64,
+impl KeyAnswer {
+    fn is_damaged(&self) -> bool {
+        match self {
+            Self::Object { frames, .. } => frames.iter().any(|(_, frame)| frame.is_none()),
+            _ => matches!(self, Self::Damaged),
+        }
+    }
 }
 
-/// What a read of an occupied slot gave: its contents, unless the object is too long for the read.
-pub(super) type FoundObject = (ObjectSource, Option<Contents>);
-
-/// Visits the slot in each bucket, and reads at most `bytes` from each. `None` means that the slot has
-/// no object that the writer has counted so far, but may yet get one.
-pub(super) async fn visit_slot(
-    buckets: WalBuckets,
+/// The key of a slot, in one bucket.
+pub(super) struct SlotKey {
+    bucket: WalBucket,
+    store: RetryingStore,
     log: WalKeys,
     slot: BatchNo,
-    visit: Visit,
-    bytes: u64,
-) -> Option<FoundObject> {
-    let visit_bucket = |bucket: WalBucket| async move {
-        let slots =
-            BucketSlots { bucket: bucket.store.with_priority(StorePriority::Recovery), log };
-        let found = match visit {
-            Visit::Read | Visit::Search | Visit::Listed => slots.read(slot, bytes).await,
-            Visit::Fetch => slots.read_whole(ObjectSource { slot, bytes }).await,
-            Visit::Fence => Some(slots.fence(slot, bytes).await),
-        };
-        match found {
-            Some(found) if found.1.as_ref().is_none_or(Contents::is_sound) => {
-                BucketAnswer::Object(found)
-            }
-            _ if !bucket.is_intact().await => BucketAnswer::Lost,
-            Some(found @ (_, Some(Contents::Fence | Contents::Torn))) => {
-                BucketAnswer::Closed(found)
-            }
-            Some(found) => BucketAnswer::Damaged(found),
-            None => BucketAnswer::Free,
+    key: String,
+    /// Whether the WAL is [from before the rings](earlier).
+    is_earlier: bool,
+}
+
+impl SlotKey {
+    pub fn new(bucket: &WalBucket, log: WalKeys, rings: &Rings, slot: BatchNo) -> Self {
+        let key = key_of(log, rings, slot).expect("the sealer asks only for keys that it knows");
+        Self { is_earlier: rings.is_earlier(), ..Self::in_ring(bucket, log, slot, key) }
+    }
+
+    /// Any `key` of a ring, as if it were that of `slot`.
+    pub fn in_ring(bucket: &WalBucket, log: WalKeys, slot: BatchNo, key: String) -> Self {
+        let store = bucket.store.with_priority(StorePriority::Recovery);
+        Self { bucket: bucket.clone(), store, log, slot, key, is_earlier: false }
+    }
+
+    /// Names a slot for an operator, by its key if that is known.
+    pub fn describe(log: WalKeys, rings: &Rings, slot: BatchNo) -> String {
+        match key_of(log, rings, slot) {
+            Some(key) => format!("{key} (batch {slot})"),
+            None => format!("batch {slot} in {}", log.folder()),
         }
-    };
-    // A lost bucket is asked too, for the objects that it has taken since it was emptied.
-    let mut pending = FuturesUnordered::from_iter(buckets.all().cloned().map(visit_bucket));
-    let mut tally = AnswerTally::default();
-    while tally.object.is_none() && !pending.is_empty() {
-        let answer = if tally.intact < buckets.recovery_quorum() {
-            pending.next().await
-        } else if let Some(wait) = tally.wait_for_last_bucket(visit) {
-            buckets.host().timeout(wait, pending.next()).await.flatten()
-        } else {
-            None
-        };
-        let Some(answer) = answer else { break };
-        tally.add(answer);
     }
-    buckets.linger(pending, timing::SLOT_REQUEST_LINGER);
 
-    let fence = (ObjectSource { slot, bytes: 0 }, Some(Contents::Fence));
-    if tally.object.is_some() {
-        tally.object
-    } else if tally.closed.len() >= buckets.recovery_quorum() {
-        tally.closed.pop()
-    } else {
-        // No fence can reach a majority that is lost. Nor can an object, and the recovery finds a gap.
-        tally
-            .damaged
-            .or((visit == Visit::Fence && buckets.has_lost_recovery_quorum()).then_some(fence))
+    /// Reads at most `limit` bytes.
+    pub async fn read(&self, limit: u64, purpose: ReadPurpose) -> KeyAnswer {
+        match self.read_until_sound(limit).await {
+            // A sealer relies only on the fence that follows.
+            open @ KeyAnswer::Open(_) if purpose == ReadPurpose::Seal => open,
+            answer => self.unless_bucket_is_lost(answer).await,
+        }
     }
-}
 
-/// What one bucket has in a slot.
-enum BucketAnswer {
-    /// The writer's object, which is sound as far as it has been read.
-    Object(FoundObject),
-    Damaged(FoundObject),
-    /// A fence or a torn upload, either of which keeps the writer's object out for good.
-    Closed(FoundObject),
-    Free,
-    /// The bucket has been emptied, so what it lacks means nothing.
-    Lost,
-}
-
-#[derive(Default)]
-struct AnswerTally {
-    object: Option<FoundObject>,
-    damaged: Option<FoundObject>,
-    closed: Vec<FoundObject>,
-    /// How many buckets have answered without the object, and are intact.
-    intact: usize,
-}
-
-impl AnswerTally {
-    /// How long to wait for a copy that only the last bucket may have, if at all.
+    /// Puts a fence in place of the object with this `tag`, or of none. If something else has got there
+    /// first, reads at most `limit` bytes of that.
     ///
-    /// Fences fix the end of the log. An acknowledged object is in two buckets, but one of them may have
-    /// lost it and taken the fence, so the last bucket is heard unless it seems to be down.
-    fn wait_for_last_bucket(&self, visit: Visit) -> Option<Duration> {
-        match visit {
-            Visit::Listed => Some(timing::LOG_BUCKET_DOWN_AFTER),
-            Visit::Read | Visit::Fence if !self.closed.is_empty() => {
-                Some(timing::LOG_BUCKET_DOWN_AFTER)
-            }
-            Visit::Read | Visit::Fence if self.damaged.is_none() => None,
-            _ => Some(timing::LAST_LOG_BUCKET_WAIT),
-        }
+    /// A failover waits for the slowest of a whole window of fences. So each is sent twice, if the
+    /// store has capacity to spare.
+    pub async fn fence(&self, tag: Option<Tag>, limit: u64) -> KeyAnswer {
+        let answer = if self.store.has_spare_capacity() {
+            let limit = (limit / 2).max(SMALLEST_READ);
+            let twins = (self.fence_once(tag.clone(), limit), self.fence_once(tag, limit));
+            select(pin!(twins.0), pin!(twins.1)).await.factor_first().0
+        } else {
+            self.fence_once(tag, limit).await
+        };
+        self.unless_bucket_is_lost(answer).await
     }
 
-    fn add(&mut self, answer: BucketAnswer) {
-        match answer {
-            BucketAnswer::Object(found) => return self.object = Some(found),
-            BucketAnswer::Lost => return,
-            BucketAnswer::Damaged(found) => self.damaged = Some(found),
-            BucketAnswer::Closed(found) => self.closed.push(found),
-            BucketAnswer::Free => {}
-        }
-        self.intact += 1;
-    }
-}
-
-/// The requests for a log's slots in one bucket.
-struct BucketSlots {
-    bucket: RetryingStore,
-    log: WalKeys,
-}
-
-impl BucketSlots {
-    /// Reads at most `limit` bytes. `None` if the slot is free.
-    async fn read(&self, slot: BatchNo, limit: u64) -> Option<FoundObject> {
-        let key = &self.log.slot(slot);
-        self.until_sound(|| async move {
-            let front = match self.bucket.try_get(key, limit, Some(limit)).await {
-                Ok(front) => front?,
-                Err(denial) => return self.list_denied(slot, denial).await,
+    async fn fence_once(&self, mut tag: Option<Tag>, limit: u64) -> KeyAnswer {
+        let body =
+            if self.is_earlier { earlier::FENCE } else { fence_body(self.log.node, self.slot) };
+        let mut backoff = Backoff::new(self.store.host(), "a fence");
+        loop {
+            let stored = match &tag {
+                Some(tag) => self.store.replace(&self.key, std::slice::from_ref(&body), tag).await,
+                None => self.store.create(&self.key, || body.clone()).await,
             };
-            let is_cut_short = |length: &u64| front.len() as u64 == limit && *length > limit;
-            Some(match declared_length(&front).filter(is_cut_short) {
-                Some(bytes) => (ObjectSource { slot, bytes }, None),
-                None => self.parse(slot, &front),
-            })
-        })
-        .await
-    }
-
-    async fn read_whole(&self, ObjectSource { slot, bytes }: ObjectSource) -> Option<FoundObject> {
-        let key = &self.log.slot(slot);
-        self.until_sound(|| async move {
-            match self.bucket.try_get(key, bytes, None).await {
-                Ok(object) => Some(self.parse(slot, &object?)),
-                Err(denial) => self.list_denied(slot, denial).await,
+            if stored.is_some() {
+                return KeyAnswer::Fence;
             }
-        })
-        .await
+            let found = match self.read_until_sound(limit).await {
+                KeyAnswer::Open(found) => Some(found),
+                KeyAnswer::Missing if tag.is_none() => None,
+                KeyAnswer::Fence => return KeyAnswer::Fence,
+                answer => {
+                    self.store.host().note(Event::FenceLost);
+                    return answer;
+                }
+            };
+            if std::mem::replace(&mut tag, found) == tag {
+                backoff.wait("the store has refused it, though the key is unchanged").await;
+            }
+        }
     }
 
-    /// Finds out by a listing what is in a slot that the store refuses to read. It may refuse free
-    /// slots and fences too, and taking those for data would move the end of the log on for ever.
-    async fn list_denied(&self, slot: BatchNo, denial: Unreadable) -> Option<FoundObject> {
-        let folder = self.log.folder();
-        let after = slot.0.checked_sub(1).map_or(folder.clone(), |it| self.log.slot(BatchNo(it)));
-        let listed = self.bucket.list(&folder, &after..&self.log.slot(slot + 1)).await;
-        let bytes = listed.first()?.bytes;
-        let contents = if bytes == 0 { Contents::Fence } else { Contents::Denied(denial) };
-        Some((ObjectSource { slot, bytes }, Some(contents)))
-    }
-
-    fn parse(&self, slot: BatchNo, object: &Bytes) -> FoundObject {
-        let source = ObjectSource { slot, bytes: object.len() as u64 };
-        (source, Some(Contents::parse(self.log.node, slot, object)))
+    /// What a bucket lacks counts only if its cookie is found afterwards. An object counts wherever it is.
+    async fn unless_bucket_is_lost(&self, answer: KeyAnswer) -> KeyAnswer {
+        let has_object = matches!(
+            answer,
+            KeyAnswer::Object { .. } | KeyAnswer::Oversized(_) | KeyAnswer::Foreign(_)
+        );
+        if has_object || self.bucket.is_intact().await { answer } else { KeyAnswer::BucketLost }
     }
 
     /// Repeats a read that shows damage, in case that happened on the way.
-    async fn until_sound<F: Future<Output = Option<FoundObject>>>(
-        &self,
-        read: impl Fn() -> F,
-    ) -> Option<FoundObject> {
+    async fn read_until_sound(&self, limit: u64) -> KeyAnswer {
         for _ in 1..READS_BEFORE_DAMAGE {
-            match read().await? {
-                (_, Some(contents)) if contents.is_damaged() => {
-                    self.bucket.host().note(Event::ChecksumFailed);
-                }
-                found => return Some(found),
+            let answer = self.read_once(limit).await;
+            if !answer.is_damaged() {
+                return answer;
             }
+            self.store.host().note(Event::ChecksumFailed);
         }
-        read().await
+        self.read_once(limit).await
     }
 
-    /// A failover waits for the slowest of a whole window of fences. So each is sent twice, if the
-    /// store has capacity to spare.
-    async fn fence(&self, slot: BatchNo, limit: u64) -> FoundObject {
-        if !self.bucket.has_spare_capacity() {
-            return self.fence_once(slot, limit).await;
-        }
-        let limit = (limit / 2).max(PREAMBLE_BYTES as u64);
-        let twins = (self.fence_once(slot, limit), self.fence_once(slot, limit));
-        select(pin!(twins.0), pin!(twins.1)).await.factor_first().0
-    }
-
-    async fn fence_once(&self, slot: BatchNo, limit: u64) -> FoundObject {
-        let host = self.bucket.host();
-        let mut backoff = Backoff::new(host, "a fence");
-        while !self.bucket.put(&self.log.slot(slot), &[], Put::IfAbsent).await {
-            match self.read(slot, limit).await {
-                Some((_, Some(Contents::Fence))) => break,
-                Some(found) => {
-                    host.note(Event::FenceLost);
-                    return found;
+    async fn read_once(&self, limit: u64) -> KeyAnswer {
+        let mut backoff = Backoff::new(self.store.host(), "a read of the log");
+        loop {
+            match self.store.try_get_tagged(&self.key, limit, Some(limit)).await {
+                // It would pass for a torn upload, and a fence would then replace a whole object.
+                Ok(Some(found)) if (found.body.len() as u64) < found.size.min(limit) => {
+                    backoff.wait("the answer is shorter than the object").await;
                 }
-                None => backoff.wait("the slot is taken, but does not read back").await,
+                Ok(Some(found)) => return self.classify(found),
+                Ok(None) => return KeyAnswer::Missing,
+                Err(denial) => return KeyAnswer::Denied(denial),
             }
         }
-        (ObjectSource { slot, bytes: 0 }, Some(Contents::Fence))
     }
+
+    fn classify(&self, Tagged { body, size, tag }: Tagged) -> KeyAnswer {
+        let (contents, length) = if self.is_earlier {
+            (earlier::parse(self.log.node, self.slot, &body), earlier::declared_length(&body))
+        } else {
+            let length = Preamble::parse(&body).map(|preamble| preamble.length);
+            (Contents::parse(self.log.node, self.slot, &body), length)
+        };
+        match contents {
+            Contents::Batches { durable, landed, rings, batches } => KeyAnswer::Object {
+                stated: durable.max(landed),
+                rings,
+                frames: batches,
+                bytes: size,
+            },
+            // Only the read has broken off.
+            Contents::Torn if length.is_some_and(|it| it <= size) => KeyAnswer::Oversized(size),
+            // The writer of such a WAL never replaced an object.
+            Contents::Torn if self.is_earlier => KeyAnswer::Fence,
+            Contents::Torn | Contents::Open => KeyAnswer::Open(tag),
+            Contents::Fence => KeyAnswer::Fence,
+            Contents::Lapped => KeyAnswer::LaterLap,
+            Contents::Unreadable => KeyAnswer::Damaged,
+            Contents::Denied(denial) => KeyAnswer::Denied(denial),
+            Contents::Foreign(version) => KeyAnswer::Foreign(version),
+        }
+    }
+}
+
+fn key_of(log: WalKeys, rings: &Rings, slot: BatchNo) -> Option<String> {
+    if rings.is_earlier() { Some(log.slot(slot)) } else { rings.key(slot).map(|key| log.key(key)) }
 }

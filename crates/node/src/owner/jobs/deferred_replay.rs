@@ -5,7 +5,6 @@
 //! replayed.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use freshet_core::BatchNo;
 use freshet_core::cluster::{Command, DeferredLog, Job, Shard};
@@ -13,7 +12,7 @@ use freshet_core::codec::Versioned;
 use freshet_host::ThreadPool;
 use freshet_meta::Commit;
 use freshet_storage::keys::WalKeys;
-use freshet_storage::wal::SealedLog;
+use freshet_storage::wal::KnownLog;
 
 use crate::context::NodeContext;
 use crate::owner::shards::Committer;
@@ -36,13 +35,13 @@ pub(super) async fn replay_deferred(
     let unacknowledged = if wal.log_buckets.len() > 1 { wal.window.into() } else { 0 };
     let buckets = context.log_stores.buckets(&wal.log_buckets);
     let replay = WalReplay {
-        sealed: SealedLog {
+        sealed: KnownLog {
             log: WalKeys { node: wal.node, window: wal.window },
             trim: wal.trim,
-            reported: BatchNo(wal.end.0.saturating_sub(unacknowledged)),
-            // The end is known, so no listing need be waited for.
-            report_age: Duration::ZERO,
+            stated: BatchNo(wal.end.0.saturating_sub(unacknowledged)),
+            rings: map.rings(wal.node).with_committed(wal.trim, wal.window, wal.log_buckets.len()),
         },
+        committed_trim: wal.trim,
         reused: Vec::new(),
         buckets,
         lease: lease.clone(),
@@ -54,7 +53,7 @@ pub(super) async fn replay_deferred(
     let task_context = context.clone();
     let replay = async move { replay.checkpoint(&task_context, scope).await };
     let (add, gap) = match context.host.spawn(ThreadPool::Compute, replay).await {
-        Ok((tables, _)) => (tables, None),
+        Ok(replayed) => (replayed.tables, None),
         Err(gap) => {
             tracing::error!(node = %wal.node, damage = gap.reason, "stopped a sealed node's shards");
             (Vec::new(), Some(gap))

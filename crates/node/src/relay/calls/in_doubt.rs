@@ -19,8 +19,7 @@ use freshet_core::cluster::{ClusterMap, FinishedLog};
 use freshet_core::stream::{Ack, Change, Entry, Op, Refusal};
 use freshet_core::{BatchNo, LogicalTime, NodeEpoch, Seq, StreamId, StreamName};
 use freshet_host::{Task, ThreadPool};
-use freshet_storage::keys::WalKeys;
-use freshet_storage::wal::read_finished;
+use freshet_storage::wal::{KnownLog, ReadPurpose, WalReader};
 
 use super::hold_signal::HoldSignal;
 use super::table::CallTable;
@@ -159,8 +158,8 @@ impl WalSuffixRead {
         wal: FinishedLog,
         from: BatchNo,
     ) -> Self {
-        let FinishedLog { node, window, log_buckets, end } = wal;
-        let from = from.max(BatchNo(end.0.saturating_sub(MAX_BATCHES)));
+        let from = from.max(BatchNo(wal.end.0.saturating_sub(MAX_BATCHES)));
+        let known = KnownLog::finished(&wal, context.map().rings(wal.node), from);
         let host = context.host.clone();
         let result = Arc::<OnceLock<_>>::default();
         let suffix = result.clone();
@@ -171,9 +170,10 @@ impl WalSuffixRead {
                 // A batch that cannot be read may have held any change.
                 None => suffix = WalSuffix::starting_at(batch + 1),
             };
-            let keys = WalKeys { node, window };
-            let buckets = context.log_stores.buckets(&log_buckets);
-            read_finished(&buckets, &context.recovery_budget, keys, from..end, on_batch).await;
+            let buckets = context.log_stores.buckets(&wal.log_buckets);
+            let purpose = ReadPurpose::Observe { limit: wal.end };
+            let reader = WalReader::open(&buckets, &context.recovery_budget, known, purpose).await;
+            reader.read_past_gaps(on_batch).await;
             result.get_or_init(|| suffix);
             hold_signal.request_scan();
         };

@@ -1,0 +1,76 @@
+//! Ending a WAL on an operator's word: one whose loss is accepted, or the copy of one that was running.
+
+use freshet_core::BatchNo;
+use futures::{StreamExt, stream};
+
+use super::earlier::parse_receipt;
+use super::object::fence_body;
+use super::reader::{KnownLog, WalReader};
+use super::sealer::{ReadPurpose, slots};
+use super::survey::{PARALLEL_KEYS, WalSurvey, written_slots};
+use super::visit::{KeyAnswer, SMALLEST_READ, SlotKey};
+use super::{RecoveryBudget, WalBucket, WalBuckets};
+use crate::keys::WalKeys;
+use crate::{Put, RetryingStore, keys, timing};
+
+/// Stops the writer of a WAL whose loss has been accepted.
+///
+/// Lost keys hide how far the writer has got, so it may be paused beyond the fences. This fences every key
+/// that it could still replace, which is any that has no object from the `trim` point on. The holes stay as
+/// they are, so that a later recovery finds the same gap.
+pub async fn fence_all_keys(buckets: &WalBuckets, log: WalKeys, trim: BatchNo) {
+    let fence_bucket = |bucket: WalBucket| async move {
+        let fence = async |key: String| {
+            let key = SlotKey::in_ring(&bucket, log, trim, key);
+            if let KeyAnswer::Open(tag) = key.read(SMALLEST_READ, ReadPurpose::Seal).await {
+                key.fence(Some(tag), SMALLEST_READ).await;
+            }
+        };
+        let listed = bucket.store.list_all(&log.folder()).await.into_iter().map(|it| it.key);
+        let fences =
+            Vec::from_iter(listed.filter(|key| WalKeys::parse_key(key).is_some()).map(fence));
+        stream::iter(fences).buffer_unordered(PARALLEL_KEYS).count().await;
+    };
+    buckets.ask_all(timing::LOG_BUCKET_DOWN_AFTER, fence_bucket).await;
+}
+
+/// Makes the copy of a running WAL, in the main `store`, end at the first batch that it lacks.
+///
+/// A bucket is not copied at one moment. A key that was copied early may hold an earlier lap, or be missing,
+/// while one that was copied late tells of batches beyond it. That is no loss, unless it lies before the
+/// prefix that is `known` from the copy of the database, which was made first. Such a gap is left to show.
+pub async fn end_copied_wal(store: &RetryingStore, budget: &RecoveryBudget, known: KnownLog) {
+    let (buckets, log) = (WalBuckets::main(store), known.log);
+    if known.rings.is_earlier() {
+        // Its objects never change, so only its receipts can be ahead of it.
+        let mut receipts = store.list_all(&keys::wal_receipts(log.node)).await;
+        receipts.retain(|listed| parse_receipt(listed).is_some());
+        store.delete(&Vec::from_iter(receipts.into_iter().map(|listed| listed.key))).await;
+        return;
+    }
+    let mut last_gap = None;
+    loop {
+        let purpose = ReadPurpose::Observe { limit: BatchNo(u64::MAX) };
+        let mut reader = WalReader::open(&buckets, budget, known.clone(), purpose).await;
+        if reader.skip_to_end().await.is_err() {
+            return;
+        }
+        let end = reader.next();
+        if end < known.stated || last_gap.replace(end) == Some(end) {
+            return;
+        }
+        let fence_if_later = async |key: String| {
+            if WalSurvey::of_header(store, key.clone()).await.is_none_or(|it| it.stated > end) {
+                store.put(&key, &[fence_body(log.node, end)], Put::Overwrite).await;
+            }
+        };
+        let listed = store.list_all(&log.folder()).await;
+        let window = slots(end..end + u64::from(log.window));
+        let mut missing =
+            Vec::from_iter(window.filter_map(|it| Some(log.key(reader.rings().key(it)?))));
+        missing.retain(|key| !listed.iter().any(|listed| listed.key == *key));
+        let later = written_slots(store, listed).await.split_off(&end).into_values();
+        let fences = Vec::from_iter(later.chain(missing).map(fence_if_later));
+        stream::iter(fences).buffer_unordered(PARALLEL_KEYS).count().await;
+    }
+}
