@@ -132,6 +132,10 @@ pub struct ServeFlags {
     /// [default: 50, and 200 with --log-store]
     #[arg(long, env = "FRESHET_LOG_PUTS_PER_S", value_name = "N")]
     log_puts_per_s: Option<NonZeroU32>,
+    /// Acknowledge an append once one write-ahead object holds it, and not two. It is quicker, but a
+    /// store that forgets a write then loses records without a report
+    #[arg(long, env = "FRESHET_LOG_SINGLE_COPY")]
+    log_single_copy: bool,
     /// The time between checkpoints, which bounds the work of a failover
     #[arg(long, env = "FRESHET_CHECKPOINT_EVERY", value_name = "TIME", default_value = "5s")]
     #[arg(value_parser = period)]
@@ -208,6 +212,7 @@ impl ServeFlags {
             memory_bytes: memory_bytes.try_into()?,
             max_record_bytes: self.max_record_size,
             log_puts_per_s: self.log_puts_per_s.map_or(default_log_puts_per_s, NonZeroU32::get),
+            log_single_copy: self.log_single_copy,
             checkpoint_every: self.checkpoint_every,
             stream_object_bytes: self.stream_object_size.0.try_into()?,
             reclaim_within: self.reclaim_within,

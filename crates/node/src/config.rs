@@ -9,7 +9,9 @@ use freshet_core::cluster::writers::FEWEST_WRITERS;
 use freshet_storage::gc::STREAM_OBJECTS_PER_PAGE;
 use freshet_storage::lsm::compaction::{SpillPolicy, Tiers};
 use freshet_storage::lsm::{CacheSizes, TableSizes};
+use freshet_storage::wal::WalShape;
 
+use crate::timing::owner::WAL_KEYS_AHEAD;
 use crate::memory;
 use crate::timing::control::{
     DEFAULT_CHECKPOINT_INTERVAL, DEFAULT_FEED_RETENTION, DEFAULT_IDLE_AFTER,
@@ -46,6 +48,10 @@ pub struct NodeConfig {
     pub max_record_bytes: usize,
     /// The most PUTs a second to this node's WAL.
     pub log_puts_per_s: u32,
+    /// Whether a WAL in one bucket acknowledges a batch that only one object holds. That saves about one
+    /// interval between batches. It is off because a store that forgets one write then loses records
+    /// without a report. Turn it on only where the store is trusted never to: see `journal/wal-rings.md`.
+    pub log_single_copy: bool,
     /// The interval between checkpoints.
     pub checkpoint_every: Duration,
     /// The size at which a compaction moves a stream's records into an object of their own. Records
@@ -113,6 +119,7 @@ impl Default for NodeConfig {
             memory_bytes: 2 << 30,
             max_record_bytes: Bodies::MAX_RECORD_BYTES,
             log_puts_per_s: 50,
+            log_single_copy: false,
             checkpoint_every: DEFAULT_CHECKPOINT_INTERVAL,
             stream_object_bytes: 256 << 10,
             reclaim_within: DEFAULT_RECLAIM_WITHIN,
@@ -149,6 +156,17 @@ impl NodeConfig {
     /// The number of writers to place shards on, where the load calls for `wanted`.
     pub(crate) fn writers(&self, wanted: usize) -> usize {
         if self.writer_load.is_some() { wanted.max(FEWEST_WRITERS) } else { usize::MAX }
+    }
+
+    /// A ring lasts a busy writer for four checkpoint intervals. A slot waits for up to one until its
+    /// checkpoint, and for up to another until a marker shows that.
+    pub(crate) fn wal_shape(&self, buckets: usize) -> WalShape {
+        let slots_in = |time: Duration| (time.as_secs_f64() * f64::from(self.log_puts_per_s)) as u32;
+        let window = self.tuning.window;
+        let lookahead = u32::from(window) + slots_in(WAL_KEYS_AHEAD).clamp(16, 256);
+        let lap = slots_in(self.checkpoint_every.saturating_mul(4)).min(8192).max(lookahead);
+        let has_two_objects = buckets == 1 && !self.log_single_copy;
+        WalShape { window, ring_size: lookahead + lap, lookahead, buckets, has_two_objects }
     }
 
     pub(crate) fn tiers(&self) -> Tiers {

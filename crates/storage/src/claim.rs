@@ -34,15 +34,6 @@ pub async fn is_in(bucket: &RetryingStore, claim: BucketClaim) -> bool {
     read(bucket, claim.generation).await.is_some_and(|found| found.claim == Some(claim))
 }
 
-/// Like [`is_in`], with a single GET that waits behind nothing. `None` if that fails or is garbled.
-pub async fn is_in_at_once(bucket: &RetryingStore, claim: BucketClaim) -> Option<bool> {
-    match bucket.get_unpaced(&keys::claim(claim.generation), None).await {
-        Ok(object) => Some(BucketClaim::from_bytes(&frame::read(&object)?).ok()? == claim),
-        Err(StoreError::NotFound) => Some(false),
-        Err(_) => None,
-    }
-}
-
 /// Whether the bucket holds a generation after `generation`.
 pub async fn is_superseded(bucket: &RetryingStore, generation: Generation) -> bool {
     read(bucket, generation + 1).await.is_some()

@@ -4,8 +4,8 @@
 //! A node deletes the objects that its own commits release. The sweeps here find the rest: what was
 //! left by a crash, a seal, or a request that landed after its sender had given up. A sweep lists
 //! the bucket first and reads the metadata afterwards, so every listed object is older than the
-//! metadata that it is checked against. Keys are never reused, so a deletion is safe however late
-//! it lands.
+//! metadata that it is checked against. A key that is deleted is never used again, so a deletion is
+//! safe however late it lands.
 //!
 //! A sweep goes through the bucket a page at a time, and does all of that for each page. So each
 //! object is still judged from one snapshot, which has the references to it and its writer's floor.
@@ -20,7 +20,7 @@ use futures::future::{OptionFuture, join, join_all, join5};
 use crate::keys::{self, WalKeys};
 use crate::lsm::{Manifest, RunReader, Scan};
 use crate::markers::{MarkerReceipt, ProgressMarker, Roots};
-use crate::wal::{LogFolder, parse_receipt};
+use crate::wal::{BLANK_BYTES, FENCE_BYTES, LogFolder};
 use crate::{ListedObject, ListingPages, Put, ReadError, RetryingStore, StorePriority, timing};
 
 /// The most stream objects that a sweep holds. Each page costs a scan of its shard's directories.
@@ -77,6 +77,7 @@ impl InventoryPages {
             slots,
             wal_receipts,
             runs,
+            unfenced: BTreeSet::new(),
             log_folder: None,
         })
     }
@@ -98,6 +99,7 @@ impl InventoryPages {
                         slots,
                         wal_receipts,
                         runs: Vec::new(),
+                        unfenced: BTreeSet::new(),
                         log_folder: Some(folder),
                     });
                 }
@@ -118,6 +120,8 @@ pub struct Inventory {
     slots: Vec<ListedObject>,
     wal_receipts: Vec<ListedObject>,
     runs: Vec<ListedObject>,
+    /// The WALs whose fences the listing may not show.
+    unfenced: BTreeSet<NodeEpoch>,
     /// Where the slots are, if not in the main store.
     pub log_folder: Option<LogFolder>,
 }
@@ -148,7 +152,7 @@ impl Inventory {
     }
 
     /// The keys of the objects that may hold records which no manifest accounts for: the WAL slots but
-    /// for empty fences, and the run objects that nothing refers to, even if a commit still may.
+    /// for fences and blanks, and the run objects that nothing refers to, even if a commit still may.
     pub fn unaccounted_keys(&self, snapshot: &MetadataSnapshot) -> impl Iterator<Item = &String> {
         let referenced: BTreeSet<_> = snapshot.tables.iter().map(|row| row.key.object).collect();
         let is_unreferenced = move |listed: &&ListedObject| {
@@ -159,14 +163,25 @@ impl Inventory {
             .map(|listed| &listed.key)
     }
 
-    /// Whether any of the listed WAL slots is more than an empty fence.
+    /// Whether any of the listed WAL slots is more than a fence or a blank.
     pub fn has_wal(&self) -> bool {
         self.filled_slots().next().is_some()
     }
 
     fn filled_slots(&self) -> impl Iterator<Item = &ListedObject> {
-        let slots = self.slots.iter().filter(|listed| listed.bytes > 0);
-        slots.filter(|listed| WalKeys::parse_slot(&listed.key).is_some())
+        self.slots.iter().filter(|ListedObject { key, bytes, .. }| {
+            WalKeys::parse_key(key).is_some() && *bytes > BLANK_BYTES
+                || WalKeys::parse_slot(key).is_some() && *bytes > 0
+        })
+    }
+
+    /// Keeps the sweep from clearing out the rings of WALs that were unfinished in `before`, a map from
+    /// before the listing. A key of those that was listed as a blank may hold a fence by now.
+    pub fn listed_after(&mut self, before: &ClusterMap) {
+        let nodes = self.slots.iter().filter_map(|it| Some(WalKeys::parse_key(&it.key)?.0.node));
+        let was_unfinished =
+            |node: &NodeEpoch| before.members.contains_key(node) || node.0 > before.position.0;
+        self.unfenced = nodes.filter(was_unfinished).collect();
     }
 
     pub fn bytes(&self) -> u64 {
@@ -180,6 +195,7 @@ impl Inventory {
         let possible_roots = self.possible_roots(map, roots);
         let kept_logs = &map.kept_logs() | &possible_roots;
         self.find_orphaned_slots(snapshot, &kept_logs, roots, &mut orphans);
+        orphans.delete.extend(self.orphaned_ring_keys(snapshot, map, &kept_logs, roots));
         orphans.delete.extend(self.orphaned_wal_receipts(snapshot, map, &kept_logs, roots));
         if self.log_folder.is_some() {
             return orphans;
@@ -265,8 +281,42 @@ impl Inventory {
         roots.trim_point_of(row.node).or_else(without_shards).unwrap_or_default()
     }
 
-    /// The receipts of the batches that no recovery or rebuild would read. A WAL's last stays until its
-    /// shards have later roots, since it shows the loss of a marker. Fences stay for ever.
+    /// The keys of rings that nothing will read or write again.
+    ///
+    /// A writer deletes the rings that it has left, and then stops naming them. Keys of those remain if
+    /// a bucket was down, or a blank landed late. A finished WAL goes whole, but for its fences: they stay
+    /// for ever, since a writer that resumes could otherwise make their keys anew.
+    fn orphaned_ring_keys(
+        &self,
+        snapshot: &MetadataSnapshot,
+        map: &ClusterMap,
+        kept_logs: &BTreeSet<NodeEpoch>,
+        roots: &Roots,
+    ) -> Vec<String> {
+        let mut logs = BTreeMap::<NodeEpoch, Vec<(BatchNo, &ListedObject)>>::new();
+        for listed in self.slots.iter().filter(|listed| listed.bytes != FENCE_BYTES) {
+            if let Some((log, key)) = WalKeys::parse_key(&listed.key) {
+                logs.entry(log.node).or_default().push((key.ring, listed));
+            }
+        }
+        // Until the shards have later roots, the adoptions in a WAL's objects show the loss of a marker.
+        let are_roots_latest = roots.are_up_to(map);
+        let mut orphans = Vec::new();
+        for (node, keys) in logs {
+            let is_finished = snapshot.epoch(node).is_none()
+                && !self.unfenced.contains(&node)
+                && !kept_logs.contains(&node)
+                && roots.need_wal_from(node).is_none()
+                && are_roots_latest;
+            let oldest = map.named_rings(node).and_then(|rings| rings.firsts().first().copied());
+            let spent = keys.into_iter().filter(|&(ring, _)| is_finished || Some(ring) < oldest);
+            orphans.extend(spent.map(|(_, listed)| listed.key.clone()));
+        }
+        orphans
+    }
+
+    /// In WALs of earlier releases, the receipts of the batches that no recovery or rebuild would read.
+    /// A WAL's last stays until its shards have later roots, since it shows the loss of a marker. Fences stay for ever.
     fn orphaned_wal_receipts(
         &self,
         snapshot: &MetadataSnapshot,
@@ -283,10 +333,11 @@ impl Inventory {
             !kept_logs.contains(&node)
                 && needed_from.map_or(are_roots_latest, |from| batch + 1 < from)
         };
-        let receipts = self.wal_receipts.iter();
-        receipts.filter(move |it| parse_receipt(it).is_some_and(is_orphan)).map(|it| it.key.clone())
+        let receipts = self.wal_receipts.iter().filter(|listed| listed.bytes > 0);
+        receipts.filter(move |it| keys::parse_wal_receipt(&it.key).is_some_and(is_orphan)).map(|it| it.key.clone())
     }
 
+    /// In WALs of earlier releases, which have a key for each slot.
     fn find_orphaned_slots(
         &self,
         snapshot: &MetadataSnapshot,

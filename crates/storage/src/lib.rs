@@ -27,5 +27,5 @@ pub use store::contract;
 pub use store::directory::DirectoryStore;
 pub use store::interface::{ListedObject, Put, Space, Store, StoreError, Tag, Tagged};
 pub use store::retrying::{
-    ListingPages, LogCapacity, ReadError, RetryingStore, StorePriority, UnpacedKind, Unreadable,
+    ListingPages, LogCapacity, ReadError, RetryingStore, StorePriority, Unreadable,
 };

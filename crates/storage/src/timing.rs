@@ -33,9 +33,6 @@ pub const READ_MEMORY_WAIT: Duration = Patience::Waits.longest_wait();
 /// The pause before a throttled WAL object is sent again. The few PUTs that the store allows are
 /// better spent on later objects, which carry its batch too. One has usually landed by then.
 pub const THROTTLED_WAL_PAUSE: Duration = Duration::from_millis(800);
-/// How long a request that acknowledgements wait for, and that bypasses congestion control, is given at
-/// least before one with retries is added. A busy writer does not wait so long: a later one serves as well.
-pub const UNPACED_HEDGE_AFTER: Duration = Duration::from_millis(300);
 
 // WAL recovery
 
@@ -108,12 +105,6 @@ pub const DISPATCH_EVERY: Duration = Duration::from_millis(20);
 pub const PACER_BURST: Duration = Duration::from_millis(40);
 /// The most queueing delay that one request counts for, so that an outlier cannot skew the average.
 pub const LONGEST_DELAY_SAMPLE: Duration = Duration::from_millis(1500);
-/// How long a queue that a batch's confirmations have met still spaces the batches. It spans two
-/// checkpoints: each batch leaves two objects, whose deletion then comes all at once.
-pub const DELAY_PEAK_FADES_IN: Duration = Duration::from_secs(10);
-/// The most by which a queue that is gone spaces the batches. More would spare the store few requests,
-/// and hold up the appends that have waited.
-pub const HIGHEST_DELAY_PEAK: Duration = Duration::from_millis(400);
 /// The time in which the carry limit grows from nothing to its usual value. It spans about two
 /// checkpoints, so the limit stays low if each checkpoint meets congestion.
 pub const CARRY_REGROWTH: Duration = Duration::from_secs(9);

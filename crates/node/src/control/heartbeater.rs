@@ -98,6 +98,7 @@ impl Heartbeater {
             unrenewed: Vec::new(),
             database_round_trip: round_trip.min(earlier_round_trip),
             last_step,
+            rings: self.owner.wal.rings.current(),
         }
     }
 
@@ -116,7 +117,6 @@ impl Heartbeater {
         if let Ok(round_trip) = context.metadata.write_heartbeat(self.owner.epoch, report).await {
             let mut round_trips = self.round_trips.lock();
             *round_trips = [round_trips[1], round_trip];
-            self.owner.wal.note_witnessed(report.durable);
             let now = context.host.now();
             let mut contact = self.contact.lock();
             let unbroken = contact.filter(|it| now - it.last <= self.longest_gap(map));

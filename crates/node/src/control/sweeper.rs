@@ -139,7 +139,8 @@ impl BucketSweeper {
         let began = context.host.now();
         let mut objects = 0;
         let mut outcome = SweepOutcome::default();
-        while let Some(inventory) = context.bucket_check.check_during(pages.next()).await {
+        while let Some(mut inventory) = context.bucket_check.check_during(pages.next()).await {
+            inventory.listed_after(before);
             let (snapshot, map) = context.claims.trusted_snapshot(&inventory.wanted()).await;
             observe(&inventory, &snapshot);
             let Some(cleared) = self.sweep_page(&inventory, &snapshot, &map).await else {

@@ -12,13 +12,12 @@ use std::sync::Arc;
 
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::Host;
-use freshet_storage::timing::UNPACED_HEDGE_AFTER;
 use freshet_storage::wal::{WalBucket, WalBuckets};
-use freshet_storage::{ObjectIdLease, RetryingStore, UnpacedKind, claim, keys};
+use freshet_storage::{ObjectIdLease, RetryingStore};
 use futures::future::{join, join_all};
 
 use super::claims::BucketClaims;
-use crate::fatal::{Fatal, FatalSignal, Mismatch};
+use crate::fatal::{Fatal, FatalSignal};
 use crate::timing::control::{BUCKET_CHECK_INTERVAL, CONDITION_CHECK_INTERVAL};
 
 pub(crate) struct BucketCheck {
@@ -33,26 +32,6 @@ impl BucketCheck {
     pub async fn check(&self) {
         let claim = self.claims.claim();
         self.fatal.unwrap_or_stop(self.claims.check_is_in_bucket(claim).await).await;
-    }
-
-    /// Checks the bucket, and returns whether it has all `bytes` of an object. Acknowledgements wait for
-    /// this, so the two looks queue behind nothing, and go at once. One after the other, they would make
-    /// busy clusters fail (`journal/bug-26-appends-to-a-swapped-bucket.md`).
-    pub async fn has_at_once(&self, key: &str, bytes: u64) -> bool {
-        join(self.check_at_once(), self.bucket.has_whole_at_once(key, bytes)).await.1
-    }
-
-    async fn check_at_once(&self) {
-        let claim = self.claims.claim();
-        let first = async {
-            if !claim::is_in_at_once(&self.bucket, claim).await? {
-                self.fatal.stop_node(Mismatch::WrongBucket(keys::claim(claim.generation))).await
-            }
-            Some(())
-        };
-        self.bucket
-            .attempt_unpaced(UnpacedKind::Get, UNPACED_HEDGE_AFTER, first, self.check())
-            .await
     }
 
     /// Runs requests whose outcome counts only if they reached the cluster's bucket, such as reads

@@ -33,7 +33,7 @@ use futures::future::select_all;
 pub(crate) use self::jobs::ForkRefTask;
 use self::jobs::{
     Adopter, Checkpointer, Compactor, ForkRefWalker, GarbageCollector, Handoff, ProgressReporter,
-    Purger, RefRepairer, RunForkRefTask, ShardRefuser,
+    Purger, RefRepairer, RingUpkeep, RunForkRefTask, ShardRefuser,
 };
 use self::serve::{FeedServer, Lister, ReadBarrier, StreamServer};
 use self::shards::{Committer, Markers, OwnedShards};
@@ -77,14 +77,14 @@ impl Owner {
         let server = StreamServer::new(&context, epoch, &wal, &shards, &barrier);
         let lister = Lister::new(&context, &wal, &shards, &barrier, &server.waiting_memory);
         let feeds = FeedServer::new(&context, epoch, &wal, &shards, &barrier, &server);
-        let markers = Markers::new(&context, &committer, &shards, log_buckets, &wal.receipt_body);
-        let gc = GarbageCollector::new(&context, &wal.buckets, &committer, &shards, &markers);
+        let markers = Markers::new(&context, &committer, &shards, log_buckets, &wal.rings);
+        let gc = GarbageCollector::new(&context, &wal.rings, &committer, &shards, &markers);
         let checkpointer = Checkpointer::new(&context, &wal, &committer, &shards, &server, &gc);
         let compactor = Compactor::new(&context, &committer, &shards, &server, &gc);
         let handoff =
             Handoff::new(&context, &wal, &committer, &shards, &server, &gc, &checkpointer);
         let refuser = ShardRefuser::new(&context, &wal, &committer, &server, &handoff);
-        let adopter = Adopter::new(&context, &committer, &shards, &server, &markers, &refuser);
+        let adopter = Adopter::new(&context, &wal.rings, &committer, &shards, &server, &markers, &refuser);
         Arc::new(Self {
             send_buffer_memory: MemoryPool::new(context.config.send_buffer_bytes()),
             context,
@@ -133,8 +133,17 @@ impl Owner {
             gc: gc.clone(),
             walker,
         };
+        let ring_upkeep = RingUpkeep {
+            context: context.clone(),
+            rings: wal.rings.clone(),
+            committer: self.committer.clone(),
+            shards: self.shards.clone(),
+            gc: gc.clone(),
+        };
         let tasks = [
             host.spawn(Requests, wal::run_writer(context.clone(), wal.clone(), on_durable)),
+            host.spawn(Requests, wal.rings.clone().make_keys_forever()),
+            host.spawn(Requests, ring_upkeep.run()),
             host.spawn(Requests, ProgressReporter::new(context, wal, checkpointer).run()),
             host.spawn(Requests, self.barrier.clone().run()),
             host.spawn(Requests, serve::run_reorder_timeouts(server.clone())),
@@ -166,7 +175,7 @@ impl Owner {
     }
 
     /// For how long the main store, or a majority of the WAL's buckets, has answered no request. GETs or
-    /// PUTs alone count for as long as the WAL has been waiting too, since each acknowledgement needs both.
+    /// PUTs alone count for as long as the WAL has been waiting too, since its new keys need both.
     pub fn store_silence(&self) -> Duration {
         let bucket = &self.context.bucket;
         let half = bucket.half_stalled().min(self.wal.step_lag());

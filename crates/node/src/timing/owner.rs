@@ -15,6 +15,15 @@ pub const USUAL_STORE_BASELINE: Duration = Duration::from_millis(40);
 /// empty batch to carry it. On a busy node the next batch carries it anyway. This is beyond the
 /// latency of a healthy store's PUTs, so that few batches are hedged.
 pub const WAL_HEDGE_AFTER: Duration = Duration::from_millis(200);
+/// How long after its last batch an idle writer cuts an empty one, which states the durable prefix.
+pub const WAL_IDLE_BATCH_AFTER: Duration = Duration::from_millis(250);
+/// For how long a busy writer has keys chosen beyond its window. Blanks that take longer hold it up.
+pub const WAL_KEYS_AHEAD: Duration = Duration::from_secs(2);
+/// The longest time between a record's write and the renewal of its ring, however long
+/// `--reclaim-within` is. A renewal costs a busy writer one lap of blanks.
+pub const LONGEST_RING_RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
+/// How long a purge is given to end after a renewal of the rings, before they are renewed again.
+pub const PURGE_RING_RENEWAL_PAUSE: Duration = Duration::from_secs(5);
 /// The shortest interval between batches when the store has no room for carry. An append then waits
 /// for the slowest of the PUTs ahead of it, so more PUTs would make it no quicker.
 pub const WAL_INTERVAL_WITHOUT_CARRY: Duration = Duration::from_millis(35);

@@ -169,7 +169,7 @@ impl WalBuckets {
     /// How much of the WAL's traffic a majority can take. One congested bucket slows nothing down.
     pub fn log_capacity(&self) -> LogCapacity {
         self.slowest_of_best_majority(RetryingStore::log_capacity, |it| {
-            let delays = (it.wait, it.queueing_delay, it.confirmation_delay);
+            let delays = (it.wait, it.queueing_delay);
             (delays, Reverse(it.carried_batches), it.is_backed_up, it.baseline)
         })
     }
@@ -177,11 +177,6 @@ impl WalBuckets {
     /// Tells each bucket's congestion controller that the WAL lags.
     pub fn note_lag(&self) {
         self.buckets.iter().for_each(|bucket| bucket.store.note_log_lag());
-    }
-
-    /// Tells them by how much the oldest unconfirmed batch is `overdue`, which spaces the next ones.
-    pub fn note_overdue_batch(&self, overdue: Duration) {
-        self.buckets.iter().for_each(|bucket| bucket.store.note_overdue_batch(overdue));
     }
 
     fn slowest_of_best_majority<T, K: Ord>(

@@ -114,6 +114,17 @@ impl WriterProtocol {
         *self.rings.firsts().last().expect("the newest ring is never forgotten")
     }
 
+    /// The first slot of the oldest ring that has not been deleted.
+    pub fn oldest_ring(&self) -> BatchNo {
+        *self.rings.firsts().first().expect("the newest ring is never forgotten")
+    }
+
+    /// Whether any key may hold a batch that is not empty. A batch is carried for less than a window.
+    pub fn may_hold_records(&self) -> bool {
+        self.awaited_end > BatchNo(0)
+            && self.awaited_end + u64::from(self.shape.window) > self.oldest_ring()
+    }
+
     /// Fixes the key of one more slot, unless enough are chosen.
     pub fn choose_key(&mut self) -> Option<(BatchNo, RingKey)> {
         let slot = self.rings.chosen;

@@ -14,7 +14,7 @@ use freshet_meta::{MetadataSnapshot, Wanted};
 use freshet_storage::lsm::Manifest;
 use freshet_storage::markers::MarkedShard;
 use futures::StreamExt;
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
@@ -24,6 +24,7 @@ use super::refusal::ShardRefuser;
 use crate::context::NodeContext;
 use crate::owner::serve::StreamServer;
 use crate::owner::shards::{Committer, Markers, OwnedShard, OwnedShards, ShardSet};
+use crate::owner::wal::WalRings;
 use crate::timing::owner::READER_RECONNECT_GRACE;
 
 /// The most shards whose manifests one statement reads. A shard is split before its own is large.
@@ -31,6 +32,7 @@ const SHARDS_PER_STATEMENT: usize = 32;
 
 pub(crate) struct Adopter {
     context: Arc<NodeContext>,
+    rings: Arc<WalRings>,
     committer: Arc<Committer>,
     shards: Arc<OwnedShards>,
     server: Arc<StreamServer>,
@@ -46,6 +48,7 @@ pub(crate) struct Adopter {
 impl Adopter {
     pub fn new(
         context: &Arc<NodeContext>,
+        rings: &Arc<WalRings>,
         committer: &Arc<Committer>,
         shards: &Arc<OwnedShards>,
         server: &Arc<StreamServer>,
@@ -54,6 +57,7 @@ impl Adopter {
     ) -> Arc<Self> {
         Arc::new(Self {
             context: context.clone(),
+            rings: rings.clone(),
             committer: committer.clone(),
             shards: shards.clone(),
             server: server.clone(),
@@ -86,6 +90,7 @@ impl Adopter {
             let known = std::mem::replace(&mut expected, planned.cloned().collect());
             let added: Vec<_> = expected.iter().filter(|it| !known.contains(it)).cloned().collect();
             if !added.is_empty() {
+                self.rings.prepare();
                 self.prefetch(&added).await;
             }
             *self.ready_for.lock() = expected.iter().map(Shard::id).collect();
@@ -154,6 +159,7 @@ impl Adopter {
     /// now owned, have been refused, or must be tried again.
     async fn adopt(&self, shards: Vec<Shard>, assigned_by: Arc<ClusterMap>) -> Vec<Shard> {
         let Self { context, committer, server, .. } = self;
+        self.rings.prepare();
         if self.refuser.refuse_if_wal_is_lost(&shards).await {
             return shards;
         }
@@ -161,8 +167,10 @@ impl Adopter {
         let inherited = shards.iter().filter(|shard| shard.inherited);
         let jobs = inherited.map(|shard| Job::Adoption(shard.id())).collect();
         let declared = context.quarantine.declare(jobs);
-        let (Some(attempt), (mut manifests, mut snapshot)) =
-            join(declared, self.read_manifests(&shards)).await
+        // The marker below covers this commit, so no database that lacks it can recover the WAL.
+        let named = committer.name_first_ring(|| self.rings.current());
+        let (Some(attempt), (mut manifests, mut snapshot), ()) =
+            join3(declared, self.read_manifests(&shards), named).await
         else {
             // Either this epoch is sealed, or it must be so that the shard can be suspended.
             committer.end_epoch_and_hang().await

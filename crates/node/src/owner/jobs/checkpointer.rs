@@ -195,7 +195,7 @@ impl Checkpointer {
     ) -> LogPosition {
         let Self { context, wal, committer, server, .. } = self;
         let mut guard = committer.lock().await;
-        let old_trim_point = *guard.trim_point;
+        guard.name_rings(|| wal.rings.current()).await;
         let oldest_durable_at = checkpoints.iter().find_map(|it| it.oldest_durable_at);
         let mut add = Vec::new();
         let mut leases = Vec::new();
@@ -228,10 +228,7 @@ impl Checkpointer {
         kept_rooms.into_iter().for_each(|room| wal.give_back(room));
 
         context.host.note(Event::Checkpointed);
-        self.gc.add_keys((old_trim_point.0..trim_point.0).map(|slot| wal.keys.slot(BatchNo(slot))));
-        // The last batch's receipt stays, since it shows the loss of a marker.
-        let receipts = old_trim_point.0.saturating_sub(1)..trim_point.0.saturating_sub(1);
-        self.gc.add_keys(receipts.map(|batch| keys::wal_receipt(wal.keys.node, BatchNo(batch))));
+        self.gc.add_trim_point(trim_point);
         position
     }
 }

@@ -6,19 +6,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_core::cluster::Shard;
-use freshet_core::{NodeEpoch, ObjectId};
+use freshet_core::{BatchNo, NodeEpoch, ObjectId};
 use freshet_host::Event;
 use freshet_meta::{MetadataSnapshot, Wanted};
 use freshet_storage::gc::{orphaned_stream_objects, stream_object_pages};
 use freshet_storage::keys;
 use freshet_storage::markers::Roots;
-use freshet_storage::wal::WalBuckets;
 use futures::future::join;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use crate::context::NodeContext;
 use crate::owner::shards::{Committer, Markers, OwnedShard, OwnedShards, ShardSet};
+use crate::owner::wal::WalRings;
 use crate::sweep_schedule::SweepSchedule;
 use crate::timing::owner::{HANDOVER_CHECK_DELAY, LONGEST_HANDOVER_CHECK_DELAY};
 
@@ -28,7 +28,7 @@ const HELD_OBJECT_RETRIES: u32 = 3;
 
 pub(crate) struct GarbageCollector {
     context: Arc<NodeContext>,
-    wal_buckets: WalBuckets,
+    rings: Arc<WalRings>,
     committer: Arc<Committer>,
     shards: Arc<OwnedShards>,
     markers: Arc<Markers>,
@@ -44,6 +44,8 @@ struct Garbage {
     keys: Vec<String>,
     /// Run objects that this owner no longer uses, but that other nodes' shards still may.
     run_objects: BTreeSet<ObjectId>,
+    /// A newly committed trim point, which frees the keys of the slots before it.
+    trim_point: Option<BatchNo>,
     /// Each is dropped at the end of the round that takes this garbage.
     waiters: Vec<oneshot::Sender<()>>,
 }
@@ -51,14 +53,14 @@ struct Garbage {
 impl GarbageCollector {
     pub fn new(
         context: &Arc<NodeContext>,
-        wal_buckets: &WalBuckets,
+        rings: &Arc<WalRings>,
         committer: &Arc<Committer>,
         shards: &Arc<OwnedShards>,
         markers: &Arc<Markers>,
     ) -> Arc<Self> {
         Arc::new(Self {
             context: context.clone(),
-            wal_buckets: wal_buckets.clone(),
+            rings: rings.clone(),
             committer: committer.clone(),
             shards: shards.clone(),
             markers: markers.clone(),
@@ -72,6 +74,18 @@ impl GarbageCollector {
     pub(super) fn add_keys(&self, keys: impl IntoIterator<Item = String>) {
         self.garbage.lock().keys.extend(keys);
         self.added.notify_one();
+    }
+
+    /// Queues the release of the WAL's slots before a committed trim point.
+    pub(super) fn add_trim_point(&self, trim_point: BatchNo) {
+        let mut garbage = self.garbage.lock();
+        garbage.trim_point = garbage.trim_point.max(Some(trim_point));
+        self.added.notify_one();
+    }
+
+    /// Saves a marker now, without waiting for a round.
+    pub(super) async fn save_marker(&self) {
+        self.prepare_deletion(BTreeSet::new()).await;
     }
 
     /// Queues the deletion of run objects, unless the database shows that a shard refers to them.
@@ -113,10 +127,10 @@ impl GarbageCollector {
 
     /// Makes one round, for the new garbage and what was `held`. Returns what is still held.
     async fn collect(&self, held: BTreeSet<ObjectId>) -> BTreeSet<ObjectId> {
-        let Garbage { mut keys, mut run_objects, waiters: _waiters } =
+        let Garbage { mut keys, mut run_objects, trim_point, waiters: _waiters } =
             std::mem::take(&mut *self.garbage.lock());
         run_objects.extend(held);
-        if keys.is_empty() && run_objects.is_empty() {
+        if keys.is_empty() && run_objects.is_empty() && trim_point.is_none() {
             // Other nodes may have garbage that only this node's marker holds.
             if self.markers.is_behind() {
                 self.prepare_deletion(BTreeSet::new()).await;
@@ -128,13 +142,8 @@ impl GarbageCollector {
             let (held, free) = self.hold_for_roots(unreferenced).await;
             if self.context.claims.is_still_held(&snapshot).await {
                 keys.extend(free.into_iter().map(keys::run_object));
-                let is_in_log_bucket = |key: &String| {
-                    let is_of_wal =
-                        key.starts_with(keys::LOG) || key.starts_with(keys::WAL_RECEIPTS);
-                    is_of_wal && !self.wal_buckets.recorded().is_empty()
-                };
-                let (slots, others): (_, Vec<_>) = keys.into_iter().partition(is_in_log_bucket);
-                join(self.wal_buckets.delete(slots), self.context.bucket.delete(&others)).await;
+                let slots = self.rings.release(trim_point.unwrap_or_default());
+                join(slots, self.context.bucket.delete(&keys)).await;
                 return held;
             }
         }

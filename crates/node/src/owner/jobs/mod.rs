@@ -22,6 +22,7 @@ mod progress_reporter;
 mod purger;
 mod ref_repairer;
 mod refusal;
+mod ring_upkeep;
 mod shard_progress;
 mod stagger;
 
@@ -37,3 +38,4 @@ pub(super) use progress_reporter::ProgressReporter;
 pub(super) use purger::Purger;
 pub(super) use ref_repairer::RefRepairer;
 pub(super) use refusal::ShardRefuser;
+pub(super) use ring_upkeep::RingUpkeep;

@@ -6,6 +6,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use freshet_core::cluster::{Command, Rings};
+use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, LogPosition, NodeEpoch};
 use freshet_meta::{Commit, MetadataSnapshot, Wanted};
 use freshet_storage::ObjectIdAllocator;
@@ -24,6 +26,8 @@ pub(crate) struct Committer {
     commits: AtomicU64,
     /// The floor of the object IDs, as the last commit recorded it.
     committed_floor: AtomicU64,
+    /// The rings of the WAL, as the database last heard of them.
+    named_rings: parking_lot::Mutex<Option<Rings>>,
     epoch_ended: Notify,
 }
 
@@ -36,6 +40,7 @@ impl Committer {
             trim_point: Mutex::default(),
             commits: AtomicU64::new(0),
             committed_floor: AtomicU64::new(0),
+            named_rings: parking_lot::Mutex::default(),
             epoch_ended: Notify::new(),
         })
     }
@@ -55,6 +60,14 @@ impl Committer {
     pub async fn commit_floor(&self) {
         if self.object_ids.floor() > self.committed_floor.load(Relaxed) {
             self.lock().await.commit(Commit::default()).await;
+        }
+    }
+
+    /// [Names the rings](CommitGuard::name_rings), unless this epoch has done that before.
+    pub async fn name_first_ring(&self, current: impl FnOnce() -> Rings) {
+        let is_named = self.named_rings.lock().is_some();
+        if !is_named {
+            self.lock().await.name_rings(current).await;
         }
     }
 
@@ -94,6 +107,21 @@ pub(crate) struct CommitGuard<'a> {
 }
 
 impl CommitGuard<'_> {
+    /// Commits the `current` rings of the WAL, if one has begun or gone, or if the first keys have been
+    /// made. Returns whether it did. This must precede each commit that moves the trim point.
+    pub async fn name_rings(&mut self, current: impl FnOnce() -> Rings) -> bool {
+        let rings = current();
+        let begun = |rings: &Rings| rings.ready.map(|ready| ready > BatchNo(0));
+        let is_alike = |it: &Rings| it.firsts() == rings.firsts() && begun(it) == begun(&rings);
+        if self.committer.named_rings.lock().as_ref().is_some_and(is_alike) {
+            return false;
+        }
+        let command = Command::NameRings { node: self.committer.epoch, rings: rings.clone() };
+        self.commit(Commit { command: Some(command.to_bytes()), ..Commit::default() }).await;
+        *self.committer.named_rings.lock() = Some(rings);
+        true
+    }
+
     /// Commits the tables and the command of `change`, with the current trim point. Ends the epoch
     /// if it has been sealed.
     pub async fn commit(&mut self, change: Commit) -> LogPosition {

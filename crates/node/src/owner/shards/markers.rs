@@ -13,14 +13,14 @@ use super::committer::Committer;
 use super::owned::OwnedShards;
 use super::shard_set::{OwnedShard, ShardSet};
 use crate::context::NodeContext;
+use crate::owner::wal::WalRings;
 
 pub(crate) struct Markers {
     context: Arc<NodeContext>,
     committer: Arc<Committer>,
     shards: Arc<OwnedShards>,
     log_buckets: LogBuckets,
-    /// Where the WAL's writer finds the adoptions in the latest marker.
-    wal_receipt_body: Arc<Mutex<Bytes>>,
+    rings: Arc<WalRings>,
     /// The latest marker whose saving has begun.
     begun: Mutex<ProgressMarker>,
     /// The latest marker that is known to be in the bucket.
@@ -41,14 +41,14 @@ impl Markers {
         committer: &Arc<Committer>,
         shards: &Arc<OwnedShards>,
         log_buckets: &LogBuckets,
-        wal_receipt_body: &Arc<Mutex<Bytes>>,
+        rings: &Arc<WalRings>,
     ) -> Arc<Self> {
         Arc::new(Self {
             context: context.clone(),
             committer: committer.clone(),
             shards: shards.clone(),
             log_buckets: log_buckets.clone(),
-            wal_receipt_body: wal_receipt_body.clone(),
+            rings: rings.clone(),
             begun: Mutex::default(),
             latest: Mutex::default(),
         })
@@ -110,7 +110,7 @@ impl Markers {
         superseded.extend(match &*latest {
             Some(other) if other.marker.covers(&marker) => Some(marker),
             _ => {
-                *self.wal_receipt_body.lock() = saved.adoptions.clone();
+                *self.rings.adoptions.lock() = saved.adoptions.clone();
                 latest.replace(saved).map(|earlier| earlier.marker)
             }
         });
@@ -140,6 +140,7 @@ impl Markers {
             bucket_name: Some(bucket_name),
             life,
             uncleared_log_buckets: uncleared.collect(),
+            rings: self.rings.current(),
         }
     }
 

@@ -6,14 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use freshet_admission::{MemoryPool, Tenant};
 use freshet_core::cluster::LogBuckets;
 use freshet_core::stream::{Entry, Outcome};
 use freshet_core::{BatchNo, NodeEpoch, Timestamp};
 use freshet_host::{Host, Instant, watch};
 use freshet_storage::keys::WalKeys;
-use freshet_storage::markers::Adoptions;
 use freshet_storage::timing::slow_transfer;
 use freshet_storage::wal::WalBuckets;
 use parking_lot::{Mutex, MutexGuard};
@@ -22,6 +20,7 @@ use tokio::sync::Notify;
 use super::backlog::{CheckpointBacklog, CheckpointInput, DurableBatches, WalRoom};
 use super::batch::{TenantCharge, WalBatch};
 use super::clock::WalClock;
+use super::rings::WalRings;
 use crate::context::NodeContext;
 use crate::owner::responder::Responder;
 use crate::peer::cut_schedule::CutSchedule;
@@ -61,8 +60,7 @@ pub(crate) struct WalBuffer {
     /// Where this epoch's WAL objects are in the bucket.
     pub keys: WalKeys,
     pub buckets: WalBuckets,
-    /// How the next receipts begin: with the [`Adoptions`] in this epoch's latest marker.
-    pub receipt_body: Arc<Mutex<Bytes>>,
+    pub rings: Arc<WalRings>,
     unsent: Mutex<UnsentBatches>,
     /// Each tenant's bytes of entries that no checkpoint holds. Its limit is the WAL's hard limit.
     memory: Arc<MemoryPool>,
@@ -72,19 +70,13 @@ pub(crate) struct WalBuffer {
     pub(super) batch_begun: Notify,
     /// The durable prefix: the number of the first batch that is not durable.
     durable: AtomicU64,
-    /// The highest durable prefix that a recovery would learn from a heartbeat or a progress report.
-    witnessed: AtomicU64,
-    /// Notified when that rises.
-    pub(super) witness_advanced: Notify,
-    /// Notified when the writer is [short of a witness](Self::until_short_of_witness).
-    witness_wanted: Notify,
     /// The number of the first batch whose answers have not all been sent. It trails `durable`.
     acknowledged: AtomicU64,
     /// The latest renewals of deadlines, oldest first. It has all that are not durable.
     renewals: Mutex<VecDeque<Renewal>>,
-    /// When the first batch that is not durable was cut, if it has been.
-    pub(super) oldest_in_flight_cut_at: Mutex<Option<Instant>>,
-    /// Since when some batch has been waiting to land, or to be confirmed after that.
+    /// Since when the oldest append that is not durable has been waiting for the store.
+    pub(super) waiting_since: Mutex<Option<Instant>>,
+    /// Since when it has been waiting for its present step: for keys, or for one object to land.
     pub(super) step_waiting_since: Mutex<Option<Instant>>,
     /// How often the writer has woken to find a batch overdue, and no answer from the store.
     pub(super) turns_in_vain: AtomicUsize,
@@ -114,6 +106,9 @@ struct UnsentBatches {
     /// Oldest first.
     full: VecDeque<WalBatch>,
     open: WalBatch,
+    /// The batches from this one up to the open one are empty. The last of those become durable only
+    /// with the next batch that is not, so nothing may wait for them.
+    empty_from: BatchNo,
     clock: WalClock,
     /// Until when the lag limit counts as reached, because it has refused a change.
     refuses_until: Instant,
@@ -128,29 +123,31 @@ impl UnsentBatches {
     fn take_open(&mut self, now: Timestamp) -> WalBatch {
         self.clock.open_next(now);
         let next = self.open.successor();
+        if !self.open.is_empty() {
+            self.empty_from = next.number;
+        }
         std::mem::replace(&mut self.open, next)
     }
 }
 
 impl WalBuffer {
-    pub fn new(context: &NodeContext, epoch: NodeEpoch, log_buckets: &LogBuckets) -> Arc<Self> {
+    pub fn new(context: &Arc<NodeContext>, epoch: NodeEpoch, log_buckets: &LogBuckets) -> Arc<Self> {
         let hard_limit = context.config.log_bytes();
+        let keys = WalKeys { node: epoch, window: context.config.tuning.window };
+        let buckets = context.log_stores.buckets(log_buckets);
         Arc::new(Self {
             host: context.host.clone(),
-            keys: WalKeys { node: epoch, window: context.config.tuning.window },
-            buckets: context.log_stores.buckets(log_buckets),
-            receipt_body: Arc::new(Adoptions::encode(&[]).into()),
+            keys,
+            rings: WalRings::new(context, keys, &buckets),
+            buckets,
             unsent: Mutex::default(),
             memory: MemoryPool::new(hard_limit),
             costs: MemoryPool::new(hard_limit),
             batch_begun: Notify::new(),
             durable: AtomicU64::new(0),
-            witnessed: AtomicU64::new(0),
-            witness_advanced: Notify::new(),
-            witness_wanted: Notify::new(),
             acknowledged: AtomicU64::new(0),
             renewals: Mutex::default(),
-            oldest_in_flight_cut_at: Mutex::default(),
+            waiting_since: Mutex::default(),
             step_waiting_since: Mutex::default(),
             turns_in_vain: AtomicUsize::new(0),
             steady_schedule: Mutex::default(),
@@ -179,28 +176,6 @@ impl WalBuffer {
         BatchNo(self.durable.load(Ordering::Acquire))
     }
 
-    /// Records that a recovery would learn of this durable prefix from outside the WAL.
-    pub fn note_witnessed(&self, durable: BatchNo) {
-        self.witnessed.fetch_max(durable.0, Ordering::Relaxed);
-        self.witness_advanced.notify_one();
-    }
-
-    /// The first slot that a recovery might not look at, and that the writer must therefore not start.
-    pub(super) fn reach_end(&self) -> BatchNo {
-        BatchNo(self.witnessed.load(Ordering::Relaxed)) + self.keys.reach()
-    }
-
-    fn is_short_of_witness(&self) -> bool {
-        self.durable() + u64::from(self.keys.window) > self.reach_end()
-    }
-
-    /// Waits until the writer cannot use its whole window without a newer witness.
-    pub async fn until_short_of_witness(&self) {
-        while !self.is_short_of_witness() {
-            self.witness_wanted.notified().await;
-        }
-    }
-
     /// The number of the first batch whose answers have not all been sent.
     pub fn acknowledged(&self) -> BatchNo {
         BatchNo(self.acknowledged.load(Ordering::Acquire))
@@ -226,11 +201,11 @@ impl WalBuffer {
 
     /// How long the oldest batch in flight has been waiting to become durable.
     pub fn lag(&self) -> Duration {
-        self.oldest_in_flight_cut_at.lock().map_or(Duration::ZERO, |cut| self.host.now() - cut)
+        self.waiting_since.lock().map_or(Duration::ZERO, |cut| self.host.now() - cut)
     }
 
-    /// The longest that a batch has been waiting for its present step: to land, or to be confirmed. So a
-    /// healthy WAL lags by one request to the store, however many an acknowledgement takes.
+    /// The longest that a batch has been waiting for its present step. So a healthy WAL lags by
+    /// one request to the store, even where an acknowledgement takes two.
     pub fn step_lag(&self) -> Duration {
         self.step_waiting_since.lock().map_or(Duration::ZERO, |since| self.host.now() - since)
     }
@@ -255,12 +230,10 @@ impl WalBuffer {
     ///
     /// The limit shrinks as memory fills with entries that await a checkpoint. That leaves
     /// bandwidth for the checkpoints, without which every append would be refused in the end. It
-    /// grows by what arrives while a batch is transferred, and during the writer's `pause` between
-    /// batches, since those times are no queue either.
+    /// grows by what arrives while a batch is transferred, since that time is no queue either.
     pub(super) fn limit_lag<'a>(
         &self,
         allowed: Option<usize>,
-        pause: Duration,
         in_flight: impl Iterator<Item = &'a WalBatch> + Clone,
     ) {
         let total: usize = in_flight.clone().map(|batch| batch.entry_bytes).sum();
@@ -268,11 +241,10 @@ impl WalBuffer {
         let transfer = slow_transfer(in_flight.map(|batch| batch.entry_bytes).max().unwrap_or(0));
         self.largest_entry_in_flight.store(largest, Ordering::Relaxed);
         let free = 1.0 - self.uncheckpointed_bytes() as f64 / self.soft_limit as f64;
-        let pause_share = pause.div_duration_f64(WAL_TARGET_LAG);
-        let share = free.max(0.25) + transfer.div_duration_f64(WAL_TARGET_LAG) + pause_share;
+        let share = free.max(0.25) + transfer.div_duration_f64(WAL_TARGET_LAG);
         let room = |allowed: usize| {
             let left = ((allowed as f64 * share) as usize).saturating_sub(total - largest);
-            left.min(allowed / MIN_BATCHES_WHILE_LAGGING + (allowed as f64 * pause_share) as usize)
+            left.min(allowed / MIN_BATCHES_WHILE_LAGGING)
         };
         self.unsent_limit.store(allowed.map_or(usize::MAX, room), Ordering::Relaxed);
     }
@@ -298,9 +270,6 @@ impl WalBuffer {
     pub(super) fn set_durable(&self, durable: BatchNo) {
         let before = self.durable.swap(durable.0, Ordering::Release);
         assert!(before <= durable.0, "the durable prefix went back from {before} to {durable}");
-        if self.is_short_of_witness() {
-            self.witness_wanted.notify_one();
-        }
     }
 
     /// Queues the next batch for a checkpoint. It must be durable, and its answers sent.
@@ -315,8 +284,8 @@ impl WalBuffer {
     /// the batch after it.
     pub async fn flush(&self) -> BatchNo {
         let end = {
-            let open = &self.unsent.lock().open;
-            open.number + u64::from(!open.is_empty())
+            let unsent = self.unsent.lock();
+            if unsent.open.is_empty() { unsent.empty_from } else { unsent.open.number + 1 }
         };
         until(&self.backlog, |backlog| (backlog.end >= end).then_some(end)).await
     }
@@ -362,7 +331,11 @@ impl WalBuffer {
     /// A time that no change precedes in `batch` or any later one. `None` once a checkpoint holds it.
     pub fn floor(&self, batch: BatchNo) -> Option<Timestamp> {
         let now = self.host.wall();
-        self.unsent.lock().clock.floor(batch, now)
+        let mut unsent = self.unsent.lock();
+        let own = unsent.clock.floor(batch, now)?;
+        // An empty batch must not hold the floor back, since it may stay in doubt while the WAL is idle.
+        let open = unsent.open.number;
+        if batch < unsent.empty_from { Some(own) } else { unsent.clock.floor(open, now) }
     }
 
     /// When the oldest batch that waits for a checkpoint became durable, and the bytes of them all.

@@ -10,8 +10,10 @@ mod buffer;
 mod carry_budget;
 mod clock;
 mod lag_limit;
+mod rings;
 mod writer;
 
 pub(super) use backlog::{CheckpointInput, DurableBatches, WalRoom};
 pub(super) use buffer::{CREATE_COST, OpenBatch, WalBuffer};
+pub(super) use rings::WalRings;
 pub(super) use writer::run_writer;

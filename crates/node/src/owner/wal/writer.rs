@@ -1,21 +1,17 @@
 //! The task that cuts batches, writes them to the bucket, and acknowledges them once they are
-//! durable.
+//! durable. [`WriterProtocol`] says what is safe. This decides when it is worth a request.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshet_core::BatchNo;
 use freshet_core::stream::Entry;
 use freshet_core::timing::WAL_STUCK_TIMEOUT;
-use freshet_host::{Event, Instant, ThreadPool};
+use freshet_host::{Event, Instant};
 use freshet_storage::LogCapacity;
-use freshet_storage::timing::{UNPACED_HEDGE_AFTER, slow_transfer};
-use freshet_storage::wal::{
-    Landing, SlotObject, WalReceipts, WalWindow, encode_batch, write_receipt, write_slot,
-};
+use freshet_storage::timing::slow_transfer;
+use freshet_storage::wal::{Landing, SlotObject, WalWindow, WriterProtocol, encode_batch};
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
@@ -28,7 +24,7 @@ use crate::context::NodeContext;
 use crate::peer::cut_schedule::CutSchedule;
 use crate::table_hash::StreamKey;
 use crate::timing::owner::{
-    BACKPRESSURE_UPDATE_INTERVAL, USUAL_STORE_BASELINE, WAL_HEDGE_AFTER,
+    BACKPRESSURE_UPDATE_INTERVAL, USUAL_STORE_BASELINE, WAL_HEDGE_AFTER, WAL_IDLE_BATCH_AFTER,
     WAL_INTERVAL_WITHOUT_CARRY, WAL_MAX_INTERVAL, WAL_TARGET_LAG,
 };
 
@@ -48,11 +44,9 @@ pub(crate) async fn run_writer(
         context: &context,
         wal: &wal,
         on_durable,
-        window: WalWindow::new(wal.keys, context.config.tuning.carry_bytes),
+        window: WalWindow::new(wal.keys.node, context.config.tuning.carry_bytes),
         in_flight: VecDeque::new(),
         landed: VecDeque::new(),
-        confirmed: BTreeSet::new(),
-        receipts: WalReceipts::default(),
         schedule: CutSchedule {
             next_cut: now,
             interval: Duration::ZERO,
@@ -60,6 +54,8 @@ pub(crate) async fn run_writer(
         },
         busy_cuts: 0,
         last_cut: now,
+        is_last_batch_lone: false,
+        lacks_keys_since: None,
         last_rescue: now,
         lag_limit: LagLimit::default(),
         carry_budget: CarryBudget::default(),
@@ -74,17 +70,18 @@ struct WalWriter<'a, F> {
     window: WalWindow,
     /// The batches that are cut and have not landed, oldest first, each with the time of its cut.
     in_flight: VecDeque<(Instant, WalBatch)>,
-    /// The batches before those, which have landed and wait to be [confirmed](confirm), and for a receipt.
-    /// Each has the times of its cut and of its landing.
-    landed: VecDeque<(Instant, Instant, WalBatch)>,
-    /// The batches that a confirmed object covers, from the durable prefix on.
-    confirmed: BTreeSet<BatchNo>,
-    receipts: WalReceipts,
+    /// The batches before those, which have landed and wait for a second object.
+    landed: VecDeque<(Instant, WalBatch)>,
     /// Gives the earliest time at which the next batch may be cut.
     schedule: CutSchedule,
     /// How many batches have been cut since one was last due with nothing in it.
     busy_cuts: u32,
     last_cut: Instant,
+    /// Whether the last batch was cut while nobody waited for another. No further batch is likely to
+    /// come and carry it then.
+    is_last_batch_lone: bool,
+    /// Since when an append has been waiting for a slot whose keys are not ready.
+    lacks_keys_since: Option<Instant>,
     /// When the oldest batch in flight was last sent again regardless of the limits on carry.
     last_rescue: Instant,
     lag_limit: LagLimit,
@@ -95,74 +92,59 @@ struct WalWriter<'a, F> {
 struct WriterConditions {
     now: Instant,
     capacity: LogCapacity,
-    /// The age of the oldest batch in flight, less the time that its transfer may take.
-    lag: Duration,
     has_backpressure: bool,
     /// The age at which a batch in flight is sent again.
     hedge_after: Duration,
-    /// The least time between two cuts. With it a writer has about one batch's confirmations in the queue
-    /// of a store that is short of requests.
-    pause: Duration,
-    /// A batch is not durable although no PUT is in flight, as happens after a torn upload.
+    /// Whether the carry budget has room.
+    may_carry: bool,
+    /// Somebody waits for a batch that has not landed, although no PUT is in flight: a slot was spoiled.
     is_stranded: bool,
-    /// The next slot is too far beyond the last heartbeat or progress report for a recovery to find.
-    is_out_of_reach: bool,
+}
+
+/// Why a batch is cut.
+#[derive(Clone, Copy, PartialEq)]
+enum CutReason {
+    /// For entries, or to bring earlier batches on.
+    Progress,
+    /// To state the durable prefix of a WAL that has fallen idle. If the store then forgot both objects
+    /// that hold the last batch, a recovery would still report the loss.
+    Idle,
 }
 
 impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
     async fn run(mut self) {
         let host = &self.context.host;
         let mut puts = FuturesUnordered::new();
-        let mut checks = FuturesUnordered::new();
-        let mut receipts = FuturesUnordered::new();
         loop {
-            if receipts.is_empty() {
-                let substitute = self.receipts.substitute(self.window.durable());
-                receipts.extend(substitute.map(|it| put_receipt(self.context, self.wal, it)));
-            }
-            let conditions = self.observe(puts.is_empty(), receipts.is_empty());
+            let conditions = self.observe(puts.is_empty());
             let now = conditions.now;
-            if conditions.is_stranded && !self.window.has_room() || self.receipts.is_fenced() {
+            if self.is_stuck(puts.is_empty()) {
                 return;
             }
-            let cut_at = self.cut_due_at(&conditions);
-            if cut_at.is_some_and(|due| due <= now) {
+            let due = self.next_cut(&conditions);
+            if let Some((_, reason)) = due.filter(|&(at, _)| at <= now) {
                 let object = self.cut(&conditions);
                 puts.push(put_object(self.context, self.wal, object));
-                // A full batch is cut ahead of the schedule, which then stands.
-                if self.schedule.next_cut <= now {
+                // A full batch or a second object is cut ahead of the schedule, which then stands.
+                if self.schedule.next_cut <= now && reason == CutReason::Progress {
                     self.schedule_next_cut(&conditions);
                 }
                 continue;
             }
 
-            let is_waiting = !self.in_flight.is_empty() || !self.landed.is_empty();
+            let is_waiting = self.awaited_since().or(self.lacks_keys_since).is_some();
             let needs_update = is_waiting || conditions.has_backpressure;
             let update_at = needs_update.then_some(now + BACKPRESSURE_UPDATE_INTERVAL);
-            let wake_at = cut_at.into_iter().chain(update_at).min();
+            let wake_at = due.map(|(at, _)| at).into_iter().chain(update_at).min();
             let timer = OptionFuture::from(wake_at.map(|wake_at| host.sleep(wake_at - now)));
             tokio::select! {
                 biased;
-                Some(confirmed) = checks.next() => {
-                    let Some(batches) = confirmed else { return };
-                    self.note_confirmed(batches);
-                }
-                Some((batch, is_stored)) = receipts.next() => if is_stored {
-                    self.receipts.note_stored(batch);
-                    self.advance_durable_prefix();
-                } else {
-                    self.receipts.note_closed(batch);
-                },
                 Some((landing, object)) = puts.next() => {
                     self.carry_budget.note_ended(host.now(), &object, landing);
                     match landing {
                         Some(Landing::Fenced) => return,
                         Some(Landing::Spoiled) | None => {}
-                        Some(Landing::Landed) => {
-                            let due = WalReceipts::due(self.note_landed(&object));
-                            receipts.extend(due.map(|it| put_receipt(self.context, self.wal, it)));
-                            checks.push(confirm(self.context, self.wal, object));
-                        }
+                        Some(Landing::Landed) => self.note_landed(&object),
                     }
                 }
                 Some(()) = timer => {
@@ -170,7 +152,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
                         self.wal.turns_in_vain.fetch_add(1, Relaxed);
                     }
                 }
-                () = self.wal.witness_advanced.notified(), if conditions.is_out_of_reach => {}
+                () = self.wal.rings.unblocked.notified() => {}
                 () = self.wal.batch_begun.notified() => {
                     // The batch is due already, so the writer has been idle.
                     if host.now() > self.schedule.next_cut {
@@ -181,22 +163,22 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         }
     }
 
-    /// Reads the state of the store and of the batches in flight, and updates the backpressure.
-    fn observe(&mut self, has_no_puts: bool, has_no_receipts: bool) -> WriterConditions {
+    /// Reads the state of the store and of the batches in flight, and updates the backpressure and the
+    /// limit on carry.
+    fn observe(&mut self, has_no_puts: bool) -> WriterConditions {
         let now = self.context.host.now();
         let capacity = self.wal.buckets.log_capacity();
+        let lacks_keys = !self.wal.rings.read(WriterProtocol::has_keys) && self.is_wanted();
+        self.lacks_keys_since = lacks_keys.then(|| self.lacks_keys_since.unwrap_or(now));
+        self.publish_lag();
         // A large batch takes a while to transfer even to a store that has capacity to spare.
-        let oldest = self.in_flight.front();
+        let oldest = self.in_flight.iter().find(|(_, batch)| !batch.is_empty());
         let transfer = oldest.map_or(Duration::ZERO, |(_, it)| slow_transfer(it.entry_bytes));
-        let lag = oldest.map_or(Duration::ZERO, |&(cut, _)| (now - cut).saturating_sub(transfer));
+        let age = self.in_flight_since().map_or(Duration::ZERO, |since| now - since);
+        let lag = age.saturating_sub(transfer);
         let was_reached = self.wal.open_batch().has_reached_lag_limit();
         let allowed = self.lag_limit.update(now, lag, was_reached);
-        let overdue = self.lag_limit.overdue(self.confirmation_lag(now));
-        if !overdue.is_zero() {
-            self.wal.buckets.note_overdue_batch(overdue);
-        }
-        let pause = capacity.confirmation_delay.min(WAL_MAX_INTERVAL);
-        self.wal.limit_lag(allowed, pause, self.in_flight.iter().map(|(_, batch)| batch));
+        self.wal.limit_lag(allowed, self.in_flight.iter().map(|(_, batch)| batch));
 
         // A batch that is merely queued must not be hedged: that takes bandwidth the store lacks.
         let has_backpressure = allowed.is_some();
@@ -206,81 +188,107 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let min_queueing = if has_backpressure { WAL_TARGET_LAG } else { Duration::ZERO };
         let queueing = capacity.queueing_delay.unwrap_or_default().max(min_queueing);
         let hedge_after = scale_to_store(WAL_HEDGE_AFTER, &capacity) + transfer + queueing * 2;
-        let lacks_receipt = has_no_receipts && self.receipts.end() < self.window.durable();
-        let is_stranded = has_no_puts && (!self.window.is_empty() || lacks_receipt);
-        let next_slot = self.window.durable() + self.in_flight.len() as u64;
-        let is_out_of_reach = next_slot >= self.wal.reach_end();
-        WriterConditions {
-            now,
-            capacity,
-            lag,
-            has_backpressure,
-            hedge_after,
-            pause,
-            is_stranded,
-            is_out_of_reach,
+
+        // If batches are late in spite of carry, all PUTs are slow, and more bytes would add to
+        // that.
+        let carry_helps = lag < WAL_HEDGE_AFTER || !capacity.is_backed_up;
+        let may_carry = self.carry_budget.has_room(now);
+        self.window.limit_carry(if may_carry && carry_helps { capacity.carried_batches } else { 0 });
+        let is_stranded = has_no_puts && self.in_flight_since().is_some();
+        WriterConditions { now, capacity, has_backpressure, hedge_after, may_carry, is_stranded }
+    }
+
+    /// When the oldest batch was cut that somebody waits for. Nobody waits for an empty one.
+    fn awaited_since(&self) -> Option<Instant> {
+        let mut undurable = self.landed.iter().chain(&self.in_flight);
+        undurable.find(|(_, batch)| !batch.is_empty()).map(|&(cut_at, _)| cut_at)
+    }
+
+    /// Since when somebody has been waiting for the oldest batch in flight.
+    fn in_flight_since(&self) -> Option<Instant> {
+        Some(self.in_flight.front()?.0.max(self.awaited_since()?))
+    }
+
+    fn is_wanted(&self) -> bool {
+        self.awaited_since().is_some() || self.wal.has_work() || self.wal.has_full_batch()
+    }
+
+    /// Whether no slot can ever be cut again.
+    fn is_stuck(&self, has_no_puts: bool) -> bool {
+        let (has_room, may_cut) = self.wal.rings.read(|it| (it.has_room(), it.may_cut()));
+        has_no_puts && !has_room
+            || !may_cut && self.wal.buckets.has_lost_majority() && self.is_wanted()
+    }
+
+    /// When to cut the next batch, and why. `None` if there is no need, or the next slot may not be
+    /// started yet.
+    fn next_cut(&self, conditions: &WriterConditions) -> Option<(Instant, CutReason)> {
+        let rings = &self.wal.rings;
+        if !rings.read(WriterProtocol::may_cut) {
+            return None;
         }
-    }
-
-    /// For how long the oldest landed batch has been waiting for its confirmations. A late PUT does not
-    /// count: it may be short of bandwidth, of which a pause would only leave some unused.
-    fn confirmation_lag(&self, now: Instant) -> Duration {
-        let oldest = self.landed.iter().find(|(.., batch)| !self.is_ready(batch.number));
-        oldest.map_or(Duration::ZERO, |&(_, landed_at, _)| now - landed_at)
-    }
-
-    /// Whether a batch is confirmed and has a receipt.
-    fn is_ready(&self, batch: BatchNo) -> bool {
-        batch < self.receipts.end() && self.confirmed.contains(&batch)
-    }
-
-    /// When to cut the next batch, be it for new entries or as a hedge. `None` if there is no need,
-    /// or the next slot may not be started yet.
-    fn cut_due_at(&self, conditions: &WriterConditions) -> Option<Instant> {
-        let is_awaited = self.in_flight.iter().any(|(_, batch)| !batch.is_empty());
-        let next_cut = self.schedule.next_cut.max(self.last_cut + conditions.pause);
-        let due = match self.in_flight.back() {
-            _ if !self.window.has_room() || conditions.is_out_of_reach => return None,
-            _ if self.wal.has_full_batch() => conditions.now,
-            _ if conditions.is_stranded || self.wal.has_work() => next_cut,
-            Some((cut, _)) if is_awaited => next_cut.max(*cut + conditions.hedge_after),
-            _ => return None,
+        let scheduled = self.schedule.next_cut;
+        let is_filling = self.wal.durable() < rings.fill_until();
+        let hedge_at = scheduled.max(self.last_cut + conditions.hedge_after);
+        let needs = [
+            self.wal.has_full_batch().then_some(conditions.now),
+            (self.wal.has_work() || conditions.is_stranded || is_filling).then_some(scheduled),
+            self.second_object_due_at(),
+            self.awaited_since().map(|_| hedge_at),
+        ];
+        let (due, reason) = match needs.into_iter().flatten().min() {
+            Some(due) => (due, CutReason::Progress),
+            None if rings.read(WriterProtocol::has_unstated_end) => {
+                (scheduled.max(self.last_cut + WAL_IDLE_BATCH_AFTER), CutReason::Idle)
+            }
+            None => return None,
         };
-        Some(due.max(conditions.now + conditions.capacity.wait))
+        Some((due.max(conditions.now + conditions.capacity.wait), reason))
+    }
+
+    /// When to cut the second object of a batch that has none. A busy writer's next batch serves as that.
+    /// `None` also while a batch that cannot be carried has yet to land.
+    fn second_object_due_at(&self) -> Option<Instant> {
+        let (batch, landed) = self.wal.rings.read(|it| (it.lacks_second_object(), it.landed()));
+        let can_carry = self.window.can_carry(batch?);
+        let patience = match () {
+            () if !can_carry && batch? >= landed => return None,
+            () if self.is_last_batch_lone => Duration::ZERO,
+            () if can_carry || self.wal.has_work() => WAL_HEDGE_AFTER,
+            // The object is tiny, so a store that is short of bandwidth is no reason to put it off.
+            () => self.configured_interval().min(WAL_HEDGE_AFTER),
+        };
+        Some(self.schedule.next_cut.min(self.last_cut + patience))
     }
 
     /// Cuts the open batch, and returns the object that holds it and the batches that it carries.
     fn cut(&mut self, conditions: &WriterConditions) -> SlotObject {
-        let &WriterConditions { now, capacity, lag, hedge_after, is_stranded, .. } = conditions;
-        let host = &self.context.host;
+        let &WriterConditions { now, hedge_after, may_carry, is_stranded, .. } = conditions;
+        let (host, rings) = (&self.context.host, &self.wal.rings);
         let batch = self.wal.cut();
-        self.last_cut = now;
-        if batch.is_empty() {
+        let is_awaited = self.awaited_since().is_some();
+        if batch.is_empty() && is_awaited && (is_stranded || now - self.last_cut >= hedge_after) {
             host.note(Event::BatchHedged);
         }
-        let may_carry = self.carry_budget.has_room(now);
+        self.last_cut = now;
+        self.is_last_batch_lone = !is_awaited;
         // A batch that is too large to be carried is sent again each time that its age doubles.
-        let is_overdue = |&(cut, _): &(Instant, WalBatch)| {
-            now - self.last_rescue.max(cut) >= hedge_after.max(self.last_rescue - cut)
+        let is_overdue = |since: Instant| {
+            now - self.last_rescue.max(since) >= hedge_after.max(self.last_rescue - since)
         };
-        let rescue = is_stranded || may_carry && self.in_flight.front().is_some_and(is_overdue);
+        let rescue = is_stranded || may_carry && self.in_flight_since().is_some_and(is_overdue);
         if rescue {
             self.last_rescue = now;
         }
-        // If batches are late in spite of carry, all PUTs are slow, and more bytes would add to
-        // that.
-        let carry_helps = lag < WAL_HEDGE_AFTER || !capacity.is_backed_up;
-        let carried_batches = if may_carry && carry_helps { capacity.carried_batches } else { 0 };
-        self.window.limit_carry(carried_batches);
-        self.window.name_adoptions(self.wal.receipt_body.lock().clone());
-        let object = self.window.cut(encode_batch(&batch.entries), rescue);
-        assert_eq!(object.slot, batch.number, "a batch must be written to the slot of its number");
-        if !self.window.has_room() {
+        self.window.name_adoptions(rings.adoptions.lock().clone());
+        let frame = encode_batch(&batch.entries);
+        let object = rings.step(|it| self.window.cut(it, frame, batch.is_empty(), rescue));
+        assert_eq!(object.cut.slot, batch.number, "a batch must go to the slot of its number");
+        if !rings.read(WriterProtocol::has_room) {
             host.note(Event::WindowFull);
         }
         self.carry_budget.note_sent(&object);
         self.in_flight.push_back((now, batch));
-        self.update_lag();
         object
     }
 
@@ -301,41 +309,26 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         WAL_MAX_INTERVAL / self.context.config.log_puts_per_s.max(1)
     }
 
-    /// Notes that `object` is in the bucket. Returns the batches that join the landed prefix.
-    fn note_landed(&mut self, object: &SlotObject) -> Range<BatchNo> {
+    /// Notes that `object` is in the bucket, and acknowledges the batches that this makes durable.
+    fn note_landed(&mut self, object: &SlotObject) {
         let host = &self.context.host;
-        let before = self.window.durable();
-        self.window.landed(object);
-        let end = self.window.durable();
-        while let Some((cut_at, batch)) = self.in_flight.pop_front_if(|(_, it)| it.number < end) {
+        let (landed, durable) = self.wal.rings.step(|protocol| {
+            self.window.landed(protocol, object);
+            (protocol.landed(), protocol.durable())
+        });
+        while let Some((cut_at, batch)) = self.in_flight.pop_front_if(|(_, it)| it.number < landed) {
             self.lag_limit.note_durable(host.now(), cut_at, batch.entry_bytes);
-            if batch.number < object.slot {
+            if batch.number < object.cut.slot {
                 host.note(Event::BatchCarried);
             }
-            self.landed.push_back((cut_at, host.now(), batch));
+            self.landed.push_back((cut_at, batch));
         }
-        self.update_lag();
-        before..end
-    }
-
-    fn note_confirmed(&mut self, batches: Vec<BatchNo>) {
-        self.confirmed.extend(batches.into_iter().filter(|&batch| batch >= self.wal.durable()));
-        self.advance_durable_prefix();
-    }
-
-    /// Acknowledges the batches that are confirmed and have a receipt.
-    fn advance_durable_prefix(&mut self) {
-        let mut end = self.wal.durable();
-        while self.is_ready(end) {
-            end = end + 1;
-        }
-        if end == self.wal.durable() {
+        if durable == self.wal.durable() {
             return;
         }
-        self.confirmed.retain(|&batch| batch >= end);
-        self.wal.set_durable(end);
+        self.wal.set_durable(durable);
         self.wal.is_acknowledging.send_modify(|it| *it = true);
-        while let Some((.., mut batch)) = self.landed.pop_front_if(|(.., it)| it.number < end) {
+        while let Some((_, mut batch)) = self.landed.pop_front_if(|(_, it)| it.number < durable) {
             self.wal.turns_in_vain.store(0, Relaxed);
             for (&key, entry) in batch.keys.iter().zip(&batch.entries) {
                 (self.on_durable)(key, entry);
@@ -344,67 +337,17 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             self.wal.push_to_backlog(batch);
         }
         self.wal.is_acknowledging.send_modify(|it| *it = false);
-        self.update_lag();
     }
 
-    fn update_lag(&self) {
-        let in_flight = self.in_flight.front().map(|&(cut_at, _)| cut_at);
-        let landed = self.landed.front();
-        *self.wal.oldest_in_flight_cut_at.lock() = landed.map(|&(cut_at, ..)| cut_at).or(in_flight);
-        let landed_at = landed.map(|&(_, landed_at, _)| landed_at);
-        *self.wal.step_waiting_since.lock() = landed_at.into_iter().chain(in_flight).min();
-    }
-}
-
-/// Gives back the batches of a landed object once it is known to be in the cluster's bucket, or no longer
-/// matters. `None` if the epoch is over.
-///
-/// A PUT's answer does not tell which bucket took it, so the main store must show its claim afterwards,
-/// and the object too, or it is written again. A log bucket has done the like already, as a part of the landing.
-async fn confirm(
-    context: &Arc<NodeContext>,
-    wal: &WalBuffer,
-    object: SlotObject,
-) -> Option<Vec<BatchNo>> {
-    let is_superfluous = || wal.durable() > object.slot;
-    if !wal.buckets.recorded().is_empty() || is_superfluous() {
-        return Some(object.covers);
-    }
-    loop {
-        let check = {
-            let context = context.clone();
-            let key = wal.keys.slot(object.slot);
-            let bytes = object.bytes() as u64;
-            async move { context.bucket_check.has_at_once(&key, bytes).await }
-        };
-        // A superfluous object may have been collected meanwhile.
-        if context.host.spawn(ThreadPool::Store, check).await || is_superfluous() {
-            return Some(object.covers);
-        }
-        tracing::warn!(key = wal.keys.slot(object.slot), "a WAL object does not read back");
-        if write_slot(&wal.buckets, wal.keys, &object).await != Landing::Landed {
-            return None;
-        }
-    }
-}
-
-/// Gives back `batch`, and whether it has its receipt or needs none any more.
-async fn put_receipt(context: &NodeContext, wal: &WalBuffer, batch: BatchNo) -> (BatchNo, bool) {
-    let body = wal.receipt_body.lock().clone();
-    let superfluous = async {
-        while wal.durable() <= batch {
-            context.host.sleep(UNPACED_HEDGE_AFTER).await;
-        }
-    };
-    tokio::select! {
-        biased;
-        is_stored = write_receipt(&wal.buckets, wal.keys.node, batch, body) => (batch, is_stored),
-        () = superfluous => (batch, true),
+    fn publish_lag(&self) {
+        let or_for_keys = |since: Option<Instant>| since.into_iter().chain(self.lacks_keys_since);
+        *self.wal.waiting_since.lock() = or_for_keys(self.awaited_since()).min();
+        *self.wal.step_waiting_since.lock() = or_for_keys(self.in_flight_since()).min();
     }
 }
 
 /// Writes the object to its slot. Gives up, with `None`, if later objects have made all of its
-/// batches durable and it is not worth a second copy of them.
+/// batches durable and it is not worth one more copy of them.
 async fn put_object(
     context: &NodeContext,
     wal: &WalBuffer,
@@ -413,14 +356,14 @@ async fn put_object(
     let superfluous = async {
         loop {
             context.host.sleep(WAL_HEDGE_AFTER).await;
-            if wal.durable() > object.slot && !wal.buckets.wants_superfluous_objects() {
+            if wal.durable() > object.cut.slot && !wal.buckets.wants_superfluous_objects() {
                 return;
             }
         }
     };
     let landing = tokio::select! {
         biased;
-        landing = write_slot(&wal.buckets, wal.keys, &object) => Some(landing),
+        landing = wal.rings.store.write(&object) => Some(landing),
         () = superfluous => None,
     };
     (landing, object)

@@ -8,7 +8,6 @@ mod pages;
 mod priority;
 mod read;
 mod retry;
-mod unpaced;
 mod unreadable;
 mod write;
 
@@ -24,7 +23,7 @@ use tokio::sync::Notify;
 
 pub(crate) use self::congestion::Requesters;
 use self::congestion::{CongestionController, StoreRequest};
-pub use self::congestion::{LogCapacity, UnpacedKind};
+pub use self::congestion::LogCapacity;
 pub use self::error::{ReadError, Unreadable};
 use self::failing::FailingKeys;
 pub use self::pages::ListingPages;
@@ -122,11 +121,6 @@ impl RetryingStore {
     /// Tells the congestion controller that the log lags, so that carry goes before any append is refused.
     pub(crate) fn note_log_lag(&self) {
         self.controller.give_up_carry();
-    }
-
-    /// Tells the congestion controller by how much the log's oldest unconfirmed batch is `overdue`.
-    pub(crate) fn note_overdue_batch(&self, overdue: Duration) {
-        self.controller.note_overdue_batch(overdue);
     }
 
     /// How long the store has left all requests unanswered. Zero if it is answering.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use freshet_core::Timestamp;
 use freshet_host::Event;
 
-use super::congestion::{StoreRequest, UnpacedKind};
+use super::congestion::StoreRequest;
 use super::unreadable::get_if_present;
 use super::{ReadError, RetryingStore, Unreadable};
 use crate::{ListedObject, Store, StoreError, Tagged, keys, timing};
@@ -55,36 +55,12 @@ impl RetryingStore {
         self.retry_forever(key, StoreRequest::GetUpTo(0), call).await
     }
 
-    /// Makes one attempt to read a small object, outside congestion control. So it waits behind no
-    /// other request, and its speed does not pass for that of a class with large ones.
-    pub(crate) async fn get_unpaced(
-        &self,
-        key: &str,
-        range: Option<Range<u64>>,
-    ) -> Result<Bytes, StoreError> {
-        self.store.get(key, range).await
-    }
-
     /// Whether the bucket has all `bytes` of an object, by a read of the last. A denial says nothing
     /// against it.
     pub(crate) async fn has_whole(&self, key: &str, bytes: u64) -> bool {
         let last = Some(bytes.saturating_sub(1)..bytes);
         let found = self.get_or_diagnose(key, last, StoreRequest::Get(1), Duration::MAX).await;
         found.map_or(true, |found| found.is_some_and(|last| !last.body.is_empty()))
-    }
-
-    /// Whether the bucket has all `bytes` of an object, for a caller that must not queue behind others.
-    pub async fn has_whole_at_once(&self, key: &str, bytes: u64) -> bool {
-        let first = async {
-            match self.get_unpaced(key, Some(bytes - 1..bytes)).await {
-                Ok(last) => Some(!last.is_empty()),
-                Err(StoreError::NotFound) => Some(false),
-                Err(_) => None,
-            }
-        };
-        // No later request stands in for this one, so it is hedged as soon as any GET is.
-        let patience = self.health.lock().hedge_after;
-        self.attempt_unpaced(UnpacedKind::Get, patience, first, self.has_whole(key, bytes)).await
     }
 
     /// Reads a whole object, or at most its first `limit` bytes. `bytes` is a guess at its size.

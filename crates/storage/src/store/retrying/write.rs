@@ -64,11 +64,6 @@ impl RetryingStore {
         self.retry_forever(key, request, call).await
     }
 
-    /// Makes one attempt to write a small object if its key is free, outside congestion control.
-    pub(crate) async fn put_unpaced(&self, key: &str, body: Bytes) -> Result<(), StoreError> {
-        self.store.put(key, vec![body], Put::IfAbsent).await.map(drop)
-    }
-
     /// Stores `body` as a new object, and returns its ID. Each attempt has an ID of its own, so an
     /// abandoned attempt cannot land later, whole or torn, on top of the successful one.
     pub(crate) async fn upload(

@@ -72,43 +72,6 @@ impl LatencyEstimator {
     }
 }
 
-/// The least of the last few latencies, like LEDBAT's current delay (RFC 6817). One straggler does not
-/// raise it, and one quick answer shows that a queue is gone.
-#[derive(Default)]
-pub(super) struct CurrentLatency([Duration; CURRENT_SAMPLES]);
-
-impl CurrentLatency {
-    pub fn get(&self) -> Duration {
-        self.0.into_iter().min().unwrap_or_default()
-    }
-
-    pub fn learn(&mut self, took: Duration) {
-        self.0.rotate_right(1);
-        self.0[0] = took.min(timing::LONGEST_DELAY_SAMPLE);
-    }
-}
-
-/// The highest recent delay, up to [`timing::HIGHEST_DELAY_PEAK`]. It fades over [`timing::DELAY_PEAK_FADES_IN`].
-#[derive(Default)]
-pub(super) struct DelayPeak {
-    delay: Duration,
-    at: Instant,
-}
-
-impl DelayPeak {
-    pub fn get(&self, now: Instant) -> Duration {
-        let faded = (now - self.at).div_duration_f64(timing::DELAY_PEAK_FADES_IN);
-        self.delay.mul_f64(1.0 - faded.min(1.0))
-    }
-
-    pub fn learn(&mut self, now: Instant, delay: Duration) {
-        let delay = delay.min(timing::HIGHEST_DELAY_PEAK);
-        if delay > self.get(now) {
-            *self = Self { delay, at: now };
-        }
-    }
-}
-
 /// The longest that these bytes are expected to take, however congested the store is.
 pub(super) fn longest_transfer(bytes: u64) -> Duration {
     timing::transfer(timing::LONGEST_TRANSFER_PER_BYTE, bytes)

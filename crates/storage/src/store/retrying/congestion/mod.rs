@@ -27,7 +27,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use self::carry::CarryLimit;
 use self::class::{AttemptPlan, PriorityClass};
-use self::latency::{CurrentLatency, DelayPeak, LatencyEstimator};
+use self::latency::LatencyEstimator;
 use self::queue::AttemptId;
 pub(crate) use self::queue::Requesters;
 use crate::{StoreError, StorePriority, timing};
@@ -41,13 +41,6 @@ pub(super) enum StoreRequest {
     GetUpTo(u64),
     /// A LIST or a bulk delete. Either can take half a minute on a store that is not congested.
     Bulk,
-}
-
-/// The kinds of request that bypass the controller. A store may be short of capacity for one alone.
-#[derive(Clone, Copy)]
-pub enum UnpacedKind {
-    Put,
-    Get,
 }
 
 /// How much of this node's WAL traffic the store can take now.
@@ -65,9 +58,6 @@ pub struct LogCapacity {
     pub queueing_delay: Option<Duration>,
     /// About the lower quartile of the latency of small PUTs, when nothing queues.
     pub baseline: Duration,
-    /// By how much batches are confirmed late, or have lately been. The requests that confirm them
-    /// bypass congestion control, so fewer batches are the only way to fewer of those.
-    pub confirmation_delay: Duration,
 }
 
 pub(super) struct CongestionController {
@@ -83,9 +73,6 @@ struct CongestionState {
     gets: LatencyEstimator,
     /// A moving average of how late the log's requests are.
     log_delay: Duration,
-    /// For each [`UnpacedKind`].
-    unpaced: [CurrentLatency; 2],
-    confirmation_peak: DelayPeak,
     round_began: Instant,
     serial: u64,
     is_dispatching: bool,
@@ -109,8 +96,6 @@ impl CongestionController {
             puts: LatencyEstimator::default(),
             gets: LatencyEstimator::default(),
             log_delay: Duration::ZERO,
-            unpaced: Default::default(),
-            confirmation_peak: DelayPeak::default(),
             round_began: host.now(),
             serial: 0,
             is_dispatching: false,
@@ -175,29 +160,7 @@ impl CongestionController {
             carry_share: state.carry.share(now),
             queueing_delay: state.queueing_delay(now),
             baseline: state.puts.baseline,
-            confirmation_delay: state.confirmation_delay().max(state.confirmation_peak.get(now)),
         }
-    }
-
-    pub fn unpaced_latency(&self, kind: UnpacedKind) -> Duration {
-        self.state.lock().unpaced[kind as usize].get()
-    }
-
-    /// Learns from a request that waited in no queue here, and has been answered.
-    pub fn note_unpaced(&self, kind: UnpacedKind, took: Duration) {
-        let mut state = self.state.lock();
-        state.unpaced[kind as usize].learn(took);
-        let delay = state.confirmation_delay();
-        // A healthy store's scatter must not count for seconds.
-        if delay > state.puts.late_after(0) {
-            state.confirmation_peak.learn(self.host.now(), delay);
-        }
-    }
-
-    /// Learns from a batch that is still not confirmed. Requests that are stuck, as in a store's queue of
-    /// connections to accept, show in no latency, while those that pass them look prompt.
-    pub fn note_overdue_batch(&self, overdue: Duration) {
-        self.state.lock().confirmation_peak.learn(self.host.now(), overdue);
     }
 
     /// Halves the carry if it is whole while PUTs are late, for a log that lags. The delay signal can miss
@@ -243,12 +206,6 @@ impl CongestionState {
 
     fn queueing_delay(&self, now: Instant) -> Option<Duration> {
         self.carry.was_cut_recently(now).then_some(self.log_delay)
-    }
-
-    /// GETs are judged as PUTs are, since a writer may make too few others to have a baseline for them.
-    fn confirmation_delay(&self) -> Duration {
-        let latency = self.unpaced.iter().map(CurrentLatency::get).max().unwrap_or_default();
-        latency.saturating_sub(self.puts.late_after(0))
     }
 
     fn plan(&self, request: StoreRequest) -> AttemptPlan {

@@ -1,0 +1,70 @@
+//! What the WAL's rings need from time to time: to be made known, and to be cleared of old records.
+
+use std::sync::Arc;
+
+use freshet_core::cluster::{ClusterMap, PurgeStage};
+use futures::future::join3;
+
+use super::gc::GarbageCollector;
+use crate::context::NodeContext;
+use crate::owner::shards::{Committer, OwnedShards};
+use crate::owner::wal::WalRings;
+use crate::timing::owner::{LONGEST_RING_RENEWAL_INTERVAL, PURGE_RING_RENEWAL_PAUSE};
+
+pub(crate) struct RingUpkeep {
+    pub context: Arc<NodeContext>,
+    pub rings: Arc<WalRings>,
+    pub committer: Arc<Committer>,
+    pub shards: Arc<OwnedShards>,
+    pub gc: Arc<GarbageCollector>,
+}
+
+impl RingUpkeep {
+    pub async fn run(self) {
+        join3(self.announce_keys(), self.renew_periodically(), self.renew_for_purges()).await;
+    }
+
+    /// Tells the database and a marker that the first keys exist, unless the first adoption could say so
+    /// already. From then on the loss of the whole WAL cannot pass for a WAL that was never begun.
+    async fn announce_keys(&self) {
+        let mut sets = self.shards.subscribe();
+        while sets.borrow_and_update().shards.is_empty() {
+            sets.changed().await;
+        }
+        self.rings.until_ready().await;
+        if self.committer.lock().await.name_rings(|| self.rings.current()).await {
+            self.gc.save_marker().await;
+        }
+    }
+
+    /// Deleted records must leave the WAL within `reclaim_within`, as they leave the runs.
+    async fn renew_periodically(&self) {
+        let period = (self.context.config.reclaim_within / 4).min(LONGEST_RING_RENEWAL_INTERVAL);
+        loop {
+            self.rings.until_holding_records().await;
+            self.context.host.sleep(period).await;
+            self.rings.renew().await;
+        }
+    }
+
+    /// A purge ends once every key has gone that held an object at its first sweep. That sweep may come
+    /// after a renewal, so renewals are repeated, ever more seldom, for as long as the purge waits.
+    async fn renew_for_purges(&self) {
+        let NodeContext { host, map_watcher, .. } = &*self.context;
+        let sweeping = |map: &ClusterMap| {
+            let purge = map.purges().running.as_ref()?;
+            (purge.stage == PurgeStage::Sweep).then_some(purge.request.id)
+        };
+        loop {
+            let purge = sweeping(&*map_watcher.wait_for(|map| sweeping(map).is_some()).await);
+            let began = host.now();
+            while sweeping(&self.context.map()) == purge {
+                if self.rings.is_used() {
+                    self.rings.renew().await;
+                }
+                let pause = PURGE_RING_RENEWAL_PAUSE.max((host.now() - began) / 2);
+                host.timeout(pause, map_watcher.wait_for(|map| sweeping(map) != purge)).await;
+            }
+        }
+    }
+}
