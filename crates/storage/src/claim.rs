@@ -10,7 +10,7 @@ use freshet_core::codec::Versioned;
 use freshet_meta::BucketClaim;
 
 use crate::store::retrying::READS_BEFORE_DAMAGE;
-use crate::{Put, RetryingStore, StoreError, StorePriority, frame, keys};
+use crate::{Put, RetryingStore, StorePriority, frame, keys};
 
 /// The newest generation in the chain, and the claim that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -20,7 +20,7 @@ use futures::future::{OptionFuture, join, join_all, join5};
 use crate::keys::{self, WalKeys};
 use crate::lsm::{Manifest, RunReader, Scan};
 use crate::markers::{MarkerReceipt, ProgressMarker, Roots};
-use crate::wal::{BLANK_BYTES, FENCE_BYTES, LogFolder};
+use crate::wal::{BLANK_BYTES, FENCE_BYTES, LogFolder, parse_receipt};
 use crate::{ListedObject, ListingPages, Put, ReadError, RetryingStore, StorePriority, timing};
 
 /// The most stream objects that a sweep holds. Each page costs a scan of its shard's directories.
@@ -333,8 +333,8 @@ impl Inventory {
             !kept_logs.contains(&node)
                 && needed_from.map_or(are_roots_latest, |from| batch + 1 < from)
         };
-        let receipts = self.wal_receipts.iter().filter(|listed| listed.bytes > 0);
-        receipts.filter(move |it| keys::parse_wal_receipt(&it.key).is_some_and(is_orphan)).map(|it| it.key.clone())
+        let receipts = self.wal_receipts.iter();
+        receipts.filter(move |it| parse_receipt(it).is_some_and(is_orphan)).map(|it| it.key.clone())
     }
 
     /// In WALs of earlier releases, which have a key for each slot.

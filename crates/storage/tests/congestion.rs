@@ -16,7 +16,7 @@ use freshet_storage::lsm::{CacheSizes, Run, RunReader, TableSizes};
 use freshet_storage::markers::ProgressMarker;
 use freshet_storage::{
     ListedObject, ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, StoreError,
-    Tag, Tagged, UnpacedKind,
+    Tag, Tagged,
 };
 use parking_lot::Mutex;
 
@@ -136,27 +136,4 @@ async fn a_store_that_throttles_is_neither_stalled_nor_fit_for_a_recovery() {
     *store.down_until.lock() = store.host.now() + seconds(20);
     *store.error.lock() = StoreError::Throttled("slow down".to_owned());
     assert_eq!((bucket.probe().await, bucket.stalled()), (false, Duration::ZERO));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_confirmation_is_not_hedged_while_it_is_as_slow_as_the_last_ones() {
-    let (store, bucket) = Slow::open(Duration::ZERO);
-    let is_hedged = async |latency_ms| {
-        let mut was_hedged = false;
-        let first = async {
-            store.host.sleep(Duration::from_millis(latency_ms)).await;
-            Some(())
-        };
-        let hedge = async {
-            was_hedged = true;
-            std::future::pending().await
-        };
-        bucket.attempt_unpaced(UnpacedKind::Get, Duration::from_millis(300), first, hedge).await;
-        was_hedged
-    };
-    for _ in 0..3 {
-        assert!(is_hedged(500).await);
-    }
-    assert!(!is_hedged(900).await);
-    assert!(is_hedged(1100).await);
 }

@@ -17,7 +17,7 @@ use freshet_meta::{Commit, TableRow};
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{Run, WrittenTable};
 use freshet_storage::wal::UncommittedCheckpoint;
-use freshet_storage::{ObjectIdLease, StorePriority, keys};
+use freshet_storage::{ObjectIdLease, StorePriority};
 use parking_lot::Mutex;
 
 use super::gc::GarbageCollector;

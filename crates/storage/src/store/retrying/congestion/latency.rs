@@ -2,14 +2,11 @@
 
 use std::time::Duration;
 
-use freshet_host::Instant;
-
 use crate::timing;
 
 /// The latency of a request up to this size says little of bandwidth.
 const SMALL_BYTES: u64 = 256 << 10;
 const SAMPLES: usize = 16;
-const CURRENT_SAMPLES: usize = 3;
 
 pub(super) struct LatencyEstimator {
     /// A low estimate of the lower quartile of small requests. The minimum, which LEDBAT uses,
