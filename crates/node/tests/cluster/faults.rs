@@ -1,6 +1,6 @@
 //! Fault injection between one node and its store and database. A test can see calls and hold them up.
 //!
-//! A call is identified by a line of text, such as `put log/1-32/000000000007` or
+//! A call is identified by a line of text, such as `put log/1-32/r000000000000-00007` or
 //! `sql commit compaction`.
 
 use std::ops::Range;
@@ -37,6 +37,7 @@ struct State {
     passages: Vec<(Stage, String)>,
     holds: Vec<(Stage, &'static str)>,
     unconditional: bool,
+    wal_puts: Option<Vec<(String, Vec<Bytes>, Put)>>,
     failing_reads: Option<(String, StoreError)>,
     write_latency: Option<Duration>,
     read_latency: Option<Duration>,
@@ -141,6 +142,16 @@ impl Faults {
         self.state.send_modify(|state| state.unconditional = true);
     }
 
+    /// Keeps the PUTs to WALs from now on, so that a test can deliver them again.
+    pub fn record_wal_puts(&self) {
+        self.state.send_modify(|state| state.wal_puts = Some(Vec::new()));
+    }
+
+    /// Those of them that the store has taken.
+    pub fn wal_puts(&self) -> Vec<(String, Vec<Bytes>, Put)> {
+        self.state.borrow().wal_puts.clone().unwrap()
+    }
+
     /// The calls so far whose text has this prefix.
     pub fn calls(&self, beginning: &str) -> Vec<String> {
         self.state.borrow().calls((Stage::Request, beginning), 0).cloned().collect()
@@ -197,8 +208,15 @@ impl Store for Faults {
         if let Some(latency) = latency {
             Host::new(RealMachine::on_current_runtime()).sleep(latency).await;
         }
-        self.pass(&format!("put {key}"), async { self.store_of(key).put(key, body, mode).await })
-            .await
+        let put = async {
+            let tag = self.store_of(key).put(key, body.clone(), mode.clone()).await?;
+            if key.starts_with("log/") && self.state.borrow().wal_puts.is_some() {
+                let put = (key.to_owned(), body, mode);
+                self.state.send_modify(|state| state.wal_puts.as_mut().unwrap().push(put));
+            }
+            Ok(tag)
+        };
+        self.pass(&format!("put {key}"), put).await
     }
 
     async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {

@@ -13,6 +13,8 @@ use freshet_storage::wal::StoreOpener;
 use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError, Tag, Tagged};
 use parking_lot::Mutex;
 
+use crate::wal::{Harm, WalObject, wal_objects};
+
 pub const ZONES: [&str; 3] = ["a", "b", "c"];
 
 #[derive(Default)]
@@ -56,26 +58,34 @@ impl LogStores {
         || *self.folders.lock() = before
     }
 
-    /// Deletes the bucket's last `count` WAL objects, and leaves its cookies.
-    pub async fn lose_last(&self, bucket: &str, count: usize) {
-        let slots = self.slots(bucket).await;
-        let keys = Vec::from_iter(slots.into_iter().rev().take(count).map(|it| it.key));
-        let folders = self.folders.lock().clone();
-        for (_, folder) in folders.iter().filter(|(url, _)| url.starts_with(bucket)) {
-            folder.delete(&keys).await.unwrap();
+    /// Harms the bucket's last `count` WAL objects, which must have entries, and leaves its cookies.
+    pub async fn harm_last(&self, bucket: &str, count: usize, harm: Harm) {
+        let [folder] = &self.folders_of(bucket)[..] else { panic!("{bucket} is shared") };
+        let objects = wal_objects(folder).await;
+        for object in &objects[objects.len() - count..] {
+            assert!(object.has_new_entries());
+            object.harm(folder, harm).await;
         }
+    }
+
+    pub async fn wal_objects(&self, bucket: &str) -> Vec<WalObject> {
+        let mut objects = Vec::new();
+        for folder in self.folders_of(bucket) {
+            objects.extend(wal_objects(&folder).await);
+        }
+        objects
+    }
+
+    fn folders_of(&self, bucket: &str) -> Vec<ObjectStoreBackend> {
+        let folders = self.folders.lock();
+        folders.iter().filter(|(url, _)| url.starts_with(bucket)).map(|it| it.1.clone()).collect()
     }
 
     /// Deletes the bucket's cookies, and leaves its WAL objects.
     pub async fn lose_cookies(&self, bucket: &str) {
-        self.lose_all(bucket, COOKIES).await;
-    }
-
-    pub async fn lose_all(&self, bucket: &str, prefix: &str) {
-        let folders = self.folders.lock().clone();
-        for (_, folder) in folders.iter().filter(|(url, _)| url.starts_with(bucket)) {
-            let listed = folder.list(prefix, prefix.."~").await.unwrap();
-            folder.delete(&Vec::from_iter(listed.into_iter().map(|it| it.key))).await.unwrap();
+        let cookies = Vec::from_iter(self.list(bucket, COOKIES).await.into_iter().map(|it| it.key));
+        for folder in self.folders_of(bucket) {
+            folder.delete(&cookies).await.unwrap();
         }
     }
 
@@ -83,7 +93,7 @@ impl LogStores {
         self.deleted.lock().insert(bucket.to_owned());
     }
 
-    /// The WAL objects and fences in the bucket.
+    /// The WAL objects, blanks and fences in the bucket.
     pub async fn slots(&self, bucket: &str) -> Vec<ListedObject> {
         self.list(bucket, "log/").await
     }

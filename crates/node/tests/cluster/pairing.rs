@@ -293,7 +293,6 @@ async fn no_append_is_acknowledged_from_a_bucket_that_was_swapped_for_its_put_al
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 26")]
 async fn no_append_is_lost_to_a_swap_that_ends_before_the_look_for_the_claim_arrives() {
     let rig = without_checkpoints();
     let (node, faults) = rig.start_faulty().await;
@@ -372,11 +371,11 @@ async fn a_rebuild_fails_if_the_bucket_is_swapped_for_good_before_a_log_is_read(
     let rig = without_checkpoints();
     write_a_record(&rig.start(1).await[0]).await;
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
-    let listing = faults.hold("list acks/1/");
+    let reads = faults.hold("get log/1-");
     let swap = async {
-        listing.caught(1).await;
+        reads.caught(1).await;
         faults.swap_store(empty_store());
-        drop(listing);
+        drop(reads);
     };
     assert!(tokio::join!(crate::rebuild::rebuild_through(&rig, &faults), swap).0.is_err());
 }
@@ -395,27 +394,27 @@ async fn no_node_acts_on_a_marker_for_whose_put_alone_the_bucket_was_swapped() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_empty_log_does_not_count_if_the_bucket_is_swapped_for_its_reads_and_fences_alone() {
+async fn an_empty_log_does_not_count_if_the_bucket_is_swapped_for_its_reads_alone() {
     let rig = without_checkpoints();
     let (sealer, faults) = rig.start_faulty().await;
     let (owner, owner_faults) = rig.start_faulty().await;
     let _silence = owner_faults.hold("sql heartbeat");
     let name = write_a_record(&owner).await;
 
-    let (reads, fences) = (faults.hold("get log/"), faults.hold_answers("put acks/"));
+    let calls = format!("get log/{}-", owner.epoch().unwrap()).leak();
+    let (reads, answers) = (faults.hold(calls), faults.hold_answers(calls));
     drop(owner);
     reads.caught(1).await;
     faults.swap_store(empty_store());
     drop(reads);
-    fences.caught(1).await;
+    answers.caught(1).await;
     rig.host.sleep(Duration::from_millis(1)).await;
     faults.swap_store(rig.store.clone());
-    drop(fences);
+    drop(answers);
     assert_eq!(read_all(&sealer, &name).await.unwrap(), ["paid"]);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 26")]
 async fn no_append_is_acknowledged_while_the_address_leads_to_two_buckets_at_once() {
     let rig = without_checkpoints();
     let (node, faults) = rig.start_faulty().await;

@@ -17,7 +17,8 @@ use freshet_meta::{Database, DatabaseLineage, Incarnation, MemoryDatabase};
 use freshet_node::{
     Environment, Fatal, Mismatch, Node, NodeConfig, Requester, Tuning, Verification, verify,
 };
-use freshet_storage::{ObjectStoreBackend, Put, Store};
+use freshet_storage::markers::{MarkerBody, ProgressMarker};
+use freshet_storage::{ObjectStoreBackend, Put, Store, frame, keys};
 use futures::future::select;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -27,6 +28,7 @@ use crate::clocked_store::ClockedStore;
 use crate::faults::Faults;
 use crate::log_stores::LogStores;
 use crate::seeded::SeededMachine;
+use crate::wal::wal_objects;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -137,9 +139,25 @@ impl Rig {
         self.database.seal(LogPosition(0), node, Command::Seal(node).to_bytes()).await.unwrap();
     }
 
-    /// Waits until every WAL entry is in a committed checkpoint, and has been trimmed from the WAL.
+    /// Waits until every WAL entry is in a committed checkpoint, and a marker shows it trimmed.
     pub async fn until_trimmed(&self) {
-        self.until("a trimmed log", async || self.keys("log/").await.is_empty()).await;
+        self.until_trimmed_where(|_| true).await;
+    }
+
+    /// The same, for the WALs of some nodes.
+    pub async fn until_trimmed_where(&self, is_meant: impl Fn(NodeEpoch) -> bool) {
+        let is_trimmed = async || {
+            let mut trims = BTreeMap::new();
+            for key in self.keys(keys::MARKERS).await {
+                let body = self.store.get(&key, None).await.ok().as_ref().and_then(frame::read);
+                let trim = body.and_then(|it| MarkerBody::from_bytes(&it).ok()).map(|it| it.trim);
+                trims.extend(ProgressMarker::parse(&key).map(|it| it.node).zip(trim));
+            }
+            let objects = wal_objects(&*self.store).await;
+            let mut meant = objects.iter().filter(|it| is_meant(it.node) && !it.batches.is_empty());
+            meant.all(|it| it.batches.last() < trims.get(&it.node))
+        };
+        self.until("a trimmed log", is_trimmed).await;
     }
 
     pub async fn until(&self, what: &str, condition: impl AsyncFn() -> bool) {

@@ -12,6 +12,7 @@ use crate::backups::Vault;
 use crate::faults::Faults;
 use crate::rebuild::{REPLACE, move_shard, try_rebuild};
 use crate::rig::{Rig, append, create, name, name_at, owns};
+use crate::wal::wal_objects;
 
 async fn marker_of(rig: &Rig, node: &Node) -> String {
     let is_own = |key: &String| ProgressMarker::parse(key).map(|it| it.node) == node.epoch();
@@ -190,8 +191,7 @@ async fn the_loss_of_a_marker_and_its_receipt_is_noticed_after_the_wal_has_been_
         for stream in 0..20 {
             create(&node, &name(stream)).await;
         }
-        let wal = format!("log/{}-32/", node.epoch().unwrap());
-        rig.until("a trimmed log", async || rig.keys(&wal).await.is_empty()).await;
+        rig.until_trimmed_where(|it| Some(it) == node.epoch()).await;
         drop(node);
         let lost = [rig.keys("marks/").await, rig.keys("receipts/").await].concat();
         rig.store.delete(&lost).await.unwrap();
@@ -209,7 +209,7 @@ async fn a_backup_notices_the_loss_of_a_marker_together_with_all_receipts() {
     drop(rig.start(1).await);
     let new_owner = rig.start(1).await.remove(0);
     create(&new_owner, &name(0)).await;
-    let mut lost = [rig.keys("receipts/").await, rig.keys("acks/").await].concat();
+    let mut lost = rig.keys("receipts/").await;
     lost.push(marker_of(&rig, &new_owner).await);
     drop(new_owner);
     rig.store.delete(&lost).await.unwrap();
@@ -230,12 +230,11 @@ async fn a_nodes_wal_or_runs_show_the_loss_of_its_marker_and_all_receipts() {
         let new_owner = rig.start(1).await.remove(0);
         create(&new_owner, &name(0)).await;
         if is_trimmed {
-            let wal = format!("log/{}-32/", new_owner.epoch().unwrap());
-            rig.until("a trimmed log", async || rig.keys(&wal).await.is_empty()).await;
+            rig.until_trimmed_where(|it| Some(it) == new_owner.epoch()).await;
         }
         rig.config.weight = 0;
         drop(rig.try_start().await.unwrap());
-        let mut lost = [rig.keys("receipts/").await, rig.keys("acks/").await].concat();
+        let mut lost = rig.keys("receipts/").await;
         lost.push(marker_of(&rig, &new_owner).await);
         drop(new_owner);
         rig.store.delete(&lost).await.unwrap();
@@ -262,8 +261,7 @@ async fn a_wal_or_a_run_shows_a_lost_adoption_though_its_node_has_an_earlier_mar
         create(&node, &name(0)).await;
         let epoch = node.epoch().unwrap();
         if is_trimmed {
-            let wal = format!("log/{epoch}-32/");
-            rig.until("a trimmed log", async || rig.keys(&wal).await.is_empty()).await;
+            rig.until_trimmed_where(|it| it == epoch).await;
         }
         drop(node);
         lose_all_markers_and_receipts(&rig).await;
@@ -284,7 +282,7 @@ async fn a_run_shows_that_its_nodes_earlier_marker_lacks_a_trimmed_part_of_the_w
     let earlier = marker_of(&rig, &node).await;
     let body = rig.store.get(&earlier, None).await.unwrap();
     create(&node, &name(0)).await;
-    rig.until("a trimmed log", async || rig.keys("log/1-32/").await.is_empty()).await;
+    rig.until_trimmed().await;
     drop(node);
     lose_all_markers_and_receipts(&rig).await;
     rig.store.put(&earlier, vec![body], Put::IfAbsent).await.unwrap();
@@ -295,7 +293,7 @@ async fn a_run_shows_that_its_nodes_earlier_marker_lacks_a_trimmed_part_of_the_w
 }
 
 async fn lose_all_markers_and_receipts(rig: &Rig) {
-    for folder in ["marks/", "receipts/", "acks/"] {
+    for folder in ["marks/", "receipts/"] {
         rig.store.delete(&rig.keys(folder).await).await.unwrap();
     }
 }
@@ -305,15 +303,14 @@ async fn objects_that_land_after_their_nodes_marker_was_swept_stop_no_backup_or_
     let rig = Rig::new();
     let node = rig.start(1).await.remove(0);
     create(&node, &name(0)).await;
-    let slot = rig.keys("log/").await.pop().unwrap();
-    let body = rig.store.get(&slot, None).await.unwrap();
+    let object = wal_objects(&*rig.store).await.pop().unwrap();
     rig.until_trimmed().await;
     let marker = marker_of(&rig, &node).await;
     drop(node);
     let node = rig.start(1).await;
     rig.until("a sweep", async || !rig.keys("marks/").await.contains(&marker)).await;
     drop(node);
-    rig.store.put(&slot, vec![body], Put::Overwrite).await.unwrap();
+    object.restore(&*rig.store).await;
 
     assert_eq!(Vault::of(&rig).take().await.streams, 1);
     try_rebuild(&rig, REPLACE).await.unwrap();

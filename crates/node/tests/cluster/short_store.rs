@@ -18,8 +18,6 @@ pub struct ShortStore {
     host: Host,
     pub limits: Arc<Mutex<Limits>>,
     pub traffic: Arc<Mutex<Traffic>>,
-    /// Whether the requests that follow a WAL's PUT take no time, so that an append waits for that alone.
-    pub has_instant_checks: Mutex<bool>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -47,14 +45,9 @@ pub struct Traffic {
 
 impl ShortStore {
     pub fn install(rig: &mut Rig) -> Arc<Self> {
-        let (limits, traffic, has_instant_checks) = Default::default();
-        let store = Arc::new(Self {
-            objects: rig.store.clone(),
-            host: rig.host.clone(),
-            limits,
-            traffic,
-            has_instant_checks,
-        });
+        let (limits, traffic) = Default::default();
+        let store =
+            Arc::new(Self { objects: rig.store.clone(), host: rig.host.clone(), limits, traffic });
         rig.store = store.clone();
         store
     }
@@ -108,9 +101,6 @@ impl Store for ShortStore {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         let bytes = body.iter().map(Bytes::len).sum();
         let is_admitted = !key.starts_with(keys::LOG) || self.admits_log_put(bytes);
-        if key.starts_with(keys::WAL_RECEIPTS) && *self.has_instant_checks.lock() {
-            return self.objects.put(key, body, mode).await;
-        }
         self.serve(bytes).await;
         match is_admitted {
             false => Err(StoreError::Throttled("slow down".to_owned())),
@@ -122,17 +112,14 @@ impl Store for ShortStore {
     async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
         let found = self.objects.get_tagged(key, range).await;
         if key.starts_with(keys::LOG) {
-            let is_stuck = WalKeys::parse_slot(key).is_some_and(|(_, slot)| slot.0 % 8 == 0);
+            let is_stuck = WalKeys::parse_key(key).is_some_and(|(_, key)| key.index % 8 == 0);
             if let Some(stuck_for) = { self.limits.lock().log_gets_stuck_for }.filter(|_| is_stuck)
             {
                 self.host.sleep(stuck_for).await;
             }
             self.traffic.lock().log_bytes_read += found.as_ref().map_or(0, |it| it.body.len());
         }
-        let is_check = key.starts_with(keys::CLAIMS) || key.starts_with(keys::LOG);
-        if !(is_check && *self.has_instant_checks.lock()) {
-            self.serve(found.as_ref().map_or(0, |it| it.body.len())).await;
-        }
+        self.serve(found.as_ref().map_or(0, |it| it.body.len())).await;
         found
     }
 

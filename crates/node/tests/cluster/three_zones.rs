@@ -15,7 +15,9 @@ use crate::faults::Faults;
 use crate::log_stores::{LogStores, ZONES};
 use crate::rebuild::lose_and_rebuild;
 use crate::rig::{Rig, SKIPPED, append, create, history, name, name_at, read_all, soon, stamped};
+use crate::wal::Harm;
 use freshet_storage::backup::{BackupError, EarlierCopies};
+use freshet_storage::wal::FENCE_BYTES;
 
 const FAST: Duration = Duration::from_millis(5);
 
@@ -101,17 +103,8 @@ async fn nothing_is_lost_when_a_node_dies_with_a_bucket_that_had_one_of_two_copi
     }
 }
 
-/// Like [`leave_one_copy_and_the_receipts`], but the receipts are lost too.
-async fn leave_one_copy_of_the_last_object(rig: &Rig) -> StreamName {
-    let name = leave_one_copy_and_the_receipts(rig).await;
-    for zone in ZONES {
-        rig.log_stores.lose_all(zone, "acks/").await;
-    }
-    name
-}
-
 /// Kills a node whose last append only "a" and "b" took, and has "a" lose that append's object.
-async fn leave_one_copy_and_the_receipts(rig: &Rig) -> StreamName {
+async fn leave_one_copy(rig: &Rig, harm: Harm) -> StreamName {
     let (node, faults) = rig.start_faulty().await;
     let name = stream_at(&node).await;
     let _silence = faults.hold("sql heartbeat");
@@ -120,7 +113,7 @@ async fn leave_one_copy_and_the_receipts(rig: &Rig) -> StreamName {
     append(&node, &name, 2, "third").await;
     drop(node);
     rig.host.sleep(Duration::from_secs(1)).await;
-    rig.log_stores.lose_last("a", 2).await;
+    rig.log_stores.harm_last("a", 2, harm).await;
     rig.log_stores.bring_up("c", FAST);
     name
 }
@@ -128,7 +121,7 @@ async fn leave_one_copy_and_the_receipts(rig: &Rig) -> StreamName {
 #[tokio::test(start_paused = true)]
 async fn a_bucket_that_loses_its_end_while_another_is_down_stops_the_shards_until_that_is_back() {
     let rig = rig_with(&ZONES);
-    let name = leave_one_copy_and_the_receipts(&rig).await;
+    let name = leave_one_copy(&rig, Harm::Lost).await;
     rig.log_stores.take_down("b");
     let new_owner = rig.try_start().await.unwrap();
     let read = read_all(&new_owner, &name).await;
@@ -137,6 +130,30 @@ async fn a_bucket_that_loses_its_end_while_another_is_down_stops_the_shards_unti
     rig.log_stores.bring_up("b", FAST);
     rig.until("the replay", async || read_all(&new_owner, &name).await.is_ok()).await;
     assert_eq!(read_all(&new_owner, &name).await.unwrap(), ["first", "second", "third"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_that_a_bucket_got_late_counts_as_lost_once_an_object_has_said_that_it_was_there() {
+    let rig = rig_with(&ZONES);
+    drop(rig.start(1).await);
+    rig.log_stores.take_down("c");
+    let (node, faults) = rig.start_faulty().await;
+    let name = stream_at(&node).await;
+    rig.log_stores.bring_up("c", FAST);
+    rig.host.sleep(Duration::from_secs(30)).await;
+    append(&node, &name, 1, "second").await;
+    let _silence = faults.hold("sql heartbeat");
+    rig.host.sleep(FAST * 4).await;
+    rig.log_stores.take_down("b");
+    append(&node, &name, 2, "third").await;
+    drop(node);
+    rig.host.sleep(Duration::from_secs(1)).await;
+
+    rig.log_stores.harm_last("c", 1, Harm::Lost).await;
+    rig.log_stores.take_down("a");
+    rig.log_stores.bring_up("b", FAST);
+    let read = read_all(&rig.try_start().await.unwrap(), &name).await;
+    assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -160,9 +177,8 @@ async fn no_append_is_acknowledged_from_a_log_bucket_that_was_swapped_for_its_pu
     rig.host.sleep(Duration::from_secs(3)).await;
     let swap_back = rig.log_stores.swap(&ZONES[..1]);
     let mend = async {
-        while rig.log_stores.slots("a").await.is_empty() {
-            rig.host.sleep(Duration::from_millis(1)).await;
-        }
+        // The PUT has been answered by then, and the look that follows it has not.
+        rig.host.sleep(FAST * 3 / 2).await;
         swap_back();
     };
     tokio::join!(append(&node, &name, 1, "second"), mend);
@@ -174,7 +190,7 @@ async fn no_append_is_acknowledged_from_a_log_bucket_that_was_swapped_for_its_pu
 async fn a_recovery_hears_the_last_bucket_before_it_fixes_the_end() {
     for latency_ms in [50, 400] {
         let rig = rig_with(&ZONES);
-        let name = leave_one_copy_of_the_last_object(&rig).await;
+        let name = leave_one_copy(&rig, Harm::Forgotten).await;
         rig.log_stores.bring_up("b", Duration::from_millis(latency_ms));
         let read = read_all(&rig.try_start().await.unwrap(), &name).await;
         assert_eq!(read.unwrap(), ["first", "second", "third"]);
@@ -185,7 +201,7 @@ async fn a_recovery_hears_the_last_bucket_before_it_fixes_the_end() {
 async fn a_backup_hears_the_last_bucket_too() {
     for latency_ms in [50, 400] {
         let rig = rig_with(&ZONES);
-        let name = leave_one_copy_of_the_last_object(&rig).await;
+        let name = leave_one_copy(&rig, Harm::Forgotten).await;
         rig.log_stores.bring_up("b", Duration::from_millis(latency_ms));
         let vault = Vault::of(&rig);
         let (_, restored) = vault.restore(&vault.take().await).await;
@@ -196,7 +212,7 @@ async fn a_backup_hears_the_last_bucket_too() {
 #[tokio::test(start_paused = true)]
 async fn the_audit_finds_acknowledged_batches_in_a_bucket_that_the_recovery_did_not_hear() {
     let rig = rig_with(&ZONES);
-    let name = leave_one_copy_of_the_last_object(&rig).await;
+    let name = leave_one_copy(&rig, Harm::Forgotten).await;
     rig.log_stores.take_down("b");
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
     let finishing = faults.hold("sql finish");
@@ -433,22 +449,28 @@ async fn nodes_with_and_without_log_buckets_recover_each_other() {
 
     // A node without the flag sweeps the log buckets too, and leaves only fences.
     for bucket in ["a", "b", "c", "d"] {
-        let is_swept = async || rig.log_stores.slots(bucket).await.iter().all(|it| it.bytes == 0);
+        let is_swept =
+            async || rig.log_stores.slots(bucket).await.iter().all(|it| it.bytes == FENCE_BYTES);
         rig.until("a sweep of the log bucket", is_swept).await;
         assert!(rig.log_stores.slots(bucket).await.len() >= rig.config.tuning.window.into());
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn checkpoints_trim_the_wal_while_a_bucket_is_down() {
+async fn checkpoints_free_the_wals_keys_while_a_bucket_is_down() {
     let mut rig = rig_with(&ZONES);
     rig.config.checkpoint_every = Duration::from_millis(200);
     let node = &rig.start(1).await[0];
     rig.log_stores.take_down("a");
     let name = stream_at(node).await;
-    for counter in 1..4 {
-        append(node, &name, counter, "x").await;
-        rig.until("a trimmed WAL", async || rig.log_stores.slots("b").await.is_empty()).await;
+    let first = rig.log_stores.wal_objects("b").await.remove(0);
+    let mut counter = 0;
+    while rig.log_stores.wal_objects("b").await.contains(&first) {
+        assert!(counter < 10_000, "the first object was never replaced");
+        for _ in 0..200 {
+            counter += 1;
+            append(node, &name, counter, "x").await;
+        }
     }
 }
 
@@ -572,7 +594,7 @@ async fn move_to_another_bucket() -> (Rig, Vec<String>) {
 #[tokio::test(start_paused = true)]
 async fn an_adoption_names_the_folders_that_have_the_originals_wals() {
     let (moved, folders) = move_to_another_bucket().await;
-    assert!(!moved.log_stores.slots("").await.is_empty());
+    assert!(!moved.log_stores.wal_objects("").await.is_empty());
     folders.iter().for_each(|folder| moved.log_stores.empty_folder(folder));
     assert!(moved.log_stores.slots("").await.is_empty());
 }
@@ -581,9 +603,9 @@ async fn an_adoption_names_the_folders_that_have_the_originals_wals() {
 #[should_panic(expected = "bug 207")]
 async fn a_purge_after_a_move_to_another_bucket_leaves_no_earlier_wal() {
     let (moved, _) = move_to_another_bucket().await;
-    let earlier = Vec::from_iter(moved.log_stores.slots("").await.into_iter().map(|it| it.key));
+    let earlier = moved.log_stores.wal_objects("").await;
     let node = moved.start(1).await.remove(0);
     purge(&moved, &node).await;
-    let left = moved.log_stores.slots("").await;
-    assert!(!left.iter().any(|slot| earlier.contains(&slot.key)), "bug 207");
+    let left = moved.log_stores.wal_objects("").await;
+    assert!(!left.iter().any(|object| earlier.contains(object)), "bug 207");
 }

@@ -11,12 +11,11 @@ use freshet_admission::Tenant;
 use freshet_core::cluster::{Command, JobEvent};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Refusal};
-use freshet_core::{BatchNo, NodeEpoch, Seq, StreamName};
+use freshet_core::{NodeEpoch, Seq, StreamName};
 use freshet_meta::{Database, MemoryBackup};
 use freshet_node::{Node, RebuildConsent, RebuildError};
 use freshet_storage::backup::{BackupError, EarlierCopies};
-use freshet_storage::wal::ProgressReport;
-use freshet_storage::{Put, RetryingStore, StoreError, keys};
+use freshet_storage::{StoreError, keys};
 use futures::future::join_all;
 use tracing_subscriber::layer::{self, Layer, SubscriberExt};
 
@@ -25,6 +24,7 @@ use crate::faults::Faults;
 use crate::rebuild::try_rebuild;
 use crate::restored_streams::{restore, select};
 use crate::rig::{Rig, SKIPPED, append, create, history, name, name_at, owns, read_all, stamped};
+use crate::wal::{Harm, WalMark, WalObject, wal_objects};
 
 /// Long enough for several sweeps, and for retries to have backed off as far as they do.
 const A_LONG_TIME: Duration = Duration::from_secs(200);
@@ -33,45 +33,20 @@ const A_LONG_TIME: Duration = Duration::from_secs(200);
 struct DeadLog {
     rig: Rig,
     node: NodeEpoch,
-    /// The first slot creates the stream, and each further one has one record.
-    objects: Vec<(String, Bytes)>,
+    /// The objects from each write's own up to the next write's. The first write creates the stream, and each
+    /// further one has one record.
+    writes: Vec<Vec<WalObject>>,
 }
 
 impl DeadLog {
-    /// Without `heartbeats`, nothing but the log itself tells how far it went.
-    async fn of(records: usize, heartbeats: bool) -> Self {
-        let log = Self::with_progress_reports(records, heartbeats).await;
-        log.rig.store.delete(&log.rig.keys("progress/").await).await.unwrap();
-        log
-    }
-
-    /// A log with no witness, and no sign that it had one.
-    async fn with_forgotten_reports(records: usize) -> Self {
-        let log = Self::of(records, false).await;
-        log.forget_reports().await;
-        log
-    }
-
-    /// Puts back the empty reports with which the epoch began.
-    async fn forget_reports(&self) {
-        self.rig.store.delete(&self.reports().await).await.unwrap();
-        let bucket = RetryingStore::new(self.rig.store.clone(), self.rig.host.clone());
-        ProgressReport::fill_keys(&bucket, self.node).await;
-    }
-
     async fn reports(&self) -> Vec<String> {
         let mut keys = self.rig.keys(keys::PROGRESS).await;
         keys.retain(|key| key.starts_with(&format!("{}{}-", keys::PROGRESS, self.node)));
         keys
     }
 
-    async fn with_progress_reports(records: usize, heartbeats: bool) -> Self {
-        let log = Self::with_receipts(records, heartbeats).await;
-        log.rig.store.delete(&log.rig.keys(keys::WAL_RECEIPTS).await).await.unwrap();
-        log
-    }
-
-    async fn with_receipts(records: usize, heartbeats: bool) -> Self {
+    /// Without `heartbeats`, nothing but the log itself tells how far it went.
+    async fn of(records: usize, heartbeats: bool) -> Self {
         let mut rig = Rig::new();
         rig.config.checkpoint_every = Duration::from_secs(3600);
         rig.config.sweep_every = Duration::from_secs(30);
@@ -83,37 +58,51 @@ impl DeadLog {
         for (counter, record) in (0..).zip(bodies(records)) {
             append(&node, &name(0), counter, &record).await;
         }
-        if heartbeats {
-            let reported = || node.heartbeats()[&node.epoch().unwrap()].report.durable.0 as usize;
-            rig.until("a heartbeat", async || reported() > records).await;
-        }
         let epoch = node.epoch().unwrap();
+        if heartbeats {
+            let last = wal_objects(&*rig.store).await.into_iter().rfind(WalObject::has_new_entries);
+            let is_reported =
+                async || node.heartbeats()[&epoch].report.durable > last.as_ref().unwrap().slot;
+            rig.until("a heartbeat", is_reported).await;
+        }
         drop(node);
+        rig.store.delete(&rig.keys(keys::PROGRESS).await).await.unwrap();
 
-        let mut objects = Vec::new();
-        for key in rig.keys("log/").await {
-            objects.push((key.clone(), rig.store.get(&key, None).await.unwrap()));
+        let objects = wal_objects(&*rig.store).await;
+        let writes = objects.chunk_by(|_, next| !next.has_new_entries());
+        let writes = Vec::from_iter(writes.filter(|it| it[0].has_new_entries()).map(<[_]>::to_vec));
+        assert_eq!(writes.len(), 1 + records);
+        Self { rig, node: epoch, writes }
+    }
+
+    /// The key of the write's own object.
+    fn key(&self, write: usize) -> &str {
+        &self.writes[write][0].key
+    }
+
+    /// Harms every object that holds one of these writes.
+    async fn harm(&self, writes: Range<usize>, harm: Harm) {
+        for object in self.writes[writes].iter().flatten() {
+            object.harm(&*self.rig.store, harm).await;
         }
-        assert_eq!(objects.len(), 1 + records);
-        Self { rig, node: epoch, objects }
     }
 
-    async fn lose(&self, slots: Range<usize>) {
-        let keys = Vec::from_iter(self.objects[slots].iter().map(|(key, _)| key.clone()));
-        self.rig.store.delete(&keys).await.unwrap();
+    async fn lose(&self, writes: Range<usize>) {
+        self.harm(writes, Harm::Lost).await;
     }
 
-    async fn restore(&self, slots: Range<usize>) {
-        for (key, body) in &self.objects[slots] {
-            self.rig.store.put(key, vec![body.clone()], Put::Overwrite).await.unwrap();
+    async fn restore(&self, writes: Range<usize>) {
+        for object in self.writes[writes].iter().flatten() {
+            object.restore(&*self.rig.store).await;
         }
     }
 
-    /// How many of these slots still hold what the node wrote.
-    async fn intact(&self, slots: Range<usize>) -> usize {
+    /// How many of these writes still have all of their objects.
+    async fn intact(&self, writes: Range<usize>) -> usize {
         let mut intact = 0;
-        for (key, body) in &self.objects[slots] {
-            intact += usize::from(self.rig.store.get(key, None).await.as_ref() == Ok(body));
+        for objects in &self.writes[writes] {
+            let kept = join_all(objects.iter().map(|it| it.is_in(&*self.rig.store))).await;
+            intact += usize::from(!kept.contains(&false));
         }
         intact
     }
@@ -130,8 +119,8 @@ impl DeadLog {
 
     /// A log with a loss that only the audit has found, and the node that has stopped its shards.
     async fn stopped_by_an_audit() -> (Self, Node) {
-        let log = Self::with_forgotten_reports(130).await;
-        log.lose(3..76).await;
+        let log = Self::of(130, false).await;
+        log.harm(3..76, Harm::Forgotten).await;
         let faults = log.faults();
         let listings = faults.hold("list log/1-");
         let node = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
@@ -141,9 +130,9 @@ impl DeadLog {
         (log, node)
     }
 
-    /// Reads, appends and `verify` all fail, and name this slot.
-    async fn assert_reported(&self, new_owner: &Node, slot: usize) {
-        let key = &self.objects[slot].0;
+    /// Reads, appends and `verify` all fail, and name this write's object.
+    async fn assert_reported(&self, new_owner: &Node, write: usize) {
+        let key = self.key(write);
         let append = new_owner.call(name(0), stamped(0, "other")).await.map(drop);
         for refused in [read_all(new_owner, &name(0)).await.map(drop), append] {
             assert!(
@@ -183,8 +172,9 @@ impl DeadLog {
     }
 
     async fn until_collected(&self) {
-        let all = 0..self.objects.len();
-        self.rig.until("a sweep", async || self.intact(all.clone()).await == 0).await;
+        let is_swept =
+            async || wal_objects(&*self.rig.store).await.iter().all(|it| it.node != self.node);
+        self.rig.until("a sweep", is_swept).await;
         assert_eq!(self.rig.verify().await.problems, [""; 0]);
     }
 }
@@ -195,30 +185,28 @@ fn bodies(records: usize) -> Vec<String> {
 
 #[tokio::test(start_paused = true)]
 async fn verify_reports_a_loss_in_a_log_that_nobody_has_recovered_yet() {
-    let log = DeadLog::with_receipts(5, true).await;
+    let log = DeadLog::of(5, true).await;
     assert_eq!(log.rig.verify().await.problems, [""; 0]);
-    for (slot, is_lost) in [(2, true), (2, false), (5, true), (5, false)] {
-        let (key, body) = &log.objects[slot];
-        log.lose(slot..slot + 1).await;
-        if !is_lost {
-            let flipped = Vec::from_iter(body.iter().map(|byte| byte ^ 1));
-            log.rig.store.put(key, vec![flipped.into()], Put::Overwrite).await.unwrap();
+    for write in [2, 5] {
+        for harm in Harm::ALL {
+            log.harm(write..write + 1, harm).await;
+            let problems = log.rig.verify().await.problems;
+            assert!(
+                problems.iter().any(|it| it.contains(log.key(write))),
+                "{harm:?}: {problems:?}"
+            );
+            log.restore(write..write + 1).await;
         }
-        // A later object may carry a copy of the batch.
-        log.lose(slot + 1..log.objects.len()).await;
-        let problems = log.rig.verify().await.problems;
-        assert!(problems.iter().any(|problem| problem.contains(key)), "{problems:?}");
-        log.restore(0..log.objects.len()).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn verify_reports_the_lost_end_of_a_log_without_receipts() {
-    let log = DeadLog::of(5, true).await;
+async fn verify_reports_the_lost_end_of_a_log_without_a_heartbeat() {
+    let log = DeadLog::of(5, false).await;
     assert_eq!(log.rig.verify().await.problems, [""; 0]);
-    log.lose(5..log.objects.len()).await;
+    log.lose(5..log.writes.len()).await;
     let problems = log.rig.verify().await.problems;
-    assert!(problems.iter().any(|problem| problem.contains(&log.objects[5].0)), "{problems:?}");
+    assert!(problems.iter().any(|problem| problem.contains(log.key(5))), "{problems:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -289,14 +277,11 @@ async fn a_resume_gives_no_lost_records_number_to_another_record() {
     rig.host.sleep(Duration::from_secs(1)).await;
 
     let dead = doomed.epoch().unwrap();
-    let folder = format!("log/{dead}-32/");
-    let kept = rig.keys(&folder).await;
+    let kept = WalMark::now(&*rig.store, dead).await;
     join_all(names.iter().map(|name| append(&survivor, name, 1, "lost"))).await;
     survivor.fork(fork.clone(), Fork::of(source.clone())).await.unwrap();
     rig.host.sleep(Duration::from_secs(1)).await;
-    let mut lost = rig.keys(&folder).await;
-    lost.retain(|key| !kept.contains(key));
-    rig.store.delete(&lost).await.unwrap();
+    kept.harm_later_objects(&*rig.store, Harm::Lost).await;
     drop(doomed);
     rig.until("the stop", async || survivor.map().has_stopped(dead)).await;
     survivor.propose(Command::Resume(dead)).await.unwrap();
@@ -332,17 +317,14 @@ async fn an_erasure_deletes_a_fork_that_a_resume_has_left_without_its_fork_ref()
         rig.until_trimmed().await;
 
         let dead = doomed.epoch().unwrap();
-        let folder = format!("log/{dead}-32/");
-        let kept = rig.keys(&folder).await;
+        let kept = WalMark::now(&*rig.store, dead).await;
         if loses_deletion {
             survivor.call(fork.clone(), Op::Delete).await.unwrap();
         } else {
             create_fork().await.unwrap();
         }
         rig.host.sleep(Duration::from_secs(1)).await;
-        let mut lost = rig.keys(&folder).await;
-        lost.retain(|key| !kept.contains(key));
-        rig.store.delete(&lost).await.unwrap();
+        kept.harm_later_objects(&*rig.store, Harm::Lost).await;
         drop(doomed);
         rig.until("the stop", async || survivor.map().has_stopped(dead)).await;
         survivor.propose(Command::Resume(dead)).await.unwrap();
@@ -384,16 +366,13 @@ impl UndoneDeletion {
         rig.until_trimmed().await;
 
         let dead = doomed.epoch().unwrap();
-        let folder = format!("log/{dead}-32/");
-        let kept = rig.keys(&folder).await;
+        let kept = WalMark::now(&*rig.store, dead).await;
         node.call(revived.clone(), Op::Delete).await.unwrap();
         rig.host.sleep(Duration::from_secs(1)).await;
         let root_refs =
             node.streams(Tenant::DEFAULT).relatives(&root, None).await.unwrap().fork_refs;
         assert_eq!(root_refs[0].1.records, Seq(0)..Seq(2));
-        let mut lost = rig.keys(&folder).await;
-        lost.retain(|key| !kept.contains(key));
-        rig.store.delete(&lost).await.unwrap();
+        kept.harm_later_objects(&*rig.store, Harm::Lost).await;
         drop(doomed);
         rig.until("the stop", async || node.map().has_stopped(dead)).await;
         if deletes_root_first {
@@ -447,9 +426,9 @@ async fn a_fork_whose_deletion_was_lost_is_told_of_no_loss_of_records_that_are_k
 #[tokio::test(start_paused = true)]
 async fn a_retry_does_not_take_a_log_for_whole_because_the_proof_of_its_gap_is_lost_too() {
     let log = DeadLog::of(6, false).await;
-    log.lose(2..3).await;
+    log.harm(2..3, Harm::Forgotten).await;
     let new_owner = log.start_until_stopped(log.faults()).await;
-    log.lose(3..7).await;
+    log.harm(3..7, Harm::Forgotten).await;
     log.rig.host.sleep(Duration::from_secs(10)).await;
     log.assert_reported(&new_owner, 2).await;
 }
@@ -457,7 +436,7 @@ async fn a_retry_does_not_take_a_log_for_whole_because_the_proof_of_its_gap_is_l
 #[tokio::test(start_paused = true)]
 async fn a_long_gap_stops_the_shards_before_they_are_served_however_slow_listings_are() {
     for lost in [6..46, 6..190, 130..200] {
-        let log = DeadLog::with_progress_reports(200, false).await;
+        let log = DeadLog::of(200, false).await;
         log.lose(lost.clone()).await;
         let faults = log.faults();
         let _listings = faults.hold("list log/");
@@ -471,9 +450,10 @@ async fn a_long_gap_stops_the_shards_before_they_are_served_however_slow_listing
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_gap_within_the_writers_reach_is_found_without_a_report_or_a_listing() {
+async fn forgotten_writes_in_more_than_a_window_of_slots_are_found_without_a_report_or_a_listing() {
     let log = DeadLog::of(60, false).await;
-    log.lose(6..46).await;
+    log.harm(6..26, Harm::Forgotten).await;
+    assert_eq!(log.writes[26][0].slot - log.writes[6][0].slot, 40);
     let faults = log.faults();
     let _listings = faults.hold("list log/");
     let new_owner = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
@@ -483,10 +463,11 @@ async fn a_gap_within_the_writers_reach_is_found_without_a_report_or_a_listing()
 
 #[tokio::test(start_paused = true)]
 async fn the_only_object_beyond_a_gap_is_waited_for_though_its_reads_fail() {
-    let log = DeadLog::of(50, false).await;
-    log.lose(6..50).await;
+    let log = DeadLog::of(28, false).await;
+    log.harm(6..29, Harm::Forgotten).await;
+    log.writes[28][0].restore(&*log.rig.store).await;
     let faults = log.faults();
-    faults.fail_reads(&log.objects[50].0, StoreError::Failed("500".to_owned()));
+    faults.fail_reads(log.key(28), StoreError::Failed("500".to_owned()));
     let new_owner = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
     assert_eq!(read_all(&new_owner, &name(0)).await, Err(Refusal::Unavailable));
 
@@ -495,34 +476,21 @@ async fn the_only_object_beyond_a_gap_is_waited_for_though_its_reads_fail() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_writer_goes_no_further_than_a_recovery_would_look() {
-    let rig = Rig::new();
-    let (node, faults) = rig.start_faulty().await;
-    create(&node, &name(0)).await;
-    let _database = faults.hold("sql");
-    let reports = faults.hold("put progress/");
-    let mut counter = 0;
-    while node.call(name(0), stamped(counter, "x")).await.is_ok() {
-        counter += 1;
-        assert!(faults.calls("put log/").len() <= 65);
-    }
-    drop(reports);
-    append(&node, &name(0), counter, "x").await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn the_loss_of_all_that_was_written_during_an_outage_of_the_database_is_noticed() {
-    for is_database_lost in [false, true] {
+    for (is_database_lost, harm) in
+        [false, true].into_iter().flat_map(|it| Harm::ALL.map(|harm| (it, harm)))
+    {
         let mut rig = Rig::new();
         rig.config.checkpoint_every = Duration::from_secs(3600);
         let (node, faults) = rig.start_faulty().await;
+        create(&node, &name(1)).await;
+        let before = WalMark::now(&*rig.store, node.epoch().unwrap()).await;
         let _outage = faults.hold("sql");
         create(&node, &name(0)).await;
         append(&node, &name(0), 0, "paid").await;
         rig.host.sleep(Duration::from_secs(1)).await;
         drop(node);
-        rig.store.delete(&rig.keys("log/").await).await.unwrap();
-        rig.store.delete(&rig.keys(keys::WAL_RECEIPTS).await).await.unwrap();
+        before.harm_later_objects(&*rig.store, harm).await;
 
         if is_database_lost {
             rig.database.restore(MemoryBackup::default());
@@ -536,25 +504,26 @@ async fn the_loss_of_all_that_was_written_during_an_outage_of_the_database_is_no
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_loss_of_an_object_that_was_acknowledged_as_its_writer_died_is_noticed() {
+async fn the_loss_of_both_objects_of_a_record_that_was_acknowledged_as_its_writer_died_is_noticed()
+{
     let mut rig = Rig::new();
     rig.config.checkpoint_every = Duration::from_secs(3600);
     let (node, faults) = rig.start_faulty().await;
     create(&node, &name(0)).await;
+    let before = WalMark::now(&*rig.store, node.epoch().unwrap()).await;
     let _silence = faults.hold("sql heartbeat");
     append(&node, &name(0), 0, "paid").await;
     drop(node);
-    rig.store.delete(&rig.keys("log/").await[1..]).await.unwrap();
+    before.harm_later_objects(&*rig.store, Harm::Lost).await;
 
     let read = read_all(&rig.try_start().await.unwrap(), &name(0)).await;
     assert_ne!(read, Ok(Vec::new()), "bug 25: the record is gone without a sign");
 }
 
 #[tokio::test(start_paused = true)]
-async fn receipts_alone_show_any_loss_before_the_shards_are_served() {
+async fn missing_keys_alone_show_any_loss_before_the_shards_are_served() {
     for lost in [6..76, 6..131, 130..131] {
-        let log = DeadLog::with_receipts(130, false).await;
-        log.forget_reports().await;
+        let log = DeadLog::of(130, false).await;
         log.lose(lost.clone()).await;
         let faults = log.faults();
         let _listings = faults.hold("list log/");
@@ -569,7 +538,7 @@ async fn receipts_alone_show_any_loss_before_the_shards_are_served() {
 
 #[tokio::test(start_paused = true)]
 async fn a_backup_and_a_rebuild_stop_at_a_lost_end_before_any_recovery() {
-    let log = DeadLog::with_receipts(6, true).await;
+    let log = DeadLog::of(6, true).await;
     log.lose(6..7).await;
     log.assert_backup_is_refused().await;
     let refusal = log.rebuild_with_loss().await;
@@ -577,43 +546,38 @@ async fn a_backup_and_a_rebuild_stop_at_a_lost_end_before_any_recovery() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_writer_that_wakes_up_does_not_acknowledge_an_object_that_was_lost_meanwhile() {
-    let mut rig = Rig::new();
-    rig.config.checkpoint_every = Duration::from_secs(3600);
-    let (node, faults) = rig.start_faulty().await;
-    create(&node, &name(0)).await;
-    let _cut_off = (faults.hold("sql"), faults.hold("get seals/"), rig.intercept(&node, "hidden"));
-    let pause = faults.hold_answers("put log/");
-    let fail_over = async {
-        pause.caught(1).await;
-        let _hedges = faults.hold("put log/");
-        rig.store.delete(&rig.keys("log/").await[1..]).await.unwrap();
-        rig.seal(node.epoch().unwrap()).await;
-        let new_owner = rig.try_start().await.unwrap();
-        assert_eq!(read_all(&new_owner, &name(0)).await, Ok(Vec::new()));
-        drop(pause);
-        (new_owner, _hedges)
-    };
-    let (answer, _running) = tokio::join!(node.call(name(0), stamped(0, "paid")), fail_over);
-    assert!(answer.is_err(), "{answer:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_receipt_that_is_torn_to_no_bytes_does_not_end_its_writers_epoch() {
-    let rig = Rig::new();
-    let node = rig.start(1).await.remove(0);
-    let epoch = node.epoch().unwrap();
-    for batch in 0..3 {
-        let torn = keys::wal_receipt(epoch, BatchNo(batch));
-        rig.store.put(&torn, Vec::new(), Put::IfAbsent).await.unwrap();
+async fn a_writer_that_wakes_up_acknowledges_nothing_that_its_recovery_has_missed() {
+    for (harm, count) in [(Harm::Forgotten, 1), (Harm::Lost, 1), (Harm::Lost, usize::MAX)] {
+        let mut rig = Rig::new();
+        rig.config.checkpoint_every = Duration::from_secs(3600);
+        let (node, faults) = rig.start_faulty().await;
+        create(&node, &name(0)).await;
+        rig.host.sleep(Duration::from_secs(1)).await;
+        let before = WalMark::now(&*rig.store, node.epoch().unwrap()).await;
+        let _cut_off =
+            (faults.hold("sql"), faults.hold("get seals/"), rig.intercept(&node, "hidden"));
+        let pause = faults.hold_answers("put log/");
+        let fail_over = async {
+            rig.host.sleep(Duration::from_millis(50)).await;
+            let hedges = faults.hold("put log/");
+            for object in before.later_objects(&*rig.store).await.iter().take(count) {
+                object.harm(&*rig.store, harm).await;
+            }
+            rig.seal(node.epoch().unwrap()).await;
+            let new_owner = rig.try_start().await.unwrap();
+            let read = read_all(&new_owner, &name(0)).await;
+            drop(pause);
+            (read, new_owner, hedges)
+        };
+        let (answer, (read, ..)) = tokio::join!(node.call(name(0), stamped(0, "paid")), fail_over);
+        match count {
+            1 => assert_eq!(read.unwrap(), ["paid"], "{answer:?}"),
+            _ => assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}, {answer:?}"),
+        }
     }
-    create(&node, &name(0)).await;
-    append(&node, &name(0), 0, "paid").await;
-    assert_eq!(node.epoch(), Some(epoch));
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 25")]
 async fn the_loss_of_the_last_object_together_with_all_of_its_witnesses_is_noticed() {
     let log = DeadLog::of(1, false).await;
     log.lose(1..2).await;
@@ -621,28 +585,36 @@ async fn the_loss_of_the_last_object_together_with_all_of_its_witnesses_is_notic
     assert_ne!(read, Ok(Vec::new()), "bug 25: the record is gone without a sign");
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 25")]
-async fn the_loss_of_the_last_object_and_its_receipt_is_noticed_while_the_database_answers() {
+/// Kills a node as it acknowledges a record, before its next heartbeat, and harms all objects with that record.
+async fn assert_loss_of_last_objects_is_noticed(harm: Harm) {
     let rig = Rig::new();
     let node = rig.start(1).await.remove(0);
     create(&node, &name(0)).await;
     rig.host.sleep(Duration::from_millis(1010)).await;
-    let written = async || [rig.keys(keys::LOG).await, rig.keys(keys::WAL_RECEIPTS).await].concat();
-    let before = written().await;
+    let before = WalMark::now(&*rig.store, node.epoch().unwrap()).await;
     append(&node, &name(0), 0, "paid").await;
     drop(node);
-    let mut lost = written().await;
-    lost.retain(|key| !before.contains(key));
-    rig.store.delete(&lost).await.unwrap();
+    before.harm_later_objects(&*rig.store, harm).await;
     let read = read_all(&rig.try_start().await.unwrap(), &name(0)).await;
     assert_ne!(read, Ok(Vec::new()), "bug 25: the record is gone without a sign");
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_loss_of_the_last_objects_is_noticed_while_the_database_answers() {
+    assert_loss_of_last_objects_is_noticed(Harm::Lost).await;
+}
+
+/// The store then holds what it would if it had never got them.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 25")]
+async fn a_store_that_forgets_all_of_a_writers_last_writes_is_noticed() {
+    assert_loss_of_last_objects_is_noticed(Harm::Forgotten).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_gap_that_is_found_after_the_failover_stops_the_shards_and_is_never_swept() {
-    let log = DeadLog::with_forgotten_reports(130).await;
-    log.lose(6..76).await;
+    let log = DeadLog::of(130, false).await;
+    log.harm(6..76, Harm::Forgotten).await;
     // The node that misses the gap dies before its listing is answered.
     let faults = log.faults();
     let _listings = faults.hold("list log/");
@@ -665,8 +637,8 @@ async fn a_long_gap_that_is_found_after_the_failover_stops_the_shards_and_is_nev
 #[tokio::test(start_paused = true)]
 async fn a_resume_after_an_audit_gives_no_lost_records_number_to_another_record() {
     for fatal_call in [None, Some("sql commit"), Some("put runs/")] {
-        let log = DeadLog::with_forgotten_reports(130).await;
-        log.lose(6..76).await;
+        let log = DeadLog::of(130, false).await;
+        log.harm(6..76, Harm::Forgotten).await;
         let faults = log.faults();
         let listings = faults.hold("list log/1-");
         let mut node = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
@@ -705,20 +677,36 @@ async fn no_lost_records_number_is_used_again_before_the_audit() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 7")]
 async fn no_lost_records_number_is_used_again_though_the_store_has_gone_back_to_earlier_reports() {
-    let log = DeadLog::with_forgotten_reports(130).await;
-    log.lose(6..76).await;
-    let faults = log.faults();
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let _outage = faults.hold("sql");
+    append(&node, &name(0), 0, "reported").await;
+    rig.until("a report", async || !rig.keys(keys::PROGRESS).await.is_empty()).await;
+    let _later_reports = faults.hold("put progress/");
+    for counter in 1..130 {
+        append(&node, &name(0), counter, "x").await;
+    }
+    drop(node);
+    assert_long_gap_shows_without_a_listing(&rig).await;
+}
+
+async fn assert_long_gap_shows_without_a_listing(rig: &Rig) {
+    for object in &wal_objects(&*rig.store).await[12..152] {
+        object.harm(&*rig.store, Harm::Lost).await;
+    }
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
     let _listings = faults.hold("list log/1-");
-    let new_owner = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
+    let new_owner = rig.try_start_with(faults.clone(), faults).await.unwrap();
     let stored = new_owner.call(name(0), stamped(5, "new")).await;
-    assert!(stored.is_err(), "bug 7: the stream goes on from before the gap");
+    assert!(matches!(stored, Err(Refusal::Damaged(_))), "{stored:?}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_heartbeat_of_an_unknown_version_is_not_taken_to_say_that_nothing_was_durable() {
-    let log = DeadLog::with_forgotten_reports(130).await;
+    let log = DeadLog::of(130, false).await;
     log.lose(6..76).await;
     log.rig.database.write_heartbeat(log.node, Bytes::from_static(&[u8::MAX])).await.unwrap();
     let faults = log.faults();
@@ -726,6 +714,9 @@ async fn a_heartbeat_of_an_unknown_version_is_not_taken_to_say_that_nothing_was_
     let new_owner = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
     let stored = new_owner.call(name(0), stamped(5, "new")).await;
     assert!(stored.is_err(), "the stream goes on from before the gap");
+
+    log.restore(6..76).await;
+    assert_eq!(log.read_once_served(&new_owner).await, bodies(130));
 }
 
 #[tokio::test(start_paused = true)]
@@ -742,20 +733,13 @@ async fn a_long_gap_shows_without_a_listing_though_the_database_has_lost_its_las
     }
     drop(node);
     rig.database.write_heartbeat(epoch, flushed).await.unwrap();
-    rig.store.delete(&rig.keys(keys::WAL_RECEIPTS).await).await.unwrap();
-    rig.store.delete(&rig.keys("log/").await[6..76]).await.unwrap();
-
-    let faults = Faults::new(rig.store.clone(), rig.database.clone());
-    let _listings = faults.hold("list log/1-");
-    let new_owner = rig.try_start_with(faults.clone(), faults).await.unwrap();
-    let stored = new_owner.call(name(0), stamped(5, "new")).await;
-    assert!(matches!(stored, Err(Refusal::Damaged(_))), "{stored:?}");
+    assert_long_gap_shows_without_a_listing(&rig).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_backup_and_a_rebuild_stop_at_a_lost_end_that_the_cluster_has_reported() {
     let log = DeadLog::of(6, true).await;
-    log.lose(3..7).await;
+    log.harm(3..7, Harm::Forgotten).await;
     drop(log.start_until_stopped(log.faults()).await);
     log.assert_backup_is_refused().await;
 
@@ -766,9 +750,18 @@ async fn a_backup_and_a_rebuild_stop_at_a_lost_end_that_the_cluster_has_reported
 
 #[tokio::test(start_paused = true)]
 async fn a_backup_stops_at_a_lost_end_that_a_progress_report_tells_of() {
-    let log = DeadLog::with_progress_reports(200, false).await;
-    log.lose(6..201).await;
-    log.assert_backup_is_refused().await;
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let before = WalMark::now(&*rig.store, node.epoch().unwrap()).await;
+    let _outage = faults.hold("sql");
+    append(&node, &name(0), 0, "paid").await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    drop(node);
+    before.harm_later_objects(&*rig.store, Harm::Forgotten).await;
+    let taken = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
+    assert!(matches!(taken, Err(BackupError::DamagedCluster(_))), "{taken:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -844,8 +837,8 @@ async fn a_backup_stops_at_a_loss_that_an_audit_has_reported_until_it_is_accepte
 
 #[tokio::test(start_paused = true)]
 async fn a_sweep_waits_for_an_audit_that_is_slow() {
-    let log = DeadLog::with_forgotten_reports(130).await;
-    log.lose(6..76).await;
+    let log = DeadLog::of(130, false).await;
+    log.harm(6..76, Harm::Forgotten).await;
     let faults = log.faults();
     let listings = faults.hold("list log/1-");
     let new_owner = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
@@ -868,7 +861,7 @@ async fn a_log_that_the_store_refuses_to_give_is_named_with_the_error_and_replay
     let slots = log.rig.keys("log/").await;
     log.rig.host.sleep(Duration::from_secs(10)).await;
     let read = read_all(&new_owner, &name(0)).await;
-    let says_why = |why: &String| why.contains(&log.objects[0].0) && why.contains("403");
+    let says_why = |why: &String| why.contains(log.key(0)) && why.contains("403");
     assert!(matches!(&read, Err(Refusal::Damaged(why)) if says_why(why)), "{read:?}");
     assert_eq!(log.rig.keys("log/").await, slots, "retries fence no further");
 
@@ -879,8 +872,11 @@ async fn a_log_that_the_store_refuses_to_give_is_named_with_the_error_and_replay
 #[tokio::test(start_paused = true)]
 async fn the_loss_of_an_object_that_the_store_refuses_to_give_can_be_accepted() {
     let log = DeadLog::of(3, false).await;
+    for carrier in &log.writes[3][1..] {
+        carrier.harm(&*log.rig.store, Harm::Lost).await;
+    }
     let faults = log.faults();
-    faults.fail_reads(&log.objects[3].0, StoreError::Denied("403".to_owned()));
+    faults.fail_reads(log.key(3), StoreError::Denied("403".to_owned()));
     let new_owner = log.start_until_stopped(faults).await;
     new_owner.propose(Command::Resume(log.node)).await.unwrap();
     assert_eq!(log.read_once_served(&new_owner).await, ["0", "1", SKIPPED]);
@@ -902,8 +898,8 @@ async fn any_number_of_stopped_logs_leave_room_for_another_recovery() {
     };
     join_all(nodes.iter().map(write_two_slots)).await;
     drop(nodes);
-    for node in &doomed {
-        rig.store.delete(&rig.keys(&format!("log/{node}-32/")).await[..1]).await.unwrap();
+    for object in wal_objects(&*rig.store).await.iter().filter(|it| doomed.contains(&it.node)) {
+        object.harm(&*rig.store, Harm::Lost).await;
     }
     let are_stopped = || doomed.iter().all(|&node| survivor.map().has_stopped(node));
     rig.until("the stops", async || are_stopped()).await;
@@ -936,7 +932,7 @@ async fn a_recovery_that_was_overtaken_does_not_report_the_deleted_wal_as_lost()
     let epoch = node.epoch().unwrap();
     let own_recovery = (faults.hold("list log/"), faults.hold("get log/"));
     rig.seal(epoch).await;
-    own_recovery.0.caught(1).await;
+    own_recovery.1.caught(1).await;
     let peer = rig.try_start().await.unwrap();
     assert_eq!(read_all(&peer, &name(0)).await.unwrap(), ["kept"]);
     // The sweep would do this, but its listings are held up too.
@@ -958,16 +954,13 @@ async fn pause_across_a_repair(
 ) {
     rig.until_trimmed().await;
     let dead = doomed.epoch().unwrap();
-    let folder = format!("log/{dead}-32/");
-    let kept = rig.keys(&folder).await;
+    let kept = WalMark::now(&*rig.store, dead).await;
     let mut request = pin!(request);
     for _ in 0..steps {
         assert!(futures::poll!(&mut request).is_pending());
         rig.host.sleep(Duration::from_millis(250)).await;
     }
-    let mut lost = rig.keys(&folder).await;
-    lost.retain(|key| !kept.contains(key));
-    rig.store.delete(&lost).await.unwrap();
+    kept.harm_later_objects(&*rig.store, Harm::Lost).await;
     drop(doomed);
     rig.until("the stop", async || node.map().has_stopped(dead)).await;
     node.propose(Command::Resume(dead)).await.unwrap();
