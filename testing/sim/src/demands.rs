@@ -7,6 +7,7 @@ use freshet_checker::OUTAGE_LIMIT;
 use freshet_core::stream::{Answer, Append, Op, Outcome, Refusal, Start};
 use freshet_node::{Environment, Verification};
 use freshet_storage::keys;
+use freshet_storage::wal::FENCE_BYTES;
 use futures::future::join_all;
 
 use crate::clients::{FeedReader, Stream, Workload};
@@ -98,8 +99,8 @@ pub async fn collection(cluster: &Cluster) -> Result<(), String> {
         }
         sleep(cluster.plan.config.sweep_every.max(Duration::from_secs(5))).await;
         let bucket = cluster.audit.objects.lock();
-        // The last slots of a WAL are emptied, and stay as fences.
-        garbage.retain(|key| bucket.get(key).is_some_and(|body| !body.is_empty()));
+        // A WAL's fences stay.
+        garbage.retain(|key| bucket.get(key).is_some_and(|body| body.len() as u64 != FENCE_BYTES));
     }
     garbage.is_empty().then_some(()).ok_or(format!("{garbage:?} were never collected"))
 }

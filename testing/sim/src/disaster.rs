@@ -6,16 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_core::{BatchNo, NodeEpoch};
 use freshet_meta::MemoryBackup;
 use freshet_node::{Environment, RebuildConsent, RebuildError, rebuild};
-use freshet_storage::keys::{self, WalKeys};
-use freshet_storage::wal::Contents;
+use freshet_storage::keys;
+use freshet_storage::wal::{Contents, FENCE_BYTES, Preamble};
 use futures::future::try_join;
 
 use crate::cluster::Cluster;
 use crate::tally::{self, Fault};
 use crate::world::executor::{self, sleep};
-use crate::world::{Machine, Place, dice, with_flipped_bit};
+use crate::world::{Machine, Place, dice, whole_preamble, with_flipped_bit};
 
 /// Loses or corrupts some objects.
 pub fn damage(cluster: &Cluster) {
@@ -23,14 +24,17 @@ pub fn damage(cluster: &Cluster) {
     let mut objects = cluster.audit.objects.lock();
     let folder = dice::pick(&[keys::LOG, keys::LOG, keys::RUNS, keys::STREAMS]);
     let is_in_folder = |key: &str| key.starts_with(folder) || key.contains(&format!("/{folder}"));
-    let exposed = objects.iter().filter(|(key, body)| is_in_folder(key) && !body.is_empty());
+    let exposed = objects.iter().filter(|(key, body)| {
+        is_in_folder(key) && body.len() as u64 != FENCE_BYTES && !body.is_empty()
+    });
     let share = dice::scale(2..60);
     let hit: Vec<_> =
         exposed.map(|(key, _)| key.clone()).filter(|_| dice::percent(share)).collect();
-    // From the newest down, so that a witness is not lost after it has been counted on.
-    for key in hit.into_iter().rev() {
+    for key in hit {
         tracing::info!(target: "nemesis", "damage to {key}");
-        if dice::percent(50) && loss_shows(&objects, &key) {
+        // In a log bucket, a key may be lost before any object has said that the bucket had it.
+        let loss_shows = key.starts_with(keys::LOG) || !key.contains(keys::LOG);
+        if dice::percent(50) && loss_shows {
             tally::count(Fault::ObjectLost);
             objects.remove(&key);
         } else {
@@ -40,16 +44,49 @@ pub fn damage(cluster: &Cluster) {
     }
 }
 
-/// Nothing can tell the loss of a log's newest objects from their never having landed. In a log
-/// bucket, the objects that would tell may be in a bucket that the recovery does not hear from.
-fn loss_shows(objects: &BTreeMap<String, Bytes>, key: &str) -> bool {
-    let Some((log, lost)) = WalKeys::parse_slot(key) else { return !key.contains(keys::LOG) };
-    let slots = objects.range(key.to_owned()..).map(|(key, body)| (WalKeys::parse_slot(key), body));
-    slots.map_while(|(slot, body)| Some((slot.filter(|slot| slot.0 == log)?.1, body))).any(
-        |(slot, body)| {
-            matches!(Contents::parse(log.node, slot, body), Contents::Batches { durable, .. } if durable > lost)
-        },
-    )
+/// Loses one of the newest objects of a WAL in the main store, or has the store forget its write. Other objects
+/// hold all of its batches, and the WAL is harmed only once. So this alone is no disaster: nobody may notice.
+pub fn harm_one_wal_object(cluster: &Cluster) {
+    let nodes = Vec::from_iter(cluster.audit.map().members.keys().copied());
+    if nodes.is_empty() {
+        return;
+    }
+    let node = dice::pick(&nodes);
+    let spare = spare_wal_objects(&cluster.audit.objects.lock(), node);
+    if spare.is_empty() || !cluster.audit.note_harm(node) {
+        return;
+    }
+    let key = &spare[dice::below(spare.len())];
+    let earlier = cluster.audit.replaced(key).filter(|_| dice::percent(50));
+    tracing::info!(target: "nemesis", key, is_lost = earlier.is_none(), "a WAL object is harmed");
+    let mut objects = cluster.audit.objects.lock();
+    if let Some(earlier) = earlier {
+        tally::count(Fault::WalWriteForgotten);
+        objects.insert(key.clone(), earlier);
+    } else {
+        tally::count(Fault::WalKeyLost);
+        objects.remove(key);
+    }
+}
+
+/// The keys of those of the WAL's newest objects that hold no batch alone.
+fn spare_wal_objects(objects: &BTreeMap<String, Bytes>, node: NodeEpoch) -> Vec<String> {
+    let prefix = keys::log_prefix(node);
+    let of_wal = objects.range(prefix.clone()..).take_while(|(key, _)| key.starts_with(&prefix));
+    let by_slot = BTreeMap::from_iter(of_wal.filter_map(|(key, body)| {
+        let Preamble { slot, .. } = whole_preamble(body)?;
+        let Contents::Batches { batches, .. } = Contents::parse(node, slot, body) else {
+            return None;
+        };
+        Some((slot, (key, Vec::from_iter(batches.into_iter().map(|(batch, _)| batch)))))
+    }));
+    let newest = Vec::from_iter(by_slot.into_values().rev().take(8));
+    let has_copy = |batch: &BatchNo| newest.iter().filter(|it| it.1.contains(batch)).count() > 1;
+    newest
+        .iter()
+        .filter(|(_, batches)| batches.iter().all(has_copy))
+        .map(|it| it.0.clone())
+        .collect()
 }
 
 /// Takes the database back to `backup`, and returns what it held before.

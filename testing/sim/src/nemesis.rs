@@ -9,11 +9,8 @@ use futures::future::join_all;
 use crate::cluster::Cluster;
 use crate::tally::{self, Fault};
 use crate::world::executor::{self, Process, sleep};
-use crate::world::{Place, dice, log_bucket_url};
-use crate::{copies, operator};
-
-/// The only log bucket that is ever emptied, since a WAL survives the loss of just one.
-const FRAGILE_BUCKET: Place = Place::LogBucket(0);
+use crate::world::{FRAGILE_BUCKET, Place, dice, log_bucket_url};
+use crate::{copies, disaster, operator};
 
 /// Deals overlapping blows until the plan's storm is over, and returns when all are undone.
 pub async fn storm(cluster: &Arc<Cluster>) {
@@ -24,6 +21,9 @@ pub async fn storm(cluster: &Arc<Cluster>) {
         let (fault, victim) = (dice::pick(&plan.blows), dice::below(plan.machines));
         let lasting =
             if dice::percent(50) { dice::millis(1500..30_000) } else { dice::millis(5..3000) };
+        if dice::percent(30) {
+            disaster::harm_one_wal_object(cluster);
+        }
         let (cluster, over) = (cluster.clone(), sleep(lasting.min(left())));
         blows.push(Process::WORLD.ask(async move { strike(&cluster, fault, victim, over).await }));
         sleep(dice::millis(plan.blow_every_ms / 20..plan.blow_every_ms * 2).min(left())).await;

@@ -13,7 +13,7 @@ use freshet_meta::{
     Answered, Commit, Database, MemoryDatabase, MetadataSnapshot, Pairing, TableRow, Wanted,
 };
 use freshet_storage::keys::{self, WalKeys};
-use freshet_storage::wal::Contents;
+use freshet_storage::wal::{Contents, Preamble, WalObjectKind};
 use futures::FutureExt;
 use parking_lot::Mutex;
 
@@ -33,9 +33,13 @@ pub struct Audit {
 
 #[derive(Default)]
 struct State {
-    /// The first bytes that were sent to each slot.
-    attempts: BTreeMap<String, Bytes>,
-    final_slots: BTreeSet<String>,
+    /// The first bytes that were sent to each slot, by its WAL's folder.
+    attempts: BTreeMap<(String, BatchNo), Bytes>,
+    /// The keys of the fences on which a finished seal rests.
+    final_fences: BTreeSet<String>,
+    /// What each key of a WAL held before its last write.
+    replaced: BTreeMap<String, Bytes>,
+    harmed_wals: BTreeSet<NodeEpoch>,
     /// After a disaster, the bucket and the database need not agree.
     suspended: bool,
     /// `None` once objects have been damaged. No disaster to the database excuses the roots.
@@ -83,33 +87,50 @@ impl Audit {
         }
     }
 
+    /// What the key of a WAL would hold if the store forgot its last write.
+    pub fn replaced(&self, key: &str) -> Option<Bytes> {
+        self.state.lock().replaced.get(key).cloned()
+    }
+
+    /// Notes that the WAL of `node` is to be harmed, and returns whether this is the first time.
+    pub fn note_harm(&self, node: NodeEpoch) -> bool {
+        self.state.lock().harmed_wals.insert(node)
+    }
+
     pub(super) fn putting(&self, key: &str, body: &Bytes) {
-        let key = within_bucket(key);
-        if key.starts_with(keys::LOG) && !body.is_empty() {
+        if let Some((log, _)) = WalKeys::parse_key(within_bucket(key))
+            && let Some(slot) = slot_of(WalObjectKind::Batches, body)
+        {
             let mut state = self.state.lock();
-            let first = state.attempts.entry(key.to_owned()).or_insert_with(|| body.clone());
-            assert!(first == body, "the bytes of {key} changed between attempts");
+            let first = state.attempts.entry((log.folder(), slot)).or_insert_with(|| body.clone());
+            assert!(first == body, "the bytes of slot {slot} in {key} changed between attempts");
         }
     }
 
-    /// An object is about to be deleted, or if not `for_good`, replaced.
-    pub(super) fn removing(&self, full_key: &str, for_good: bool) {
+    /// The object `old` is about to be deleted, or if not `for_good`, replaced.
+    pub(super) fn removing(&self, full_key: &str, old: &Bytes, for_good: bool) {
         let key = within_bucket(full_key);
-        let state = self.state.lock();
+        let mut state = self.state.lock();
+        let ring_key = WalKeys::parse_key(key);
+        // A key without an object is needed too, by the first slot that uses it.
+        let wal_slot = ring_key.and_then(|(log, ring_key)| {
+            let unused = for_good.then_some(ring_key.first_slot());
+            Some((log.node, slot_of(WalObjectKind::Batches, old).or(unused)?))
+        });
+        if ring_key.is_some() {
+            state.replaced.insert(full_key.to_owned(), old.clone());
+        }
         if let Some(roots) = &state.roots {
-            roots.removing(key);
+            roots.removing(key, wal_slot);
         }
         if state.suspended {
             return;
         }
-        state.stale.removing(key, &self.objects.lock());
-        if let Some((log, slot)) = WalKeys::parse_slot(key) {
-            let needed = self.epochs().epoch(log.node).is_some_and(|row| slot >= row.trim);
-            assert!(!needed, "{key} was removed, and is not before its log's trim point");
-            assert!(
-                !for_good || !state.final_slots.contains(full_key),
-                "final slot {full_key} was deleted"
-            );
+        state.stale.removing(key, wal_slot, &self.objects.lock());
+        assert!(!state.final_fences.contains(full_key), "the fence {full_key} was removed");
+        if let Some((node, slot)) = wal_slot {
+            let needed = self.epochs().epoch(node).is_some_and(|row| slot >= row.trim);
+            assert!(!needed, "{key} was removed, and slot {slot} is not before its trim point");
         } else if let Some(object) = keys::parse_run_object(key) {
             let snapshot =
                 at_once(self.memory.metadata_snapshot(&Wanted::Objects(object.node, vec![object])));
@@ -168,15 +189,17 @@ impl Audit {
         map
     }
 
-    /// The log of `node`, if it has shards and so must be fenced before its seal is finished.
+    /// The log of `node`, if it has shards and rings, and so must be fenced before its seal is finished.
     pub(super) fn log_at_stake(&self, node: NodeEpoch) -> Option<(WalKeys, LogBuckets)> {
         let map = self.map();
-        let member = map.shards_of(node).next().map(|_| &map.members[&node])?;
+        let shard = map.shards_of(node).next().filter(|_| !map.rings(node).is_earlier());
+        let member = shard.map(|_| &map.members[&node])?;
         Some((WalKeys { node, window: member.window }, member.log_buckets.clone()))
     }
 
     /// The log's seal has just been finished by `command`, so a whole window of slots from its end on must
     /// be open to the writer in no majority of its buckets, or hold objects that do not extend the log.
+    /// In a single bucket one slot may stay open, since an acknowledgement takes two.
     pub(super) fn finished(&self, log: WalKeys, buckets: &[LogBucket], command: &[u8]) {
         self.note_replay();
         let (objects, mut state) = (self.objects.lock(), self.state.lock());
@@ -200,29 +223,45 @@ impl Audit {
             buckets.iter().map(folder_of).collect()
         };
         let has_lost_bucket = folders.contains(&None);
-        for slot in (end.0..end.0 + u64::from(log.window)).map(BatchNo) {
-            let keys = folders.iter().flatten().map(|folder| format!("{folder}{}", log.slot(slot)));
-            let copies = Vec::from_iter(keys.filter_map(|key| objects.get_key_value(&key)));
-            let is_closed = |body| {
-                matches!(Contents::parse(log.node, slot, body), Contents::Fence | Contents::Torn)
-            };
-            let closed = copies.iter().filter(|(_, body)| is_closed(body)).count()
-                + usize::from(has_lost_bucket);
-            let sent = state
-                .attempts
-                .get(&log.slot(slot))
-                .map(|body| Contents::parse(log.node, slot, body));
-            // The only copy of an object that the recovery has read may be gone with its bucket.
-            let is_harmless = (copies.len() > closed || has_lost_bucket)
-                && matches!(sent, Some(Contents::Batches { batches, .. }) if batches.iter().all(|it| it.0 != end));
-            assert!(
-                folders.len().saturating_sub(closed) <= folders.len() / 2 || is_harmless,
-                "the seal of {} was finished with slot {slot} left open",
-                log.node
-            );
-            state.final_slots.extend(copies.into_iter().map(|(key, _)| key.clone()));
+        let mut copies = BTreeMap::<BatchNo, Vec<(WalObjectKind, &String)>>::new();
+        for folder in folders.iter().flatten().map(|folder| format!("{folder}{}", log.folder())) {
+            for (key, body) in
+                objects.range(folder.clone()..).take_while(|it| it.0.starts_with(&folder))
+            {
+                if let Some(Preamble { kind, slot, .. }) = whole_preamble(body) {
+                    copies.entry(slot).or_default().push((kind, key));
+                }
+            }
         }
+        let mut open = Vec::new();
+        for slot in (end.0..end.0 + u64::from(log.window)).map(BatchNo) {
+            let copies = copies.remove(&slot).unwrap_or_default();
+            let keys_of =
+                |kind| copies.iter().filter(move |it| it.0 == kind).map(|it| it.1.clone());
+            let closed = keys_of(WalObjectKind::Fence).count() + usize::from(has_lost_bucket);
+            let sent = state.attempts.get(&(log.folder(), slot));
+            let sent = sent.map(|body| Contents::parse(log.node, slot, body));
+            // The only copy of an object that the recovery has read may be gone with its bucket.
+            let is_harmless = (keys_of(WalObjectKind::Batches).count() > 0 || has_lost_bucket)
+                && matches!(sent, Some(Contents::Batches { batches, landed, .. })
+                    if landed <= end && batches.iter().all(|it| it.0 != end));
+            if folders.len().saturating_sub(closed) > folders.len() / 2 && !is_harmless {
+                open.push(slot);
+            }
+            state.final_fences.extend(keys_of(WalObjectKind::Fence));
+        }
+        let excused = usize::from(folders.len() == 1);
+        assert!(open.len() <= excused, "the seal of {} has left slots {open:?} open", log.node);
     }
+}
+
+/// The preamble of what a WAL's key holds, unless that is torn.
+pub fn whole_preamble(body: &Bytes) -> Option<Preamble> {
+    Preamble::parse(body).filter(|preamble| preamble.length == body.len() as u64)
+}
+
+fn slot_of(kind: WalObjectKind, body: &Bytes) -> Option<BatchNo> {
+    whole_preamble(body).filter(|preamble| preamble.kind == kind).map(|preamble| preamble.slot)
 }
 
 /// The key as its bucket knows it, without the URL of a log bucket's folder.

@@ -16,10 +16,10 @@ mod store;
 pub mod trace;
 mod weather;
 
-pub use audit::Audit;
+pub use audit::{Audit, whole_preamble};
 pub use clock::Clock;
 pub use database::Sql;
 pub use machine::Machine;
 pub use network::Internet;
-pub use store::{RetryingStore, log_bucket_url, with_flipped_bit};
+pub use store::{FRAGILE_BUCKET, RetryingStore, log_bucket_url, with_flipped_bit};
 pub use weather::{Mishaps, Place, Weather};

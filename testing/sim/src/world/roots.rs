@@ -8,7 +8,7 @@ use bytes::Bytes;
 use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, NameHash, NodeEpoch, ObjectId};
 use freshet_storage::frame;
-use freshet_storage::keys::{self, WalKeys};
+use freshet_storage::keys;
 use freshet_storage::markers::{MarkedShard, MarkerBody, ProgressMarker};
 
 #[derive(Default)]
@@ -53,13 +53,13 @@ impl RootAudit {
         }
     }
 
-    /// `key` is being deleted or emptied.
-    pub fn removing(&self, key: &str) {
+    /// `key` is being deleted or replaced. If it belongs to a WAL, it has served `wal_slot`.
+    pub fn removing(&self, key: &str, wal_slot: Option<(NodeEpoch, BatchNo)>) {
         if let Some(object) = keys::parse_run_object(key) {
             assert!(!self.objects.contains(&object), "{key} was removed, and a root refers to it");
-        } else if let Some((log, slot)) = WalKeys::parse_slot(key) {
+        } else if let Some((node, slot)) = wal_slot {
             let mut roots = self.roots.values().flatten();
-            let needed = roots.find(|root| root.node == log.node && root.trim <= slot);
+            let needed = roots.find(|root| root.node == node && root.trim <= slot);
             assert!(needed.is_none(), "{key} was removed, and {needed:?} needs it");
         }
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use freshet_core::cluster::ClusterMap;
 use freshet_core::{BatchNo, NodeEpoch, ObjectId};
 use freshet_meta::{Commit, MetadataSnapshot};
-use freshet_storage::keys::{self, WalKeys};
+use freshet_storage::keys;
 use freshet_storage::markers::ProgressMarker;
 
 /// For each object that the database has let go of, the last state of the database that needed it.
@@ -34,10 +34,15 @@ impl StaleAudit {
         }
     }
 
-    /// `key` is being deleted or emptied.
-    pub fn removing(&self, key: &str, bucket: &BTreeMap<String, Bytes>) {
-        let last_to_need = if let Some((log, slot)) = WalKeys::parse_slot(key) {
-            self.slots.range((log.node, BatchNo(0))..=(log.node, slot)).next_back().map(|it| it.1)
+    /// `key` is being deleted or replaced. If it belongs to a WAL, it has served `wal_slot`.
+    pub fn removing(
+        &self,
+        key: &str,
+        wal_slot: Option<(NodeEpoch, BatchNo)>,
+        bucket: &BTreeMap<String, Bytes>,
+    ) {
+        let last_to_need = if let Some((node, slot)) = wal_slot {
+            self.slots.range((node, BatchNo(0))..=(node, slot)).next_back().map(|it| it.1)
         } else {
             keys::parse_run_object(key).and_then(|object| self.run_objects.get(&object))
         };

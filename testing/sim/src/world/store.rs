@@ -9,11 +9,12 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::Timestamp;
-use freshet_storage::{ListedObject, Put, Store, StoreError, Tag, Tagged};
+use freshet_storage::{ListedObject, Put, Store, StoreError, Tag, Tagged, keys};
 use parking_lot::Mutex;
 
 use super::audit::Audit;
 use super::cpu::{charge, cost};
+use super::executor;
 use super::remote::Remote;
 use super::{Mishaps, Place, Weather, dice, trace};
 use crate::tally::{self, Fault};
@@ -22,6 +23,9 @@ const PATIENCE: Duration = Duration::from_secs(120);
 /// Bytes that are wrong more often than this cannot be told from damage at rest, which is a
 /// disaster of its own.
 const MOST_FLIPS: u32 = 3;
+
+/// The only log bucket that is ever emptied, since a WAL survives the loss of just one.
+pub const FRAGILE_BUCKET: Place = Place::LogBucket(0);
 
 /// All buckets share one map of objects, in which a log bucket's keys begin with its URL.
 pub fn log_bucket_url(index: usize) -> String {
@@ -102,6 +106,34 @@ fn tag_of(object: &Bytes) -> Tag {
     Tag::new(&hasher.finish().to_string())
 }
 
+fn apply_put(
+    audit: &Audit,
+    key: &str,
+    body: &Bytes,
+    mode: &Put,
+    mishaps: Mishaps,
+) -> Result<Tag, StoreError> {
+    let current = audit.objects.lock().get(key).cloned();
+    if !mode.allows(current.as_ref().map(tag_of).as_ref())
+        || (*mode != Put::Overwrite
+            && dice::befalls(mishaps.spurious_exists, Fault::SpuriousExists))
+    {
+        return Err(StoreError::Exists);
+    }
+    tracing::trace!(key, bytes = body.len(), "put");
+    if let Some(current) = &current {
+        audit.removing(key, current, false);
+    }
+    let can_tear = !(current.is_some() && *mode == Put::Overwrite) && body.len() > 1;
+    if can_tear && dice::befalls(mishaps.torn, Fault::TornUpload) {
+        audit.objects.lock().insert(key.to_owned(), body.slice(..1 + dice::below(body.len() - 1)));
+        return Err(StoreError::Failed("the upload broke off".into()));
+    }
+    audit.objects.lock().insert(key.to_owned(), body.clone());
+    audit.changed(key);
+    Ok(tag_of(body))
+}
+
 #[async_trait]
 impl Store for RetryingStore {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
@@ -109,29 +141,18 @@ impl Store for RetryingStore {
         trace::record((&key, &body));
         self.audit.putting(&key, &body);
         self.transfer(body.len()).await;
-        self.call(move |audit| {
-            let current = audit.objects.lock().get(&key).map(tag_of);
-            let exists = current.is_some();
-            if !mode.allows(current.as_ref())
-                || (mode != Put::Overwrite
-                    && dice::befalls(mishaps.spurious_exists, Fault::SpuriousExists))
-            {
-                return Err(StoreError::Exists);
-            }
-            tracing::trace!(key, bytes = body.len(), "put");
-            if exists {
-                audit.removing(&key, false);
-            }
-            let can_tear = !(exists && mode == Put::Overwrite) && body.len() > 1;
-            if can_tear && dice::befalls(mishaps.torn, Fault::TornUpload) {
-                audit.objects.lock().insert(key, body.slice(..1 + dice::below(body.len() - 1)));
-                return Err(StoreError::Failed("the upload broke off".into()));
-            }
-            audit.objects.lock().insert(key.clone(), body.clone());
-            audit.changed(&key);
-            Ok(tag_of(&body))
-        })
-        .await
+        // A blank that is repeated could reopen a key in an emptied log bucket, which is a known limit.
+        let may_reopen = mode == Put::IfAbsent && self.remote.service == FRAGILE_BUCKET;
+        let may_repeat = key.contains(keys::LOG) && !may_reopen;
+        let put = move |audit: &Audit| apply_put(audit, &key, &body, &mode, mishaps);
+        if may_repeat && dice::befalls(mishaps.lands_late, Fault::PutRepeated) {
+            let (audit, put) = (self.audit.clone(), put.clone());
+            executor::spawn(async move {
+                executor::sleep(dice::millis(100..60_000)).await;
+                _ = put(&audit);
+            });
+        }
+        self.call(put).await
     }
 
     async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
@@ -193,9 +214,10 @@ impl Store for RetryingStore {
         let keys = Vec::from_iter(keys.iter().map(|key| self.full_key(key)));
         self.call(move |audit| {
             for key in keys {
-                if audit.objects.lock().remove(&key).is_some() {
+                let removed = audit.objects.lock().remove(&key);
+                if let Some(old) = removed {
                     tracing::trace!(key, "deleted");
-                    audit.removing(&key, true);
+                    audit.removing(&key, &old, true);
                     audit.changed(&key);
                 }
             }
