@@ -1,38 +1,83 @@
-//! The size of the model, and its safeguards, each of which a test can take away.
+//! The size of the model, its faults, and the safeguard that a test takes away.
+
+use freshet_storage::wal::{ReadPurpose, WalShape};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Design {
+    pub shape: WalShape,
     /// How many batches the writer cuts.
-    pub batches: u8,
-    /// The writer starts slot `n` only while `n < d + window`.
-    pub window: u8,
-    /// A sealer needs this many slots from `d` on to be taken.
-    pub fences: u8,
-    /// The collector keeps this many of the highest slots.
-    pub kept: u8,
-    /// The writer does not take "already exists" for success.
-    pub reads_back: bool,
-    /// The writer deletes a slot only after a checkpoint that covers it has been committed.
-    pub commits_before_trimming: bool,
-    pub seals_before_reading_trim: bool,
-    /// A sealer takes a hole for damage only when it has looked again, after fencing.
-    pub looks_again: bool,
-    pub finishes_before_collecting: bool,
+    pub batches: usize,
+    pub carry: Carry,
+    /// Whether the writer commits checkpoints, and so may use keys again.
+    pub trims: bool,
+    /// Whether the last bucket gets its keys at any later time, and not with the others.
+    pub has_late_bucket: bool,
+    pub readers: &'static [ReadPurpose],
+    /// Whether a reader waits for every answer. Otherwise it may conclude as soon as it is allowed to.
+    pub is_patient: bool,
+    pub faults: &'static [Fault],
+    /// How many times one of those may happen.
+    pub most_faults: u8,
+    /// Whether the PUTs of blanks may arrive again, after their keys have gone.
+    pub repeats_blanks: bool,
+    pub flaw: Option<Flaw>,
+}
+
+/// Whether an object carries the batches that are not durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Carry {
+    Always,
+    /// Some batches are too large, or the store is short of bandwidth.
+    Sometimes,
+    Never,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    TornUpload,
+    LostKey,
+    /// An object or a fence gives way to what its key held before.
+    ForgottenWrite,
+    /// A PUT lands whatever its key holds.
+    IgnoredCondition,
+    /// The first bucket loses its keys and its cookie.
+    EmptiedBucket,
+}
+
+/// A mistake in what surrounds the state machines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    TakesRefusalForSuccess,
+    OneBucketIsEnough,
+    ReusesKeysBeforeCommit,
+    ReadsTrimBeforeSeal,
+    FencesOneSlotTooFew,
+    TakesMissingKeyForFence,
+    IgnoresCookie,
+    SweepsFences,
 }
 
 impl Design {
-    /// The design as it is built.
-    pub fn sound(batches: u8, window: u8) -> Self {
+    /// The design as it is built, in the smallest rings, with one sealer and no fault.
+    pub fn sound(buckets: usize, window: u16, batches: usize) -> Self {
+        let lookahead = u32::from(window) + 1;
+        let (ring_size, has_two_objects) = (lookahead + 2, buckets == 1);
         Self {
+            shape: WalShape { window, ring_size, lookahead, buckets, has_two_objects },
             batches,
-            window,
-            fences: window,
-            kept: window,
-            reads_back: true,
-            commits_before_trimming: true,
-            seals_before_reading_trim: true,
-            looks_again: true,
-            finishes_before_collecting: true,
+            carry: Carry::Always,
+            trims: false,
+            has_late_bucket: false,
+            readers: &[ReadPurpose::Seal],
+            is_patient: false,
+            faults: &[],
+            most_faults: 1,
+            repeats_blanks: false,
+            flaw: None,
         }
+    }
+
+    pub(crate) fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
     }
 }

@@ -1,19 +1,21 @@
-//! One node epoch's write-ahead log, small enough to check in every interleaving: a writer that
-//! carries and trims, two sealers, and the collector.
+//! One node epoch's write-ahead log, small enough to check in every interleaving.
 //!
-//! Each actor may do more here than the real one does, so what holds here holds for any policy.
-//! The writer carries any subset, retries for ever and does not stop at a fence; a sealer reads
-//! any slot at any time, which covers every listing; and anybody may pause for good. Nothing is
-//! ever damaged, and the database is never restored.
+//! The writer is the node's own `WriterProtocol`, and each sealer or backup is its `Sealer`. This crate supplies
+//! what surrounds them: the buckets, the database, the sweep, the faults, and the drivers that make the requests.
+//!
+//! The drivers may do more here than the real ones do. A PUT may land at any later time, any number of times, on
+//! any blank, torn upload or earlier lap. That covers every retry and late duplicate, and tags that come back.
+//! The writer does not stop at a fence, and anybody may pause for good.
+//!
+//! Left out are heartbeats, progress reports and the audit, which only add witnesses. A reader learns of an
+//! answer at the moment at which the store gives it, and the making of a key is one step.
 
-mod bucket;
 mod design;
 mod promises;
-mod sealer;
-mod three_buckets;
+mod reader;
+mod store;
 mod world;
 mod writer;
 
-pub use design::Design;
+pub use design::{Carry, Design, Fault, Flaw};
 pub use promises::*;
-pub use three_buckets::{CookieCheck, ThreeBuckets};

@@ -1,64 +1,48 @@
 //! What must hold in every state, and what must happen in some, lest the model prove nothing.
 
+use freshet_storage::wal::WalEnding;
 use stateright::Property;
 
 use crate::Design;
-use crate::bucket::{Set, Slot};
-use crate::world::{Epoch, World};
+use crate::world::World;
 
-pub const NOTHING_LOST: &str = "every acknowledged batch is in a checkpoint or a slot";
 pub const NOTHING_BEYOND_THE_END: &str = "nothing is acknowledged beyond the committed end";
-pub const NO_FALSE_DAMAGE: &str = "the commit that wins reports no damage";
-/// This is also why the audit of a recovered log raises no false alarm.
-pub const FENCES_STAY_HIGHEST: &str = "the slots from the committed end on stay the highest";
+pub const BACKUP_IS_WHOLE: &str = "a backup has all that was acknowledged when it began";
+pub const NO_GAP: &str = "no reader reports a gap";
+pub const NOBODY_IS_STUCK: &str = "whoever has all of their answers can go on";
+
+pub const ALL_COMMITTED: &str = "every batch is committed, and all but the last are acknowledged";
+pub const SECOND_LAP: &str = "a key is used again";
+pub const SECOND_RING: &str = "a slot of a second ring is cut";
 
 pub(crate) fn all() -> Vec<Property<Design>> {
     vec![
-        Property::always(NOTHING_LOST, |_, world| kept(world).prefix() >= world.writer.durable()),
-        Property::always(NOTHING_BEYOND_THE_END, |_, world| {
-            end(world).is_none_or(|end| world.writer.durable() <= end)
+        Property::always(NOTHING_BEYOND_THE_END, |_, world: &World| {
+            world.database.end.is_none_or(|end| world.writer.protocol.durable() <= end)
         }),
-        Property::always(NO_FALSE_DAMAGE, |_, world: &World| {
-            !matches!(world.epoch, Epoch::Finished { damaged: true, .. })
+        Property::always(BACKUP_IS_WHOLE, |_, world: &World| {
+            !world
+                .verdicts
+                .iter()
+                .any(|it| matches!(it.ending, WalEnding::Ends(end) if end < it.owed))
         }),
-        Property::always(FENCES_STAY_HIGHEST, |design: &Design, world: &World| {
-            let from = |end| world.bucket.list().filter(move |&slot| slot >= end);
-            end(world).is_none_or(|end| from(end).eq(end..end + design.fences))
+        Property::always(NO_GAP, |_, world: &World| {
+            !world.verdicts.iter().any(|it| matches!(it.ending, WalEnding::Gap(_)))
         }),
-        Property::sometimes(
-            "every batch is acknowledged and committed",
-            |design: &Design, world: &World| {
-                world.writer.durable() == design.batches && end(world) == Some(design.batches)
-            },
-        ),
-        Property::sometimes("a batch is acknowledged only by carry", |_, world: &World| {
-            world.epoch == Epoch::Live
-                && world.trim == 0
-                && world.writer.durable() > 0
-                && world.bucket.get(0) == Slot::Void
+        Property::always(NOBODY_IS_STUCK, |design, world: &World| {
+            let mut answered = world.readers.iter().flatten().filter(|it| it.asked.is_empty());
+            (world.writer.protocol.has_room() || !world.writer.has_heard_all())
+                && answered.all(|reader| reader.conclusion(design).is_some())
         }),
-        Property::sometimes("a batch that nobody acknowledged is committed", |_, world| {
-            end(world).is_some_and(|end| end > world.writer.durable())
+        Property::sometimes(ALL_COMMITTED, |design: &Design, world: &World| {
+            let end = world.database.end.filter(|end| end.0 == design.batches as u64);
+            end.is_some_and(|end| world.writer.protocol.durable() + 1 >= end)
         }),
-        Property::sometimes("the sealer that lost takes collection for damage", |design, world| {
-            end(world).is_some() && world.sealers.iter().flatten().any(|s| s.finds_damage(design))
+        Property::sometimes(SECOND_LAP, |_, world: &World| {
+            world.writer.puts.iter().any(|puts| puts.cut.key.first_slot() < puts.cut.slot)
+        }),
+        Property::sometimes(SECOND_RING, |_, world: &World| {
+            world.writer.puts.iter().any(|puts| puts.cut.key.ring.0 > 0)
         }),
     ]
-}
-
-fn end(world: &World) -> Option<u8> {
-    match world.epoch {
-        Epoch::Finished { end, .. } => Some(end),
-        Epoch::Live | Epoch::Sealed => None,
-    }
-}
-
-/// The batches that a reader can still be given. Nobody reads the log of a finished epoch.
-fn kept(world: &World) -> Set {
-    let checkpointed = Set::span(0..world.trim);
-    if let Some(end) = end(world) {
-        return checkpointed | Set::span(0..end);
-    }
-    let whole = world.bucket.list().filter(|&slot| world.bucket.get(slot) == Slot::Data);
-    whole.fold(checkpointed, |kept, slot| kept | world.writer.object(slot).batches)
 }

@@ -1,88 +1,77 @@
-//! The node whose epoch it is. It never finds out that it has been sealed.
+//! The driver of the writer's state machine.
 
-use crate::Design;
-use crate::bucket::{Object, SLOTS, Set, Slot};
-use crate::world::{Epoch, World};
+use std::sync::Arc;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+use freshet_storage::wal::{CutSlot, WriterProtocol};
+
+use crate::store::Store;
+use crate::{Design, Flaw};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Writer {
-    objects: [Object; SLOTS as usize],
-    started: u8,
-    /// Slots that have held their whole object. The reply or the read-back that says so may
-    /// arrive at any later time, or never.
-    landed: Set,
-    /// The batches that it knows to be in the store.
-    covered: Set,
+    pub protocol: WriterProtocol,
+    /// By slot.
+    pub puts: Vec<SlotPuts>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Step {
-    Start {
-        carry: Set,
-    },
-    Land(u8),
-    Tear(u8),
-    Learn(u8),
-    /// The moment at which the database takes a commit, however long ago it was sent.
-    Checkpoint {
-        trim: u8,
-    },
-    Delete(u8),
+/// A slot's object, and what has become of its PUTs.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SlotPuts {
+    pub cut: Arc<CutSlot>,
+    /// A bit for each bucket that has taken it. `None` once the writer has heard that it has landed.
+    taken: Option<u8>,
 }
 
 impl Writer {
-    /// `d`. Every batch before it has been acknowledged.
-    pub fn durable(&self) -> u8 {
-        self.covered.prefix()
+    pub fn new(design: &Design, store: &mut Store) -> Self {
+        let mut writer = Self { protocol: WriterProtocol::new(design.shape), puts: Vec::new() };
+        writer.choose_keys(design, store);
+        writer
     }
 
-    pub fn object(&self, slot: u8) -> Object {
-        self.objects[usize::from(slot)]
+    pub fn cut(&mut self, design: &Design, store: &mut Store, carries: bool) {
+        let cut = self.protocol.cut(false, |_| carries).into();
+        self.puts.push(SlotPuts { cut, taken: Some(0) });
+        self.choose_keys(design, store);
     }
-}
 
-pub fn steps(world: &World, design: &Design, mut offer: impl FnMut(Step)) {
-    let World { writer, bucket, .. } = world;
-    let durable = writer.durable();
-    if writer.started < design.batches.min(durable + design.window) {
-        Set::span(durable..writer.started).subsets().for_each(|carry| offer(Step::Start { carry }));
-    }
-    let trimmed = if design.commits_before_trimming { world.trim } else { durable };
-    for slot in 0..writer.started {
-        if !bucket.is_taken(slot) {
-            // An attempt may land after any delay, even in a slot that has been deleted since.
-            offer(Step::Land(slot));
-            offer(Step::Tear(slot));
-        } else if slot < trimmed {
-            offer(Step::Delete(slot));
-        }
-        if writer.landed.has(slot) || !design.reads_back && bucket.is_taken(slot) {
-            offer(Step::Learn(slot));
+    fn choose_keys(&mut self, design: &Design, store: &mut Store) {
+        while self.protocol.choose_key().is_some() {}
+        for bucket in 0..design.shape.buckets - usize::from(design.has_late_bucket) {
+            self.make_keys(store, bucket);
         }
     }
-    if world.epoch == Epoch::Live {
-        (world.trim + 1..=durable).for_each(|trim| offer(Step::Checkpoint { trim }));
-    }
-}
 
-pub fn take(world: &mut World, step: Step) {
-    let World { writer, bucket, .. } = world;
-    match step {
-        Step::Start { carry } => {
-            let batches = carry | Set::of(writer.started);
-            writer.objects[usize::from(writer.started)] =
-                Object { batches, stated: writer.durable() };
-            writer.started += 1;
+    pub fn make_keys(&mut self, store: &mut Store, bucket: usize) {
+        if store.emptied == Some(bucket) {
+            return;
         }
-        Step::Land(slot) => {
-            bucket.set(slot, Slot::Data);
-            writer.landed = writer.landed | Set::of(slot);
+        for key in Vec::from_iter(self.protocol.unmade_keys(bucket)) {
+            store.put_blank((bucket, key));
+            self.protocol.note_ready(bucket, key);
         }
-        Step::Tear(slot) => bucket.set(slot, Slot::Void),
-        Step::Learn(slot) => writer.covered = writer.covered | writer.object(slot).batches,
-        Step::Checkpoint { trim } => world.trim = trim,
-        Step::Delete(slot) => bucket.set(slot, Slot::Absent),
     }
-    // Forgetting what can no longer matter makes equal states of those that behave alike.
-    writer.landed = writer.landed.without(Set::span(0..writer.durable()));
+
+    pub fn note_taken(&mut self, slot: usize, bucket: usize) {
+        self.puts[slot].taken.iter_mut().for_each(|taken| *taken |= 1 << bucket);
+    }
+
+    /// Whether the writer can be told, for the first time, that the slot's object has landed.
+    pub fn may_hear(&self, design: &Design, slot: usize) -> bool {
+        let needed = match design.flaw {
+            Some(Flaw::TakesRefusalForSuccess) => 0,
+            Some(Flaw::OneBucketIsEnough) => 1,
+            _ => design.shape.buckets / 2 + 1,
+        };
+        self.puts[slot].taken.is_some_and(|taken| taken.count_ones() as usize >= needed)
+    }
+
+    pub fn hear(&mut self, slot: usize) {
+        self.puts[slot].taken = None;
+        self.protocol.note_landed(&self.puts[slot].cut);
+    }
+
+    pub fn has_heard_all(&self) -> bool {
+        self.puts.iter().all(|puts| puts.taken.is_none())
+    }
 }
