@@ -1,5 +1,7 @@
 //! Odd answers from the store, and what must not be concluded from them.
 
+mod writer;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,18 +12,16 @@ use freshet_core::cluster::Fingerprint;
 use freshet_core::timing::STORE_STALL_TIMEOUT;
 use freshet_core::{BatchNo, Generation, LogPosition, NodeEpoch};
 use freshet_host::{Host, Instant, RealMachine};
-use freshet_storage::keys::WalKeys;
 use freshet_storage::markers::{MarkerBody, ProgressMarker};
 use freshet_storage::wal::{
-    Landing, RecoveryBudget, SealedLog, WalBuckets, WalRecovery, WalWindow, encode_batch,
-    write_slot,
+    Landing, ReadPurpose, RecoveryBudget, WalBuckets, WalReader, encode_batch,
 };
 use freshet_storage::{
     ListedObject, ObjectStoreBackend, Put, RetryingStore, Store, StoreError, Tag, Tagged,
 };
 use parking_lot::Mutex;
+use writer::{LOG, SHAPE, SteppedWriter};
 
-const LOG: WalKeys = WalKeys { node: NodeEpoch(2), window: 4 };
 const MARKER: ProgressMarker = ProgressMarker {
     generation: Generation(1),
     node: NodeEpoch(2),
@@ -96,14 +96,27 @@ async fn a_store_that_ignores_conditions_is_found_out() {
     assert!(!bucket(|_| Ok(Put::Overwrite)).honours_conditions(LOG.node).await);
 }
 
+async fn writer(bucket: &RetryingStore) -> SteppedWriter {
+    SteppedWriter::new(&WalBuckets::main(bucket), SHAPE, 0).await
+}
+
 /// Fences a log that has no entries, and says where it ends.
-async fn seal(bucket: &RetryingStore) -> Result<BatchNo, String> {
-    let (trim, reported, report_age) = Default::default();
-    let sealed = SealedLog { log: LOG, trim, reported, report_age };
-    let mut recovery =
-        WalRecovery::open(&WalBuckets::main(bucket), &RecoveryBudget::new(1 << 20), sealed).await;
+async fn seal(bucket: &RetryingStore, writer: &SteppedWriter) -> Result<BatchNo, String> {
+    let (buckets, budget) = (WalBuckets::main(bucket), RecoveryBudget::new(1 << 20));
+    let mut recovery = WalReader::open(&buckets, &budget, writer.known(), ReadPurpose::Seal).await;
     assert_eq!(recovery.next_range(usize::MAX).await, Ok(None));
     recovery.outcome().map_err(|gap| gap.reason)
+}
+
+/// A writer that has made its keys, and its bucket, which refuses the next writes although nothing has changed.
+async fn writer_with_conflicts(count: usize) -> (RetryingStore, SteppedWriter) {
+    let conflicts = Mutex::new(vec![StoreError::Exists; count]);
+    let bucket = bucket(move |mode| match mode {
+        Put::IfMatch(_) => conflicts.lock().pop().map_or(Ok(mode), Err),
+        _ => Ok(mode),
+    });
+    let writer = writer(&bucket).await;
+    (bucket, writer)
 }
 
 /// A bucket whose first writes are told "already exists", although nothing does.
@@ -114,24 +127,26 @@ fn bucket_with_conflicts(count: usize) -> RetryingStore {
 
 #[tokio::test(start_paused = true)]
 async fn a_conflict_that_leaves_a_slot_free_is_no_landing() {
-    let bucket = bucket_with_conflicts(1);
-    let object = WalWindow::new(LOG, 0).cut(encode_batch(&[]), false);
-    assert_eq!(write_slot(&WalBuckets::main(&bucket), LOG, &object).await, Landing::Landed);
-    assert_eq!(seal(&bucket).await, Ok(BatchNo(1)));
+    let (bucket, mut writer) = writer_with_conflicts(1).await;
+    let object = writer.cut(encode_batch(&[]));
+    assert_eq!(writer.write(&object).await, Landing::Landed);
+    assert_eq!(seal(&bucket, &writer).await, Ok(BatchNo(1)));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_conflict_that_leaves_a_slot_free_is_no_fence() {
     // Each fence is sent twice at once, and one that got through would hide a mistake in the other.
-    let bucket = bucket_with_conflicts(2 * usize::from(LOG.window));
-    seal(&bucket).await.unwrap();
-    let object = WalWindow::new(LOG, 0).cut(encode_batch(&[]), false);
-    assert_eq!(write_slot(&WalBuckets::main(&bucket), LOG, &object).await, Landing::Fenced);
+    let (bucket, mut writer) = writer_with_conflicts(2 * usize::from(LOG.window)).await;
+    seal(&bucket, &writer).await.unwrap();
+    let object = writer.cut(encode_batch(&[]));
+    assert_eq!(writer.write(&object).await, Landing::Fenced);
 }
 
-/// A bucket that has been asked for far more than its store can do, for some seconds.
-async fn flooded_bucket() -> RetryingStore {
+/// A bucket that has been asked for far more than its store can do, for some seconds, and a writer
+/// that had made its keys before.
+async fn flooded_bucket() -> (RetryingStore, SteppedWriter) {
     let bucket = bucket(Ok);
+    let writer = writer(&bucket).await;
     for _ in 0..3000 {
         let (host, bucket) = (bucket.host(), bucket.clone());
         host.detach(async move {
@@ -141,15 +156,15 @@ async fn flooded_bucket() -> RetryingStore {
         });
     }
     bucket.host().sleep(Duration::from_secs(5)).await;
-    bucket
+    (bucket, writer)
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_recovery_does_not_queue_behind_a_flood_of_other_requests() {
-    let bucket = flooded_bucket().await;
+    let (bucket, writer) = flooded_bucket().await;
     let recovery = async {
         ProgressMarker::list(&bucket).await;
-        seal(&bucket).await.unwrap();
+        seal(&bucket, &writer).await.unwrap();
         MARKER.save(&bucket, &MarkerBody::default()).await;
     };
     assert_eq!(bucket.host().timeout(Duration::from_secs(10), recovery).await, Some(()));
@@ -157,12 +172,9 @@ async fn a_recovery_does_not_queue_behind_a_flood_of_other_requests() {
 
 #[tokio::test(start_paused = true)]
 async fn a_flood_of_other_requests_soon_makes_way_for_the_log() {
-    let bucket = flooded_bucket().await;
-    let object = WalWindow::new(LOG, 0).cut(encode_batch(&[]), false);
-    let written = bucket
-        .host()
-        .timeout(STORE_STALL_TIMEOUT, write_slot(&WalBuckets::main(&bucket), LOG, &object))
-        .await;
+    let (bucket, mut writer) = flooded_bucket().await;
+    let object = writer.cut(encode_batch(&[]));
+    let written = bucket.host().timeout(STORE_STALL_TIMEOUT, writer.write(&object)).await;
     assert_eq!(written, Some(Landing::Landed));
 }
 
@@ -170,12 +182,10 @@ async fn a_flood_of_other_requests_soon_makes_way_for_the_log() {
 async fn a_slot_that_holds_damaged_bytes_is_given_up() {
     let (store, host) =
         (ObjectStoreBackend::in_memory(), Host::new(RealMachine::on_current_runtime()));
-    store.put(&LOG.slot(BatchNo(0)), vec![vec![7; 4096].into()], Put::Overwrite).await.unwrap();
-    let bucket = RetryingStore::new(Arc::new(store), host.clone());
-    let object = WalWindow::new(LOG, 0).cut(encode_batch(&[]), false);
-    let written = host
-        .timeout(Duration::from_secs(10), write_slot(&WalBuckets::main(&bucket), LOG, &object))
-        .await;
+    let mut writer = writer(&RetryingStore::new(Arc::new(store.clone()), host.clone())).await;
+    let object = writer.cut(encode_batch(&[]));
+    store.put(&LOG.key(object.cut.key), vec![vec![7; 4096].into()], Put::Overwrite).await.unwrap();
+    let written = host.timeout(Duration::from_secs(10), writer.write(&object)).await;
     assert_eq!(written, Some(Landing::Spoiled));
 }
 

@@ -1,5 +1,7 @@
 //! What a writer and a recovery make of a WAL in three buckets, when they reach different ones.
 
+mod writer;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::pin::pin;
@@ -10,27 +12,31 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::cluster::{ClusterMap, LogBuckets};
 use freshet_core::stream::{Change, Entry};
-use freshet_core::{BatchNo, NodeEpoch, StreamId, StreamName, Timestamp};
+use freshet_core::{BatchNo, StreamId, StreamName, Timestamp};
 use freshet_host::{Host, RealMachine};
-use freshet_storage::keys::WalKeys;
 use freshet_storage::wal::{
-    Landing, LogStores, RecoveryBudget, SealedLog, SlotObject, WalBuckets, WalRecovery, WalWindow,
-    encode_batch, read_finished, write_slot,
+    KnownLog, Landing, LogStores, ReadPurpose, RecoveryBudget, SlotObject, WalBuckets, WalReader,
+    WalShape, blank_body, encode_batch,
 };
 use freshet_storage::{
     ListedObject, ObjectStoreBackend, Put, RetryingStore, Store, StoreError, Tag, Tagged,
 };
 use futures::FutureExt;
+use parking_lot::Mutex;
+use writer::{LOG, SHAPE, SteppedWriter};
 
-const LOG: WalKeys = WalKeys { node: NodeEpoch(7), window: 4 };
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// A bucket whose every request takes this long.
-struct Distant(ObjectStoreBackend, Duration);
+/// How long each bucket's requests take for one process.
+type LatenciesMs = Arc<Mutex<[u64; 3]>>;
+
+/// The bucket with this index, as one process reaches it.
+struct Distant(ObjectStoreBackend, usize, LatenciesMs);
 
 impl Distant {
     async fn reach(&self) -> &ObjectStoreBackend {
-        host().sleep(self.1).await;
+        let latency = Duration::from_millis(self.2.lock()[self.1]);
+        host().sleep(latency).await;
         &self.0
     }
 }
@@ -64,35 +70,42 @@ const DOWN: u64 = 1 << 30;
 struct Zones {
     buckets: [ObjectStoreBackend; 3],
     recorded: LogBuckets,
-    window: WalWindow,
+    writer: SteppedWriter,
+    writer_latencies: LatenciesMs,
+    known: KnownLog,
+}
+
+fn stores(buckets: &[ObjectStoreBackend; 3], latencies: &LatenciesMs) -> LogStores {
+    let (buckets, latencies) = (buckets.clone(), latencies.clone());
+    let open = move |url: &str| {
+        let index: usize = url[..1].parse().unwrap();
+        Arc::new(Distant(buckets[index].clone(), index, latencies.clone())) as _
+    };
+    let main = RetryingStore::new(Arc::new(ObjectStoreBackend::in_memory()), host());
+    let log_stores = LogStores::new(&main, Arc::new(open));
+    log_stores.set_folder("folder".to_owned());
+    log_stores
 }
 
 impl Zones {
     async fn new() -> Self {
         let buckets = [(); 3].map(|()| ObjectStoreBackend::in_memory());
-        let mut this =
-            Self { buckets, recorded: LogBuckets::default(), window: WalWindow::new(LOG, 0) };
+        let writer_latencies = Arc::new(Mutex::new([1; 3]));
+        let stores = stores(&buckets, &writer_latencies);
         let urls = ["0", "1", "2"].map(str::to_owned);
-        this.recorded = this.stores([1; 3]).prepare(&urls, &ClusterMap::default()).await;
-        this
-    }
-
-    fn stores(&self, latencies_ms: [u64; 3]) -> LogStores {
-        let buckets = self.buckets.clone();
-        let open = move |url: &str| {
-            let index: usize = url[..1].parse().unwrap();
-            Arc::new(Distant(buckets[index].clone(), Duration::from_millis(latencies_ms[index])))
-                as _
-        };
-        let main = RetryingStore::new(Arc::new(ObjectStoreBackend::in_memory()), host());
-        let log_stores = LogStores::new(&main, Arc::new(open));
-        log_stores.set_folder("folder".to_owned());
-        log_stores
+        let recorded = stores.prepare(&urls, &ClusterMap::default()).await;
+        let shape = WalShape { buckets: 3, ..SHAPE };
+        let writer = SteppedWriter::new(&stores.buckets(&recorded), shape, 0).await;
+        Self { buckets, recorded, known: writer.known(), writer, writer_latencies }
     }
 
     /// The buckets as a new process finds them.
     fn view(&self, latencies_ms: [u64; 3]) -> WalBuckets {
-        self.stores(latencies_ms).buckets(&self.recorded)
+        stores(&self.buckets, &Arc::new(Mutex::new(latencies_ms))).buckets(&self.recorded)
+    }
+
+    fn key(&self, slot: BatchNo) -> String {
+        LOG.key(self.known.rings.key(slot).unwrap())
     }
 
     /// An object whose one entry is about `bytes` long.
@@ -100,16 +113,17 @@ impl Zones {
         let random = |_| char::from(b'a' + (host().random() % 26) as u8);
         let name = StreamName::new(&String::from_iter((0..bytes).map(random))).unwrap();
         let entry = Entry::new(name, StreamId::default(), Change::Touch { at: Timestamp(0) });
-        self.window.cut(encode_batch(&[entry]), false)
+        self.writer.cut(encode_batch(&[entry]))
     }
 
     /// `None` if the writer is still waiting.
-    async fn write(&self, latencies_ms: [u64; 3], object: &SlotObject) -> Option<Landing> {
-        host().timeout(PATIENCE, write_slot(&self.view(latencies_ms), LOG, object)).await
+    async fn write(&mut self, latencies_ms: [u64; 3], object: &SlotObject) -> Option<Landing> {
+        *self.writer_latencies.lock() = latencies_ms;
+        host().timeout(PATIENCE, self.writer.write(object)).await
     }
 
     async fn put(&self, bucket: usize, slot: BatchNo, bytes: Bytes) {
-        self.buckets[bucket].put(&LOG.slot(slot), vec![bytes], Put::Overwrite).await.unwrap();
+        self.buckets[bucket].put(&self.key(slot), vec![bytes], Put::Overwrite).await.unwrap();
     }
 
     async fn empty(&self, bucket: usize) {
@@ -122,12 +136,16 @@ impl Zones {
 
     /// The end of the log, `Some(None)` for a gap, or `None` if the recovery is still waiting.
     async fn seal(&self, latencies_ms: [u64; 3], budget_bytes: usize) -> Option<Option<u64>> {
-        let (trim, reported, report_age) = Default::default();
-        let sealed = SealedLog { log: LOG, trim, reported, report_age };
         let budget = RecoveryBudget::new(budget_bytes);
         let recover = async {
-            let mut recovery = WalRecovery::open(&self.view(latencies_ms), &budget, sealed).await;
-            while recovery.next_range(usize::MAX).await.unwrap().is_some() {}
+            let mut recovery = WalReader::open(
+                &self.view(latencies_ms),
+                &budget,
+                self.known.clone(),
+                ReadPurpose::Seal,
+            )
+            .await;
+            recovery.skip_to_end().await.unwrap();
             recovery.outcome().ok().map(|end| end.0)
         };
         host().timeout(PATIENCE, recover).await
@@ -174,22 +192,18 @@ async fn the_silence_of_an_emptied_bucket_does_not_count() {
 #[tokio::test(start_paused = true)]
 async fn a_bucket_that_has_lost_its_fences_lets_no_sealed_writer_land() {
     let mut zones = Zones::new().await;
-    let writer = zones.view([1, DOWN, 1]);
-    for bucket in writer.log_buckets().step_by(2) {
-        assert!(bucket.is_intact().await);
-    }
     assert_eq!(zones.seal([1, 1, DOWN], ROOMY).await, Some(Some(0)));
     zones.empty(0).await;
     let object = zones.cut(1);
-    assert_eq!(host().timeout(PATIENCE, write_slot(&writer, LOG, &object)).await, None);
+    assert_eq!(zones.write([1, DOWN, 1], &object).await, None);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_damaged_copy_is_passed_over_for_a_sound_one() {
     let mut zones = Zones::new().await;
     let object = zones.cut(1);
-    zones.put(0, object.slot, vec![7; object.bytes()].into()).await;
-    zones.put(1, object.slot, object.to_bytes()).await;
+    zones.put(0, object.cut.slot, vec![7; object.bytes()].into()).await;
+    zones.put(1, object.cut.slot, object.to_bytes()).await;
     assert_eq!(zones.seal([1, DOWN, 1], ROOMY).await, Some(None));
     assert_eq!(zones.seal([1, 100, 1], ROOMY).await, Some(Some(1)));
 }
@@ -198,7 +212,7 @@ async fn a_damaged_copy_is_passed_over_for_a_sound_one() {
 async fn a_large_torn_upload_in_one_bucket_is_no_fence() {
     let mut zones = Zones::new().await;
     let object = zones.cut(200);
-    zones.put(0, object.slot, object.to_bytes().slice(..100)).await;
+    zones.put(0, object.cut.slot, object.to_bytes().slice(..150)).await;
     assert_eq!(zones.seal([1, 20, 20], 0).await, Some(Some(0)));
     assert_eq!(zones.write([DOWN, 1, 1], &object).await, Some(Landing::Fenced));
 }
@@ -207,24 +221,57 @@ async fn a_large_torn_upload_in_one_bucket_is_no_fence() {
 async fn recoveries_may_differ_on_an_unacknowledged_batch_and_a_reader_finds_its_one_copy() {
     let mut zones = Zones::new().await;
     let object = zones.cut(1);
-    zones.put(0, object.slot, object.to_bytes()).await;
+    zones.put(0, object.cut.slot, object.to_bytes()).await;
     let ends = [zones.seal([DOWN, 1, 1], ROOMY).await, zones.seal([1, 20, DOWN], ROOMY).await];
     assert_eq!(ends, [Some(Some(0)), Some(Some(1))]);
 
     let mut found = BTreeSet::new();
     let take = |batch, entries: Option<_>| found.extend(entries.map(|_| batch));
     let budget = RecoveryBudget::new(ROOMY);
-    read_finished(&zones.view([100, 1, 1]), &budget, LOG, BatchNo(0)..BatchNo(1), take).await;
+    let known = KnownLog { stated: BatchNo(1), ..zones.known.clone() };
+    let purpose = ReadPurpose::Observe { limit: BatchNo(1) };
+    let reader = WalReader::open(&zones.view([100, 1, 1]), &budget, known, purpose).await;
+    reader.read_past_gaps(take).await;
     assert_eq!(found, [BatchNo(0)].into());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_write_needs_no_turn_of_its_busy_caller_between_its_steps() {
     let mut zones = Zones::new().await;
-    let buckets = zones.view([10, 10, DOWN]);
+    *zones.writer_latencies.lock() = [10, 10, DOWN];
     let object = zones.cut(10);
-    let mut write = pin!(write_slot(&buckets, LOG, &object));
+    let mut write = pin!(zones.writer.write(&object));
     assert_eq!(write.as_mut().now_or_never(), None);
     host().sleep(Duration::from_millis(100)).await;
     assert_eq!(write.now_or_never(), Some(Landing::Landed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_bucket_is_heard_though_the_others_have_taken_the_fence() {
+    let mut zones = Zones::new().await;
+    let object = zones.cut(1);
+    assert_eq!(zones.write([1, 1, DOWN], &object).await, Some(Landing::Landed));
+    zones.put(0, object.cut.slot, blank_body(LOG.node, 0)).await;
+    assert_eq!(zones.seal([1, 900, 1], ROOMY).await, Some(Some(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_key_is_no_vote() {
+    let mut zones = Zones::new().await;
+    let object = zones.cut(1);
+    assert_eq!(zones.write([1, 1, DOWN], &object).await, Some(Landing::Landed));
+    zones.buckets[0].delete(&[zones.key(object.cut.slot)]).await.unwrap();
+    assert_eq!(zones.seal([1, DOWN, 1], ROOMY).await, Some(None));
+    assert_eq!(zones.seal([1, 1, 1], ROOMY).await, Some(Some(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_is_not_known_to_have_had_its_keys_is_fenced_all_the_same() {
+    let mut zones = Zones::new().await;
+    zones.known.rings.ready[0] = BatchNo(0);
+    let keys = Vec::from_iter((0..8).map(|slot| zones.key(BatchNo(slot))));
+    zones.buckets[0].delete(&keys).await.unwrap();
+    assert_eq!(zones.seal([1, DOWN, 1], ROOMY).await, Some(Some(0)));
+    let object = zones.cut(1);
+    assert_eq!(zones.write([1, 50, DOWN], &object).await, Some(Landing::Fenced));
 }

@@ -203,9 +203,7 @@ impl WalReader {
     ) -> Result<Option<BatchRange>, DecodeError> {
         let (mut batches, mut bytes) = (Vec::new(), 0);
         while self.next() < end && bytes <= most_bytes.min(self.entry_allowance()) {
-            if let Some(version) = self.foreign_version {
-                return Err(DecodeError::Version(version));
-            } else if let Some(entries) = self.take_batch() {
+            if let Some(entries) = self.take_batch() {
                 let entries = renew_replayed(entries, self.buckets.host().wall());
                 bytes += entries.iter().map(Entry::bytes).sum::<usize>();
                 batches.extend(Some(entries).filter(|entries| !entries.is_empty()));
@@ -215,6 +213,9 @@ impl WalReader {
             } else if !self.advance().await {
                 break;
             }
+        }
+        if let Some(version) = self.foreign_version {
+            return Err(DecodeError::Version(version));
         }
         Ok((!batches.is_empty()).then(|| BatchRange { batches, end: self.next() }))
     }
@@ -463,7 +464,10 @@ impl WalReader {
         }
         let kind = self.visits.remove(&place).map(|visit| visit.kind);
         let finding = match answer {
-            KeyAnswer::Oversized(bytes) => return drop(self.oversized.insert(place, bytes)),
+            KeyAnswer::Oversized(bytes) => {
+                self.oversized.insert(place, bytes);
+                return;
+            }
             KeyAnswer::Object { stated, rings, frames, bytes } => {
                 let is_whole = frames.iter().all(|(_, frame)| frame.is_some());
                 let mut batches = Vec::new();

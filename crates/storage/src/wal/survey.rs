@@ -98,7 +98,7 @@ impl WalSurvey {
             }),
         };
         let (slot, stated, rings, adoptions) = read_front(store, &key, HEADER_BYTES, parse).await?;
-        Some(Self { written: slot + 1, stated, rings, proof: key, adoptions })
+        (stated <= slot).then(|| Self { written: slot + 1, stated, rings, proof: key, adoptions })
     }
 
     fn add(&mut self, other: Self) {
