@@ -11,12 +11,12 @@ use freshet_storage::lsm::compaction::{SpillPolicy, Tiers};
 use freshet_storage::lsm::{CacheSizes, TableSizes};
 use freshet_storage::wal::WalShape;
 
-use crate::timing::owner::WAL_KEYS_AHEAD;
 use crate::memory;
 use crate::timing::control::{
     DEFAULT_CHECKPOINT_INTERVAL, DEFAULT_FEED_RETENTION, DEFAULT_IDLE_AFTER,
     DEFAULT_RECLAIM_WITHIN, DEFAULT_SWEEP_INTERVAL,
 };
+use crate::timing::owner::WAL_KEYS_AHEAD;
 
 /// The settings that an operator can change, each with a flag of `freshet serve`.
 #[derive(Clone, Debug)]
@@ -161,7 +161,8 @@ impl NodeConfig {
     /// A ring lasts a busy writer for four checkpoint intervals. A slot waits for up to one until its
     /// checkpoint, and for up to another until a marker shows that.
     pub(crate) fn wal_shape(&self, buckets: usize) -> WalShape {
-        let slots_in = |time: Duration| (time.as_secs_f64() * f64::from(self.log_puts_per_s)) as u32;
+        let slots_in =
+            |time: Duration| (time.as_secs_f64() * f64::from(self.log_puts_per_s)) as u32;
         let window = self.tuning.window;
         let lookahead = u32::from(window) + slots_in(WAL_KEYS_AHEAD).clamp(16, 256);
         let lap = slots_in(self.checkpoint_every.saturating_mul(4)).min(8192).max(lookahead);

@@ -86,7 +86,10 @@ pub struct WriterProtocol {
 impl WriterProtocol {
     pub fn new(shape: WalShape) -> Self {
         let WalShape { window, ring_size, lookahead, buckets, has_two_objects } = shape;
-        assert!(window > u16::from(has_two_objects), "the window has no room for a batch's objects");
+        assert!(
+            window > u16::from(has_two_objects),
+            "the window has no room for a batch's objects"
+        );
         assert!(lookahead > window.into(), "no slot could ever be cut");
         assert!((1..=MOST_WAL_BUCKETS).contains(&buckets), "a WAL has one to three buckets");
         let first_keys = (0..window.into()).map(|index| RingKey { ring: BatchNo(0), index });

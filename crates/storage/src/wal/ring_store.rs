@@ -186,12 +186,14 @@ impl RingStore {
                     store.host().note(Event::SlotFoundOwn);
                     return Ok(found.tag);
                 }
-                Ok(Some(found)) => match Contents::parse(self.log.node, object.cut.slot, &found.body) {
-                    Contents::Open | Contents::Torn => tag = Some(found.tag),
-                    Contents::Fence => return Err(Landing::Fenced),
-                    Contents::Lapped => return Err(Landing::Spoiled),
-                    _ => bad_reads += 1,
-                },
+                Ok(Some(found)) => {
+                    match Contents::parse(self.log.node, object.cut.slot, &found.body) {
+                        Contents::Open | Contents::Torn => tag = Some(found.tag),
+                        Contents::Fence => return Err(Landing::Fenced),
+                        Contents::Lapped => return Err(Landing::Spoiled),
+                        _ => bad_reads += 1,
+                    }
+                }
                 Ok(None) if !self.is_own(bucket).await => return Err(Landing::Spoiled),
                 Ok(None) | Err(_) => bad_reads += 1,
             }

@@ -53,8 +53,7 @@ impl ProgressReporter {
             return self.last.serial < self.clean_at;
         }
         let reported_end = self.last.checkpoints.last().map(|it| it.batches.end);
-        self.wal.durable() > self.last.durable
-            || self.checkpointer.uncommitted_end() > reported_end
+        self.wal.durable() > self.last.durable || self.checkpointer.uncommitted_end() > reported_end
     }
 
     async fn report(&mut self) {
@@ -65,7 +64,8 @@ impl ProgressReporter {
             self.clean_at = serial + REPORT_KEYS;
         }
         let durable = self.wal.durable();
-        self.last = ProgressReport { serial, durable, checkpoints, rings: self.wal.rings.current() };
+        self.last =
+            ProgressReport { serial, durable, checkpoints, rings: self.wal.rings.current() };
         self.last.save(&self.context.bucket, self.wal.keys.node).await;
     }
 }

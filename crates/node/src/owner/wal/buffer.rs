@@ -131,7 +131,11 @@ impl UnsentBatches {
 }
 
 impl WalBuffer {
-    pub fn new(context: &Arc<NodeContext>, epoch: NodeEpoch, log_buckets: &LogBuckets) -> Arc<Self> {
+    pub fn new(
+        context: &Arc<NodeContext>,
+        epoch: NodeEpoch,
+        log_buckets: &LogBuckets,
+    ) -> Arc<Self> {
         let hard_limit = context.config.log_bytes();
         let keys = WalKeys { node: epoch, window: context.config.tuning.window };
         let buckets = context.log_stores.buckets(log_buckets);

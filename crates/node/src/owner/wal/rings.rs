@@ -34,7 +34,11 @@ pub(crate) struct WalRings {
 }
 
 impl WalRings {
-    pub(super) fn new(context: &Arc<NodeContext>, keys: WalKeys, buckets: &WalBuckets) -> Arc<Self> {
+    pub(super) fn new(
+        context: &Arc<NodeContext>,
+        keys: WalKeys,
+        buckets: &WalBuckets,
+    ) -> Arc<Self> {
         let checker = context.clone();
         let store = RingStore::new(buckets, keys, move || {
             let context = checker.clone();

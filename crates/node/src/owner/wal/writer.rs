@@ -193,7 +193,11 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         // that.
         let carry_helps = lag < WAL_HEDGE_AFTER || !capacity.is_backed_up;
         let may_carry = self.carry_budget.has_room(now);
-        self.window.limit_carry(if may_carry && carry_helps { capacity.carried_batches } else { 0 });
+        self.window.limit_carry(if may_carry && carry_helps {
+            capacity.carried_batches
+        } else {
+            0
+        });
         let is_stranded = has_no_puts && self.in_flight_since().is_some();
         WriterConditions { now, capacity, has_backpressure, hedge_after, may_carry, is_stranded }
     }
@@ -316,7 +320,8 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             self.window.landed(protocol, object);
             (protocol.landed(), protocol.durable())
         });
-        while let Some((cut_at, batch)) = self.in_flight.pop_front_if(|(_, it)| it.number < landed) {
+        while let Some((cut_at, batch)) = self.in_flight.pop_front_if(|(_, it)| it.number < landed)
+        {
             self.lag_limit.note_durable(host.now(), cut_at, batch.entry_bytes);
             if batch.number < object.cut.slot {
                 host.note(Event::BatchCarried);

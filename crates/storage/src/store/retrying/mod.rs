@@ -21,9 +21,9 @@ use freshet_host::{Host, Instant};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+pub use self::congestion::LogCapacity;
 pub(crate) use self::congestion::Requesters;
 use self::congestion::{CongestionController, StoreRequest};
-pub use self::congestion::LogCapacity;
 pub use self::error::{ReadError, Unreadable};
 use self::failing::FailingKeys;
 pub use self::pages::ListingPages;
