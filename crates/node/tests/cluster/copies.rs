@@ -8,7 +8,7 @@ use freshet_core::stream::{Answer, Op, Refusal};
 use freshet_core::{Generation, LogPosition, StreamName};
 use freshet_meta::{Database, Incarnation, Pairing, Wanted};
 use freshet_node::{Adoption, Fatal, Mismatch, Node, adopt};
-use freshet_storage::wal::reported_end;
+use freshet_storage::wal::ProgressReport;
 use freshet_storage::{Put, RetryingStore, keys};
 use futures::future::join_all;
 use hyper::Request;
@@ -16,6 +16,7 @@ use hyper::Request;
 use crate::faults::Faults;
 use crate::http;
 use crate::rig::{Rig, append, create, is_behind, name, name_at, read_all, soon};
+use crate::wal::wal_objects;
 
 const COPY: &str = "copy";
 
@@ -165,8 +166,9 @@ async fn a_drill_serves_a_copy_whose_progress_reports_are_newer_than_its_wal() {
     append(&node, &name(0), 1, "too late").await;
     let reports = async || production.keys(keys::PROGRESS).await;
     let bucket = RetryingStore::new(production.store.clone(), production.host.clone());
-    let reported = async || reported_end(&bucket, node.epoch().unwrap()).await.0;
-    production.until("a report of all three batches", async || reported().await == 3).await;
+    let reported = async || ProgressReport::latest(&bucket, node.epoch().unwrap()).await.durable;
+    let last = wal_objects(&*production.store).await.into_iter().flat_map(|it| it.batches).max();
+    production.until("a report of all three batches", async || Some(reported().await) > last).await;
     for key in reports().await {
         let report = production.store.get(&key, None).await.unwrap();
         drill.store.put(&key, vec![report], Put::Overwrite).await.unwrap();

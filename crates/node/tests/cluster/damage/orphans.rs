@@ -9,15 +9,15 @@ use freshet_core::stream::{Append, Change, Entry, Op, Refusal, Write};
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_meta::{Database, Pairing};
 use freshet_storage::Put;
-use freshet_storage::keys::WalKeys;
 use freshet_storage::lsm::Table;
-use freshet_storage::wal::{Contents, WalWindow, decode_batch, encode_batch};
+use freshet_storage::wal::{Contents, CutSlot, SlotObject, WalHeader, decode_batch, encode_batch};
 use futures::future::join_all;
 
 use super::{Block, Scene};
 use crate::backups::Vault;
 use crate::rebuild::lose_and_rebuild;
 use crate::rig::{Rig, create, name};
+use crate::wal::{WalObject, wal_objects};
 
 impl Scene {
     /// Stream 0 has a record. No compaction falls due.
@@ -95,26 +95,27 @@ impl Scene {
 
 /// Removes the copies of lineages, and all but so many `distant` ancestors from the others.
 async fn forget_newer_links_in_wal(rig: &Rig, distant: usize) {
-    for key in rig.keys("log/").await {
-        let (log, slot) = WalKeys::parse_slot(&key).unwrap();
-        let object = rig.store.get(&key, None).await.unwrap();
-        let Contents::Batches { mut batches, .. } = Contents::parse(log.node, slot, &object) else {
-            continue;
-        };
-        let mut entries = decode_batch(&batches.pop().unwrap().1.unwrap()).unwrap();
+    let forget = |batch: &[u8]| {
+        let mut entries = decode_batch(batch).unwrap();
         entries.retain(|entry| !matches!(entry.change, Change::ExtendLineage(_)));
         for Entry { change, .. } in &mut entries {
             if let Change::Write(Write { creation: Some(creation), .. }) = change {
                 creation.lineage.iter_mut().for_each(|lineage| lineage.distant.truncate(distant));
             }
         }
-        let mut window = WalWindow::new(log, 0);
-        while window.durable() < slot {
-            let earlier = window.cut(encode_batch(&[]), false);
-            window.landed(&earlier);
-        }
-        let object = window.cut(encode_batch(&entries), false).to_bytes();
-        rig.store.put(&key, vec![object], Put::Overwrite).await.unwrap();
+        encode_batch(&entries)
+    };
+    for WalObject { key, body, node, slot, .. } in wal_objects(&*rig.store).await {
+        let Contents::Batches { durable, landed, rings, batches } =
+            Contents::parse(node, slot, &body)
+        else {
+            unreachable!()
+        };
+        let (covers, frames) =
+            batches.into_iter().map(|(number, it)| (number, forget(&it.unwrap()))).unzip();
+        let cut = CutSlot { slot, key: rings.key(slot).unwrap(), durable, landed, rings, covers };
+        let object = SlotObject::new(node, cut, WalHeader::parse(&body).unwrap().adoptions, frames);
+        rig.store.put(&key, vec![object.to_bytes()], Put::Overwrite).await.unwrap();
     }
 }
 
