@@ -95,7 +95,7 @@ fn recover(input: &[u8], trim: BatchNo, rings: &Rings) -> Option<()> {
     runtime().block_on(async {
         let shelf = Shelf::new();
         for key in (0..RING_SIZE).filter_map(|slot| rings.key(BatchNo(slot.into()))) {
-            shelf.put(&LOG.key(key), blank_body(LOG.node, 0).into()).await;
+            shelf.put(&LOG.key(key), blank_body(LOG.node, 0)).await;
         }
         for (slot, object) in sequence::<(u8, Object)>(input) {
             let slot = BatchNo(slot.into());

@@ -5,9 +5,9 @@
 //! its WAL is a complete record of what it did. So the relay reads the last batches of that WAL,
 //! while the new owners are still adopting the shards.
 //!
-//! A WAL in three buckets may end elsewhere for a later recovery, such as that of a rebuild. So what
-//! it shows is told only once the stream's new owner has answered a call. That owner has saved a
-//! progress marker by then, which makes the committed end final.
+//! A WAL may end elsewhere for a later recovery, such as that of a rebuild, if one of the two has done
+//! without a key or a bucket. So what it shows is told only once the stream's new owner has answered a
+//! call. That owner has saved a progress marker by then, which makes the committed end final.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -105,12 +105,10 @@ impl InDoubtWrites {
         };
         let (_, from) = self.wanted.entry(owner).or_insert_with(|| (wal.clone(), wal.end));
         *from = sent.batch.min(*from);
-        if wal.log_buckets.len() > 1 {
-            let stream = (owner, call.name.clone());
-            let check = self.adoptions.get(&stream);
-            self.wanted_adoptions.insert(stream);
-            check.filter(|check| check.has_passed.load(Relaxed))?;
-        }
+        let stream = (owner, call.name.clone());
+        let check = self.adoptions.get(&stream);
+        self.wanted_adoptions.insert(stream);
+        check.filter(|check| check.has_passed.load(Relaxed))?;
         Some(self.reads.get(&owner)?.suffix.get()?.resolve(call, sent, own_epoch))
     }
 
