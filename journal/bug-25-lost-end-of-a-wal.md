@@ -20,7 +20,7 @@ straight to its owner has no relay, so the reports are needed anyway.
 That left the objects that were newer than the last heartbeat or report: 0.1 s as a rule, and half a second as an outage begins. A backup or a rebuild, which
 has no heartbeats, missed a lost end of any length.
 
-**The fix.** A batch is acknowledged only once a [receipt](../docs/formats.md#wal-receipts) in `acks/` says that it has landed. In the main store that PUT runs beside the GETs of
+**The fix.** A batch is acknowledged only once a [receipt](../docs/formats.md#earlier-wals) in `acks/` says that it has landed. In the main store that PUT runs beside the GETs of
 [bug 26](bug-26-appends-to-a-swapped-bucket.md). Any of eight receipts will do for a batch, so a slow one delays nobody, and a recovery needs no listing: it fences the eight keys at the end that it has
 found, beside its other fences. Reading them would not do, since a writer that has paused could store its receipt afterwards. A backup and a rebuild list the receipts.
 

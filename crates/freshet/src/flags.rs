@@ -128,7 +128,7 @@ pub struct ServeFlags {
     #[arg(value_parser = record_size)]
     max_record_size: usize,
 
-    /// Write-ahead objects a second while busy. More lowers latency and raises the store's bill
+    /// Write-ahead batches a second while busy. More lowers latency and raises the store's bill
     /// [default: 50, and 200 with --log-store]
     #[arg(long, env = "FRESHET_LOG_PUTS_PER_S", value_name = "N")]
     log_puts_per_s: Option<NonZeroU32>,

@@ -1,0 +1,58 @@
+# The WAL in rings
+
+## The problem
+
+The fixes of [bug 25](bug-25-lost-end-of-a-wal.md) and [bug 26](bug-26-appends-to-a-swapped-bucket.md) put two GETs and a receipt behind each PUT of the WAL.
+On three nodes, delivery went from 89 ms at the median and 151 at p99 to 202 and 268, and the bill from $2,000 a month to $3,400. The checks then needed
+[pacing](bug-152-confirmations-swamped-a-store.md), and that needed [a fix of its own](bug-221-stuck-confirmations-went-unseen.md). And data could still be lost:
+an object together with its receipt, or an append whose address led to two buckets at once.
+
+Both bugs have one cause. A free key says nothing: it is the same in the wrong bucket, after a loss, and at the WAL's end.
+
+## The options
+
+| Option | Round trips | Requests for each batch | One object lost | One write forgotten |
+|---|---|---|---|---|
+| Receipts and two GETs, as in `67822936` | 2 | 4 | Reported | Reported |
+| No checks | 1 | 1 | Silent at the end | Silent at the end |
+| Rings, one object (`--log-single-copy`) | 1 | 1 | Reported | Silent at the end |
+| **Rings, two objects** | 1, and the next batch | 1 | No loss | No loss |
+
+A throwaway prototype on three nodes gave 121 ms at the median and 173 at p99 with two objects, and 90 and 153 with one, each for about $2,000.
+Two objects are the default, since one object would be weaker than receipts against a forgotten write. [The protocol](../docs/commit-protocol.md) has a page of its own.
+
+## Choices within it
+
+**The map names the rings, and not the epoch's row.** A trim point is useless without its ring. A column would have meant a migration in two databases, and
+rings in four stored types. A command, `NameRings`, costs one commit when a ring begins or goes, which is about twice an hour. The first precedes the first adoption's
+marker. Otherwise a database that lost its last commits could take a WAL in rings for an empty one of the old kind.
+
+**A standby has no keys.** The first plan gave each standby two keys, and a window of two until its first batch was acknowledged. A model showed that three near
+variants of that rule lose data. It also saves no time, since slot 0 needs a whole window of keys anyway. Instead each statement says how far keys are ready, as three buckets
+need in any case. Keys are made from when a shard is planned for the node, beside the recovery or the handoff. The cost: for a moment after a first adoption, only the
+objects themselves say that keys exist, so the loss of all of them would go unnoticed. A commit and a marker end that moment.
+
+**A purge leaves the ring.** The first plan filled a lap with empty batches, and checked each key's header: 1,132 PUTs and GETs, over 23 s. A new ring needs only
+the 132 slots whose keys are chosen, and a listing shows that the old one is gone, as it did before. A late PUT cannot bring a record back, because `If-Match` fails on a missing key.
+The same is done each hour, busy or not. That costs a busy writer 0.6% more PUTs, and saves a rule.
+
+**Empty batches need two objects too.** If one object were enough for them, later objects would stop carrying them, and its loss would be a gap in front of real records.
+So an idle WAL ends in one or two empty batches that are not durable, and nothing may wait for those: not a flush, and not a feed's floor.
+
+**When the second object is sent.** At once if nobody was waiting for an earlier batch, and otherwise with the next batch. A busy writer on S3 always has a batch waiting,
+so it sends one PUT for each. A store that answers within an interval gets two, as it did with receipts. Waiting for the next interval there would have halved
+the speed of a client that appends one record after another.
+
+**Carry prefers batches that have no second copy.** With the oldest first, batches of over 1 MiB would be carried again and again while their successors got no copy.
+
+## What went
+
+Receipts and their fences, the two GETs of each batch, requests that bypassed congestion control and their three timers, the pause between batches, the writer's reach,
+routine progress reports and the filling of their keys, and the deletion of each WAL object.
+
+## What it costs
+
+- A first lap has a PUT and a GET more for each batch, and a GET of the claim for each group of blanks. So has every lap during an outage of the database.
+- A lone append is three PUTs: its own, the second object, and the idle batch.
+- A writer keeps up to a lap of trimmed objects in the store.
+- A batch is carried until two objects have landed, and not one.
