@@ -2,6 +2,7 @@
 //! on an HTTP/2 connection.
 
 use std::future::poll_fn;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -13,12 +14,15 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 
 use crate::{Http, Setback};
 
 /// A server handles a connection in one task, so more than this is spread over several.
 const STREAMS_PER_CONNECTION: usize = 1_000;
+/// Longer than a node leaves a live read silent, so that a sound connection in use is never probed.
+const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(30);
 
 pub enum Channel {
     V1(http1::SendRequest<Full<Bytes>>),
@@ -32,6 +36,9 @@ pub async fn connect(
 ) -> anyhow::Result<(Vec<Channel>, LocalBoxFuture<'static, ()>)> {
     let socket = TcpStream::connect(node.as_str()).await?;
     socket.set_nodelay(true)?;
+    // A machine that has lost power closes nothing, and a waiting reader sends nothing that it could
+    // reset. Browsers, Node.js and Go find that out by TCP's keep-alive too.
+    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE_AFTER))?;
     if http == Http::V1 {
         let (sender, connection) = http1::handshake(TokioIo::new(socket)).await?;
         return Ok((vec![Channel::V1(sender)], connection.map(drop).boxed_local()));
