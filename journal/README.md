@@ -298,6 +298,13 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 127: `freshet rm` exited with 6 after it had deleted streams](bug-127-rm-exit-code.md)
 - [Bug 131: a feed ended on `deleted` for a stream that existed](bug-131-feed-ended-on-an-earlier-stream.md)
 - [Bug 121: a reload lost a tool's result, and the chat failed from then on](bug-121-lost-tool-result.md)
+- [Bug 233](bug-233-producer-left-a-hole.md): a producer went on behind a record that had failed.
+- [Bug 242](bug-242-forgotten-deletions.md): the clients only logged `deletions_forgotten`.
+- [Bug 246](bug-246-work-committed-early.md): `work()` committed what a loader still held.
+- [Bug 247](bug-247-typescript-changed-values.md): TypeScript rounded 64-bit numbers, and stored half an emoji as U+FFFD.
+- [Bug 249](bug-249-frozen-tab.md): a frozen tab reported a finished answer as failed.
+- [Bug 259](bug-259-serverless-and-http1.md): the clients failed in serverless runtimes, and behind a proxy without HTTP/2.
+- [Bug 264](bug-264-silent-connections.md), not confirmed: the lab's tailers waited for 300 s after a loss of power.
 - [Bug 128: a Python worker that had left its loop kept its streams](bug-128-kept-worker.md)
 - [Bug 160: a tail's `last` was counted wrongly across a step of the time](bug-160-as-of-across-a-step.md)
 - [Bug 169: a deletion overtook a tail's last records over a tail link](bug-169-deletion-over-a-tail-link.md)
@@ -361,7 +368,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [The last seeds](last-seeds.md): the 17 of 50,000 that failed, and why.
 - [Bugs 167 and 168](bug-167-shards-for-a-node-far-from-the-database.md): a node whose own way to the database is slow, or drops large packets, is given no shards.
 - [Bug 148](bug-148-stale-copy-of-an-answer.md): a page's copy of an answer adds tools' results, and takes nothing away.
-- [Bug 149](bug-149-closed-worker-went-on.md): `aclose()` ends an asyncio worker's loop. Short loops over one worker advance, but for loops of one change (open).
+- [Bug 149](bug-149-closed-worker-went-on.md): `aclose()` ends an asyncio worker's loop. A second loop over one worker raises.
 - [Bug 243](bug-243-fork-command-failed-late.md): `create --fork-of` failed after it had forked.
 - [Bug 258](bug-258-byte-order-marks.md): files with a byte order mark were refused without the cause.
 

@@ -30,10 +30,20 @@ The tests are `test_a_signals_handler_can_close_the_client_inside_a_method_of_a_
 
 **The cost.** It uses `Future._condition`, which is not public, and `close()` wakes every 5 ms.
 
-## What is left
+## What that left
 
 A stand-in for a handler was run at each call and return inside `done`, `result`, `add_done_callback` and `concurrent.futures.wait`. It closed the client, exited, or did both.
 Before, 111 of 282 runs hung with records unstored. Now 22 do, all inside `wait`, whose waiter has a lock of its own. In 23 more, all records are stored, but a handler that returns leaves `result` or `wait` waiting for a wake-up that has passed.
 
 `close()` also still hangs if the interrupted code holds a lock that a callback takes. Settling futures on a second thread would get the records stored in every case. It was not built: `close()` would need a time limit
-for that thread, which cannot tell a slow callback from a deadlock. `test_a_signals_handler_can_close_the_client_under_a_lock_that_a_callback_takes` is expected to fail.
+for that thread, which cannot tell a slow callback from a deadlock. `test_a_signals_handler_can_close_the_client_under_a_lock_that_a_callback_takes` was expected to fail.
+
+## A second thread
+
+It is built now. The event loop hands each outcome to a thread that settles the futures, so it takes no lock of a future, a waiter or a callback, and `close()` stores everything before it waits for that thread.
+The lending of locks is deleted, and with it the use of `Future._condition` and the lost wake-ups.
+
+**The cost.** The time limit cannot tell a slow callback from a deadlock, but now only callbacks depend on it, and no record. It holds only on the main thread, since no other runs handlers. `flush()` and `close()` stop waiting
+after a second without progress, and the exit after ten. `append` waits while 100,000 futures are unsettled behind slow callbacks. We considered looking for a handler on the stack in place of the limit, but a handler that deletes its arguments cannot be found.
+
+**The tests** are the one above, `test_a_signals_handler_can_close_the_client_inside_a_wait_for_futures` and `test_the_exit_waits_for_a_slow_callback`.

@@ -19,3 +19,6 @@ Each of the two tests fails when its own fix is undone.
 A new life at each claim of the bucket was tried, whatever the lineage, and dropped: the original then refused its own positions after a restart. By reading, no check of today's positions can do better.
 A snapshot is just what a crash at that moment would have left, both histories give out the same epochs, and a position has only epochs and times.
 It would have to name a batch of each owner's WAL and its history, and the cluster would have to remember where each WAL ended. That changes both formats, and was not built.
+
+**In the clients.** The TypeScript and Python feeds dropped a new record under an old number as a repeat. Their filters now keep the last timestamp, and fail with `rolled_back` on a repeat that is newer. The Rust client drops nothing.
+The tests are named "a feed fails if a new record has the number of one that it has given". A feed without records, or a new one from a saved position, has no timestamp to compare.

@@ -7,13 +7,13 @@ Rust's did the same, and TypeScript's never rejected.
 
 **Cause.** A producer had one slot for a failure, which the first flush emptied.
 
-**Fix.** Each flush has a report of its own. It begins with what no flush has reported, and takes in whatever fails while it waits. `unknown` outranks
+**The first fix.** Each flush has a report of its own. It begins with what no flush has reported, and takes in whatever fails while it waits. `unknown` outranks
 other codes, which would say that nothing was stored. Another flush may have come and gone between a caller's append and its flush, so failures are
 also kept for each thread or task in Python and Rust; in Rust for at least the last 100,000 that had any. A Rust record that is dropped unsettled now counts as failed.
 
-**What is left.** TypeScript has no notion of a caller. There a flush that begins after another has reported a failure succeeds. The record's own
+**What that left.** TypeScript has no notion of a caller. There a flush that begins after another has reported a failure succeeds. The record's own
 promise still rejects, into its handler or as an unhandled rejection. Failing every later flush would make a long-lived producer useless.
-The same holds in Python and Rust for a flush in another task than the append. "A flush rejects for its caller's record, though another's has reported it" is expected to fail.
+The same holds in Python and Rust for a flush in another task than the append. "A flush rejects for its caller's record, though another's has reported it" was expected to fail.
 
 **Why no `flush()` can get that right.** Take these calls on one producer: an `append` that fails, a `flush` that reports it, and a second `flush`.
 In one history a single caller makes all three, has dealt with the failure, and flushes what it has appended since. That must succeed: later records start afresh, and a producer is
@@ -30,3 +30,5 @@ To fail every flush after a failure would be sound for the second history, and r
 flush succeeded. That is fixed: "a flush rejects for a record that was refused before it was queued". Python and Rust fail in `append` itself.
 
 **A check of the argument.** A tester found the argument sound, given that a flush after a reported failure must succeed.
+
+**The fix.** That premise was our own choice, and [bug 233](bug-233-producer-left-a-hole.md) dropped it. A producer is now cheap, so a caller has its own, and every flush after a failure fails. The tracking of callers is deleted, and the test passes.

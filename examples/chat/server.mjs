@@ -24,11 +24,11 @@ for (const signal of ["SIGINT", "SIGTERM", "SIGHUP"]) process.on(signal, () => p
 const cluster = new Cluster(process.argv[2]);
 await cluster.start();
 const freshet = new Freshet({ url: cluster.urls(), token: () => cluster.token("--write=chats/") });
-const producer = freshet.producer({ create: true });
 
 async function ask(stream, messages) {
   const result = streamText({ model, messages: await convertToModelMessages(messages) });
   const answer = result.toUIMessageStream();
+  const producer = freshet.producer({ create: true });
   const { response, stored } = await storeAnswer({ producer, stream, message: messages.at(-1), answer });
   // The answer goes on being written, whether or not anybody is still there to read it.
   stored.catch(console.error);

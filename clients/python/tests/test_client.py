@@ -282,13 +282,13 @@ class Asyncio(IsolatedAsyncioTestCase):
 
     async def test_a_failure_says_whether_the_record_may_be_stored(self):
         await self.client.create("doubt")
-        producer = (await self.connect(token=mint(), patience=0.1)).producer()
+        impatient = await self.connect(token=mint(), patience=0.1)
         self.network.plan += [rig.refuse] * 50
         with fails_with("overloaded"):
-            await producer.append_all("doubt", [1])
+            await impatient.producer().append_all("doubt", [1])
         self.network.plan.insert(0, rig.lose_response)
         with fails_with("unknown"):
-            await producer.append_all("doubt", [2])
+            await impatient.producer().append_all("doubt", [2])
 
     async def test_a_full_buffer_holds_the_writer_back(self):
         numbers = iter(range(30))

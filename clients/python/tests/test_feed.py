@@ -25,7 +25,7 @@ import sys
 from freshet import Freshet
 
 with Freshet(sys.argv[1], token=sys.argv[2]) as client:
-    for change in client.work("orders/", group="groups/billing", lease=3):
+    for change in client.work("orders/", group="groups/billing", auto_commit=True, lease=3):
         for record in change.records:
             print(record.stream, record.seq, flush=True)
 """
@@ -38,7 +38,38 @@ def until(condition):
         time.sleep(0.02)
 
 
+class FourChanges(httpx.AsyncBaseTransport):
+    """A feed with a position behind each change. Each busy commit is told of a rebalance."""
+
+    def __init__(self):
+        self.commits = []
+
+    async def handle_async_request(self, request):
+        body = json.loads(request.content)
+        if request.url.path.endswith("/commit"):
+            self.commits.append(body)
+            share = {"generation": 1, "position": "0", "rebalance": "busy" in body}
+            return httpx.Response(200, json=share)
+        lines = []
+        for name in "1234":
+            change = {"stream": name, "id": name, "next": 0, "closed": False, "deleted": False}
+            lines += [{"change": change}, {"position": name, "up_to_date": True}]
+        rest = lines if body["from"] == "0" else lines[-1:]
+        return httpx.Response(200, content="".join(json.dumps(it) + "\n" for it in rest))
+
+
 class Asyncio(IsolatedAsyncioTestCase):
+    async def test_a_batch_is_committed_only_once_its_handler_has_been_awaited(self):
+        async def handle(changes):
+            await asyncio.sleep(0)
+            return 1 / (3 - int(changes[0].stream))
+
+        network = FourChanges()
+        client = await self.enterAsyncContext(AsyncFreshet(URL, transport=network))
+        with self.assertRaises(ZeroDivisionError):
+            await client.work_in_batches("", handle, group="g")
+        self.assertEqual([network.commits[-1][key] for key in ("leave", "position")], [True, "2"])
+
     async def test_a_feed_that_resumes_repeats_nothing_and_its_position_can_be_saved(self):
         async def cut_after_a_change(forward):
             text = ""
@@ -83,7 +114,7 @@ class Asyncio(IsolatedAsyncioTestCase):
 
         transport = httpx.MockTransport(always_reassign)
         client = await self.enterAsyncContext(AsyncFreshet(URL, transport=transport))
-        changes = client.work("back/", group="groups/back")
+        changes = client.work("back/", group="groups/back", auto_commit=True)
         async with aclosing(changes), asyncio.timeout(30):
             self.assertEqual([(await anext(changes)).stream for _ in range(2)], ["back/a"] * 2)
 
@@ -91,7 +122,7 @@ class Asyncio(IsolatedAsyncioTestCase):
         network = FaultyTransport()
         client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint(), transport=network))
         await client.producer(create=True).append_all("left/a", [1])
-        changes = client.work("left/", group="groups/left")
+        changes = client.work("left/", group="groups/left", auto_commit=True)
         async for _ in changes:
             break
         await asyncio.to_thread(until, lambda: any(b'"leave"' in it for it in network.requests))
@@ -100,7 +131,7 @@ class Asyncio(IsolatedAsyncioTestCase):
         client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint()))
         for stream in ("closed/a", "closed/b"):
             await client.producer(create=True).append_all(stream, [1])
-        changes = client.work("closed/", group="groups/closed")
+        changes = client.work("closed/", group="groups/closed", auto_commit=True)
         async with asyncio.timeout(30):
             self.assertEqual([await changes.aclose() async for _ in changes], [None])
 
@@ -108,14 +139,14 @@ class Asyncio(IsolatedAsyncioTestCase):
         client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint()))
         producer = client.producer(create=True)
         await asyncio.gather(*(producer.append_all(f"shut/{nth}", [1]) for nth in range(200)))
-        changes = client.work("shut/", group="groups/shut")
+        changes = client.work("shut/", group="groups/shut", auto_commit=True)
         async with asyncio.timeout(30):
             self.assertEqual([await client.aclose() async for _ in changes], [None])
 
     async def test_another_task_can_close_a_worker_that_waits(self):
         client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint()))
         await client.create("waits/a")
-        changes = client.work("waits/", group="groups/waits")
+        changes = client.work("waits/", group="groups/waits", auto_commit=True)
         async with asyncio.timeout(30):
             await anext(changes)
             waiting = asyncio.ensure_future(anext(changes, None))
@@ -134,14 +165,16 @@ class Asyncio(IsolatedAsyncioTestCase):
         network = FaultyTransport()
         network.plan.append(close_meanwhile)
         client = AsyncFreshet(URL, token=mint(), transport=network)
-        self.assertEqual([it async for it in client.work("joins/", group="groups/joins")], [])
+        self.assertEqual(
+            [it async for it in client.work("joins/", group="groups/joins", auto_commit=True)], []
+        )
         await closings[0]
         self.assertIn(b'"leave"', network.requests[-1])
 
     async def test_a_loop_that_waits_ends_when_another_task_closes_its_client(self):
         client = AsyncFreshet(URL, token=mint())
         await client.create("ends/a")
-        changes = client.work("ends/", group="groups/ends")
+        changes = client.work("ends/", group="groups/ends", auto_commit=True)
         await anext(changes)
         waiting = asyncio.ensure_future(anext(changes, None))
         await asyncio.sleep(0)
@@ -155,7 +188,7 @@ class Plain(TestCase):
             network = FaultyTransport()
             client = self.enterContext(Freshet(URL, token=mint(), transport=network))
             client.create(f"{closed}/a")
-            work = client.work(f"{closed}/", group=f"groups/{closed}")
+            work = client.work(f"{closed}/", group=f"groups/{closed}", auto_commit=True)
             changes = iter(work)
             next(changes)
             with ThreadPoolExecutor(1) as other, client:
@@ -169,47 +202,86 @@ class Plain(TestCase):
         network = FaultyTransport()
         with suppress(ZeroDivisionError), Freshet(URL, token=mint(), transport=network) as client:
             client.producer(create=True).append("slow/a", 1).result()
-            for _ in client.work("slow/", group="groups/slow", lease=2):
+            for _ in client.work("slow/", group="groups/slow", auto_commit=True, lease=2):
                 until(lambda: sum(b'"busy"' in body for body in network.requests) >= 3)
                 raise ZeroDivisionError
         self.assertIn(b'"leave"', network.requests[-1])
 
         with Freshet(URL, token=mint()) as client:
-            self.assertEqual(next(client.work("slow/", group="groups/slow")).stream, "slow/a")
+            self.assertEqual(
+                next(client.work("slow/", group="groups/slow", auto_commit=True)).stream, "slow/a"
+            )
             self.assertEqual([it.next for it in client.feed("slow/", live=False)][-1], 1)
 
     def test_a_worker_whose_iterator_is_kept_leaves_with_its_loop_and_repeats_what_has_raised(self):
         network = FaultyTransport()
         client = self.enterContext(Freshet(URL, token=mint(), transport=network))
         client.producer(create=True).append_all("kept/a", [1])
-        changes = client.work("kept/", group="groups/kept")
-        for leaves in (1, 2):
+        kept = [client.work("kept/", group="groups/kept", auto_commit=True) for _ in range(2)]
+        for leaves, changes in enumerate(kept, 1):
             with suppress(ZeroDivisionError):
                 for change in changes:
                     self.assertEqual(change.stream, "kept/a")
                     raise ZeroDivisionError
             until(lambda n=leaves: sum(b'"leave"' in body for body in network.requests) == n)
 
-    def test_a_short_loop_over_a_worker_repeats_only_the_last_change_of_the_loop_before(self):
-        client = self.enterContext(Freshet(URL, token=mint()))
-        for number in range(20):
-            client.create(f"brief/{number}")
-        changes = client.work("brief/", group="groups/brief")
-        loops = [[it.stream for it in itertools.islice(changes, 5)] for _ in range(4)]
-        self.assertEqual(len({stream for loop in loops for stream in loop[:-1]}), 16)
-
-        # Another worker goes back to the saved position, so this one must as well.
-        [taken] = itertools.islice(client.work("brief/", group="groups/brief"), 1)
-        self.assertIn(taken.stream, (it.stream for it in itertools.islice(changes, 20)))
-
-    @expectedFailure
-    def test_loops_of_one_change_over_one_worker_get_through_all_changes(self):
+    def test_a_second_loop_over_a_worker_raises_and_loops_over_its_iterator_get_all_changes(self):
         client = self.enterContext(Freshet(URL, token=mint()))
         for number in range(20):
             client.create(f"short/{number}")
-        changes = client.work("short/", group="groups/short")
+        work = client.work("short/", group="groups/short", auto_commit=True)
+        changes = iter(work)
         seen = {it.stream for _ in range(20) for it in itertools.islice(changes, 1)}
-        self.assertEqual(len(seen), 20, "bug 149")
+        self.assertEqual(len(seen), 20)
+        for again in (iter, next):
+            self.assertRaisesRegex(RuntimeError, "only one loop", again, work)
+
+    def test_a_worker_saves_only_what_is_committed(self):
+        network = FourChanges()
+        client = self.enterContext(Freshet(URL, transport=network))
+        self.assertRaisesRegex(TypeError, "auto_commit=True if", client.work, "", group="g")
+        work = client.work("", group="g", auto_commit=False)
+        held = []
+        for change in work:
+            held.append(change)
+            if len(held) == 4:
+                work.commit(held[1])
+                break
+        until(lambda: "leave" in network.commits[-1])
+        self.assertEqual(network.commits[-1]["position"], "2")
+        self.assertRaisesRegex(RuntimeError, "commit inside the loop", work.commit, held[3])
+
+    def test_a_worker_keeps_its_share_until_it_has_committed(self):
+        network = FourChanges()
+        client = self.enterContext(Freshet(URL, transport=network))
+        work = client.work("", group="g", auto_commit=False, lease=1)
+        changes = iter(work)
+        *_, last = itertools.islice(changes, 4)
+        before = len(network.commits)
+
+        def hand_overs():
+            return [it["position"] for it in network.commits[before:] if "busy" not in it]
+
+        with ThreadPoolExecutor(1) as other, closing(work):
+            other.submit(list, changes)
+            until(lambda: len(network.commits) > before + 6)
+            self.assertEqual((hand_overs(), network.commits[-1]["position"]), ([], "0"))
+            work.commit(last)
+            until(hand_overs)
+            self.assertEqual(hand_overs()[0], "4")
+
+    def test_a_batch_whose_handler_raises_is_not_committed(self):
+        def handle(changes):
+            batches.append([change.stream for change in changes])
+            return 1 / (2 - len(batches))
+
+        batches = []
+        network = FourChanges()
+        client = self.enterContext(Freshet(URL, transport=network))
+        with self.assertRaises(ZeroDivisionError):
+            client.work_in_batches("", handle, group="g", max_records=2, linger=3600, lease=3600)
+        until(lambda: "leave" in network.commits[-1])
+        self.assertEqual(network.commits[-1]["position"], batches[0][-1])
 
     @expectedFailure
     def test_the_successor_of_a_worker_with_a_backlog_repeats_about_a_second_of_its_work(self):
@@ -219,7 +291,7 @@ class Plain(TestCase):
         headers = {"authorization": f"Bearer {mint()}"}
         httpx.post(f"{URL}/v1/batch", headers=headers, json=items, timeout=60).raise_for_status()
         done = set()
-        with closing(client.work("behind/", group="groups/behind")) as changes:
+        with closing(client.work("behind/", group="groups/behind", auto_commit=True)) as changes:
             for change in itertools.islice(changes, 20):
                 time.sleep(0.2)
                 done.add(change.stream)
@@ -243,7 +315,7 @@ class Plain(TestCase):
 
         client = self.enterContext(Freshet(URL, token=mint(), transport=SilentOnce()))
         client.producer(create=True).append_all("silent/a", [1])
-        for _ in client.work("silent/", group="groups/silent"):
+        for _ in client.work("silent/", group="groups/silent", auto_commit=True):
             until(lambda: len(renewals) > 1)
             break
         self.assertLess(renewals[1] - renewals[0], 14)
@@ -257,7 +329,7 @@ class Plain(TestCase):
         client = self.enterContext(Freshet(URL, token=mint(), transport=network))
         client.producer(create=True).append_all("late/a", [1])
         other = {"group": "groups/late", "prefix": "late/", "worker": "other"}
-        for _ in client.work("late/", group="groups/late", lease=3600):
+        for _ in client.work("late/", group="groups/late", auto_commit=True, lease=3600):
             commit(other)
             commit(json.loads(next(body for body in network.requests if b'"group"' in body)))
             self.assertIsNone(commit(other)["position"])

@@ -2,12 +2,13 @@
 
 import asyncio
 import json
+import re
 import subprocess
 import sys
 import textwrap
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
-from unittest import IsolatedAsyncioTestCase, TestCase, expectedFailure
+from unittest import IsolatedAsyncioTestCase, TestCase
 
 import httpx
 import rig
@@ -135,7 +136,7 @@ class Plain(TestCase):
             other.submit(producer.flush).result()
         with fails_with("not_found"):
             producer.flush()
-        producer.flush()
+        self.client.producer().flush()
 
     def test_a_client_that_is_closing_takes_no_record_that_it_would_not_settle(self):
         async def append_meanwhile(forward):
@@ -200,7 +201,7 @@ class Plain(TestCase):
             network = rig.FaultyTransport()
             network.look_up_plan.append(once_the_callback_is_added)
             client = freshet.Freshet(url, token=token, transport=network)
-            work = client.work("stopped/", group="groups/stopped")
+            work = client.work("stopped/", group="groups/stopped", auto_commit=True)
             receipts = []
             for change in work:
                 receipt = client.producer().append("stopped/a", 1)
@@ -303,7 +304,6 @@ class Plain(TestCase):
         """)
         self.assertEqual(values(self.client.read("left locked")), [1])
 
-    @expectedFailure
     def test_a_signals_handler_can_close_the_client_under_a_lock_that_a_callback_takes(self):
         ended = run_to_end("""
             import faulthandler, signal, threading
@@ -318,7 +318,104 @@ class Plain(TestCase):
                 is_added.set()
                 signal.raise_signal(signal.SIGTERM)
         """)
-        self.assertEqual(ended.returncode, 0, "bug 174")
+        self.assertEqual(ended.returncode, 0, ended.stderr)
+        self.assertEqual(values(self.client.read("under a lock")), [1])
+
+    def test_a_signals_handler_can_close_the_client_inside_a_wait_for_futures(self):
+        run_program("""
+            import concurrent.futures, faulthandler, sys, threading
+            is_closing = threading.Event()
+            client = freshet.Freshet(url, token=lambda: is_closing.wait() and token)
+            producer = client.producer(create=True, max_in_flight=1)
+            receipts = [producer.append("waited for", "x" * (1 << 20)) for _ in range(2)]
+
+            def close_once_the_waiter_is_locked(frame, event, _):
+                if (event, frame.f_code.co_qualname) == ("call", "Condition.wait"):
+                    is_closing.set()
+                    client.close()
+
+            faulthandler.dump_traceback_later(30, exit=True)
+            sys.setprofile(close_once_the_waiter_is_locked)
+            concurrent.futures.wait(receipts, return_when="FIRST_COMPLETED")
+            sys.setprofile(None)
+            assert [receipt.result() for receipt in receipts] == [0, 1]
+        """)
+
+    def test_the_exit_waits_for_a_slow_callback(self):
+        ended = run_to_end("""
+            import threading, time
+            is_added = threading.Event()
+            with freshet.Freshet(url, token=lambda: is_added.wait() and token) as client:
+                receipt = client.producer(create=True).append("slowly called back", 1)
+                receipt.add_done_callback(lambda _: (time.sleep(2.5), print("called")))
+                is_added.set()
+        """)
+        self.assertEqual((ended.returncode, ended.stdout), (0, "called\n"))
+
+    def test_the_time_for_which_the_program_is_stopped_takes_none_of_a_calls_patience(self):
+        run_program("""
+            import rig, signal, subprocess
+
+            async def stand_still(forward):
+                script = f"kill -STOP {os.getpid()}; sleep 5; kill -CONT {os.getpid()}"
+                subprocess.run(["sh", "-c", script])
+                return await rig.lose_request(forward)
+
+            network = rig.FaultyTransport()
+            network.plan.append(stand_still)
+            freshet.Freshet(url, token=token, transport=network, patience=4).create("thawed")
+        """)
+
+    def test_a_producer_stores_nothing_behind_a_failed_record_and_a_new_one_may(self):
+        for stream in ("gap", "gapless"):
+            self.client.create(stream)
+        producer = self.client.producer()
+        producer.append("gap", 0).result()
+        self.network.plan.append(rig.forbid)
+        for code in ("forbidden", "halted", "halted"):
+            self.assertEqual(producer.append("gap", code).exception().code, code)
+            with fails_with("forbidden"):
+                producer.flush()
+        with fails_with("halted"):
+            producer.append_all("gap", ["halted"])
+        self.assertEqual(producer.append("gapless", 0).result(), 0)
+        successor = self.client.producer()
+        successor.append("gap", 1)
+        successor.flush()
+        self.assertEqual(values(self.client.read("gap")), [0, 1])
+
+    def test_producers_with_the_same_options_share_their_id_and_closing_flushes_them_all(self):
+        for number in range(100):
+            self.client.producer(create=True).append("handles", number)
+        # These are more sets of options than a client keeps.
+        for ttl in range(3600, 3620):
+            self.client.producer(create=True, ttl=ttl).append(f"handles/{ttl}", 1)
+        self.client.close()
+        ids = set(re.findall(rb'"id":"\w+"', b"".join(self.network.requests)))
+        reader = self.connect()
+        self.assertEqual(values(reader.read("handles")), list(range(100)))
+        self.assertEqual((len(ids), [it.next for it in reader.list("handles/")]), (21, [1] * 20))
+
+    def test_forgotten_deletions_fail_a_feed_unless_it_has_a_handler(self):
+        def compare():
+            events.append(list(self.client.list("nothing/")))
+
+        warning = {"warning": {"code": "deletions_forgotten", "message": "too old"}}
+        self.network.plan += [answer(200, warning, {"position": "end", "up_to_date": True})] * 2
+        events = []
+        options = {"live": False, "on_position": events.append}
+        with fails_with("deletions_forgotten"):
+            list(self.client.feed("", **options))
+        list(self.client.feed("", on_deletions_forgotten=compare, **options))
+        self.assertEqual(events, [[], "end"])
+
+    def test_a_feed_fails_if_a_new_record_has_the_number_of_one_that_it_has_given(self):
+        fields = {"stream": "a", "id": "1.0", "first": 0, "next": 1, "records": [1]}
+        fields |= {"closed": False, "deleted": False}
+        changes = [{"change": {**fields, "timestamps_ms": [ms]}} for ms in (5, 5, 6)]
+        self.network.plan.append(answer(200, *changes, {"position": "end", "up_to_date": True}))
+        with fails_with("rolled_back"):
+            list(self.client.feed("", live=False))
 
     def test_a_proxys_answer_is_never_taken_for_a_nodes(self):
         client = self.connect(patience=0)

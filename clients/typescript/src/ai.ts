@@ -17,9 +17,11 @@ import {
 
 import type { Freshet } from "./client.js";
 import { hasCode } from "./error.js";
+import { replaceLeaves } from "./json.js";
 import { messageChunks, withoutApproval } from "./message-chunks.js";
 import type { Producer } from "./producer.js";
 import type { StreamRecord } from "./records.js";
+import { startTimer } from "./timing.js";
 
 /**
  * A record of a chat. A turn is a `message`, the chunks of its answer, and `done`. It is named by the
@@ -79,6 +81,17 @@ function withToolResults<Message extends UIMessage>(stored: Message, copy: Amend
   return { ...stored, parts };
 }
 
+/** What the SDK's own transport would deliver. A `NaN` in a tool's result must not end the answer. */
+function asTheSdkSends<T>(value: T): T {
+  return JSON.parse(JSON.stringify(value));
+}
+
+/** The SDK cannot post a message that has a `bigint`, and every number that it has stored was a `number`. */
+function withoutBigInts(record: StreamRecord<ChatRecord>): StreamRecord<ChatRecord> {
+  replaceLeaves(record.value, (leaf) => (typeof leaf === "bigint" ? Number(leaf) : leaf));
+  return record;
+}
+
 /** How long a reader waits for an answer's next chunk, by default, before it gives up on its writer. */
 const DEFAULT_STALL_MS = 300_000;
 /** How many of a chat's last records are read at first, in search of its last message. */
@@ -96,9 +109,10 @@ export async function storeAnswer(options: {
   answer: AsyncIterable<UIMessageChunk>;
 }): Promise<{ response: Response; stored: Promise<void> }> {
   const { producer, stream, message, answer } = options;
-  // The turn's number means something else in a later stream of the name.
-  const sequence = {};
-  const turn = await producer.append(stream, { message }, { sequence });
+  // The turn's number means something else in a later stream of the name. A turn that breaks off has
+  // no `done`, so the chat can go on behind it.
+  const sequence = { standsAlone: true };
+  const turn = await producer.append(stream, { message: asTheSdkSends(message) }, { sequence });
   // Every reader must give the answer the same ID, or it would be shown twice after a reload.
   // The SDK begins an answer afresh when its ID changes, so the first `start` has the last word.
   let messageId = continuedBy(message)?.id ?? generateId();
@@ -113,7 +127,7 @@ export async function storeAnswer(options: {
         if (isFirst && chunk.type === "start" && mayRename)
           messageId = chunk.messageId || messageId;
         isFirst = false;
-        yield { turn, chunk: withMessageId(chunk, messageId) };
+        yield { turn, chunk: asTheSdkSends(withMessageId(chunk, messageId)) };
       }
     } catch (error) {
       // The error itself may hold secrets, so it goes only to the caller.
@@ -265,12 +279,54 @@ export class FreshetChatTransport<
     try {
       const stream = this.#streamOf(chatId);
       for await (const record of this.#client.read<ChatRecord>(stream, { last })) {
-        records.push(record);
+        records.push(withoutBigInts(record));
       }
     } catch (error) {
       if (!hasCode(error, "not_found")) throw error;
     }
     return records;
+  }
+
+  /** Yields a turn's records from the number `from` on, and throws once its writer has stopped. */
+  async *#followTurn(
+    stream: string,
+    turn: number,
+    from: number,
+    stop: AbortSignal,
+  ): AsyncGenerator<ChatRecord> {
+    // A silent tail may be this page's fault, or its network's. Only a read that reaches the stream's
+    // end, and finds nothing more of the turn, shows that the writer is silent.
+    for (let isLive = true; ; isLive = !isLive) {
+      stop.throwIfAborted();
+      const attempt = new AbortController();
+      const abort = () => attempt.abort();
+      const watch = () => startTimer(abort, isLive ? this.#stallMs : Infinity);
+      const options = { from, signal: attempt.signal };
+      let hasNews = false;
+      let stopWatching = watch();
+      stop.addEventListener("abort", abort);
+      try {
+        for await (const record of this.#client[isLive ? "tail" : "read"]<ChatRecord>(
+          stream,
+          options,
+        )) {
+          const { seq, value } = withoutBigInts(record);
+          from = seq + 1;
+          if (("message" in value ? seq : value.turn) !== turn) continue;
+          hasNews = true;
+          stopWatching();
+          stopWatching = watch();
+          yield value;
+        }
+        if (isLive) return;
+        if (!hasNews) throw new Error("The answer's writer has stopped.");
+      } catch (error) {
+        if (!attempt.signal.aborted) throw error;
+      } finally {
+        stopWatching();
+        stop.removeEventListener("abort", abort);
+      }
+    }
   }
 
   /** The SDK builds a replayed message afresh, so a replay begins with what the answer continues. */
@@ -279,23 +335,14 @@ export class FreshetChatTransport<
     onDone?: () => void,
   ): ReadableStream<UIMessageChunk> {
     const stop = new AbortController();
-    const giveUp = () => stop.abort(new Error("The answer's writer has stopped."));
     const follow = async (output: ReadableStreamDefaultController<UIMessageChunk>) => {
       const { stream, turn, isReplay } = await locate();
-      const options = { from: isReplay ? turn : turn + 1, signal: stop.signal };
-      let stall = setTimeout(giveUp, this.#stallMs);
-      try {
-        for await (const { seq, value } of this.#client.tail<ChatRecord>(stream, options)) {
-          const continued = seq === turn && "message" in value && continuedBy(value.message);
-          if (continued) for (const chunk of messageChunks(continued)) output.enqueue(chunk);
-          if ("message" in value || value.turn !== turn) continue;
-          if ("done" in value) break;
-          output.enqueue(isReplay ? withoutApproval(value.chunk) : value.chunk);
-          clearTimeout(stall);
-          stall = setTimeout(giveUp, this.#stallMs);
-        }
-      } finally {
-        clearTimeout(stall);
+      const from = isReplay ? turn : turn + 1;
+      for await (const value of this.#followTurn(stream, turn, from, stop.signal)) {
+        if ("done" in value) break;
+        const continued = "message" in value && continuedBy(value.message);
+        if (continued) for (const chunk of messageChunks(continued)) output.enqueue(chunk);
+        if ("chunk" in value) output.enqueue(isReplay ? withoutApproval(value.chunk) : value.chunk);
       }
       onDone?.();
       output.close();

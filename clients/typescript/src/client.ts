@@ -2,12 +2,13 @@
 
 import { sendDestructive, sendItem } from "./batch.js";
 import { type ClientOptions, Cluster, LAST_DELETION_HEADER, NO_DELETION } from "./cluster.js";
+import { Dispatchers, type ProducerOptions } from "./dispatcher.js";
 import { hasCode } from "./error.js";
 import { type Change, feed, type FeedOptions } from "./feed.js";
-import { Producer, type ProducerOptions } from "./producer.js";
+import { Producer } from "./producer.js";
 import { encodeSettings, streamPath, type StreamRecord, type StreamSettings } from "./records.js";
 import { read, type ReadOptions, tail, type TailOptions, type TailSource } from "./tail.js";
-import { work, type WorkOptions } from "./worker.js";
+import { type BatchOptions, type Work, work, workInBatches, type WorkOptions } from "./worker.js";
 
 export interface ListedStream {
   name: string;
@@ -41,9 +42,11 @@ interface Description extends Omit<ListedStream, "contentType" | "changedMs"> {
 /** A client for one cluster. It holds no connection of its own, so there is nothing to close. */
 export class Freshet {
   readonly #cluster: Cluster;
+  readonly #dispatchers: Dispatchers;
 
   constructor(options: ClientOptions) {
     this.#cluster = new Cluster(options);
+    this.#dispatchers = new Dispatchers(this.#cluster);
   }
 
   /** Creates a stream. It is no error if the stream exists with the same settings. */
@@ -88,9 +91,12 @@ export class Freshet {
     }
   }
 
-  /** Makes a producer. Each stream remembers the producers that wrote to it, so make one and keep it. */
+  /**
+   * Makes a producer, which is cheap: those with the same options share their calls and their buffer.
+   * A failure stays with its producer, so make one for each request or job.
+   */
   producer<T = unknown>(options: ProducerOptions = {}): Producer<T> {
-    return new Producer(this.#cluster, options);
+    return new Producer(this.#dispatchers.get(options));
   }
 
   /** Yields a stream's records, and ends when it has caught up. */
@@ -119,10 +125,22 @@ export class Freshet {
 
   /**
    * Like `feed`, for this worker's share of the streams, from the position that its group has saved.
-   * A change counts as dealt with when the next is asked for, and may come again after a takeover.
+   * A change comes again, to some worker, until it is committed, and may do so after a takeover.
    */
-  work<T = unknown>(prefix: string, options: WorkOptions): AsyncGenerator<Change<T>> {
+  work<T = unknown>(prefix: string, options: WorkOptions): Work<T> {
     return work(this.#cluster, prefix, options);
+  }
+
+  /**
+   * Like `work`, but gives `handle` the changes in batches, and commits each batch once `handle` has
+   * resolved. It goes on until `handle` rejects, or the signal is aborted.
+   */
+  workInBatches<T = unknown>(
+    prefix: string,
+    options: BatchOptions,
+    handle: (changes: Change<T>[]) => unknown,
+  ): Promise<void> {
+    return workInBatches(this.#cluster, prefix, options, handle);
   }
 
   /** Ends a stream for good. Records that a producer has not yet stored are refused. */

@@ -8,8 +8,9 @@ import {
   hasCode,
   isTransient,
 } from "./error.js";
+import { parseExactly } from "./json.js";
 import { Backoff, RetryBudget } from "./retry.js";
-import { DEFAULT_PATIENCE_MS, RESPONSE_TIMEOUT_MS, sleep } from "./timing.js";
+import { DEFAULT_PATIENCE_MS, RESPONSE_TIMEOUT_MS, sleep, startTimer } from "./timing.js";
 
 export interface ClientOptions {
   /** A load balancer, or some nodes. The client stays with one until a request to it fails. */
@@ -217,10 +218,8 @@ export class Cluster {
     const abort = () => controller.abort();
     signal?.addEventListener("abort", abort);
     // The timer runs only while the node is awaited, so a slow reader is not taken for a dead node.
-    const inTime = <T>(step: Promise<T>) => {
-      const timer = setTimeout(abort, request.urgentMs ?? RESPONSE_TIMEOUT_MS);
-      return step.finally(() => clearTimeout(timer));
-    };
+    const inTime = <T>(step: Promise<T>) =>
+      step.finally(startTimer(abort, request.urgentMs ?? RESPONSE_TIMEOUT_MS));
     try {
       const send = this.#options.fetch ?? fetch;
       const init = { method, headers, body, signal: controller.signal };
@@ -258,7 +257,7 @@ export function laterDeletion(outcome: unknown, named: string | undefined): stri
 /** Parses a node's JSON. A proxy can cut a response short with no other sign that it has. */
 export function parseJson<T>(text: string): T {
   try {
-    return JSON.parse(text);
+    return parseExactly(text) as T;
   } catch (cause) {
     throw new FreshetError({ code: "unknown", message: "the response was cut short" }, { cause });
   }

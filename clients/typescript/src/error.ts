@@ -1,6 +1,6 @@
 // Why a call failed, once the client has stopped trying.
 
-/** The codes of the batch calls, and those for a whole request that was rejected or not answered. */
+/** The codes of the batch calls, those for a whole request, and those of producers and feeds. */
 export type ErrorCode =
   | "not_found"
   | "gone"
@@ -22,7 +22,10 @@ export type ErrorCode =
   | "unknown"
   | "invalid"
   | "unauthorized"
-  | "forbidden";
+  | "forbidden"
+  | "halted"
+  | "deletions_forgotten"
+  | "rolled_back";
 
 /** An error as a node writes it in the result of a batch call. */
 export interface ErrorFields {

@@ -22,8 +22,11 @@ export interface ChangeOptions {
   from?: "start" | "now" | (string & {});
   /** With `false`, changes come without their records. */
   records?: boolean;
-  /** Called if the position is so old that some deletions are no longer known. By default it warns. */
-  onDeletionsForgotten?: () => void;
+  /**
+   * Called if the position is so old that some deletions are no longer known: compare what you hold
+   * with a listing then. Without it, the feed fails with `deletions_forgotten`.
+   */
+  onDeletionsForgotten?: () => unknown;
   signal?: AbortSignal;
 }
 
@@ -42,7 +45,10 @@ interface FeedLine {
   error?: ErrorFields;
 }
 
-type SeenChange = Pick<Change, "id" | "next" | "closed">;
+interface SeenChange extends Pick<Change, "id" | "next" | "closed"> {
+  /** The timestamp of the record before `next`, or `Infinity` if the feed has not given that record. */
+  lastMs: number;
+}
 
 /** The entries in one generation of a `RepeatFilter`, which has two. A stream takes one or two. */
 const FILTER_ENTRIES = 200_000;
@@ -62,7 +68,15 @@ export class RepeatFilter {
     const deletion = `${id}\n${stream}`;
     if (this.#get(deletion)) return undefined;
     const seen = this.#get(stream);
+    const last = change.records.at(-1);
+    let lastMs = last?.seq === next - 1 ? last.timestampMs : Infinity;
     if (seen?.id === id) {
+      // Timestamps never fall within a stream, so a newer record under an old number is no repeat.
+      if (change.records.some((it) => it.seq < seen.next && it.timestampMs > seen.lastMs)) {
+        const message = `${stream} has other records than the feed gave, so the cluster has been put back to an earlier state; follow it from the start`;
+        throw new FreshetError({ code: "rolled_back", message });
+      }
+      if (next === seen.next) lastMs = seen.lastMs;
       if (!(deleted || next > seen.next || (closed && !seen.closed))) return undefined;
       change.records = change.records.filter((record) => record.seq >= seen.next);
     }
@@ -70,8 +84,8 @@ export class RepeatFilter {
       this.#older = this.#recent;
       this.#recent = new Map();
     }
-    this.#recent.set(stream, { id, next, closed });
-    if (deleted) this.#recent.set(deletion, { id, next, closed });
+    this.#recent.set(stream, { id, next, closed, lastMs });
+    if (deleted) this.#recent.set(deletion, { id, next, closed, lastMs });
     return change;
   }
 
@@ -115,8 +129,10 @@ export async function* feedEvents<T>(
       yield from;
       if (line.up_to_date && !live) return;
     } else if (line.warning?.code === "deletions_forgotten") {
-      if (options.onDeletionsForgotten) options.onDeletionsForgotten();
-      else console.warn(`Freshet: ${line.warning.message}`);
+      const message = `${line.warning.message}; give onDeletionsForgotten to go on`;
+      if (!options.onDeletionsForgotten)
+        throw new FreshetError({ code: "deletions_forgotten", message });
+      await options.onDeletionsForgotten();
     }
   }
 }

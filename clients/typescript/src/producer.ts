@@ -1,44 +1,11 @@
 // A producer: takes records for any number of streams, and stores each once and in order.
 //
-// It has a window of calls in flight, like Kafka's `max.in.flight.requests.per.connection`. Records
-// stay in their streams' queues until a call has room. So the longer a node takes, the more streams
-// share a call and the more records share an append.
+// It is a handle on a dispatcher, and keeps only which of its own records are unsettled or have failed.
 
-import { type Attempts, type Item, sendBatch } from "./batch.js";
-import type { Cluster } from "./cluster.js";
+import type { Dispatcher } from "./dispatcher.js";
 import { FreshetError, hasCode } from "./error.js";
-import {
-  checkName,
-  encodeRecord,
-  encodeSettings,
-  type RecordHeaders,
-  type StreamSettings,
-} from "./records.js";
-import {
-  type Append,
-  type Appended,
-  type QueuedRecord,
-  type RecordSequence,
-  StreamQueue,
-} from "./stream-queue.js";
-import { DEFAULT_LINGER_MS, DEFAULT_SLOW_CALL_MS } from "./timing.js";
-
-/** The settings other than `contentType` are for the streams that the producer creates. */
-export interface ProducerOptions extends StreamSettings {
-  // Saves the caller from creating each stream first; that was not measured. Off because a wrong
-  // name would make a stream. Turn it on if the writer is the first to know of a stream. See
-  // `journal/bug-46-retry-undid-an-erasure.md`.
-  /** Create a stream before its first record, if it does not exist. */
-  create?: boolean;
-  /** How long a record waits for others to share its call: 5 ms by default. */
-  lingerMs?: number;
-  /** The most calls in flight: 32 by default. */
-  maxInFlight?: number;
-  /** A call that takes longer halves the calls in flight: 500 ms by default. */
-  slowCallMs?: number;
-  /** How much may be unacknowledged before `ready` waits: 64 MiB by default. */
-  bufferBytes?: number;
-}
+import { encodeRecord, type RecordHeaders, withWholeCharacters } from "./records.js";
+import type { RecordSequence } from "./stream-queue.js";
 
 export interface AppendOptions {
   headers?: RecordHeaders;
@@ -46,75 +13,28 @@ export interface AppendOptions {
   sequence?: RecordSequence;
 }
 
-/** The items and the bytes at which a call is full. Several small calls use more of a node's cores. */
-const CALL_ITEMS = 1024;
-const CALL_BYTES = 1 << 20;
-/** The narrowest window. With a second call in flight, a node has work while one awaits the store. */
-const MIN_WINDOW = 2;
-/** The memory charged for a queued record besides its body. */
-const RECORD_OVERHEAD_BYTES = 1024;
-
-interface CallItem {
-  queue: StreamQueue;
-  /** The stream's creation or look-up has none. */
-  append?: Append;
-  item: Item;
-}
-
-/** The one error that stands for some failed records: the first, unless a later one may be stored. */
-class FailureReport {
-  constructor(public error?: FreshetError) {}
-
-  add(error: FreshetError): void {
-    if (!this.error || (error.code === "unknown" && this.error.code !== "unknown"))
-      this.error = error;
-  }
-}
+/** A producer that has failed in this many streams halts in all, which bounds its memory. */
+const MAX_HALTED_STREAMS = 100_000;
 
 export class Producer<T = unknown> {
-  readonly #cluster: Cluster;
-  readonly #options: ProducerOptions;
-  readonly #isJson: boolean;
-  readonly #id = btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(15))));
-  readonly #queues = new Map<string, StreamQueue>();
-  /** The queues that may have something to send, in the order of their turns. */
-  readonly #due = new Set<StreamQueue>();
+  readonly #dispatcher: Dispatcher;
   readonly #unsettled = new Set<Promise<number>>();
-  readonly #waitingForRoom: (() => void)[] = [];
-  /** The failures of `append` since the last flush ended. */
-  #unreported = new FailureReport();
-  /** The failures that each flush under way is to report. */
-  readonly #flushes = new Set<FailureReport>();
-  readonly #maxWindow: number;
-  #window: number;
-  #callsInFlight = 0;
-  #freeBytes: number;
-  #lastEpoch = 0;
-  #isLingering = false;
+  /** The first failure in each stream that has had one. */
+  readonly #halted = new Map<string, FreshetError>();
+  /** The error that stands for all failed records: the first, unless a later one may be stored. */
+  #failure: FreshetError | undefined;
 
   /** Use `Freshet.producer` instead. */
-  constructor(cluster: Cluster, options: ProducerOptions) {
-    this.#cluster = cluster;
-    this.#options = options;
-    this.#isJson = /^application\/json\s*(;|$)/i.test(options.contentType ?? "application/json");
-    this.#maxWindow = Math.max(options.maxInFlight ?? 32, 1);
-    this.#window = this.#maxWindow;
-    this.#freeBytes = Math.max(options.bufferBytes ?? 64 << 20, 1);
+  constructor(dispatcher: Dispatcher) {
+    this.#dispatcher = dispatcher;
   }
 
   /**
    * Queues a record behind the earlier ones of its stream, and resolves to its number once it is
-   * durable. If a record fails, so do those that are queued behind it then. Later ones start afresh.
+   * durable. If a record fails, so do all of this producer's later records for that stream.
    */
   async append(stream: string, value: T, options: AppendOptions = {}): Promise<number> {
-    try {
-      return this.#enqueue(stream, value, options, (error) => this.#unreported.add(error));
-    } catch (cause) {
-      // The caller sees this only as a rejection, like any other failure, so it may rely on `flush`.
-      const error = new FreshetError({ code: "invalid", message: `${cause}` }, { cause });
-      for (const report of [this.#unreported, ...this.#flushes]) report.add(error);
-      throw cause;
-    }
+    return this.#enqueue(stream, value, options);
   }
 
   /**
@@ -125,179 +45,77 @@ export class Producer<T = unknown> {
   async appendAll(
     stream: string,
     values: Iterable<T> | AsyncIterable<T>,
-    options: AppendOptions = {},
+    { headers, sequence = {} }: AppendOptions = {},
   ): Promise<void> {
-    options = { sequence: {}, ...options };
-    let failure: FreshetError | undefined;
     let allSettled: Promise<unknown> | undefined;
     try {
-      for await (const value of values) {
-        while (this.#freeBytes <= 0) await this.ready();
-        if (failure) break;
-        const stored = this.#enqueue(stream, value, options, (error) => (failure ??= error));
+      for await (const value of this.#dispatcher.isJson ? values : withWholeCharacters(values)) {
+        while (this.#dispatcher.isFull) await this.ready();
+        if (sequence.failure) break;
+        const stored = this.#enqueue(stream, value, { headers, sequence });
         allSettled = Promise.allSettled([allSettled, stored]).then(() => {});
       }
     } finally {
       await allSettled;
     }
-    if (failure) throw failure;
+    if (sequence.failure) throw sequence.failure;
   }
 
   /** Resolves when the buffer has room. A loop that does not await `append` should await this. */
-  async ready(): Promise<void> {
-    while (this.#freeBytes <= 0) await new Promise<void>((go) => this.#waitingForRoom.push(go));
+  ready(): Promise<void> {
+    return this.#dispatcher.waitForRoom();
   }
 
-  /**
-   * Waits until every record so far is settled. It rejects if a record fails meanwhile, or if an
-   * `append` has failed that no flush had reported when this one began.
-   */
+  /** Waits until this producer's records so far are settled. It rejects if any has ever failed. */
   async flush(): Promise<void> {
-    const report = new FailureReport(this.#unreported.error);
-    this.#flushes.add(report);
     await Promise.allSettled(this.#unsettled);
-    this.#flushes.delete(report);
-    this.#unreported = new FailureReport();
-    if (report.error) throw report.error;
+    if (this.#failure) throw this.#failure;
   }
 
-  /** Queues a record. `onFailure` is called at once, before any later record can be queued. */
-  #enqueue(
-    stream: string,
-    value: T,
-    { headers, sequence }: AppendOptions,
-    onFailure: (error: FreshetError) => void,
-  ): Promise<number> {
-    const { json, headersJson, bytes } = encodeRecord(value, this.#isJson, headers);
-    const queue = this.#queueOf(stream);
-    let settle!: QueuedRecord["settle"];
+  /** Queues a record, or throws. A failure is noted at once, before any later record can be queued. */
+  #enqueue(stream: string, value: unknown, { headers, sequence }: AppendOptions): Promise<number> {
+    if (!sequence?.standsAlone) this.#checkNotHalted(stream);
+    let settle!: (result: number | FreshetError) => void;
     const stored = new Promise<number>((resolve, reject) => {
       settle = (result) => {
-        this.#freeBytes += bytes + RECORD_OVERHEAD_BYTES;
         this.#unsettled.delete(stored);
-        if (typeof result === "number") return resolve(result);
-        onFailure(result);
-        for (const report of this.#flushes) report.add(result);
-        reject(result);
+        if (typeof result === "number") resolve(result);
+        else reject(this.#noteFailure(stream, sequence, result));
       };
     });
-    this.#freeBytes -= bytes + RECORD_OVERHEAD_BYTES;
     this.#unsettled.add(stored);
-    queue.push({ json, headersJson, bytes, sequence, settle });
-    this.#due.add(queue);
-    if (!this.#isLingering) {
-      this.#isLingering = true;
-      setTimeout(() => {
-        this.#isLingering = false;
-        this.#fillWindow();
-      }, this.#options.lingerMs ?? DEFAULT_LINGER_MS);
+    try {
+      const { json, headersJson, bytes } = encodeRecord(value, this.#dispatcher.isJson, headers);
+      this.#dispatcher.enqueue(stream, { json, headersJson, bytes, sequence, settle });
+    } catch (cause) {
+      // The caller of `append` sees this only as a rejection, by when it may have appended more.
+      this.#unsettled.delete(stored);
+      const invalid = new FreshetError({ code: "invalid", message: `${cause}` }, { cause });
+      throw this.#noteFailure(stream, sequence, cause instanceof FreshetError ? cause : invalid);
     }
     return stored;
   }
 
-  #queueOf(stream: string): StreamQueue {
-    let queue = this.#queues.get(stream);
-    if (!queue) {
-      checkName(stream);
-      queue = new StreamQueue(stream, ++this.#lastEpoch);
-      this.#queues.set(stream, queue);
+  #checkNotHalted(stream: string): void {
+    const cause = this.#halted.size < MAX_HALTED_STREAMS ? this.#halted.get(stream) : this.#failure;
+    if (!cause) return;
+    const message = `an earlier record has failed (${cause.message}); see what ${stream} holds, and go on with a new producer`;
+    throw new FreshetError({ code: "halted", message }, { cause });
+  }
+
+  #noteFailure(
+    stream: string,
+    sequence: RecordSequence | undefined,
+    error: FreshetError,
+  ): FreshetError {
+    if (!this.#failure || (error.code === "unknown" && this.#failure.code !== "unknown")) {
+      this.#failure = error;
     }
-    return queue;
-  }
-
-  #fillWindow(): void {
-    while (this.#callsInFlight < this.#window) {
-      const items = this.#nextCall();
-      if (items.length === 0) return;
-      void this.#send(items);
-    }
-  }
-
-  /** Takes an append from each stream in turn, until they make a full call. */
-  #nextCall(): CallItem[] {
-    const items: CallItem[] = [];
-    let bytes = 0;
-    for (const queue of this.#due) {
-      if (items.length === CALL_ITEMS || bytes >= CALL_BYTES) break;
-      this.#due.delete(queue);
-      const next = this.#nextItem(queue);
-      if (!next) continue;
-      this.#due.add(queue);
-      items.push(next);
-      bytes += typeof next.item === "string" ? next.item.length : queue.stream.length;
-    }
-    return items;
-  }
-
-  #nextItem(queue: StreamQueue): CallItem | undefined {
-    if (queue.beginOpening()) {
-      const { stream } = queue;
-      const create = { stream, ...encodeSettings(this.#options) };
-      const mayCreate = this.#options.create && !queue.continuesSequence;
-      return { queue, item: mayCreate ? { create } : { look_up: { stream } } };
-    }
-    const append = queue.nextAppend();
-    return append && { queue, append, item: this.#encodeAppend(queue, append) };
-  }
-
-  #encodeAppend(queue: StreamQueue, { counter, records }: Append): string {
-    const { stream, epoch, lastDeletion: last_deletion } = queue;
-    const content_type = this.#options.contentType;
-    const producer = { id: this.#id, epoch, seq: counter };
-    const fields = JSON.stringify({ stream, producer, content_type, last_deletion });
-    const bodies = records.map((record) => record.json).join(",");
-    const headers = records.some((record) => record.headersJson)
-      ? `"headers":[${records.map((record) => record.headersJson ?? "null").join(",")}],`
-      : "";
-    return `{"append":{"${this.#isJson ? "records" : "base64"}":[${bodies}],${headers}${fields.slice(1)}}`;
-  }
-
-  /** A node rejects a whole call for one record's size or name. Then each stream gets a call of its own. */
-  async #sendApartIfRejected(items: CallItem[]): Promise<Attempts<Appended>[]> {
-    const send = (places: number[]) =>
-      sendBatch<Appended>(
-        this.#cluster,
-        places.map((place) => items[place]!.item),
-        "idempotent",
-      );
-    const results = await send([...items.keys()]);
-    const rejected = new Map<StreamQueue, number[]>();
-    items.forEach(({ queue }, place) => {
-      if (!hasCode(results[place]!.last, "invalid", "forbidden")) return;
-      rejected.set(queue, [...(rejected.get(queue) ?? []), place]);
-    });
-    if (rejected.size < 2) return results;
-    const sendAgain = async (places: number[]) => {
-      const again = await send(places);
-      places.forEach((place, nth) => {
-        const inDoubt = results[place]!.inDoubt || again[nth]!.inDoubt;
-        results[place] = { ...again[nth]!, inDoubt };
-      });
-    };
-    await Promise.all([...rejected.values()].map(sendAgain));
-    return results;
-  }
-
-  async #send(items: CallItem[]): Promise<void> {
-    this.#callsInFlight++;
-    const sentAt = performance.now();
-    const results = await this.#sendApartIfRejected(items).catch((cause) => {
-      const error = new FreshetError({ code: "unknown", message: `${cause}` }, { cause });
-      return items.map(() => ({ last: error, inDoubt: true }));
-    });
-    items.forEach(({ queue, append }, place) => {
-      if (append) queue.finish(append, results[place]!);
-      else queue.finishOpening(results[place]!);
-      if (!queue.isEmpty) this.#due.add(queue);
-      else if (this.#queues.get(queue.stream) === queue) this.#queues.delete(queue.stream);
-    });
-
-    // The window follows the latency by additive increase and multiplicative decrease, as TCP's does.
-    const wasSlow = performance.now() - sentAt > (this.#options.slowCallMs ?? DEFAULT_SLOW_CALL_MS);
-    const window = wasSlow ? Math.floor(this.#window / 2) : this.#window + 1;
-    this.#window = Math.min(Math.max(window, MIN_WINDOW), this.#maxWindow);
-    this.#callsInFlight--;
-    this.#fillWindow();
-    for (const go of this.#waitingForRoom.splice(0)) go();
+    if (sequence) sequence.failure ??= error;
+    // A sequence whose stream has been deleted leaves no gap in a later stream of the name.
+    const isDeleted = sequence?.lastDeletion !== undefined && hasCode(error, "not_found", "gone");
+    const halts = !isDeleted && !sequence?.standsAlone && !this.#halted.has(stream);
+    if (halts && this.#halted.size < MAX_HALTED_STREAMS) this.#halted.set(stream, error);
+    return error;
   }
 }

@@ -1,6 +1,7 @@
 // Names, settings and records, to and from the JSON of the batch calls.
 
 import { FreshetError } from "./error.js";
+import { stringifyExactly } from "./json.js";
 
 /** What is fixed when a stream is created. */
 export interface StreamSettings {
@@ -112,9 +113,12 @@ export function encodeRecord(
 /** Encodes a value as an element of `records` if its stream is JSON, and of `base64` otherwise. */
 function encodeValue(value: unknown, isJson: boolean, maxBytes: number): EncodedRecord {
   if (isJson) {
-    const json = value instanceof Uint8Array ? undefined : JSON.stringify(value);
+    const json = value instanceof Uint8Array ? undefined : stringifyExactly(value);
     if (json === undefined) throw invalid("give a JSON value, or the producer another contentType");
     return { json, bytes: checkSize(byteLength(json), maxBytes) };
+  }
+  if (typeof value === "string" && /\p{Cs}/u.test(value)) {
+    throw invalid("the text has half of a character; cut it between characters, or use appendAll");
   }
   const body = typeof value === "string" ? utf8.encode(value) : value;
   if (!(body instanceof Uint8Array) || body.length === 0) {
@@ -127,6 +131,26 @@ function encodeValue(value: unknown, isJson: boolean, maxBytes: number): Encoded
   }
   const json = `"${btoa(binary)}"`;
   return { json, bytes: json.length };
+}
+
+/** Moves the first half of a surrogate pair from the end of a string to the next: UTF-8 has no halves. */
+export async function* withWholeCharacters(
+  values: Iterable<unknown> | AsyncIterable<unknown>,
+): AsyncGenerator<unknown> {
+  let half = "";
+  for await (const value of values) {
+    if (typeof value === "string") {
+      const text = half + value;
+      half = /[\ud800-\udbff]/.test(text.slice(-1)) ? text.slice(-1) : "";
+      if (!half || text !== half) yield text.slice(0, text.length - half.length);
+    } else if (half) {
+      break;
+    } else {
+      yield value;
+    }
+  }
+  // A half that stays alone is refused like any other.
+  if (half) yield half;
 }
 
 function checkSize(bytes: number, maxBytes: number): number {

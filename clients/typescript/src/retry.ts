@@ -4,6 +4,7 @@
 // an overloaded cluster overloaded. It delays a retry instead of failing its call.
 
 import {
+  awakeNow,
   FIRST_RETRY_PAUSE_MS,
   FREE_RETRY_EVERY_MS,
   LONGEST_RETRY_PAUSE_MS,
@@ -24,7 +25,7 @@ export class RetryBudget {
   #nextFreeRetryAt = 0;
 
   deposit(tokens: number): void {
-    this.lastDepositAt = performance.now();
+    this.lastDepositAt = awakeNow();
     this.#tokens = Math.min(this.#tokens + tokens, MAX_TOKENS);
   }
 
@@ -34,8 +35,8 @@ export class RetryBudget {
       this.#tokens -= RETRY_TOKENS;
       return true;
     }
-    if (performance.now() < this.#nextFreeRetryAt) return false;
-    this.#nextFreeRetryAt = performance.now() + FREE_RETRY_EVERY_MS;
+    if (awakeNow() < this.#nextFreeRetryAt) return false;
+    this.#nextFreeRetryAt = awakeNow() + FREE_RETRY_EVERY_MS;
     return true;
   }
 }
@@ -43,7 +44,7 @@ export class RetryBudget {
 /** The waits between the attempts of one call. */
 export class Backoff {
   readonly #budget: RetryBudget;
-  readonly #startedAt = performance.now();
+  readonly #startedAt = awakeNow();
   readonly #patienceMs: number;
   readonly #deadline: number;
   #pauseMs = FIRST_RETRY_PAUSE_MS;
@@ -59,7 +60,7 @@ export class Backoff {
   /** Whether the call has lasted for its patience, and no other has succeeded for as long. */
   get isStalled(): boolean {
     const since = Math.max(this.#startedAt, this.#budget.lastDepositAt);
-    return performance.now() - since >= Math.max(this.#patienceMs, SHORTEST_STALL_MS);
+    return awakeNow() - since >= Math.max(this.#patienceMs, SHORTEST_STALL_MS);
   }
 
   /**
@@ -67,11 +68,11 @@ export class Backoff {
    * that still lacks budget at its deadline makes a last attempt anyway.
    */
   async pause(signal?: AbortSignal): Promise<boolean> {
-    if (performance.now() >= this.#deadline) return false;
+    if (awakeNow() >= this.#deadline) return false;
     do {
       await sleep(this.#pauseMs * (0.5 + Math.random()), signal);
       this.#pauseMs = Math.min(this.#pauseMs * 2, LONGEST_RETRY_PAUSE_MS);
-    } while (!this.#budget.tryWithdraw() && performance.now() < this.#deadline);
+    } while (!this.#budget.tryWithdraw() && awakeNow() < this.#deadline);
     this.#hasRetried = true;
     return true;
   }
@@ -81,7 +82,7 @@ export class Backoff {
    * may, and later ones until the call's patience has run out.
    */
   allowsCorrection(): boolean {
-    return this.#corrections++ === 0 || performance.now() < this.#deadline;
+    return this.#corrections++ === 0 || awakeNow() < this.#deadline;
   }
 
   /** Credits the budget. A retry that succeeds is refunded, so only those that fail are rationed. */

@@ -17,6 +17,10 @@ const APPEND_RECORDS = 10_000;
 export interface RecordSequence {
   /** The name's last deletion before that stream. The first record learns it from its queue. */
   lastDeletion?: string;
+  /** The first failure, after which the sequence takes no more records. */
+  failure?: FreshetError;
+  /** Whether readers can tell that it broke off, so that its producer need not halt the stream. */
+  standsAlone?: boolean;
 }
 
 export interface QueuedRecord extends EncodedRecord {

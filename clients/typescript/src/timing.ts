@@ -23,17 +23,47 @@ export const SHORTEST_STALL_MS = 1000;
 export const COMMIT_EVERY_MS = 1000;
 /** How long a worker that has died keeps its streams by default. It outlasts a failover. */
 export const DEFAULT_LEASE_SECONDS = 15;
+/** How often a running timer reads the clock. */
+const TICK_MS = 500;
+/** A longer time between two readings of the clock shows that the program was not running. */
+const LONGEST_TICK_MS = 3 * TICK_MS;
+
+let lastReadAt = 0;
+let awakeMs = 0;
+
+/**
+ * A clock that stands still while the program does, as in a frozen tab or a suspended function.
+ * No node is to blame for that time. It keeps pace only while a timer runs, as one does in every call.
+ */
+export function awakeNow(): number {
+  const now = performance.now();
+  awakeMs += Math.min(Math.max(now - lastReadAt, 0), LONGEST_TICK_MS);
+  lastReadAt = now;
+  return awakeMs;
+}
+
+/** Calls `onTime` once the program has been awake for `ms`. Returns the function that cancels that. */
+export function startTimer(onTime: () => void, ms: number): () => void {
+  const due = awakeNow() + ms;
+  const tick = () => {
+    const left = due - awakeNow();
+    if (left > 0) timer = setTimeout(tick, Math.min(left, TICK_MS));
+    else onTime();
+  };
+  let timer = setTimeout(tick, Math.min(ms, TICK_MS));
+  return () => clearTimeout(timer);
+}
 
 /** Waits for `ms`, or throws the signal's reason as soon as it is aborted. */
 export async function sleep(ms: number, signal?: AbortSignal): Promise<void> {
   signal?.throwIfAborted();
   await new Promise<void>((resolve) => {
     const wake = () => {
-      clearTimeout(timer);
+      cancel();
       signal?.removeEventListener("abort", wake);
       resolve();
     };
-    const timer = setTimeout(wake, ms);
+    const cancel = startTimer(wake, ms);
     signal?.addEventListener("abort", wake);
   });
   signal?.throwIfAborted();

@@ -2,9 +2,15 @@
 
 import type { Cluster } from "./cluster.js";
 import { type Change, type ChangeOptions, feedEvents, RepeatFilter } from "./feed.js";
-import { COMMIT_EVERY_MS, DEFAULT_LEASE_SECONDS, RESPONSE_TIMEOUT_MS, sleep } from "./timing.js";
+import {
+  awakeNow,
+  COMMIT_EVERY_MS,
+  DEFAULT_LEASE_SECONDS,
+  RESPONSE_TIMEOUT_MS,
+  sleep,
+} from "./timing.js";
 
-export interface WorkOptions extends ChangeOptions {
+export interface GroupOptions extends ChangeOptions {
   /** The name of a stream, outside the prefix, in which the cluster keeps the group's state. */
   group: string;
   /** A name that no other running worker has: a random one by default. */
@@ -12,6 +18,31 @@ export interface WorkOptions extends ChangeOptions {
   /** How long a worker that has died keeps its streams: 15 s by default. */
   leaseSeconds?: number;
 }
+
+export interface WorkOptions extends GroupOptions {
+  /**
+   * With `true`, asking for a change commits the one before, so the loop must finish each change before
+   * it goes on. With `false`, only `commit` does. There is no default, since neither suits every loop.
+   */
+  autoCommit: boolean;
+}
+
+export interface BatchOptions extends GroupOptions {
+  /** A batch is full at this many records: 10,000 by default. A change without any counts as one. */
+  maxRecords?: number;
+  /** The least time for which a batch that is not full waits for more. It may wait a second longer. */
+  lingerMs?: number;
+}
+
+/** A worker's changes. The worker leaves its group when the loop over them ends. */
+export interface Work<T = unknown> extends AsyncGenerator<Change<T>> {
+  /** Says that this change and all before it are dealt with. That is saved in the background. */
+  commit(change: Change<T>): void;
+}
+
+const DEFAULT_BATCH_RECORDS = 10_000;
+/** The most positions that wait for a commit. Beyond that, the newest replaces the one before. */
+const MAX_HELD_POSITIONS = 1024;
 
 /** A worker's share of the streams. It has no position while others still hold all of it. */
 interface Share {
@@ -21,75 +52,157 @@ interface Share {
   rebalance: boolean;
 }
 
-export async function* work<T>(
+export function work<T>(cluster: Cluster, prefix: string, options: WorkOptions): Work<T> {
+  if (typeof options.autoCommit !== "boolean") {
+    throw new TypeError(
+      "give work() autoCommit: true if the loop finishes each change before it takes the next; " +
+        "otherwise give autoCommit: false and call commit(change), or use workInBatches()",
+    );
+  }
+  const member = new GroupMember<T>(cluster, prefix, options);
+  async function* changes(): AsyncGenerator<Change<T>> {
+    for await (const change of member.events()) {
+      if (!change) continue;
+      yield change;
+      if (options.autoCommit) member.commit(change);
+    }
+  }
+  return Object.assign(changes(), { commit: (change: Change<T>) => member.commit(change) });
+}
+
+export async function workInBatches<T>(
   cluster: Cluster,
   prefix: string,
-  options: WorkOptions,
-): AsyncGenerator<Change<T>> {
-  const member = new GroupMember(cluster, prefix, options);
-  try {
-    await member.commit();
-    for (;;) {
-      const from = member.position;
-      if (from === null) {
-        await sleep(COMMIT_EVERY_MS, options.signal);
-        await member.commit();
-        continue;
-      }
-      // Nothing from an earlier share counts as seen: another worker may have gone back in it since.
-      const filter = new RepeatFilter();
-      for await (const event of feedEvents<T>(cluster, prefix, { ...options, from }, filter)) {
-        if (typeof event === "string") member.position = event;
-        else yield event;
-        if (member.mustCommit && (await member.commit()) === "reassigned") break;
-      }
+  { maxRecords = DEFAULT_BATCH_RECORDS, lingerMs = 0, ...options }: BatchOptions,
+  handle: (changes: Change<T>[]) => unknown,
+): Promise<void> {
+  const member = new GroupMember<T>(cluster, prefix, options);
+  let batch: Change<T>[] = [];
+  let records = 0;
+  let dueAt = 0;
+  for await (const change of member.events()) {
+    // The share has been lost, so the batch's streams may be with another worker by now.
+    if (!member.isAtWork) [batch, records] = [[], 0];
+    if (change) {
+      if (batch.push(change) === 1) dueAt = awakeNow() + lingerMs;
+      records += Math.max(change.records.length, 1);
     }
-  } finally {
-    await member.leave();
+    const last = batch.at(-1);
+    if (last && (change ? records >= maxRecords : member.isShareDue || awakeNow() >= dueAt)) {
+      await handle(batch);
+      member.commit(last);
+      [batch, records] = [[], 0];
+    }
   }
 }
 
-/** A worker's calls to `/v1/feed/commit`. */
-class GroupMember {
-  /** The last position before which every change has been dealt with. */
-  position: string | null = null;
-  /** Whether the worker must stop between two changes, and call `commit`. */
-  mustCommit = false;
+/** A worker's feed, and its calls to `/v1/feed/commit`. */
+class GroupMember<T> {
+  /** Whether the share is due to change, which waits until every change so far is committed. */
+  isShareDue = false;
+  /** The last position before which every change is committed. */
+  #position: string | null = null;
+  /** The later positions, each with the count of changes that had been given before it. */
+  #held: { given: number; position: string }[] = [];
+  /** Each change's place among those given, from 1. */
+  readonly #places = new WeakMap<Change<T>, number>();
+  #given = 0;
+  #committed = 0;
+  /** Whether a renewal has failed or found another share, so that the worker must stop and ask. */
+  #isShareInDoubt = false;
+  readonly #prefix: string;
+  readonly #options: GroupOptions;
   readonly #cluster: Cluster;
   readonly #identity: object;
-  readonly #signal: AbortSignal | undefined;
   readonly #left = new AbortController();
-  readonly #backgroundCommits: Promise<void>;
   #generation: number | undefined;
   /** Counts the commits, so that the group can tell a late copy from a new one. */
   #counter = 0;
 
-  constructor(cluster: Cluster, prefix: string, options: WorkOptions) {
+  constructor(cluster: Cluster, prefix: string, options: GroupOptions) {
     const { group, from, leaseSeconds: lease = DEFAULT_LEASE_SECONDS } = options;
     const worker = options.worker ?? crypto.getRandomValues(new Uint32Array(3)).join("-");
     this.#cluster = cluster;
     this.#identity = { group, prefix, worker, from, lease };
-    this.#signal = options.signal;
-    this.#backgroundCommits = this.#commitUntilLeft((lease * 1000) / 4).catch(() => {});
+    this.#prefix = prefix;
+    this.#options = options;
   }
 
-  /** Joins, or saves the position. After `reassigned`, the feed must begin again at `position`. */
-  async commit(): Promise<"kept" | "reassigned"> {
-    const request = { ...this.#request({}), signal: this.#signal };
+  /** Whether a change of this share has been given, and not committed. */
+  get isAtWork(): boolean {
+    return this.#committed < this.#given;
+  }
+
+  /** Joins, and yields each change, and `undefined` at each position and new share. At its end it leaves. */
+  async *events(): AsyncGenerator<Change<T> | undefined> {
+    const { leaseSeconds = DEFAULT_LEASE_SECONDS, signal } = this.#options;
+    const renewals = this.#commitUntilLeft((leaseSeconds * 1000) / 4).catch(() => {});
+    try {
+      await this.#askForShare();
+      for (;;) {
+        yield;
+        if (this.#position !== null) {
+          yield* this.#followShare(this.#position);
+        } else {
+          await sleep(COMMIT_EVERY_MS, signal);
+          await this.#askForShare();
+        }
+      }
+    } finally {
+      this.#left.abort();
+      await renewals;
+      // If this fails, the lease runs out instead.
+      if (this.#generation !== undefined) {
+        await this.#cluster.call(this.#request({ leave: true })).catch(() => {});
+      }
+    }
+  }
+
+  commit(change: Change<T>): void {
+    const place = this.#places.get(change);
+    if (!place) throw new TypeError("give commit() a change that this worker has yielded");
+    if (this.#left.signal.aborted) {
+      throw new Error(
+        "the worker has left its group, so the change will come again; commit inside the loop",
+      );
+    }
+    this.#committed = Math.max(this.#committed, place);
+  }
+
+  async *#followShare(from: string): AsyncGenerator<Change<T> | undefined> {
+    // Nothing from an earlier share counts as seen: another worker may have gone back in it since.
+    const filter = new RepeatFilter();
+    const options = { ...this.#options, from };
+    for await (const event of feedEvents<T>(this.#cluster, this.#prefix, options, filter)) {
+      if (typeof event === "string") {
+        const given = this.#given;
+        if (this.#held.at(-1)?.given === given || this.#held.length === MAX_HELD_POSITIONS)
+          this.#held.pop();
+        this.#held.push({ given, position: event });
+        yield;
+      } else {
+        this.#places.set(event, ++this.#given);
+        yield event;
+      }
+      const mustAsk = this.#isShareInDoubt || (this.isShareDue && !this.isAtWork);
+      if (mustAsk && (await this.#askForShare()) === "reassigned") return;
+    }
+  }
+
+  /** Joins, or saves the position. After `reassigned`, the feed must begin again. */
+  async #askForShare(): Promise<"kept" | "reassigned"> {
+    const flags = this.isAtWork ? { busy: true } : {};
+    const request = { ...this.#request(flags), signal: this.#options.signal };
     const share = await this.#cluster.callWithRetries<Share>(request);
-    this.mustCommit = false;
-    if (share.generation === this.#generation && this.position !== null) return "kept";
+    this.#isShareInDoubt = false;
+    this.isShareDue = false;
+    if (share.generation === this.#generation && this.#position !== null) return "kept";
     this.#generation = share.generation;
-    this.position = share.position;
+    this.#position = share.position;
+    // What was not committed comes again, so a later commit of it must save nothing.
+    this.#held = [];
+    this.#committed = this.#given;
     return "reassigned";
-  }
-
-  /** Saves the position and gives the streams up. If that fails, the lease runs out instead. */
-  async leave(): Promise<void> {
-    this.#left.abort();
-    await this.#backgroundCommits;
-    if (this.#generation === undefined) return;
-    await this.#cluster.call(this.#request({ leave: true })).catch(() => {});
   }
 
   /** Saves the position and renews the lease, without holding up the work or changing the share. */
@@ -99,17 +212,21 @@ class GroupMember {
     const urgentMs = Math.min(Math.max(quarterLeaseMs, COMMIT_EVERY_MS), RESPONSE_TIMEOUT_MS);
     for (;;) {
       await sleep(everyMs, this.#left.signal);
-      if (this.position === null) continue;
+      if (this.#position === null) continue;
       const request = { ...this.#request({ busy: true }), urgentMs };
-      // A failure is left for `commit` to retry or to throw.
+      // A failure is left for `#askForShare` to retry or to throw.
       const share = await this.#cluster.call<Share>(request).catch(() => undefined);
-      this.mustCommit ||= !share || share.rebalance || share.generation !== this.#generation;
+      this.#isShareInDoubt ||= !share || share.generation !== this.#generation;
+      this.isShareDue ||= share?.rebalance ?? false;
     }
   }
 
   #request(flags: object) {
+    while (this.#held[0] && this.#held[0].given <= this.#committed) {
+      this.#position = this.#held.shift()!.position;
+    }
     const counter = ++this.#counter;
-    const progress = { generation: this.#generation, position: this.position ?? undefined };
+    const progress = { generation: this.#generation, position: this.#position ?? undefined };
     const body = JSON.stringify({ ...this.#identity, ...progress, ...flags, counter });
     return { method: "POST", path: "/v1/feed/commit", body } as const;
   }

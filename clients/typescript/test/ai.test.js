@@ -466,6 +466,47 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     assert.deepEqual((await open("failed")).texts, ["Q", "half"]);
   });
 
+  await t.test("a page whose tail has been silent reads once more before it gives up", async () => {
+    // As in a frozen tab, the tail brings nothing while the answer is finished.
+    const silentTails = async (url, init) => {
+      if (url.endsWith("/tail"))
+        await new Promise((_, reject) => init.signal.addEventListener("abort", reject));
+      await stored;
+      return fetch(url, init);
+    };
+    let stored;
+    const client = new Freshet({ url: cluster.urls, token: cluster.token(), fetch: silentTails });
+    const routeAndNote = (...request) =>
+      route(...request).finally(() => (stored = outcomes.at(-1)));
+    answers.push(say("all ", "of it"));
+    const chat = await open("frozen", { client, stallMs: 100, fetch: routeAndNote });
+    await chat.sendMessage({ text: "Q" });
+    assert.deepEqual([chat.error, chat.texts], [undefined, ["Q", "all of it"]]);
+  });
+
+  await t.test("a chat goes on after a turn that could not be stored", async () => {
+    answers.push(say("never"), say("A"));
+    assert.match(
+      await route("", {
+        body: JSON.stringify({ id: "large", messages: [{ id: "x".repeat(9 << 20) }] }),
+      }).catch(String),
+      /8 MiB/,
+    );
+    const chat = await open("large");
+    await chat.sendMessage({ text: "Q" });
+    assert.deepEqual(chat.texts, ["Q", "A"]);
+  });
+
+  await t.test("a chat has only numbers that the SDK can post again", async () => {
+    const message = { id: "m", role: "user", parts: [], metadata: { order: 2n ** 60n } };
+    await producer.append("chats/numbers", { message });
+    const chat = await open("numbers");
+    answers.push([{ type: "start", messageMetadata: { cost: NaN } }]);
+    await chat.sendMessage({ text: "Q" });
+    const metadata = chat.messages.map((it) => it.metadata);
+    assert.deepEqual(metadata, [{ order: 2 ** 60 }, undefined, { cost: null }]);
+  });
+
   await t.test("a page does not wait for ever for a writer that has died", async () => {
     answers.push(say("half", () => new Promise(() => {})));
     const chat = await open("abandoned", { stallMs: 500 });

@@ -1,7 +1,7 @@
 // The client's calls against a real cluster, with faults put between the two.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { mock, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Freshet } from "freshet-client";
 
@@ -21,6 +21,10 @@ const faults = {
   holdRequest: (forward) => sleep(2500).then(forward),
   noRoute: async () => new Response("no route", { status: 404 }),
   answer: (body) => async () => Response.json(body),
+  lines:
+    (...lines) =>
+    async () =>
+      new Response(lines.map((it) => `${JSON.stringify(it)}\n`).join("")),
 };
 
 /** The result or the line with which a node refuses an item or a stream. */
@@ -71,17 +75,19 @@ const cases = {
   },
 
   async "headers stay with their record, and bad ones fail no other"({ client }) {
-    const producer = client.producer({ create: true });
+    const producer = () => client.producer({ create: true });
     const largest = { a: "é".repeat(8190) };
     const given = [{ type: 'pai"d', é: "" }, undefined, largest];
     const bad = [{ "": "a" }, { a: "\n" }, { a: 1 }, { a: "\ud83d" }, { a: `${largest.a}x` }];
-    const appends = [...given, ...bad].map((headers) => producer.append("headed", 1, { headers }));
-    appends.push(producer.append("headed", "x".repeat((8 << 20) - 2), { headers: { a: "b" } }));
+    const appends = [...given, ...bad].map((headers) =>
+      producer().append("headed", 1, { headers }),
+    );
+    appends.push(producer().append("headed", "x".repeat((8 << 20) - 2), { headers: { a: "b" } }));
     const results = (await Promise.allSettled(appends)).map((it) => it.reason?.code ?? it.value);
     assert.deepEqual(results, [0, 1, 2, ...Array(6).fill("invalid")]);
 
     await client.fork("headed/fork", { source: "headed" });
-    await producer.appendAll("headed/fork", [1, 1], { headers: { a: "b" } });
+    await client.producer().appendAll("headed/fork", [1, 1], { headers: { a: "b" } });
     await client.close("headed/fork");
     const found = [];
     for await (const { headers } of client.tail("headed/fork")) found.push(headers);
@@ -131,8 +137,8 @@ const cases = {
     const producer = client.producer();
     const outcomes = await Promise.allSettled([
       producer.append("mistakes//bad", 1),
-      producer.append("mistakes/good", undefined),
-      producer.append("mistakes/good", "x".repeat(8 << 20)),
+      producer.append("mistakes/undefined", undefined),
+      producer.append("mistakes/large", "x".repeat(8 << 20)),
       producer.append("mistakes/missing", 1),
       producer.append("mistakes/good", 1),
     ]);
@@ -142,11 +148,11 @@ const cases = {
 
   async "a failure says whether the record may be stored"({ client, connect, plan }) {
     await client.create("doubt");
-    const producer = connect({ patienceMs: 100 }).producer();
+    const impatient = connect({ patienceMs: 100 });
     plan.push(...Array(50).fill(faults.refuse));
-    await assert.rejects(producer.append("doubt", 1), { code: "overloaded" });
+    await assert.rejects(impatient.producer().append("doubt", 1), { code: "overloaded" });
     plan.unshift(faults.loseResponse);
-    await assert.rejects(producer.append("doubt", 2), { code: "unknown" });
+    await assert.rejects(impatient.producer().append("doubt", 2), { code: "unknown" });
   },
 
   async "appendAll stores nothing after a record that has failed"({ client, plan }) {
@@ -381,7 +387,7 @@ const cases = {
     producer.append("unflushable", 1).catch(ignore);
     const flushes = [producer.flush(), producer.flush()];
     await Promise.all(flushes.map((flush) => assert.rejects(flush, { code: "not_found" })));
-    await producer.flush();
+    await client.producer().flush();
     await producer.append("unflushable", 1).catch(ignore);
     await assert.rejects(producer.flush(), { code: "not_found" });
   },
@@ -395,11 +401,11 @@ const cases = {
   },
 
   async "a flush rejects for a record that was refused before it was queued"({ client }) {
-    const producer = client.producer();
     for (const [stream, value] of [
       ["", 1],
-      ["unencodable", 1n],
+      ["unencodable", { toJSON: assert.fail }],
     ]) {
+      const producer = client.producer();
       producer.append(stream, value).catch(() => {});
       await assert.rejects(producer.flush(), { code: "invalid" });
     }
@@ -412,7 +418,119 @@ const cases = {
       setTimeout(() => resolve(producer.flush())),
     );
     await assert.rejects(flushOfAnotherCaller, { code: "not_found" });
-    await expectFailure("bug 39", () => assert.rejects(producer.flush()));
+    await assert.rejects(producer.flush(), { code: "not_found" });
+  },
+
+  async "a producer stores nothing behind a failed record, and a new one may"({ client, plan }) {
+    const forbid = async () => new Response("no", { status: 403 });
+    for (const [code, value] of [
+      ["forbidden", 1],
+      ["invalid", undefined],
+    ]) {
+      const [stream, other] = [`gap/${code}`, `gapless/${code}`];
+      await Promise.all([client.create(stream), client.create(other)]);
+      const producer = client.producer();
+      await producer.append(stream, 0);
+      if (code === "forbidden") plan.push(forbid);
+      await assert.rejects(producer.append(stream, value), { code });
+      await assert.rejects(producer.append(stream, 2), { code: "halted" });
+      await assert.rejects(producer.flush(), { code });
+      await assert.rejects(producer.appendAll(stream, [3]), { code: "halted" });
+      assert.equal(await producer.append(other, 0), 0);
+      await client.producer().append(stream, 1);
+      assert.deepEqual(await values(client.read(stream)), [0, 1]);
+    }
+  },
+
+  async "producers with the same options share their calls and their ID"({ client, requests }) {
+    const append = (number) => client.producer({ create: true }).append("handles", number);
+    assert.deepEqual(await Promise.all(range(1000).map(append)), range(1000));
+    await append(1000);
+    assert.equal(requests.length, 4);
+    assert.equal(new Set(requests.join().match(/"id":"[^"]+"/g)).size, 1);
+  },
+
+  async "in a serverless runtime a producer draws nothing at start-up, and shares no call"({
+    client,
+    requests,
+  }) {
+    const random = mock.method(crypto, "getRandomValues");
+    globalThis.EdgeRuntime = "edge-runtime";
+    const producers = range(2).map(() => client.producer({ create: true }));
+    delete globalThis.EdgeRuntime;
+    random.mock.restore();
+    assert.equal(random.mock.callCount(), 0);
+    await Promise.all(producers.map((producer, nth) => producer.append(`edge/${nth}`, 1)));
+    assert.equal(requests.length, 4);
+  },
+
+  async "numbers come back exactly, and what JSON cannot hold is refused"({ cluster, client }) {
+    const headers = {
+      authorization: `Bearer ${cluster.token()}`,
+      "content-type": "application/json",
+    };
+    const nested = `${"[".repeat(100_000)}1790000000000000001${"]".repeat(100_000)}`;
+    const body = `[${nested}, {"order": 1790000000000000001}]`;
+    await fetch(`${cluster.urls[0]}/v1/stream/numbers/a`, { method: "PUT", headers, body });
+    const records = [
+      [2n ** 64n - 1n, -(2n ** 53n), Number.MAX_SAFE_INTEGER, 2 ** 60, 1e300, 0.1234567890123456],
+      { '\\":1790000000000000001': '",1790000000000000001\\', none: null, empty: {} },
+      1790000000000000000n,
+    ];
+    await client.producer().appendAll("numbers/a", records);
+    for (const lossy of [NaN, { a: Infinity }, [new Map([[1, 2]])], new Set([1])]) {
+      await assert.rejects(client.producer().append("numbers/a", lossy), { code: "invalid" });
+    }
+    await client.close("numbers/a");
+    const fed = [];
+    for await (const change of client.feed("numbers/", { live: false }))
+      fed.push(...change.records);
+    for (const found of [client.read("numbers/a"), client.tail("numbers/a"), fed]) {
+      assert.deepEqual((await values(found)).slice(1), [
+        { order: 1790000000000000001n },
+        ...records,
+      ]);
+    }
+  },
+
+  async "text that is cut inside a character is stored whole, or refused"({ client }) {
+    const producer = () => client.producer({ create: true, contentType: "text/plain" });
+    await producer().appendAll("halves", [..."a🎉🎉b".split(""), ..."c🎉d".match(/../g)]);
+    await assert.rejects(producer().append("halves", "\ud83c"), { code: "invalid" });
+    for (const broken of [["\ud83c"], ["\udf89"], ["\ud83c", "a"], ["\ud83c", Uint8Array.of(1)]]) {
+      await assert.rejects(producer().appendAll("halves", broken), { code: "invalid" });
+    }
+    assert.equal(`${Buffer.concat(await values(client.read("halves")))}`, "a🎉🎉bc🎉d");
+  },
+
+  async "the time for which the program is frozen takes none of a call's patience"({
+    client,
+    plan,
+  }) {
+    const now = performance.now.bind(performance);
+    let frozenMs = 0;
+    const clock = mock.method(performance, "now", () => now() + frozenMs);
+    plan.push(() => faults.loseRequest((frozenMs = 600_000)));
+    const stored = client.producer({ create: true }).append("thawed", 1);
+    assert.equal(await stored.finally(() => clock.mock.restore()), 0);
+  },
+
+  async "forgotten deletions fail a feed, unless it has a handler"({ client, plan }) {
+    const warning = { code: "deletions_forgotten", message: "too old" };
+    plan.push(...Array(2).fill(faults.lines({ warning }, { position: "end", up_to_date: true })));
+    const events = [];
+    const options = { live: false, onPosition: (position) => events.push(position) };
+    await assert.rejects(values(client.feed("", options)), { code: "deletions_forgotten" });
+    const onDeletionsForgotten = async () => events.push(await sleep(1, "compared"));
+    await values(client.feed("", { ...options, onDeletionsForgotten }));
+    assert.deepEqual(events, ["compared", "end"]);
+  },
+
+  async "a feed fails if a new record has the number of one that it has given"({ client, plan }) {
+    const fields = { stream: "a", id: "1.0", first: 0, next: 1, records: [1] };
+    const at = (time) => ({ change: { ...fields, timestamps_ms: [time] } });
+    plan.push(faults.lines(at(5), at(5), at(6), { position: "end", up_to_date: true }));
+    await assert.rejects(values(client.feed("", { live: false })), { code: "rolled_back" });
   },
 
   async "a proxy's answer is never taken for a node's"({ connect, plan }) {
@@ -683,11 +801,6 @@ const cases = {
     await connect({ token: () => answers.shift() }).create("after a bad token");
   },
 };
-
-/** Marks an assertion that an open bug breaks. The test fails once the assertion holds. */
-async function expectFailure(bug, assertion) {
-  await assert.rejects(async () => assertion(), assert.AssertionError, `${bug} is fixed`);
-}
 
 /** Runs `call`, whose first request is held up on its way, and returns how to send each request again. */
 async function copiesOfRequests(plan, call) {

@@ -82,7 +82,7 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
 
   async function workersShareAndHandOver() {
     // The lease outlasts the test, so only leaving can hand a share over.
-    const options = { group: "groups/pool", leaseSeconds: 3600 };
+    const options = { group: "groups/pool", autoCommit: true, leaseSeconds: 3600 };
     const start = () => follow((signal) => client.work("pool/", { ...options, signal }));
     const workers = [start(), start()];
     const appendAndWait = async () => {
@@ -107,7 +107,7 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
       return response;
     };
     await producer.append("slow/a", 1);
-    const options = { group: "groups/slow", leaseSeconds: 2 };
+    const options = { group: "groups/slow", autoCommit: true, leaseSeconds: 2 };
     const fail = async () => {
       for await (const _ of connect({ fetch: spy }).work("slow/", options)) {
         await until(() => commits.filter(({ busy }) => busy).length >= 3);
@@ -130,6 +130,7 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
     await producer.append("silent/a", 1);
     for await (const _ of connect({ fetch: silentOnce }).work("silent/", {
       group: "groups/silent",
+      autoCommit: true,
     })) {
       await until(() => renewals.length > 1);
       break;
@@ -144,7 +145,7 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
       return fetch(url, init);
     };
     await producer.append("late/a", 1);
-    const options = { group: "groups/late", leaseSeconds: 3600 };
+    const options = { group: "groups/late", autoCommit: true, leaseSeconds: 3600 };
     const other = JSON.stringify({ group: options.group, prefix: "late/", worker: "other" });
     for await (const _ of connect({ fetch: copying }).work("late/", options)) {
       const commit = async (body) => (await copies[0](body)).json();
@@ -163,7 +164,7 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
       url.endsWith("/commit")
         ? Response.json({ generation: ++generation, position: "saved", rebalance: false })
         : new Response(`${JSON.stringify({ change })}\n{"position": "saved"}\n`);
-    const options = { group: "groups/back", signal: AbortSignal.timeout(30_000) };
+    const options = { group: "groups/back", autoCommit: true, signal: AbortSignal.timeout(30_000) };
     const changes = connect({ fetch: alwaysReassign }).work("back/", options);
     for (const _ of range(2)) assert.equal((await changes.next()).value.stream, "back/a");
     await changes.return();
@@ -180,7 +181,102 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
     assert.ok(Math.max(...unsaved) <= 24, `records between positions: ${unsaved}`);
   }
 
+  /** The records that a feed still has from the position which the last of `commits` has saved. */
+  async function unsaved(prefix, commits) {
+    const found = [];
+    for await (const change of client.feed(prefix, {
+      live: false,
+      from: commits.at(-1).position,
+    })) {
+      found.push(...change.records.map(({ stream, seq }) => `${stream} ${seq}`));
+    }
+    return [...new Set(found)].sort();
+  }
+
+  /** A client whose feed has `lines` and then its last again and again, and the commits that it sends. */
+  function scripted(lines) {
+    const commits = [];
+    const fetch = async (url, { body }) => {
+      if (!url.endsWith("/commit")) {
+        const rest = JSON.parse(body).from === "0" ? lines : lines.slice(-1);
+        return new Response(rest.map((line) => `${JSON.stringify(line)}\n`).join(""));
+      }
+      commits.push(JSON.parse(body));
+      return Response.json({ generation: 1, position: "0", rebalance: body.includes("busy") });
+    };
+    return { commits, client: connect({ fetch }) };
+  }
+  const fourChanges = ["1", "2", "3", "4"].flatMap((name) => [
+    { change: { stream: name, id: name, next: 0 } },
+    { position: name },
+  ]);
+
+  async function savesOnlyWhatIsCommitted() {
+    const { client, commits } = scripted(fourChanges);
+    assert.throws(() => client.work("", { group: "g" }), /give work\(\) autoCommit/);
+    const work = client.work("", { group: "g", autoCommit: false, leaseSeconds: 1 });
+    const held = [];
+    for await (const change of work) {
+      if (held.push(change) < 4) continue;
+      work.commit(held[1]);
+      break;
+    }
+    assert.deepEqual([commits.at(-1).leave, commits.at(-1).position], [true, "2"]);
+    assert.throws(() => work.commit(held[3]), /commit inside the loop/);
+  }
+
+  async function keepsItsShareUntilItCommits() {
+    const { client, commits } = scripted(fourChanges);
+    const options = { group: "g", autoCommit: false, leaseSeconds: 1 };
+    let work, last;
+    const worker = follow(
+      (signal) => (work = client.work("", { ...options, signal })),
+      (change) => (last = change),
+    );
+    await until(() => last?.stream === "4");
+    const before = commits.length;
+    const handOvers = () => commits.slice(before).filter(({ busy }) => !busy);
+    await until(() => commits.length > before + 6);
+    assert.deepEqual([handOvers(), commits.at(-1).position], [[], "0"]);
+    work.commit(last);
+    await until(() => handOvers().length > 0);
+    assert.equal(handOvers()[0].position, "4");
+    await worker.stop();
+  }
+
+  async function failedBatchComesAgain() {
+    const commits = [];
+    const spy = (url, init) => {
+      if (url.endsWith("/commit")) commits.push(JSON.parse(init.body));
+      return fetch(url, init);
+    };
+    const expected = await appendToAll("load/");
+    const load = (options, handle) =>
+      connect({ fetch: spy }).workInBatches("load/", { group: "groups/load", ...options }, handle);
+    // The batch fills only after positions have passed, and the lease has been renewed.
+    const failed = load({ maxRecords: 200, lingerMs: Infinity }, () => assert.fail("no room"));
+    const rejected = assert.rejects(failed, /no room/);
+    await until(() => commits.length > 2);
+    await producer.appendAll("load/last", range(200));
+    expected.push(...range(200).map((seq) => `load/last ${seq}`));
+    await rejected;
+    assert.deepEqual(await unsaved("load/", commits), expected.sort());
+
+    const abort = new AbortController();
+    const loaded = new Set();
+    const loading = load({ signal: abort.signal }, (changes) => {
+      for (const it of changes.flatMap(({ records }) => records))
+        loaded.add(`${it.stream} ${it.seq}`);
+    });
+    await until(async () => loaded.size === 250 && (await unsaved("load/", commits)).length === 0);
+    abort.abort();
+    await assert.rejects(loading, { name: "AbortError" });
+  }
+
   await Promise.all([
+    t.test("a worker saves only what is committed", savesOnlyWhatIsCommitted),
+    t.test("a worker keeps its share until it has committed", keepsItsShareUntilItCommits),
+    t.test("a batch comes again until its handler has succeeded", failedBatchComesAgain),
     t.test("a feed's backlog has a position after each large page", positionFollowsEachLargePage),
     t.test("a worker whose share changes repeats what is unsaved", newShareRepeatsWhatIsUnsaved),
     t.test("a late copy of a commit takes no stream from a busy worker", lateCommitTakesNothing),

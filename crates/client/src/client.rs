@@ -9,6 +9,7 @@ use freshet_core::stream::{Answer, Chunk, Start};
 use futures::stream::BoxStream;
 
 use crate::cluster::ClusterHandle;
+use crate::producer::SharedDispatchers;
 use crate::{
     Config, Error, FeedWorker, Producer, ProducerConfig, Stream, batch, erasure, feed, listing,
     tail,
@@ -18,6 +19,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Client {
     cluster: ClusterHandle,
+    dispatchers: SharedDispatchers,
 }
 
 impl Client {
@@ -31,7 +33,8 @@ impl Client {
         config: Config,
     ) -> Result<Self, Error> {
         let urls = urls.into_iter().map(Into::into).collect();
-        Ok(Self { cluster: ClusterHandle::connect(urls, &config).await? })
+        let cluster = ClusterHandle::connect(urls, &config).await?;
+        Ok(Self { cluster, dispatchers: SharedDispatchers::default() })
     }
 
     /// A handle on the stream called `name`, which need not exist yet. Nothing is sent.
@@ -39,9 +42,10 @@ impl Client {
         Ok(Stream::new(self.cluster.clone(), StreamName::new(name)?))
     }
 
-    /// Starts a producer, which appends to any number of streams, each record exactly once.
+    /// Makes a producer, which is cheap: those with equal configurations share their calls and their
+    /// buffer. A failure stays with its producer, so make one for each request or job.
     pub fn producer(&self, config: ProducerConfig) -> Producer {
-        Producer::start(self.cluster.clone(), config)
+        self.dispatchers.producer(&self.cluster, config)
     }
 
     /// Does each item and returns their results, in order. One stream's changes are done in order
@@ -76,10 +80,19 @@ impl Client {
     /// Follows every stream under a prefix, as `docs/feed.md` describes. When a node fails, the feed goes
     /// on from its last position, so it may repeat changes but misses none. It ends after an error.
     pub fn feed(&self, request: FeedRequest) -> BoxStream<'static, Result<FeedEvent, Error>> {
-        feed::start(&self.cluster, request)
+        feed::start(&self.cluster, request, false)
     }
 
-    /// A worker of a group that shares a feed. It joins at the first call of [`FeedWorker::next`].
+    /// Like [`Self::feed`], for a caller that deals with [`FeedEvent::DeletionsForgotten`]. It gets that
+    /// event in place of [`Error::DeletionsForgotten`], and the feed goes on.
+    pub fn feed_with_warnings(
+        &self,
+        request: FeedRequest,
+    ) -> BoxStream<'static, Result<FeedEvent, Error>> {
+        feed::start(&self.cluster, request, true)
+    }
+
+    /// A worker of a group that shares a feed. It joins at the first call of [`FeedWorker::receive`].
     pub fn feed_worker(&self, join: CommitRequest, with_records: bool) -> FeedWorker {
         FeedWorker::new(self.cluster.clone(), join, with_records)
     }

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use crate::node_client::RequestFailure;
 use crate::retry::{CallBackoff, RetryBudget};
 use crate::router::OwnerRouter;
+use crate::stillness::StillnessMeter;
 use crate::{Config, Error};
 
 /// What a call needs to reach the cluster. Cheap to clone.
@@ -31,7 +32,8 @@ pub enum Resend {
 impl ClusterHandle {
     pub async fn connect(urls: Vec<String>, config: &Config) -> Result<Self, Error> {
         let router = Arc::new(OwnerRouter::connect(urls, config).await?);
-        Ok(Self { router, retry_budget: Arc::new(RetryBudget::new()), patience: config.patience })
+        let retry_budget = Arc::new(RetryBudget::new().excusing(StillnessMeter::start()));
+        Ok(Self { router, retry_budget, patience: config.patience })
     }
 
     /// Starts the backoff of one call, whose patience runs from now.

@@ -22,6 +22,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
+use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
 use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
@@ -45,6 +46,24 @@ pub struct NodeEndpoint {
     pub address: Authority,
     /// Present if the node speaks TLS.
     pub tls: Option<Trust>,
+}
+
+impl NodeEndpoint {
+    /// Opens a socket. With TLS, it offers these `protocols`.
+    pub async fn connect(
+        &self,
+        protocols: &[&str],
+    ) -> io::Result<Either<TlsStream<TcpStream>, TcpStream>> {
+        let usual_port = if self.tls.is_some() { 443 } else { 80 };
+        let host = self.address.host();
+        let port = self.address.port_u16().unwrap_or(usual_port);
+        let socket = TcpStream::connect(format!("{host}:{port}")).await?;
+        socket.set_nodelay(true)?;
+        Ok(match &self.tls {
+            Some(trust) => Either::Left(trust.encrypt(host, protocols, socket).await?),
+            None => Either::Right(socket),
+        })
+    }
 }
 
 pub struct Http2Connection {
@@ -137,16 +156,7 @@ async fn dial(
     heard: Arc<AtomicBool>,
     tasks: ConnectionTasks,
 ) -> io::Result<Http2Sender> {
-    let NodeEndpoint { address, tls } = endpoint;
-    let usual_port = if tls.is_some() { 443 } else { 80 };
-    let host = address.host();
-    let port = address.port_u16().unwrap_or(usual_port);
-    let socket = TcpStream::connect(format!("{host}:{port}")).await?;
-    socket.set_nodelay(true)?;
-    let socket = match tls {
-        Some(trust) => Either::Left(trust.encrypt(host, socket).await?),
-        None => Either::Right(socket),
-    };
+    let socket = endpoint.connect(&["h2"]).await?;
     let socket =
         InspectReader::new(socket, move |bytes| _ = heard.fetch_or(!bytes.is_empty(), Relaxed));
     let (sender, connection) = Builder::new(tasks.clone())

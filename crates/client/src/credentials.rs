@@ -71,6 +71,7 @@ impl Trust {
     pub(crate) async fn encrypt(
         &self,
         host: &str,
+        protocols: &[&str],
         socket: TcpStream,
     ) -> io::Result<TlsStream<TcpStream>> {
         let settings = self.0.get_or_init(|| {
@@ -79,17 +80,19 @@ impl Trust {
             settings(roots)
         });
         let name = ServerName::try_from(host.trim_matches(['[', ']'])).map_err(io::Error::other)?;
-        let connected = TlsConnector::from(settings.clone()).connect(name.to_owned(), socket).await;
+        let mut settings = ClientConfig::clone(settings);
+        settings.alpn_protocols = protocols.iter().map(|&protocol| protocol.into()).collect();
+        let connected =
+            TlsConnector::from(Arc::new(settings)).connect(name.to_owned(), socket).await;
         connected.map_err(|error| explain_tls(&error).map_or(error, io::Error::other))
     }
 }
 
 fn settings(roots: RootCertStore) -> Arc<ClientConfig> {
-    let mut settings = ClientConfig::builder_with_provider(default_provider().into())
+    let settings = ClientConfig::builder_with_provider(default_provider().into())
         .with_safe_default_protocol_versions()
         .expect("the default provider has the default versions")
         .with_root_certificates(roots)
         .with_no_client_auth();
-    settings.alpn_protocols = vec![b"h2".into()];
     Arc::new(settings)
 }

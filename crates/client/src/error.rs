@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use freshet_core::batch::Invalid;
+use freshet_core::feed::FeedEvent;
 use freshet_core::stream::Refusal;
 use freshet_core::{BadHeaders, BadName, RecordTooLarge};
 
@@ -28,6 +29,14 @@ pub enum Error {
     Unreachable(String),
     #[error("the node rejected the request with status {status}: {message}")]
     Rejected { status: u16, message: String },
+    /// The record was not sent, since an earlier one of its producer and stream has failed so.
+    #[error(
+        "an earlier record has failed ({0}); see what the stream holds, and go on with a new producer"
+    )]
+    Halted(Box<Error>),
+    /// To go on instead, use [`crate::Client::feed_with_warnings`] or [`crate::FeedWorker::with_warnings`].
+    #[error("{}", FeedEvent::FORGOTTEN_ADVICE)]
+    DeletionsForgotten,
 }
 
 /// How the text of [`Error::turned_away`] ends.

@@ -16,12 +16,16 @@ use crate::retry::CallBackoff;
 pub fn start(
     cluster: &ClusterHandle,
     request: FeedRequest,
+    with_warnings: bool,
 ) -> BoxStream<'static, Result<FeedEvent, Error>> {
     let reader =
         FeedReader { cluster: cluster.clone(), request, response: None, node: None, backoff: None };
-    let events = stream::try_unfold(Some(reader), |reader| async {
+    let events = stream::try_unfold(Some(reader), move |reader| async move {
         let Some(mut reader) = reader else { return Ok(None) };
         let event = reader.next().await?;
+        if matches!(event, FeedEvent::DeletionsForgotten) && !with_warnings {
+            return Err(Error::DeletionsForgotten);
+        }
         let is_up_to_date = matches!(event, FeedEvent::Position { up_to_date: true, .. });
         let is_last = is_up_to_date && reader.request.live == Some(false);
         Ok(Some((event, (!is_last).then_some(reader))))

@@ -1,10 +1,10 @@
-//! Requests to one node, over HTTP/2 connections that are opened as they are needed.
+//! Requests to one node, over connections that are opened as they are needed.
 
 use std::fmt::Display;
 use std::io;
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +20,7 @@ use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
 use crate::connection::{Http2Connection, NodeEndpoint, StreamSlot};
+use crate::http1::{self, Http1Pool};
 use crate::retry::CallBackoff;
 use crate::{Config, Error, Token, timing};
 
@@ -35,6 +36,8 @@ pub struct NodeClient {
     cluster: Option<HeaderValue>,
     /// The open connections. There is more than one only if tails have filled the first.
     connections: Arc<Mutex<Vec<Http2Connection>>>,
+    /// Used in their place, once the address has turned out to be that of a proxy without HTTP/2.
+    http1: OnceLock<Http1Pool>,
     window: Semaphore,
     answering: AtomicBool,
     last_answer: parking_lot::Mutex<Option<Instant>>,
@@ -53,7 +56,7 @@ struct NodeProgress {
 /// The body of a successful response, as it arrives.
 pub struct IncomingBody {
     frames: Incoming,
-    _slot: StreamSlot,
+    _slot: Option<StreamSlot>,
 }
 
 /// A request that brought no answer.
@@ -78,6 +81,7 @@ impl NodeClient {
             token: config.token.clone(),
             cluster: None,
             connections: Arc::default(),
+            http1: OnceLock::new(),
             window: Semaphore::new(MAX_UNANSWERED),
             answering: AtomicBool::new(true),
             last_answer: None.into(),
@@ -97,6 +101,7 @@ impl NodeClient {
             token: self.token.clone(),
             cluster: self.cluster.clone(),
             connections: Arc::default(),
+            http1: self.http1.get().map(|_| Http1Pool::default().into()).unwrap_or_default(),
             window: Semaphore::new(MAX_UNANSWERED),
             answering: AtomicBool::new(true),
             last_answer: None.into(),
@@ -127,6 +132,16 @@ impl NodeClient {
         self.answering.load(Relaxed)
     }
 
+    /// Changes to HTTP/1.1 if the address has never answered, and refuses HTTP/2. Returns whether it has.
+    pub async fn fall_back_to_http1(&self) -> bool {
+        if self.last_answer.lock().is_some() {
+            return false;
+        }
+        let refuses =
+            timeout(timing::CONNECT_TIMEOUT, Box::pin(http1::refuses_http2(&self.endpoint))).await;
+        matches!(refuses, Ok(Ok(true))) && self.http1.set(Http1Pool::default()).is_ok()
+    }
+
     /// Sends any request, and returns the headers and the body of a successful response. `backoff` is that
     /// of its call, whose patience limits the wait for a turn.
     pub async fn send(
@@ -155,10 +170,18 @@ impl NodeClient {
         if let Some(cluster) = &self.cluster {
             request.headers_mut().insert("freshet-cluster", cluster.clone());
         }
-        let slot = self.within(timing::CONNECT_TIMEOUT, self.reserve()).await;
-        let mut slot = slot.map_err(|failure| RequestFailure { in_doubt: false, ..failure })?;
-        let (head, frames) =
-            self.within(timing::RESPONSE_TIMEOUT, slot.send(request)).await?.into_parts();
+        let unsent = |failure| RequestFailure { in_doubt: false, ..failure };
+        let (response, slot) = if let Some(pool) = self.http1.get() {
+            // A TLS handshake would make the future of every request several times as large.
+            let sender = Box::pin(pool.reserve(&self.endpoint));
+            let sender = self.within(timing::CONNECT_TIMEOUT, sender).await.map_err(unsent)?;
+            (self.within(timing::RESPONSE_TIMEOUT, pool.send(sender, request)).await?, None)
+        } else {
+            let mut slot =
+                self.within(timing::CONNECT_TIMEOUT, self.reserve()).await.map_err(unsent)?;
+            (self.within(timing::RESPONSE_TIMEOUT, slot.send(request)).await?, Some(slot))
+        };
+        let (head, frames) = response.into_parts();
         let body = IncomingBody { frames, _slot: slot };
         self.note_answer();
         if matches!(head.status, StatusCode::OK | StatusCode::CREATED) {

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use crate::stillness::StillnessMeter;
 use crate::{Error, timing};
 
 /// The tokens that a retry takes. A success earns one.
@@ -26,6 +27,7 @@ pub struct RetryBudget {
     tokens: Semaphore,
     next_free_retry: Mutex<Instant>,
     last_success: Mutex<Option<Instant>>,
+    stillness: StillnessMeter,
 }
 
 impl RetryBudget {
@@ -34,7 +36,13 @@ impl RetryBudget {
             tokens: Semaphore::new(MAX_TOKENS),
             next_free_retry: Mutex::new(Instant::now()),
             last_success: Mutex::new(None),
+            stillness: StillnessMeter::default(),
         }
+    }
+
+    /// Makes no call's patience run while the process stands still.
+    pub fn excusing(self, stillness: StillnessMeter) -> Self {
+        Self { stillness, ..self }
     }
 
     fn deposit(&self, tokens: usize) {
@@ -73,7 +81,9 @@ pub struct CallBackoff {
     pause: Duration,
     patience: Duration,
     started: Instant,
+    /// When the patience runs out, unless the process stands still meanwhile.
     deadline: Instant,
+    stillness_at_start: Duration,
     has_withdrawn: bool,
     has_corrected: bool,
 }
@@ -82,6 +92,7 @@ impl CallBackoff {
     pub fn new(budget: Arc<RetryBudget>, patience: Duration) -> Self {
         let started = Instant::now();
         Self {
+            stillness_at_start: budget.stillness.total(),
             budget,
             pause: timing::FIRST_RETRY_PAUSE,
             patience,
@@ -90,6 +101,10 @@ impl CallBackoff {
             has_withdrawn: false,
             has_corrected: false,
         }
+    }
+
+    fn deadline(&self) -> Instant {
+        self.deadline + (self.budget.stillness.total() - self.stillness_at_start)
     }
 
     /// Waits until the next attempt may go, after one that ended in `error`. Returns `false` if the
@@ -104,13 +119,13 @@ impl CallBackoff {
         {
             self.deadline = self.deadline.max(moved_at + self.patience.max(timing::SHORTEST_STALL));
         }
-        if Instant::now() >= self.deadline {
+        if Instant::now() >= self.deadline() {
             return false;
         }
         sleep(self.pause.mul_f64(rand::random_range(0.5..1.5))).await;
         self.pause = (self.pause * 2).min(timing::LONGEST_RETRY_PAUSE);
         if !matches!(error, Error::Unreachable(_)) {
-            _ = timeout_at(self.deadline, self.budget.withdraw()).await;
+            _ = timeout_at(self.deadline(), self.budget.withdraw()).await;
             self.has_withdrawn = true;
         }
         true
@@ -119,13 +134,13 @@ impl CallBackoff {
     /// Whether the call has lasted for its patience, and the queue that it waits in has not moved for as long.
     pub fn is_stalled(&self, moved_at: Option<Instant>) -> bool {
         let since = moved_at.map_or(self.started, |at| at.max(self.started));
-        Instant::now() >= self.deadline.max(since + self.patience.max(timing::SHORTEST_STALL))
+        Instant::now() >= self.deadline().max(since + self.patience.max(timing::SHORTEST_STALL))
     }
 
     /// Whether an attempt that has only learnt of a deletion may be sent again. The first always may,
     /// and later ones until the patience has run out. A pause would only give time for another deletion.
     pub fn allows_correction(&mut self) -> bool {
-        !std::mem::replace(&mut self.has_corrected, true) || Instant::now() < self.deadline
+        !std::mem::replace(&mut self.has_corrected, true) || Instant::now() < self.deadline()
     }
 
     /// Credits the budget for a call that got through.
@@ -180,6 +195,16 @@ mod tests {
         }))
         .await;
         assert!(outage_ends.elapsed() < 2 * timing::LONGEST_RETRY_PAUSE);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_time_for_which_the_process_stands_still_takes_none_of_a_calls_patience() {
+        let budget = Arc::new(RetryBudget::new().excusing(StillnessMeter::start()));
+        let mut backoff = CallBackoff::new(budget, PATIENCE);
+        tokio::time::advance(10 * PATIENCE).await;
+        let woke = Instant::now();
+        while backoff.pause(&REFUSED).await {}
+        assert!(woke.elapsed().abs_diff(PATIENCE) <= timing::STOOD_STILL_AFTER);
     }
 
     #[tokio::test(start_paused = true)]

@@ -12,7 +12,7 @@ use http::Method;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::node_client::NodeClient;
 use crate::{Config, Error, timing};
@@ -164,7 +164,16 @@ fn node(url: String, config: &Config) -> Option<(String, Arc<NodeClient>)> {
 }
 
 async fn fetch_routes(link: &NodeClient) -> Result<Routes, Error> {
-    let answer = link.call(Method::GET, "/v1/map", Bytes::new(), None).await;
+    let ask = || link.call(Method::GET, "/v1/map", Bytes::new(), None);
+    let asked_at = Instant::now();
+    let mut answer = ask().await;
+    // A proxy without HTTP/2 hangs up at once. A silent node is not worth a second wait.
+    if answer.is_err()
+        && asked_at.elapsed() < timing::CONNECT_TIMEOUT
+        && link.fall_back_to_http1().await
+    {
+        answer = ask().await;
+    }
     let body = match answer.map_err(|failure| failure.error) {
         // A token for only some streams is not shown the map, and any node relays for it.
         Err(Error::Rejected { status: 403, .. }) => return Ok(Routes::default()),

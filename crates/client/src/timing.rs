@@ -53,6 +53,10 @@ pub const SHORTEST_STALL: Duration = Duration::from_secs(1);
 /// How often one retry may go although the retry budget is empty, so that the client finds out when
 /// the cluster has recovered.
 pub const FREE_RETRY_EVERY: Duration = Duration::from_millis(100);
+/// How often the client reads the clock, to notice that its process has stood still.
+pub const CHECK_STILLNESS_EVERY: Duration = Duration::from_millis(500);
+/// A longer time between two such readings shows that the process was not running.
+pub const STOOD_STILL_AFTER: Duration = CHECK_STILLNESS_EVERY.saturating_mul(3);
 
 /// How long one request of a tail holds its deliveries back for the starts of the others. Their owners
 /// may be away, and a healthy owner's records are due within 2 s.

@@ -1,11 +1,14 @@
 //! One of the workers that share a change feed, with the cluster keeping their position.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::batch;
-use freshet_core::feed::{Assignment, CommitRequest, FeedEvent, FeedRequest, FeedStart};
+use freshet_core::feed::{
+    Assignment, CommitRequest, FeedEvent, FeedRequest, FeedStart, StreamChange,
+};
 use freshet_core::timing::DEFAULT_WORKER_LEASE_S;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
@@ -18,10 +21,12 @@ use crate::timing::WORKER_COMMIT_INTERVAL;
 use crate::{Error, feed};
 
 const COMMIT_PATH: &str = "/v1/feed/commit";
+/// The most positions that wait for a commit. Beyond that, the newest replaces the one before.
+const MAX_HELD_POSITIONS: usize = 1024;
 
 /// A member of a group, which gets the changes to its share of the streams.
 ///
-/// Calling [`Self::next`] says that all earlier events have been dealt with, and renews the lease. A worker
+/// A change comes again, to some worker, until it is committed. Waiting for an event renews the lease. A worker
 /// that takes longer than its lease over one change loses its streams, and another gets that change again,
 /// unless it runs [`Self::keep_lease`] meanwhile.
 pub struct FeedWorker {
@@ -30,7 +35,11 @@ pub struct FeedWorker {
     commit: CommitRequest,
     /// The later positions that have been returned, each with how much had been queued before it.
     held_positions: VecDeque<(u64, String)>,
+    /// How many changes [`Self::receive`] has returned, and how many of them are committed.
+    received: u64,
+    committed: u64,
     with_records: bool,
+    with_warnings: bool,
     events: BoxStream<'static, Result<FeedEvent, Error>>,
     commit_due: Instant,
     /// Whether the share may change at the next commit, so that no change may be at work meanwhile.
@@ -45,7 +54,10 @@ impl FeedWorker {
             cluster,
             commit: join,
             held_positions: VecDeque::new(),
+            received: 0,
+            committed: 0,
             with_records,
+            with_warnings: false,
             events: stream::pending().boxed(),
             commit_due: Instant::now(),
             must_pause: true,
@@ -53,12 +65,85 @@ impl FeedWorker {
         }
     }
 
-    /// The next event. After an error it may be called again, and joins the group anew.
-    pub async fn next(&mut self) -> Result<FeedEvent, Error> {
-        self.next_with_backlog(0, || 0).await
+    /// Gives [`FeedEvent::DeletionsForgotten`] to a caller that deals with it, in place of the error.
+    pub fn with_warnings(self) -> Self {
+        Self { with_warnings: true, ..self }
     }
 
-    /// Like [`Self::next`], for a worker that passes changes on through a queue, such as a pipe. In all
+    /// The next event. After an error it may be called again, and joins the group anew.
+    ///
+    /// The worker hands streams over to another only at a call before which it has committed everything.
+    pub async fn receive(&mut self) -> Result<FeedEvent, Error> {
+        let event = self.next_event(|| None).await;
+        self.received += u64::from(matches!(event, Ok(FeedEvent::Change(_))));
+        self.note(&event, self.received, self.committed);
+        event
+    }
+
+    /// Says that every change received so far has been dealt with. That is saved in the background.
+    pub fn commit(&mut self) {
+        self.committed = self.received;
+        self.release_positions(self.committed);
+    }
+
+    /// [`Self::commit`] and [`Self::receive`], for a loop that finishes each change before it goes on.
+    #[doc(alias = "next")]
+    pub async fn commit_and_receive(&mut self) -> Result<FeedEvent, Error> {
+        self.commit();
+        self.receive().await
+    }
+
+    /// Gives `handle` the changes in batches, and commits each batch once `handle` has succeeded. A batch
+    /// ends after about a second, or at `max_records`, where a change without records counts as one.
+    /// This keeps the lease meanwhile, and ends at the first error. After one of `handle`, it leaves the group.
+    pub async fn handle_batches<E: From<Error>>(
+        mut self,
+        max_records: usize,
+        mut handle: impl AsyncFnMut(Vec<StreamChange>) -> Result<(), E>,
+    ) -> E {
+        let error = loop {
+            let batch = match self.receive_batch(max_records).await {
+                Ok(batch) => batch,
+                Err(error) => return error.into(),
+            };
+            // A handler is never cancelled, since it may be in the middle of a write.
+            let mut handling = pin!(handle(batch));
+            let handled = tokio::select! {
+                handled = &mut handling => handled,
+                error = self.keep_lease() => return handling.await.err().unwrap_or(error.into()),
+            };
+            match handled {
+                Ok(()) => self.commit(),
+                Err(error) => break error,
+            }
+        };
+        _ = self.leave().await;
+        error
+    }
+
+    async fn receive_batch(&mut self, max_records: usize) -> Result<Vec<StreamChange>, Error> {
+        let (mut batch, mut records) = (Vec::new(), 0);
+        while batch.is_empty() || records < max_records {
+            let generation = self.commit.generation;
+            let event = self.receive().await?;
+            if generation != self.commit.generation {
+                // The share has been lost, so the batch's streams may be with another worker by now.
+                (batch, records) = (Vec::new(), 0);
+            }
+            match event {
+                FeedEvent::Change(change) => {
+                    records += change.records().count().max(1);
+                    batch.push(change);
+                }
+                FeedEvent::Position { .. } if batch.is_empty() => {}
+                FeedEvent::Position { .. } => break,
+                FeedEvent::DeletionsForgotten => return Err(Error::DeletionsForgotten),
+            }
+        }
+        Ok(batch)
+    }
+
+    /// In place of [`Self::receive`] and [`Self::commit`], for a worker that passes changes on through a queue, such as a pipe. In all
     /// it has `queued` so much, in any unit, and `taken` says how much of that has left the queue. A
     /// position is saved, or a share given up, only once all that was queued before it has been taken.
     pub async fn next_with_backlog(
@@ -66,21 +151,26 @@ impl FeedWorker {
         queued: u64,
         taken: impl Fn() -> u64,
     ) -> Result<FeedEvent, Error> {
-        let event = self.next_event(queued, &taken).await;
-        match &event {
+        let event = self.next_event(|| Some((queued, taken()))).await;
+        self.note(&event, queued, taken());
+        event
+    }
+
+    fn note(&mut self, event: &Result<FeedEvent, Error>, queued: u64, taken: u64) {
+        match event {
             Ok(FeedEvent::Position { position, .. }) => {
-                self.held_positions.pop_back_if(|(behind, _)| *behind == queued);
+                let is_full = self.held_positions.len() == MAX_HELD_POSITIONS;
+                self.held_positions.pop_back_if(|(behind, _)| *behind == queued || is_full);
                 self.held_positions.push_back((queued, position.clone()));
-                self.release_positions(taken());
+                self.release_positions(taken);
             }
             Ok(_) => {}
             Err(_) => self.forget_share(),
         }
-        event
     }
 
     /// Keeps the share for as long as it is polled, while a slow change is dealt with. It returns only
-    /// an error, after which [`Self::next`] joins the group anew.
+    /// an error, after which [`Self::receive`] joins the group anew.
     pub async fn keep_lease(&mut self) -> Error {
         loop {
             if let Err(error) = self.renew_lease().await {
@@ -126,16 +216,18 @@ impl FeedWorker {
         }
     }
 
+    /// `queue` gives how much has been queued and taken, if there is one. A queue empties while the worker
+    /// pauses for a change of its share. A caller that holds changes itself may need more before it commits.
     async fn next_event(
         &mut self,
-        queued: u64,
-        taken: &impl Fn() -> u64,
+        queue: impl Fn() -> Option<(u64, u64)>,
     ) -> Result<FeedEvent, Error> {
         loop {
-            let taken = taken();
-            self.release_positions(taken);
-            if self.must_pause {
-                let is_at_work = taken < queued && self.commit.generation.is_some();
+            let queue = queue();
+            let (given, done) = queue.unwrap_or((self.received, self.committed));
+            self.release_positions(done);
+            let is_at_work = done < given && self.commit.generation.is_some();
+            if self.must_pause && (queue.is_some() || !is_at_work) {
                 if is_at_work || !self.busy_commit.is_empty() {
                     self.renew_lease().await?;
                 } else {
@@ -161,7 +253,7 @@ impl FeedWorker {
         }
     }
 
-    /// Saves the last position that [`Self::next`] has returned, and gives the streams to the other workers.
+    /// Saves what is committed, and gives the streams to the other workers.
     pub async fn leave(mut self) -> Result<(), Error> {
         // A commit that arrived after this one would join the group again.
         self.busy_commit.join_next().await;
@@ -177,6 +269,7 @@ impl FeedWorker {
         }
         self.commit.position = None;
         self.held_positions.clear();
+        self.committed = self.received;
         let follow = |position| FeedRequest {
             prefix: self.commit.prefix.clone(),
             from: FeedStart::Position(position),
@@ -184,7 +277,7 @@ impl FeedWorker {
             live: None,
         };
         self.events = match position.map(follow) {
-            Some(request) => feed::start(&self.cluster, request),
+            Some(request) => feed::start(&self.cluster, request, self.with_warnings),
             None => stream::pending().boxed(),
         };
     }

@@ -13,9 +13,10 @@ import httpx
 from . import _tail, _timing
 from ._batch import send_destructive, send_item
 from ._cluster import LAST_DELETION_HEADER, NO_DELETION, Cluster, Request, Token
-from ._dispatcher import Dispatcher, ProducerOptions
+from ._dispatcher import ProducerOptions
 from ._error import FreshetError
 from ._feed import Change, ChangeOptions, RepeatFilter, feed_events
+from ._handle import ProducerHandle, SharedProducerState
 from ._process import ProcessLocal
 from ._records import (
     Headers,
@@ -28,10 +29,10 @@ from ._records import (
     encode_settings,
     stream_path,
 )
-from ._stream_queue import QueuedRecord, RecordSequence
+from ._stream_queue import Outcome, QueuedRecord, RecordSequence
 from ._tail import Delivery, OnEnd, Start, TailSources
 from ._work import AsyncWork
-from ._worker import GroupWorker, Progress
+from ._worker import DEFAULT_BATCH_RECORDS, BatchHandler, GroupWorker
 
 _ABSENT = ("not_found", "gone")
 
@@ -39,24 +40,20 @@ _ABSENT = ("not_found", "gone")
 class AsyncProducer:
     """Appends records to any number of streams, each once and in order."""
 
-    def __init__(self, dispatchers: ProcessLocal[Dispatcher]) -> None:
-        self._dispatchers = dispatchers
-
-    @property
-    def _dispatcher(self) -> Dispatcher:
-        return self._dispatchers.get()
+    def __init__(self, handles: ProcessLocal[ProducerHandle]) -> None:
+        self._handles = handles
 
     async def append(
         self, stream: str, value: Any, *, headers: Headers | None = None
     ) -> asyncio.Future[int]:
         """Queues a record behind the earlier ones of its stream, waiting only for room to do so.
 
-        The future gives the record's number once it is durable. If a record fails, so do those that
-        are queued behind it then. Later ones start afresh.
+        The future gives the record's number once it is durable. If a record fails, so do all of
+        this producer's later records for that stream.
         """
         receipt = asyncio.get_running_loop().create_future()
-        on_settled = partial(self._dispatcher.resolve, asyncio.current_task(), receipt)
-        await self._enqueue(self._dispatcher.encode(stream, value, headers, on_settled))
+        handle = self._handles.get()
+        await _enqueue(handle, handle.encode(stream, value, headers, partial(_resolve, receipt)))
         return receipt
 
     async def append_all(
@@ -71,26 +68,34 @@ class AsyncProducer:
         It stops at the first failure, so what is stored is always a beginning of the values. If the
         stream is deleted meanwhile, it fails with `not_found`, and neither creates nor fills another.
         """
+        handle = self._handles.get()
         sequence = RecordSequence()
         async for value in values if isinstance(values, AsyncIterable) else _iterate(values):
             if sequence.failure:
                 break
-            record = self._dispatcher.encode(stream, value, headers, sequence.on_settled)
-            await self._enqueue(record, sequence)
-        await self._dispatcher.finish(sequence)
+            await _enqueue(handle, handle.encode(stream, value, headers), sequence)
+        await handle.finish(sequence)
 
     async def flush(self) -> None:
-        """Waits until every record so far is settled.
+        """Waits until this producer's records so far are settled. It raises if any has ever failed."""
+        await self._handles.get().flush()
 
-        It raises if a record fails meanwhile, if an `append` has failed that no flush had reported when
-        this one began, or if one of this task's or thread's own has failed since its last flush.
-        """
-        await self._dispatcher.flush(asyncio.current_task())
 
-    async def _enqueue(self, record: QueuedRecord, sequence: RecordSequence | None = None) -> None:
-        await self._dispatcher.wait_for_room()
-        self._dispatcher.reserve(record)
-        self._dispatcher.enqueue(record, sequence)
+async def _enqueue(
+    handle: ProducerHandle, record: QueuedRecord, sequence: RecordSequence | None = None
+) -> None:
+    await handle.dispatcher.wait_for_room()
+    handle.dispatcher.reserve(record)
+    handle.enqueue(record, sequence)
+
+
+def _resolve(receipt: asyncio.Future[int], outcome: Outcome) -> None:
+    if receipt.cancelled():
+        return
+    if isinstance(outcome, FreshetError):
+        receipt.set_exception(outcome)
+    else:
+        receipt.set_result(outcome)
 
 
 class AsyncFreshet:
@@ -114,6 +119,7 @@ class AsyncFreshet:
     ) -> None:
         self._cluster = Cluster(url, token, patience, transport)
         self._on_close: ProcessLocal[AsyncExitStack] = ProcessLocal(AsyncExitStack)
+        self._producers = ProcessLocal(partial(SharedProducerState, self._cluster))
 
     async def __aenter__(self) -> Self:
         return self
@@ -123,12 +129,15 @@ class AsyncFreshet:
 
     async def aclose(self) -> None:
         """Flushes the client's producers, makes its workers leave, and closes its connections."""
-        async with aclosing(self._cluster):
-            await self._on_close.get().aclose()
+        async with aclosing(self._cluster), aclosing(self._on_close.get()):
+            await self._producers.get().flush()
 
     def producer(self, **options: Unpack[ProducerOptions]) -> AsyncProducer:
-        """Makes a producer. Streams remember the producers that wrote to them, so keep one."""
-        return AsyncProducer(ProcessLocal(partial(self._dispatcher, options)))
+        """Makes a producer, which is cheap: those with the same options share calls and a buffer.
+
+        A failure stays with its producer, so make one for each request or job.
+        """
+        return AsyncProducer(self._handles(options))
 
     async def create(self, stream: str, **settings: Unpack[StreamSettings]) -> StreamInfo:
         """Creates a stream. It is no error if the stream exists with the same settings."""
@@ -197,18 +206,46 @@ class AsyncFreshet:
         prefix: str,
         *,
         group: str,
+        auto_commit: bool | None = None,
         worker: str | None = None,
         lease: int = _timing.DEFAULT_LEASE,
         **options: Unpack[ChangeOptions],
     ) -> AsyncWork:
         """Like `feed`, for this worker's share of the streams, from its group's saved position.
 
-        A change counts as dealt with when the next is asked for, and may come again after a takeover.
+        A change comes again, to some worker, until it is committed, and may do so after a takeover.
+        `auto_commit` must be given. With True, asking for a change commits the one before, so the loop
+        must finish each change before it goes on. With False, only the result's `commit` does.
+
         `group` names a stream outside the prefix, in which the cluster keeps the group's state.
         `worker` is a name that no other running worker has, by default a random one. A worker that
         has died keeps its streams for `lease` seconds.
         """
-        return AsyncWork(partial(self._worker, prefix, group, worker, lease, options, Progress()))
+        return AsyncWork(partial(self._worker, prefix, group, worker, lease, options), auto_commit)
+
+    async def work_in_batches(
+        self,
+        prefix: str,
+        handle: BatchHandler,
+        *,
+        group: str,
+        max_records: int = DEFAULT_BATCH_RECORDS,
+        linger: float = 0,
+        worker: str | None = None,
+        lease: int = _timing.DEFAULT_LEASE,
+        **options: Unpack[ChangeOptions],
+    ) -> None:
+        """Like `work`, but gives `handle` lists of changes, and commits each once `handle` is done.
+
+        A batch is full at `max_records`, where a change without records counts as one. Until then it
+        waits for `linger` seconds, and up to one more. This goes on until `handle` raises, or the
+        client is closed.
+        """
+        member = self._worker(prefix, group, worker, lease, options)
+        async with aclosing(member.batches(max_records, linger)) as batches:
+            async for batch in batches:
+                if inspect.isawaitable(handled := handle(batch)):
+                    await handled
 
     async def close_stream(self, stream: str) -> None:
         """Ends a stream for good. Records that a producer has not yet stored are refused."""
@@ -226,10 +263,8 @@ class AsyncFreshet:
             if error.code not in _ABSENT:
                 raise
 
-    def _dispatcher(self, options: ProducerOptions) -> Dispatcher:
-        dispatcher = Dispatcher(self._cluster, options)
-        self._on_close.get().push_async_callback(dispatcher.flush)
-        return dispatcher
+    def _handles(self, options: ProducerOptions) -> ProcessLocal[ProducerHandle]:
+        return ProcessLocal(lambda: ProducerHandle(self._producers.get(), options))
 
     def _worker(
         self,
@@ -238,9 +273,8 @@ class AsyncFreshet:
         name: str | None,
         lease: int,
         options: ChangeOptions,
-        progress: Progress,
     ) -> GroupWorker:
-        worker = GroupWorker(self._cluster, prefix, group, name, lease, options, progress)
+        worker = GroupWorker(self._cluster, prefix, group, name, lease, options)
         # The client may be closed before the event loop has closed the worker's generator.
         self._on_close.get().push_async_callback(worker.leave)
         return worker

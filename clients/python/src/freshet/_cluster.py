@@ -153,9 +153,10 @@ class Cluster:
             renewals = self._renewals
             token = self._token
             try:
-                async with aclosing(self._exchange(request)) as pieces:
-                    async for piece in pieces:
-                        yield piece
+                with self._budget.clock.running():
+                    async with aclosing(self._exchange(request)) as pieces:
+                        async for piece in pieces:
+                            yield piece
                 return
             except FreshetError as error:
                 if error.code != "unauthorized" or not self._get_token:
@@ -173,10 +174,13 @@ class Cluster:
             if self._get_token is None or self._renewals != renewals_seen:
                 return
             try:
-                async with asyncio.timeout(_timing.RESPONSE_TIMEOUT):
-                    # The function may block, so it is called on another thread.
-                    token = await asyncio.to_thread(self._get_token)
-                    self._token = _check_token(await token if inspect.isawaitable(token) else token)
+                with self._budget.clock.running():
+                    async with asyncio.timeout(_timing.RESPONSE_TIMEOUT):
+                        # The function may block, so it is called on another thread.
+                        token = await asyncio.to_thread(self._get_token)
+                        self._token = _check_token(
+                            await token if inspect.isawaitable(token) else token
+                        )
             except Exception as error:
                 message = f"the token function failed: {error!r}"
                 raise FreshetError("unavailable", message) from error

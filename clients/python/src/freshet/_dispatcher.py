@@ -1,4 +1,4 @@
-"""What is behind a producer: a queue for each stream, and the batch calls that send those.
+"""What producers share: a queue for each stream, and the batch calls that send those.
 
 It has a window of calls in flight, like Kafka's `max.in.flight.requests.per.connection`. Records
 stay in their streams' queues until a call has room. So the longer a node takes, the more streams
@@ -6,24 +6,22 @@ share a call and the more records share an append.
 """
 
 import asyncio
-import concurrent.futures
 import json
 import re
 import secrets
 import threading
 from collections import OrderedDict
-from collections.abc import Callable, Coroutine
+from collections.abc import Coroutine
 from dataclasses import replace
 from time import monotonic
 from typing import Any
-from weakref import WeakKeyDictionary
 
 from . import _timing
 from ._batch import Attempts, Item, send_batch
 from ._cluster import Cluster
 from ._error import FreshetError
 from ._records import Headers, StreamSettings, check_name, encode_record, encode_settings
-from ._stream_queue import Append, Outcome, QueuedRecord, RecordSequence, StreamQueue
+from ._stream_queue import Append, OnSettled, Outcome, QueuedRecord, StreamQueue
 
 # The items and the bytes at which a call is full. Several small calls use more of a node's cores.
 _CALL_ITEMS = 1024
@@ -55,19 +53,6 @@ class ProducerOptions(StreamSettings, total=False):
     """How much may be unacknowledged before `append` waits: 64 MiB by default."""
 
 
-class FailureReport:
-    """The one error that stands for some failed records: the first, unless a later one may be stored."""
-
-    def __init__(self) -> None:
-        self.error: FreshetError | None = None
-
-    def add(self, error: FreshetError | None) -> None:
-        if self.error is None or (
-            error and error.code == "unknown" and self.error.code != "unknown"
-        ):
-            self.error = error
-
-
 def _share_of(record: QueuedRecord) -> int:
     return record.size + _RECORD_OVERHEAD_BYTES
 
@@ -75,11 +60,13 @@ def _share_of(record: QueuedRecord) -> int:
 class Dispatcher:
     """Any thread may call `encode` and `try_reserve`. All else runs on the event loop."""
 
-    def __init__(self, cluster: Cluster, options: ProducerOptions) -> None:
+    def __init__(self, cluster: Cluster, options: ProducerOptions, busy: set["Dispatcher"]) -> None:
+        """The dispatcher keeps itself in `busy` while it has unsettled records."""
         if unknown := options.keys() - ProducerOptions.__optional_keys__:
             raise TypeError(f"a producer has no option {unknown.pop()}")
         self._cluster = cluster
         self._options = options
+        self._busy = busy
         content_type = options.get("content_type", "application/json")
         self._is_json = bool(re.match(r"application/json\s*(;|$)", content_type, re.IGNORECASE))
         self._content_type_json = json.dumps(content_type)
@@ -89,18 +76,12 @@ class Dispatcher:
         self._queues: dict[str, StreamQueue] = {}
         # The queues that may have something to send, in the order of their turns.
         self._due: OrderedDict[StreamQueue, None] = OrderedDict()
-        self._unsettled: set[QueuedRecord] = set()
+        self.unsettled: set[QueuedRecord] = set()
         # The buffer's free room is the difference of two counters, so that the loop needs no lock.
         # The first is the loop's: the buffer's size, and all that the loop has freed or taken since.
         self._granted_bytes = max(options.get("buffer_bytes", 64 << 20), 1)
         self._bytes_taken_by_threads = 0
         self._taking = threading.RLock()
-        # The failures of `append` since the last flush ended.
-        self._unreported = FailureReport()
-        # The same for each thread or task that has appended, since its own last flush.
-        self._unreported_by_caller: WeakKeyDictionary[object, FailureReport] = WeakKeyDictionary()
-        # The failures that each flush under way is to report.
-        self._flushes: set[FailureReport] = set()
         self._max_window = max(options.get("max_in_flight", 32), 1)
         self._window = self._max_window
         self._calls_in_flight = 0
@@ -109,31 +90,10 @@ class Dispatcher:
         self._call_finished = asyncio.Event()
 
     def encode(
-        self,
-        stream: str,
-        value: Any,
-        headers: Headers | None,
-        on_settled: Callable[[Outcome], None],
+        self, stream: str, value: Any, headers: Headers | None, on_settled: OnSettled
     ) -> QueuedRecord:
         check_name(stream)
         return QueuedRecord(stream, *encode_record(value, self._is_json, headers), on_settled)
-
-    def resolve(
-        self,
-        caller: object,
-        receipt: asyncio.Future[int] | concurrent.futures.Future[int],
-        outcome: Outcome,
-    ) -> None:
-        """Settles the future that `append` returned to a thread or task, and keeps a failure for `flush`."""
-        if isinstance(outcome, FreshetError):
-            self._unreported.add(outcome)
-            self._unreported_by_caller.setdefault(caller, FailureReport()).add(outcome)
-        if receipt.cancelled():
-            return
-        if isinstance(outcome, FreshetError):
-            receipt.set_exception(outcome)
-        else:
-            receipt.set_result(outcome)
 
     def try_reserve(self, record: QueuedRecord) -> bool:
         """Takes the record's share of the buffer for another thread, unless that is full."""
@@ -155,20 +115,19 @@ class Dispatcher:
         while self._is_full():
             await self._call_finished.wait()
 
-    def enqueue(self, record: QueuedRecord, sequence: RecordSequence | None = None) -> None:
+    def refuse(self, record: QueuedRecord, error: FreshetError) -> None:
+        """Fails a record that has its share of the buffer, and is in no queue."""
+        self._settle(record, error)
+        self._wake_waiters()
+
+    def enqueue(self, record: QueuedRecord) -> None:
         """Queues a record that has its share of the buffer."""
-        if sequence:
-            record.sequence = sequence
-            sequence.last = record
-            if sequence.failure:
-                self._settle(record, sequence.failure)
-                self._wake_waiters()
-                return
         queue = self._queues.get(record.stream)
         if queue is None:
             self._last_epoch += 1
             queue = self._queues[record.stream] = StreamQueue(record.stream, self._last_epoch)
-        self._unsettled.add(record)
+        self.unsettled.add(record)
+        self._busy.add(self)
         for refused, error in queue.push(record):
             self._settle(refused, error)
             self._wake_waiters()
@@ -177,37 +136,17 @@ class Dispatcher:
             self._is_lingering = True
             self._spawn(self._linger())
 
-    async def finish(self, sequence: RecordSequence) -> None:
-        """Waits for the last record of a sequence. It can be stored only if all the others are."""
-        while sequence.last in self._unsettled:
+    async def wait_for(self, records: set[QueuedRecord]) -> None:
+        """Waits until those that are in `records` now are settled."""
+        while records := records & self.unsettled:
             await self._call_finished.wait()
-        if sequence.failure:
-            raise sequence.failure
-
-    async def flush(self, caller: object = None) -> None:
-        """Waits for every record so far, for a thread or task, or else for the client's closing."""
-        report = FailureReport()
-        report.add(self._unreported.error)
-        self._flushes.add(report)
-        try:
-            awaited = set(self._unsettled)
-            while awaited := awaited & self._unsettled:
-                await self._call_finished.wait()
-        finally:
-            self._flushes.remove(report)
-        self._unreported = FailureReport()
-        if caller and (own := self._unreported_by_caller.pop(caller, None)):
-            report.add(own.error)
-        if report.error:
-            raise report.error
 
     def _settle(self, record: QueuedRecord, outcome: Outcome) -> None:
-        if isinstance(outcome, FreshetError):
-            for report in self._flushes:
-                report.add(outcome)
         self._granted_bytes += _share_of(record)
-        self._unsettled.discard(record)
-        record.on_settled(outcome)
+        self.unsettled.discard(record)
+        if not self.unsettled:
+            self._busy.discard(self)
+        record.on_settled(record, outcome)
 
     def _wake_waiters(self) -> None:
         self._call_finished.set()

@@ -6,8 +6,9 @@ from typing import Any
 class FreshetError(Exception):
     """A failed call. After `unknown` a change may have been stored. After any other code it was not.
 
-    `code` is one of the batch calls' codes, or `invalid`, `unauthorized` or `forbidden`. `first` and
-    `next` are the record numbers that come with `trimmed`, `lost`, `closed` and `beyond_tail`.
+    `code` is one of the batch calls' codes, or `invalid`, `unauthorized`, `forbidden`, a producer's
+    `halted`, or a feed's `deletions_forgotten` or `rolled_back`. `first` and `next` are the record
+    numbers that come with `trimmed`, `lost`, `closed` and `beyond_tail`.
     """
 
     def __init__(

@@ -1,14 +1,15 @@
 """The change feed: every stream under a prefix, followed from a position."""
 
+import inspect
 import json
-import logging
+import math
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypedDict
 
 from ._cluster import Cluster, Request
-from ._error import parse_error
+from ._error import FreshetError, parse_error
 from ._records import Record, decode_records
 from ._tail import resuming_lines
 
@@ -28,6 +29,8 @@ class Change:
     closed: bool
     deleted: bool
     records: list[Record]
+    _place: int = field(default=0, compare=False, repr=False)
+    """Its place among a worker's changes."""
 
 
 class ChangeOptions(TypedDict, total=False):
@@ -36,14 +39,16 @@ class ChangeOptions(TypedDict, total=False):
     records: bool
     """With False, changes come without their records."""
     on_deletions_forgotten: Callable[[], object]
-    """Called on the client's event loop if the position is so old that some deletions are no longer
-    known. By default a warning is logged."""
+    """Called if the position is so old that some deletions are no longer known:
+    compare what you hold with a listing then. Without it, the feed fails with `deletions_forgotten`."""
 
 
 class _SeenChange(NamedTuple):
     id: str
     next: int
     closed: bool
+    last_ms: float
+    """The timestamp of the record before `next`, or infinity if the feed has not given that record."""
 
 
 class RepeatFilter:
@@ -62,20 +67,27 @@ class RepeatFilter:
         """
         if self._get(_deletion_key(change)):
             return None
+        last = change.records[-1] if change.records else None
+        last_ms = last.timestamp_ms if last and last.seq == change.next - 1 else math.inf
         if (seen := self._get(change.stream)) and seen.id == change.id:
+            # Timestamps never fall within a stream, so a newer record under an old number is no repeat.
+            if any(it.seq < seen.next and it.timestamp_ms > seen.last_ms for it in change.records):
+                raise FreshetError(
+                    "rolled_back",
+                    f"{change.stream} has other records than the feed gave, so the cluster has been "
+                    "put back to an earlier state; follow it from the start",
+                )
             if not (change.deleted or change.next > seen.next or change.closed > seen.closed):
                 return None
+            last_ms = seen.last_ms if change.next == seen.next else last_ms
             change.records[:] = [record for record in change.records if record.seq >= seen.next]
-        return change
-
-    def note(self, change: Change) -> None:
-        """Remembers a change that has been dealt with."""
         if len(self._recent) >= _FILTER_ENTRIES:
             self._older = self._recent
             self._recent = {}
-        self._recent[change.stream] = _SeenChange(change.id, change.next, change.closed)
+        self._recent[change.stream] = _SeenChange(change.id, change.next, change.closed, last_ms)
         if change.deleted:
             self._recent[_deletion_key(change)] = self._recent[change.stream]
+        return change
 
     def _get(self, key: str) -> _SeenChange | None:
         return self._recent.get(key) or self._older.get(key)
@@ -111,17 +123,18 @@ async def feed_events(
             if "change" in line:
                 if change := repeats.news(_decode_change(line["change"])):
                     yield change
-                    repeats.note(change)
             elif "position" in line:
                 body["from"] = line["position"]
                 yield line["position"]
                 if line["up_to_date"] and not live:
                     return
             elif line.get("warning", {}).get("code") == "deletions_forgotten":
-                if on_deletions_forgotten := options.get("on_deletions_forgotten"):
-                    on_deletions_forgotten()
-                else:
-                    logging.getLogger("freshet").warning(line["warning"]["message"])
+                on_deletions_forgotten = options.get("on_deletions_forgotten")
+                if on_deletions_forgotten is None:
+                    message = f"{line['warning']['message']}; give on_deletions_forgotten to go on"
+                    raise FreshetError("deletions_forgotten", message)
+                if inspect.isawaitable(handled := on_deletions_forgotten()):
+                    await handled
 
 
 def _decode_change(fields: dict[str, Any]) -> Change:

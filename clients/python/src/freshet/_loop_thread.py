@@ -4,11 +4,12 @@ import asyncio
 import concurrent.futures.thread  # Once the program has begun to exit, this cannot be imported.
 import threading
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
-from contextlib import nullcontext, suppress
-from queue import Empty, SimpleQueue
+from contextlib import suppress
+from queue import SimpleQueue
 from typing import Any, TypeVar, TypeVarTuple
 
 from . import _timing
+from ._callback_thread import CallbackThread
 from ._process import current_process
 
 T = TypeVar("T")
@@ -47,7 +48,7 @@ class LoopThread:
 
     A signal's handler may call `close` while the thread that it has interrupted holds a lock. So the
     loop takes none of the callers' locks, and they wait for it on a `SimpleQueue`, which is reentrant.
-    The one exception is a future's lock, which `close` lends to the loop if its thread holds it.
+    Futures have locks too, so the loop leaves them to `callbacks`.
     """
 
     def __init__(self, last_work: Callable[[], Coroutine[Any, Any, None]]) -> None:
@@ -60,14 +61,15 @@ class LoopThread:
         self.is_closed = False
         # Held while work is handed to the loop, so that none arrives once nothing would finish it.
         self._handing_over = threading.RLock()
+        # The same for the client's own threads, which must wait for no lock that a caller can hold.
+        self._handing_over_within = threading.RLock()
         self._has_stopped = False
-        # Gets one item when the loop has stopped, which each waiter passes on to the next.
-        self._stopped: SimpleQueue[None] = SimpleQueue()
+        # A queue for each call of `close` that waits for the loop to stop.
+        self._closers: list[SimpleQueue[None]] = []
         self._failure: BaseException | None = None
         # Whether a call of `close` has seen the closing through.
-        self.is_finished = False
-        # The lock of the last future that the loop has begun to settle.
-        self.wanted_lock = threading.Condition()
+        self._has_reported = False
+        self.callbacks = CallbackThread()
         self._thread.start()
 
     def _serve(self, last_work: Callable[[], Coroutine[Any, Any, None]]) -> None:
@@ -75,24 +77,35 @@ class LoopThread:
             # The runner cancels what is left at the end, which wakes the threads that wait for it.
             with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
                 runner.run(self._stopping.wait())
+                # A callback that has found the client open gets its work in first.
+                with self._handing_over_within:
+                    pass
                 runner.run(last_work())
         except BaseException as error:  # noqa: BLE001
             self._failure = error
         self.is_closed = True
+        self.callbacks.stop_soon()
         self._has_stopped = True
-        self._stopped.put(None)
+        for closer in self._closers:
+            closer.put(None)
+
+    @property
+    def is_finished(self) -> bool:
+        """Whether nothing is left for another call of `close` to wait for, or to raise."""
+        return self._has_reported and self.callbacks.has_stopped
 
     def is_current(self) -> bool:
-        """Whether the caller is on the loop's thread, as a future's callback is."""
+        """Whether the caller is on the loop's thread, or on that of the futures' callbacks."""
         # A later thread can get the same identifier.
-        return threading.get_ident() == self._thread.ident and not self._has_stopped
+        is_on_loop = threading.get_ident() == self._thread.ident and not self._has_stopped
+        return is_on_loop or self.callbacks.is_current()
 
     def check_may_wait(self) -> None:
-        """Raises if the caller would wait for the loop on the loop's own thread, and so for ever."""
+        """Raises if the caller would wait for the client on one of the client's own threads."""
         if self.is_current():
             raise RuntimeError("a callback cannot wait for its client; do this on another thread")
 
-    def close(self) -> None:
+    def close(self, callback_patience: float = _timing.CALLBACK_PATIENCE) -> None:
         """Refuses all further work, and waits for `last_work`, which runs behind what was accepted.
 
         Every call that waits raises its failure. The closing goes on if a call is interrupted.
@@ -100,24 +113,24 @@ class LoopThread:
         if self.is_finished:
             return
         self.check_may_wait()
+        had_reported = self._has_reported
         with self._handing_over:
             self.is_closed = True
         with suppress(RuntimeError):  # The loop has stopped already.
             self.loop.call_soon_threadsafe(self._stopping.set)
-        while not self._has_stopped:
-            with suppress(Empty):
-                self._stopped.put(self._stopped.get(timeout=_timing.LEND_LOCK_EVERY))
-            # This raises unless a signal has interrupted this very thread while it held the lock.
-            with suppress(RuntimeError):
-                self.wanted_lock.wait(_timing.LEND_LOCK_EVERY)
-        self.is_finished = True
-        if self._failure:
+        stopped: SimpleQueue[None] = SimpleQueue()
+        self._closers.append(stopped)
+        if not self._has_stopped:
+            stopped.get()
+        self.callbacks.catch_up(callback_patience)
+        self._has_reported = True
+        if self._failure and not had_reported:
             raise self._failure
 
     def call_soon(self, callback: Callable[[*Arguments], None], *args: *Arguments) -> None:
         """Has the loop call `callback` before `last_work`, or raises."""
         uncalled = [callback]
-        with nullcontext() if self.is_current() else self._handing_over:
+        with self._handing_over_within if self.is_current() else self._handing_over:
             if self.is_closed:
                 raise RuntimeError(_CLOSED)
             with suppress(RuntimeError):

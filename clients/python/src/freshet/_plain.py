@@ -4,9 +4,10 @@ Records are encoded on the caller's thread, and are read a page at a time, so th
 for the other over a single record. The methods are documented at `AsyncFreshet` and `AsyncProducer`.
 """
 
+import asyncio
 import atexit
+import inspect
 import multiprocessing.util
-import threading
 from collections.abc import Callable, Generator, Iterable, Sequence
 from concurrent.futures import Future
 from functools import partial
@@ -17,69 +18,74 @@ import httpx
 from . import _tail, _timing
 from ._client import AsyncFreshet
 from ._cluster import Token
-from ._dispatcher import Dispatcher, ProducerOptions
+from ._dispatcher import ProducerOptions
+from ._error import FreshetError
 from ._exit import flush_at_exit
 from ._feed import Change, ChangeOptions, RepeatFilter, feed_events
+from ._handle import ProducerHandle
 from ._loop_thread import LoopThread
 from ._process import ProcessLocal
 from ._receipt import Receipt
 from ._records import Headers, ListedStream, Record, StreamInfo, StreamSettings
 from ._stream_queue import QueuedRecord, RecordSequence
 from ._tail import OnEnd, Start, TailSources
-from ._work import Work
-from ._worker import Progress
+from ._work import Work, until_client_is_closed
+from ._worker import DEFAULT_BATCH_RECORDS, BatchHandler
 
 
 class Producer:
     """Appends records to any number of streams, each once and in order. Threads may share it."""
 
     def __init__(
-        self, threads: ProcessLocal[LoopThread], dispatchers: ProcessLocal[Dispatcher]
+        self, threads: ProcessLocal[LoopThread], handles: ProcessLocal[ProducerHandle]
     ) -> None:
         self._threads = threads
-        self._dispatchers = dispatchers
+        self._handles = handles
 
     @property
     def _thread(self) -> LoopThread:
         return self._threads.get()
 
-    @property
-    def _dispatcher(self) -> Dispatcher:
-        return self._dispatchers.get()
-
     def append(self, stream: str, value: Any, *, headers: Headers | None = None) -> Future[int]:
         """Queues a record. The future gives its number once it is durable."""
         receipt = Receipt(self._thread)
-        on_settled = partial(self._dispatcher.resolve, threading.current_thread(), receipt)
-        self._enqueue(self._dispatcher.encode(stream, value, headers, on_settled))
+        handle = self._handles.get()
+        self._enqueue(handle, handle.encode(stream, value, headers, receipt.settle_soon))
         return receipt
 
     def append_all(
         self, stream: str, values: Iterable[Any], *, headers: Headers | None = None
     ) -> None:
         self._thread.check_may_wait()
+        handle = self._handles.get()
         sequence = RecordSequence()
         for value in values:
             if sequence.failure:
                 break
-            self._enqueue(
-                self._dispatcher.encode(stream, value, headers, sequence.on_settled), sequence
-            )
-        self._thread.run(self._dispatcher.finish(sequence))
+            self._enqueue(handle, handle.encode(stream, value, headers), sequence)
+        self._thread.run(handle.finish(sequence))
 
     def flush(self) -> None:
-        self._thread.run(self._dispatcher.flush(threading.current_thread()))
+        try:
+            self._thread.run(self._handles.get().flush())
+        except FreshetError:
+            self._thread.callbacks.catch_up(_timing.CALLBACK_PATIENCE)
+            raise
+        self._thread.callbacks.catch_up(_timing.CALLBACK_PATIENCE)
 
-    def _enqueue(self, record: QueuedRecord, sequence: RecordSequence | None = None) -> None:
+    def _enqueue(
+        self, handle: ProducerHandle, record: QueuedRecord, sequence: RecordSequence | None = None
+    ) -> None:
         thread = self._thread
-        dispatcher = self._dispatcher
+        dispatcher = handle.dispatcher
         if thread.is_current():
-            # A future's callback cannot wait for room, which only its own thread would make.
-            dispatcher.reserve(record)
+            # A future's callback cannot wait, so its record goes into the buffer even if that is full.
+            thread.call_soon(dispatcher.reserve, record)
         else:
+            thread.callbacks.wait_for_room()
             while not dispatcher.try_reserve(record):
                 thread.run(dispatcher.wait_for_room())
-        thread.call_soon(dispatcher.enqueue, record, sequence)
+        thread.call_soon(handle.enqueue, record, sequence)
 
 
 class Freshet:
@@ -94,9 +100,27 @@ class Freshet:
         transport: httpx.AsyncBaseTransport | None = None,
     ) -> None:
         self._client = AsyncFreshet(url, token=token, patience=patience, transport=transport)
-        self._threads = ProcessLocal(partial(LoopThread, self._client.aclose))
+        self._threads = ProcessLocal(self._start_thread)
+        close = partial(self._close, _timing.CALLBACK_PATIENCE_AT_EXIT)
         # The thread is a daemon, so without this the end of the program would drop queued records.
-        self._close_at_exit = atexit.register(partial(flush_at_exit, self.close))
+        self._close_at_exit = atexit.register(partial(flush_at_exit, close))
+
+    def _start_thread(self) -> LoopThread:
+        thread = LoopThread(self._client.aclose)
+
+        def flush() -> None:
+            try:
+                if thread.is_closed:
+                    thread.close()
+                else:
+                    thread.run(self._client._producers.get().flush())
+            finally:
+                thread.callbacks.catch_up(_timing.CALLBACK_PATIENCE_AT_EXIT)
+
+        # A child of `multiprocessing` ends without `atexit`, but runs these.
+        if multiprocessing.parent_process():
+            multiprocessing.util.Finalize(None, flush_at_exit, args=[flush], exitpriority=0)
+        return thread
 
     @property
     def _thread(self) -> LoopThread:
@@ -110,32 +134,20 @@ class Freshet:
 
     def close(self) -> None:
         """Flushes the client's producers, makes its workers leave, and closes its connections."""
+        self._close(_timing.CALLBACK_PATIENCE)
+
+    def _close(self, callback_patience: float) -> None:
         if not self._threads.is_made():
             return
         try:
-            self._thread.close()
+            self._thread.close(callback_patience)
         finally:
             # If this call was interrupted, the exit still has to wait for the flush.
             if self._thread.is_finished:
                 atexit.unregister(self._close_at_exit)
 
     def producer(self, **options: Unpack[ProducerOptions]) -> Producer:
-        return Producer(self._threads, ProcessLocal(partial(self._dispatcher, options)))
-
-    def _dispatcher(self, options: ProducerOptions) -> Dispatcher:
-        dispatcher = self._client._dispatcher(options)
-        thread = self._thread
-
-        def flush() -> None:
-            if thread.is_closed:
-                thread.close()
-            else:
-                thread.run(dispatcher.flush())
-
-        # A child of `multiprocessing` ends without `atexit`, but runs these.
-        if multiprocessing.parent_process():
-            multiprocessing.util.Finalize(None, flush_at_exit, args=[flush], exitpriority=0)
-        return dispatcher
+        return Producer(self._threads, self._client._handles(options))
 
     def create(self, stream: str, **settings: Unpack[StreamSettings]) -> StreamInfo:
         return self._thread.run(self._client.create(stream, **settings))
@@ -168,7 +180,9 @@ class Freshet:
         on_position: Callable[[str], object] | None = None,
         **options: Unpack[ChangeOptions],
     ) -> Generator[Change, None, None]:
-        events = feed_events(self._client._cluster, prefix, options, RepeatFilter(), live)
+        events = feed_events(
+            self._client._cluster, prefix, _off_the_loop(options), RepeatFilter(), live
+        )
         for event in self._thread.iterate(events):
             if isinstance(event, Change):
                 yield event
@@ -180,12 +194,30 @@ class Freshet:
         prefix: str,
         *,
         group: str,
+        auto_commit: bool | None = None,
         worker: str | None = None,
         lease: int = _timing.DEFAULT_LEASE,
         **options: Unpack[ChangeOptions],
     ) -> Work:
-        join = partial(self._client._worker, prefix, group, worker, lease, options, Progress())
-        return Work(self._threads, join)
+        join = partial(self._client._worker, prefix, group, worker, lease, _off_the_loop(options))
+        return Work(self._threads, join, auto_commit)
+
+    def work_in_batches(
+        self,
+        prefix: str,
+        handle: BatchHandler,
+        *,
+        group: str,
+        max_records: int = DEFAULT_BATCH_RECORDS,
+        linger: float = 0,
+        worker: str | None = None,
+        lease: int = _timing.DEFAULT_LEASE,
+        **options: Unpack[ChangeOptions],
+    ) -> None:
+        member = self._client._worker(prefix, group, worker, lease, _off_the_loop(options))
+        for batch in until_client_is_closed(self._thread, member.batches(max_records, linger)):
+            if inspect.isawaitable(handle(batch)):
+                raise TypeError("give a plain function, or use AsyncFreshet")
 
     def close_stream(self, stream: str) -> None:
         self._thread.run(self._client.close_stream(stream))
@@ -195,3 +227,10 @@ class Freshet:
 
     def delete(self, stream: str) -> None:
         self._thread.run(self._client.delete(stream))
+
+
+def _off_the_loop(options: ChangeOptions) -> ChangeOptions:
+    """Gives `on_deletions_forgotten` a thread of its own, from which it can call the client."""
+    if handler := options.get("on_deletions_forgotten"):
+        return {**options, "on_deletions_forgotten": partial(asyncio.to_thread, handler)}
+    return options

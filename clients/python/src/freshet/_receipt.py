@@ -2,28 +2,24 @@
 
 from concurrent.futures import Future
 
+from ._error import FreshetError
 from ._loop_thread import LoopThread
+from ._stream_queue import Outcome
 
 
 class Receipt(Future[int]):
-    """A future that refuses to be waited for on the one thread that can settle it."""
+    """A future that refuses to be waited for on a thread that it needs to be settled."""
 
     def __init__(self, thread: LoopThread) -> None:
         super().__init__()
         self._thread = thread
         self.set_running_or_notify_cancel()
 
-    def set_result(self, result: int) -> None:
-        self._thread.wanted_lock = self._condition
-        super().set_result(result)
-
-    def set_exception(self, exception: BaseException | None) -> None:
-        self._thread.wanted_lock = self._condition
-        super().set_exception(exception)
-
-    def cancelled(self) -> bool:
-        """A running future cannot be cancelled, so the loop needs no lock to ask."""
-        return False
+    def settle_soon(self, outcome: Outcome) -> None:
+        if isinstance(outcome, FreshetError):
+            self._thread.callbacks.call_soon(self.set_exception, outcome)
+        else:
+            self._thread.callbacks.call_soon(self.set_result, outcome)
 
     def result(self, timeout: float | None = None) -> int:
         self._check_wait(timeout)

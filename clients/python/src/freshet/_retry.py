@@ -6,9 +6,9 @@ overloaded cluster overloaded. It delays a retry instead of failing its call.
 
 import asyncio
 import random
-from time import monotonic
 
 from . import _timing
+from ._clock import AwakeClock
 
 # The tokens that a retry takes. A success earns one.
 _RETRY_TOKENS = 10
@@ -20,13 +20,14 @@ class RetryBudget:
     """A token bucket that all of a client's retries draw from."""
 
     def __init__(self) -> None:
+        self.clock = AwakeClock()
         self._tokens = _MAX_TOKENS
         self._next_free_retry_at = 0.0
         # When a call last succeeded.
         self.last_deposit_at = 0.0
 
     def deposit(self, tokens: int) -> None:
-        self.last_deposit_at = monotonic()
+        self.last_deposit_at = self.clock.now()
         self._tokens = min(self._tokens + tokens, _MAX_TOKENS)
 
     def try_withdraw(self) -> bool:
@@ -34,9 +35,9 @@ class RetryBudget:
         if self._tokens >= _RETRY_TOKENS:
             self._tokens -= _RETRY_TOKENS
             return True
-        if monotonic() < self._next_free_retry_at:
+        if self.clock.now() < self._next_free_retry_at:
             return False
-        self._next_free_retry_at = monotonic() + _timing.FREE_RETRY_EVERY
+        self._next_free_retry_at = self.clock.now() + _timing.FREE_RETRY_EVERY
         return True
 
 
@@ -45,7 +46,8 @@ class Backoff:
 
     def __init__(self, budget: RetryBudget, patience: float) -> None:
         self._budget = budget
-        self._started_at = monotonic()
+        self._clock = budget.clock
+        self._started_at = self._clock.now()
         self._patience = patience
         self._deadline = self._started_at + patience
         self._pause = _timing.FIRST_RETRY_PAUSE
@@ -56,20 +58,21 @@ class Backoff:
     def is_stalled(self) -> bool:
         """Whether the call has lasted for its patience, and no other has succeeded for as long."""
         since = max(self._started_at, self._budget.last_deposit_at)
-        return monotonic() - since >= max(self._patience, _timing.SHORTEST_STALL)
+        return self._clock.now() - since >= max(self._patience, _timing.SHORTEST_STALL)
 
     async def pause(self) -> bool:
         """Waits until the next attempt may go, or returns False if the patience has run out.
 
         A call that still lacks budget at its deadline makes a last attempt anyway.
         """
-        if monotonic() >= self._deadline:
+        if self._clock.now() >= self._deadline:
             return False
         self._has_retried = True
         while True:
-            await asyncio.sleep(self._pause * random.uniform(0.5, 1.5))
+            with self._clock.running():
+                await asyncio.sleep(self._pause * random.uniform(0.5, 1.5))
             self._pause = min(self._pause * 2, _timing.LONGEST_RETRY_PAUSE)
-            if self._budget.try_withdraw() or monotonic() >= self._deadline:
+            if self._budget.try_withdraw() or self._clock.now() >= self._deadline:
                 return True
 
     def allows_correction(self) -> bool:
@@ -79,7 +82,7 @@ class Backoff:
         """
         is_first = not self._has_corrected
         self._has_corrected = True
-        return is_first or monotonic() < self._deadline
+        return is_first or self._clock.now() < self._deadline
 
     def succeed(self) -> None:
         """Credits the budget. A retry that succeeds is refunded, so only failures are rationed."""

@@ -19,6 +19,7 @@ _APPEND_RECORDS = 10_000
 
 # A record's number, or its failure.
 Outcome = int | FreshetError
+OnSettled = Callable[["QueuedRecord", Outcome], None]
 
 
 class RecordSequence:
@@ -30,10 +31,6 @@ class RecordSequence:
         # The name's last deletion before that stream. The first record learns it from its queue.
         self.last_deletion: str | None = None
 
-    def on_settled(self, outcome: Outcome) -> None:
-        if isinstance(outcome, FreshetError) and self.failure is None:
-            self.failure = outcome
-
 
 @dataclass(slots=True, eq=False)
 class QueuedRecord:
@@ -42,7 +39,7 @@ class QueuedRecord:
     """The record's value as JSON text, in ASCII."""
     headers_json: str
     """Its headers likewise, or nothing."""
-    on_settled: Callable[[Outcome], None]
+    on_settled: OnSettled
     sequence: RecordSequence | None = None
 
     @property

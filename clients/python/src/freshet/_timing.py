@@ -19,8 +19,14 @@ LONGEST_RETRY_PAUSE = 1.0
 FREE_RETRY_EVERY = 0.1
 # The least time for which a call waits its turn while no other succeeds, whatever its patience.
 SHORTEST_STALL = 1.0
-# How often `close` looks whether the event loop waits for a lock that the closing thread holds.
-LEND_LOCK_EVERY = 0.005
+# How long `flush` and `close` wait for one future's callbacks, which may be waiting for their caller.
+CALLBACK_PATIENCE = 1.0
+# The same at the program's exit, after which the callbacks that are left never run.
+CALLBACK_PATIENCE_AT_EXIT = 10.0
+# How often the clock is read while a call is under way.
+TICK = 0.5
+# A longer time between two readings of the clock shows that the program was not running.
+LONGEST_TICK = 3 * TICK
 # How often a worker saves its position. Its successor repeats about this much of its work.
 COMMIT_EVERY = 1.0
 # How long a worker that has died keeps its streams by default. It outlasts a failover.

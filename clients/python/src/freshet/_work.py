@@ -2,37 +2,72 @@
 
 Python does not close a generator when its loop is left, but only when the last reference to it goes.
 One that the caller has kept would renew its lease for ever, and count a change that has raised as
-dealt with when the next loop asks for more. So each loop gets a generator that only it refers to.
+dealt with when the next loop asks for more. So there is one loop, and only it refers to the generator.
 """
 
 import weakref
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Generator, Iterator
 from concurrent.futures import CancelledError
 from contextlib import contextmanager, suppress
+from typing import TypeVar
 
 from ._feed import Change
 from ._loop_thread import LoopThread
 from ._process import ProcessLocal
 from ._worker import GroupWorker
 
+T = TypeVar("T")
 
-class Work:
-    """A worker's changes. Each loop over them joins the group, and leaves it when it ends."""
+
+class _SingleLoop:
+    """What the plain worker and that for asyncio have in common."""
+
+    def __init__(self, new_worker: Callable[[], GroupWorker], auto_commit: bool | None) -> None:
+        if auto_commit is None:
+            raise TypeError(
+                "give work() auto_commit=True if the loop finishes each change before it takes the "
+                "next; otherwise give auto_commit=False and call commit(change), or use "
+                "work_in_batches()"
+            )
+        self._auto_commit = auto_commit
+        self._new_worker = new_worker
+        # The worker, once the loop has begun. A forked child must not make its parent's leave.
+        self._workers: ProcessLocal[list[GroupWorker]] = ProcessLocal(list)
+
+    def commit(self, change: Change) -> None:
+        """Says that this change and all before it are dealt with. That is saved in the background."""
+        if not self._workers.get():
+            raise ValueError("give commit() a change that this worker has yielded")
+        self._workers.get()[0].commit(change)
+
+    def _begin_loop(self) -> GroupWorker:
+        if self._workers.get():
+            raise RuntimeError(
+                "a worker has only one loop; call work() again, or to take a few changes at a time, "
+                "keep iter(client.work(...))"
+            )
+        self._workers.get().append(self._new_worker())
+        return self._workers.get()[0]
+
+
+class Work(_SingleLoop):
+    """A worker's changes. The loop over them joins the group, and leaves it when it ends."""
 
     def __init__(
-        self, threads: ProcessLocal[LoopThread], new_worker: Callable[[], GroupWorker]
+        self,
+        threads: ProcessLocal[LoopThread],
+        new_worker: Callable[[], GroupWorker],
+        auto_commit: bool | None,
     ) -> None:
+        super().__init__(new_worker, auto_commit)
         self._threads = threads
-        self._new_worker = new_worker
-        self._workers = ProcessLocal(weakref.WeakSet[GroupWorker])
         # The generator of calls of `next`, until a loop takes it over.
         self._held: Generator[Change, None, None] | None = None
-        self._in_loops = weakref.WeakSet[Generator[Change, None, None]]()
+        self._begun = weakref.WeakSet[Generator[Change, None, None]]()
 
     def __iter__(self) -> Iterator[Change]:
         changes = self._held or self._join()
         self._held = None
-        self._in_loops.add(changes)
         return changes
 
     def __next__(self) -> Change:
@@ -40,47 +75,53 @@ class Work:
         return next(self._held)
 
     def close(self) -> None:
-        for worker in list(self._workers.get()):
-            with self._unless_client_is_closed() as thread:
+        for worker in self._workers.get():
+            thread = self._threads.get()
+            with _unless_client_is_closed(thread):
                 if thread.is_current():
-                    worker.begin_leaving()
+                    thread.call_soon(worker.begin_leaving)
                 else:
                     thread.run(worker.leave())
-        for changes in filter(None, [self._held, *self._in_loops]):
+        for changes in self._begun:
             # One that another thread is waiting for ends by itself, since its worker has left.
             with suppress(ValueError):
                 changes.close()
 
     def _join(self) -> Generator[Change, None, None]:
-        worker = self._new_worker()
-        self._workers.get().add(worker)
-        with self._unless_client_is_closed() as thread:
-            yield from thread.iterate(worker.changes())
-
-    @contextmanager
-    def _unless_client_is_closed(self) -> Iterator[LoopThread]:
-        """Ends a block without an error if the client is closed, which makes the workers leave."""
-        thread = self._threads.get()
-        try:
-            yield thread
-        except (RuntimeError, CancelledError):
-            if not thread.is_closed:
-                raise
+        worker = self._begin_loop()
+        changes = until_client_is_closed(self._threads.get(), worker.changes(self._auto_commit))
+        self._begun.add(changes)
+        return changes
 
 
-class AsyncWork:
+def until_client_is_closed(
+    thread: LoopThread, items: AsyncGenerator[T, None]
+) -> Generator[T, None, None]:
+    with _unless_client_is_closed(thread):
+        yield from thread.iterate(items)
+
+
+@contextmanager
+def _unless_client_is_closed(thread: LoopThread) -> Iterator[None]:
+    """Ends a block without an error if the client is closed, which makes the workers leave."""
+    try:
+        yield
+    except (RuntimeError, CancelledError):
+        if not thread.is_closed:
+            raise
+
+
+class AsyncWork(_SingleLoop):
     """Like `Work`, for asyncio."""
 
-    def __init__(self, new_worker: Callable[[], GroupWorker]) -> None:
-        self._new_worker = new_worker
-        self._workers = weakref.WeakSet[GroupWorker]()
+    def __init__(self, new_worker: Callable[[], GroupWorker], auto_commit: bool | None) -> None:
+        super().__init__(new_worker, auto_commit)
         self._held: AsyncGenerator[Change, None] | None = None
-        self._in_loops = weakref.WeakSet[AsyncGenerator[Change, None]]()
+        self._begun = weakref.WeakSet[AsyncGenerator[Change, None]]()
 
     def __aiter__(self) -> AsyncIterator[Change]:
         changes = self._held or self._join()
         self._held = None
-        self._in_loops.add(changes)
         return changes
 
     async def __anext__(self) -> Change:
@@ -88,14 +129,14 @@ class AsyncWork:
         return await anext(self._held)
 
     async def aclose(self) -> None:
-        for worker in list(self._workers):
+        for worker in self._workers.get():
             await worker.leave()
-        for changes in filter(None, [self._held, *self._in_loops]):
+        for changes in list(self._begun):
             # One that another task is waiting for ends by itself, since its worker has left.
             if not changes.ag_running:  # type: ignore[attr-defined]
                 await changes.aclose()
 
     def _join(self) -> AsyncGenerator[Change, None]:
-        worker = self._new_worker()
-        self._workers.add(worker)
-        return worker.changes()
+        changes = self._begin_loop().changes(self._auto_commit)
+        self._begun.add(changes)
+        return changes

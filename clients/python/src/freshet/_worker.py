@@ -4,8 +4,11 @@ import asyncio
 import itertools
 import json
 import secrets
-from collections.abc import AsyncGenerator
+from collections import deque
+from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing, suppress
+from dataclasses import replace
+from time import monotonic
 from typing import Literal
 
 from . import _timing
@@ -13,23 +16,11 @@ from ._cluster import Cluster, Request
 from ._error import FreshetError
 from ._feed import Change, ChangeOptions, RepeatFilter, feed_events
 
+BatchHandler = Callable[[list[Change]], object]
 
-class Progress:
-    """What the loops over one `work` have dealt with, which may be more than a position can tell."""
-
-    def __init__(self) -> None:
-        self.repeats = RepeatFilter()
-        self._generation = 0
-
-    def begin_share(self, generation: int, had_share: bool) -> None:
-        """Forgets it all if another worker may have had these streams since, and gone back in them.
-
-        Whoever is given streams takes the group's next generation. So does a worker that joins,
-        and has to wait until the last loop's has left.
-        """
-        if had_share or generation - self._generation not in (0, 1):
-            self.repeats = RepeatFilter()
-        self._generation = generation
+DEFAULT_BATCH_RECORDS = 10_000
+# The most positions that wait for a commit. Beyond that, the newest replaces the one before.
+_MAX_HELD_POSITIONS = 1024
 
 
 class GroupWorker:
@@ -41,9 +32,7 @@ class GroupWorker:
         name: str | None,
         lease: int,
         options: ChangeOptions,
-        progress: Progress,
     ) -> None:
-        self._progress = progress
         self._cluster = cluster
         self._prefix = prefix
         self._options = options
@@ -60,51 +49,123 @@ class GroupWorker:
         self._generation: int | None = None
         # Counts the commits, so that the group can tell a late copy from a new one.
         self._counter = itertools.count(1)
-        # The last position before which every change has been dealt with. There is none while other
+        # The last position before which every change is committed. There is none while other
         # workers still hold all of this one's share.
         self._position: str | None = None
-        # Whether the worker must stop between two changes, and call `_commit`.
-        self._must_commit = False
+        # The later positions, each after the count of changes that had been given before it.
+        self._held: deque[tuple[int, str]] = deque()
+        # Changes are counted from a random number, so that `commit` knows another worker's.
+        self._counted_from = secrets.randbits(62)
+        self._given = self._committed = self._share_began_at = self._counted_from
+        # Whether a renewal has failed or found another share, so that the worker must stop and ask.
+        self._is_share_in_doubt = False
+        # Whether the share is due to change, which waits until every change so far is committed.
+        self._is_share_due = False
+        # Whether the worker has left because its loop has ended, and not because it was closed.
+        self._has_loop_ended = False
         self._left = asyncio.Event()
         # Held during a commit in the background, which would join the group again after `leave`.
         self._committing = asyncio.Lock()
-        # The same for `_commit`, whose retries must not hold up the renewals in the background.
+        # The same for `_ask_for_share`, whose retries must not hold up the renewals in the background.
         self._joining = asyncio.Lock()
         self._leaving: asyncio.Task[None] | None = None
 
-    async def changes(self) -> AsyncGenerator[Change, None]:
+    def commit(self, change: Change) -> None:
+        """Any thread may call this. Of two calls at once the earlier change may win, which is safe."""
+        if not self._counted_from < change._place <= self._given:
+            raise ValueError("give commit() a change that this worker has yielded")
+        self._committed = max(self._committed, change._place)
+        if self._has_loop_ended:
+            raise RuntimeError(
+                "the worker has left its group, so the change will come again; commit inside the loop"
+            )
+
+    async def changes(self, auto_commit: bool) -> AsyncGenerator[Change, None]:
+        async with aclosing(self._events()) as events:
+            async for change in events:
+                if change:
+                    yield change
+                    if auto_commit:
+                        self.commit(change)
+
+    async def batches(self, max_records: int, linger: float) -> AsyncGenerator[list[Change], None]:
+        """Asking for a batch commits the one before."""
+        batch: list[Change] = []
+        records = 0
+        due_at = 0.0
+        async with aclosing(self._events()) as events:
+            async for change in events:
+                if not self._is_at_work:
+                    # The share has been lost, so the batch's streams may be with another worker.
+                    batch, records = [], 0
+                if change:
+                    due_at = due_at if batch else monotonic() + linger
+                    batch.append(change)
+                    records += max(len(change.records), 1)
+                    is_due = records >= max_records
+                else:
+                    is_due = self._is_share_due or monotonic() >= due_at
+                if batch and is_due:
+                    last = batch[-1]
+                    yield batch
+                    self.commit(last)
+                    batch, records = [], 0
+
+    @property
+    def _is_at_work(self) -> bool:
+        """Whether a change of this share has been given, and not committed."""
+        return not self._is_committed(self._given)
+
+    def _is_committed(self, place: int) -> bool:
+        return place <= max(self._committed, self._share_began_at)
+
+    async def _events(self) -> AsyncGenerator[Change | None, None]:
+        """Joins, and yields each change, and `None` at each position and new share. Then it leaves."""
         background_commits = asyncio.create_task(self._commit_until_left())
         try:
-            await self._commit()
+            await self._ask_for_share()
             while not self._left.is_set():
+                yield None
                 if self._position is None:
                     await asyncio.sleep(_timing.COMMIT_EVERY)
-                    await self._commit()
+                    await self._ask_for_share()
                     continue
                 options: ChangeOptions = {**self._options, "from_position": self._position}
-                events = feed_events(self._cluster, self._prefix, options, self._progress.repeats)
+                # Nothing from an earlier share counts as seen: another worker may have gone back in it.
+                events = feed_events(self._cluster, self._prefix, options, RepeatFilter())
                 async with aclosing(events):
                     async for event in events:
                         if self._left.is_set():
                             return
-                        if isinstance(event, str):
-                            self._position = event
-                        else:
-                            yield event
-                        if self._must_commit and await self._commit() != "kept":
+                        yield self._count(event)
+                        may_hand_over = self._is_share_due and not self._is_at_work
+                        must_ask = self._is_share_in_doubt or may_hand_over
+                        if must_ask and await self._ask_for_share() != "kept":
                             break
         except (FreshetError, RuntimeError):
             # A client that has made its worker leave closes the connections next.
             if not self._left.is_set():
                 raise
         finally:
+            self._has_loop_ended = not self._left.is_set()
             await self.leave()
             background_commits.cancel()
+
+    def _count(self, event: Change | str) -> Change | None:
+        """Gives a change its place, or holds a position until the changes before it are committed."""
+        if isinstance(event, Change):
+            self._given += 1
+            return replace(event, _place=self._given)
+        held = self._held
+        if held and (held[-1][0] == self._given or len(held) == _MAX_HELD_POSITIONS):
+            held.pop()
+        held.append((self._given, event))
+        return None
 
     async def leave(self) -> None:
         """Saves the position and gives the streams up. If that fails, the lease runs out instead."""
         self._left.set()
-        self._must_commit = True
+        self._is_share_in_doubt = True
         async with self._joining, self._committing:
             if self._generation is None:
                 return
@@ -118,16 +179,19 @@ class GroupWorker:
         self._left.set()
         self._leaving = self._leaving or asyncio.create_task(self.leave())
 
-    async def _commit(self) -> Literal["kept", "reassigned", "left"]:
+    async def _ask_for_share(self) -> Literal["kept", "reassigned", "left"]:
         """Joins, or saves the position. After `reassigned`, the feed must begin again."""
         async with self._joining:
             if self._left.is_set():
                 return "left"
-            share = await self._cluster.call_with_retries(self._request())
-        self._must_commit = False
+            request = self._request(busy=True) if self._is_at_work else self._request()
+            share = await self._cluster.call_with_retries(request)
+        self._is_share_in_doubt = self._is_share_due = False
         if share["generation"] == self._generation and self._position is not None:
             return "kept"
-        self._progress.begin_share(share["generation"], had_share=self._position is not None)
+        # What was not committed comes again, so a later commit of it must save nothing.
+        self._held.clear()
+        self._share_began_at = self._given
         self._generation = share["generation"]
         self._position = share["position"]
         return "reassigned"
@@ -146,13 +210,15 @@ class GroupWorker:
                 try:
                     share = await self._cluster.call(request)
                 except FreshetError:
-                    # The failure is left for `_commit` to retry or to raise.
-                    self._must_commit = True
+                    # The failure is left for `_ask_for_share` to retry or to raise.
+                    self._is_share_in_doubt = True
                 else:
-                    is_stale = share["generation"] != self._generation
-                    self._must_commit |= is_stale or share["rebalance"]
+                    self._is_share_in_doubt |= share["generation"] != self._generation
+                    self._is_share_due |= share["rebalance"]
 
     def _request(self, **flags: bool) -> Request:
+        while self._held and self._is_committed(self._held[0][0]):
+            _, self._position = self._held.popleft()
         progress = {"generation": self._generation, "position": self._position}
         progress["counter"] = next(self._counter)
         return Request("POST", "/v1/feed/commit", json.dumps(self._identity | progress | flags))

@@ -1,13 +1,13 @@
-//! A producer's memory limit, and the records that count against it until they are settled.
+//! A dispatcher's memory limit, and the records that count against it until they are settled.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::{Headers, Record, Seq};
+use freshet_core::{Headers, Record, Seq, StreamName};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
-use super::failures::{FailureReport, FailuresByCaller, ProducerCaller};
+use super::failures::ProducerFailures;
 use crate::Error;
 
 pub struct ProducerBuffer {
@@ -15,32 +15,56 @@ pub struct ProducerBuffer {
     pub bytes: u32,
     /// Has a permit for each free byte.
     pub room: Semaphore,
-    /// The failures since the last flush ended. That flush replaces the report and does not empty it,
-    /// since other flushes may be waiting for the same records.
-    pub unreported: Mutex<FailureReport>,
-    pub unreported_by_caller: Mutex<FailuresByCaller>,
 }
 
 impl ProducerBuffer {
     pub fn new(bytes: u32) -> Self {
-        Self {
-            bytes,
-            room: Semaphore::new(bytes as usize),
-            unreported: Mutex::default(),
-            unreported_by_caller: Mutex::default(),
-        }
+        Self { bytes, room: Semaphore::new(bytes as usize) }
     }
 }
 
-/// A record's share of the buffer, which is freed when this is dropped.
+/// What a producer and its clones know of their own records, in a buffer that others may share.
+pub struct OwnRecords {
+    buffer: Arc<ProducerBuffer>,
+    /// Each unsettled record holds one of [`Self::TICKETS`] permits, so a flush waits for them all.
+    tickets: Semaphore,
+    pub failures: Mutex<ProducerFailures>,
+}
+
+impl OwnRecords {
+    /// More records than fit in any buffer.
+    const TICKETS: u32 = 1 << 24;
+
+    pub fn new(buffer: Arc<ProducerBuffer>) -> Arc<Self> {
+        let tickets = Semaphore::new(Self::TICKETS as usize);
+        Arc::new(Self { buffer, tickets, failures: Mutex::default() })
+    }
+
+    /// Waits for room for one more record. One that is larger than the buffer takes all of it.
+    pub async fn reserve(self: &Arc<Self>, bytes: u32) -> BufferPermit {
+        let bytes = bytes.min(self.buffer.bytes);
+        let ticket = self.tickets.acquire().await.expect("never closed");
+        self.buffer.room.acquire_many(bytes).await.expect("never closed").forget();
+        ticket.forget();
+        BufferPermit { owner: self.clone(), bytes }
+    }
+
+    pub async fn flush(&self) -> Result<(), Error> {
+        let _all = self.tickets.acquire_many(Self::TICKETS).await;
+        self.failures.lock().check_all()
+    }
+}
+
+/// A record's share of the buffer and its ticket, which are freed when this is dropped.
 pub struct BufferPermit {
-    pub buffer: Arc<ProducerBuffer>,
-    pub bytes: u32,
+    pub owner: Arc<OwnRecords>,
+    bytes: u32,
 }
 
 impl Drop for BufferPermit {
     fn drop(&mut self) {
-        self.buffer.room.add_permits(self.bytes as usize);
+        self.owner.buffer.room.add_permits(self.bytes as usize);
+        self.owner.tickets.add_permits(1);
     }
 }
 
@@ -61,7 +85,7 @@ pub struct ReceiptSender {
     /// `None` once the record is settled.
     pub reply: Option<oneshot::Sender<Result<Seq, Error>>>,
     pub permit: BufferPermit,
-    pub appender: ProducerCaller,
+    pub name: StreamName,
 }
 
 impl ReceiptSender {
@@ -73,8 +97,7 @@ impl ReceiptSender {
     fn reply_once(&mut self, result: Result<Seq, Error>) {
         let Some(reply) = self.reply.take() else { return };
         if let Err(error) = &result {
-            self.permit.buffer.unreported.lock().add(error);
-            self.permit.buffer.unreported_by_caller.lock().add(self.appender, error);
+            self.permit.owner.failures.lock().add(&self.name, error);
         }
         _ = reply.send(result);
     }

@@ -8,7 +8,7 @@ use freshet_core::stream::{ContentType, Expiry, Retention};
 use crate::timing;
 
 /// What a [`crate::Producer`] appends to, and how it batches and pipelines.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct ProducerConfig {
     pub content_type: ContentType,
     // Saves the caller from creating each stream first; that was not measured. Off because a wrong
@@ -27,12 +27,6 @@ pub struct ProducerConfig {
     pub slow_call: Duration,
     /// How many bytes may be unacknowledged before [`crate::Producer::append`] waits.
     pub buffer_bytes: u32,
-    // Gains a stream without holes; that was not measured. Off because one stream's failure would
-    // stop all the others. Turn it on for one ordered input, as `freshet append` does.
-    // `journal/client-producer.md` is about the producer, though not this switch.
-    /// Once a record has failed, fail every later one until [`crate::Producer::flush`] has reported
-    /// it, so that none is stored after a gap.
-    pub halt_on_failure: bool,
     /// What an [`Op::LookUp`](crate::Op::LookUp) has returned, for a producer of that one stream. It then creates
     /// nothing, and appends to no later stream of the name, however long it has been idle.
     pub last_deletion: Option<LogicalTime>,
@@ -49,7 +43,6 @@ impl ProducerConfig {
             max_in_flight: 32,
             slow_call: timing::DEFAULT_SLOW_CALL,
             buffer_bytes: 64 << 20,
-            halt_on_failure: false,
             last_deletion: None,
         }
     }

@@ -1,4 +1,4 @@
-//! The task behind a producer: sorts records into a queue for each stream, and sends those in batch
+//! The task that producers share: sorts records into a queue for each stream, and sends those in batch
 //! calls.
 //!
 //! Each node has a window of calls in flight, like Kafka's `max.in.flight.requests.per.connection`.
@@ -108,7 +108,7 @@ impl Dispatcher {
         }
     }
 
-    pub async fn run(mut self, mut inbox: UnboundedReceiver<(StreamName, QueuedRecord)>) {
+    pub async fn run(mut self, mut inbox: UnboundedReceiver<QueuedRecord>) {
         let mut linger = pin!(sleep(self.config.linger));
         let mut arrivals = Vec::new();
         let mut open = true;
@@ -123,7 +123,7 @@ impl Dispatcher {
                 },
                 count = inbox.recv_many(&mut arrivals, CALL_ITEMS), if open => {
                     open = count > 0;
-                    arrivals.drain(..).for_each(|(name, record)| self.take(name, record));
+                    arrivals.drain(..).for_each(|record| self.take(record));
                 }
                 else => return,
             }
@@ -133,9 +133,11 @@ impl Dispatcher {
         }
     }
 
-    fn take(&mut self, name: StreamName, record: QueuedRecord) {
-        let unreported = || record.waiter.permit.buffer.unreported.lock().get();
-        if let Some(error) = self.config.halt_on_failure.then(unreported).flatten() {
+    fn take(&mut self, record: QueuedRecord) {
+        let name = record.waiter.name.clone();
+        // Only this task fails records, so none can fail between this check and the queueing.
+        let checked = record.waiter.permit.owner.failures.lock().check_stream(&name);
+        if let Err(error) = checked {
             return record.waiter.settle(Err(error));
         }
         let stream_queue = self.stream_queues.entry(name.clone()).or_insert_with(|| {

@@ -1,67 +1,60 @@
-//! The failures of a producer's records, which are kept until a flush has reported them.
+//! The failures of one producer's records, which stay with it for good.
 
 use std::collections::HashMap;
-use std::sync::Arc;
-use std::thread::{self, ThreadId};
 
-use parking_lot::Mutex;
-use tokio::task;
+use freshet_core::StreamName;
 
 use crate::Error;
 
-/// The least number of callers whose own failures are kept. Many tasks end without a flush.
-const REMEMBERED_CALLERS: usize = 100_000;
+/// A producer that has failed in this many streams halts in all, which bounds its memory.
+const MAX_HALTED_STREAMS: usize = 100_000;
 
-/// The one error that stands for some failed records: the first, unless a later record may have been
-/// stored. Clones share it.
-#[derive(Clone, Default)]
-pub struct FailureReport(Arc<Mutex<Option<Error>>>);
-
-impl FailureReport {
-    pub fn add(&self, error: &Error) {
-        let mut kept = self.0.lock();
-        if kept.is_none() || *error == Error::UNKNOWN {
-            *kept = Some(error.clone());
-        }
-    }
-
-    pub fn get(&self) -> Option<Error> {
-        self.0.lock().clone()
-    }
-}
-
-/// The task, or outside of one the thread, that appends or flushes.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub enum ProducerCaller {
-    Task(task::Id),
-    Thread(ThreadId),
-}
-
-impl ProducerCaller {
-    pub fn current() -> Self {
-        task::try_id().map_or_else(|| Self::Thread(thread::current().id()), Self::Task)
-    }
-}
-
-/// The failures of each caller's records since its own last flush. Another caller's flush may report
-/// them first.
 #[derive(Default)]
-pub struct FailuresByCaller {
-    newer: HashMap<ProducerCaller, FailureReport>,
-    older: HashMap<ProducerCaller, FailureReport>,
+pub struct ProducerFailures {
+    /// The error that stands for all failed records: the first, unless a later one may be stored.
+    worst: Option<Error>,
+    /// The first failure in each stream that has had one.
+    halted: HashMap<StreamName, Error>,
 }
 
-impl FailuresByCaller {
-    pub fn add(&mut self, caller: ProducerCaller, error: &Error) {
-        let report = self.take(caller);
-        report.add(error);
-        if self.newer.len() == REMEMBERED_CALLERS {
-            self.older = std::mem::take(&mut self.newer);
+impl ProducerFailures {
+    pub fn add(&mut self, name: &StreamName, error: &Error) {
+        if self.worst.is_none() || *error == Error::UNKNOWN {
+            self.worst = Some(error.clone());
         }
-        self.newer.insert(caller, report);
+        if self.halted.len() < MAX_HALTED_STREAMS {
+            self.halted.entry(name.clone()).or_insert_with(|| error.clone());
+        }
     }
 
-    pub fn take(&mut self, caller: ProducerCaller) -> FailureReport {
-        self.newer.remove(&caller).or_else(|| self.older.remove(&caller)).unwrap_or_default()
+    /// Fails if any record has.
+    pub fn check_all(&self) -> Result<(), Error> {
+        self.worst.clone().map_or(Ok(()), Err)
+    }
+
+    /// Fails if a record for this stream could be stored behind a gap.
+    pub fn check_stream(&self, name: &StreamName) -> Result<(), Error> {
+        let has_room = self.halted.len() < MAX_HALTED_STREAMS;
+        let cause = if has_room { self.halted.get(name) } else { self.worst.as_ref() };
+        cause.map_or(Ok(()), |cause| Err(Error::Halted(cause.clone().into())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_producer_that_cannot_remember_another_stream_halts_in_all() {
+        let name = |number: usize| StreamName::new(&number.to_string()).unwrap();
+        let mut failures = ProducerFailures::default();
+        for number in 0..MAX_HALTED_STREAMS {
+            assert_eq!(failures.check_stream(&name(number)), Ok(()));
+            failures.add(&name(number), &Error::UNKNOWN);
+        }
+        let last = name(MAX_HALTED_STREAMS);
+        failures.add(&last, &Error::UNKNOWN);
+        assert_eq!(failures.halted.len(), MAX_HALTED_STREAMS);
+        assert_eq!(failures.check_stream(&last), Err(Error::Halted(Error::UNKNOWN.into())));
     }
 }

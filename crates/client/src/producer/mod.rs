@@ -15,41 +15,76 @@ use bytes::Bytes;
 use freshet_core::batch::check_record;
 use freshet_core::{Headers, Record, Seq, StreamName};
 use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::runtime;
 use tokio::sync::{mpsc, oneshot};
 
-use self::buffer::{BufferPermit, ProducerBuffer, QueuedRecord, ReceiptSender};
+use self::buffer::{OwnRecords, ProducerBuffer, QueuedRecord, ReceiptSender};
 pub use self::config::ProducerConfig;
 use self::dispatcher::Dispatcher;
-use self::failures::ProducerCaller;
 use crate::Error;
 use crate::cluster::ClusterHandle;
 
 /// The memory charged for a queued record besides its body: enough for a stream queue of its own.
 const RECORD_OVERHEAD_BYTES: usize = 1024;
+/// How many configurations a client keeps a dispatcher for. Each may have its own expiry.
+const KEPT_DISPATCHERS: usize = 16;
 
-/// Appends records to any number of streams, each exactly once and in order. Cheap to clone.
-/// Records that are queued when the last clone is dropped are still sent.
+/// A client's dispatchers, with the most recently used last.
+#[derive(Clone, Default)]
+pub struct SharedDispatchers(Arc<Mutex<Vec<RunningDispatcher>>>);
+
+struct RunningDispatcher {
+    config: ProducerConfig,
+    /// A dispatcher stops with its runtime, which must not fail the producers of another.
+    runtime: runtime::Id,
+    records: mpsc::UnboundedSender<QueuedRecord>,
+    buffer: Arc<ProducerBuffer>,
+}
+
+impl SharedDispatchers {
+    /// A new producer on the dispatcher for `config`, which is started if need be.
+    pub fn producer(&self, cluster: &ClusterHandle, config: ProducerConfig) -> Producer {
+        let runtime = runtime::Handle::current().id();
+        let mut kept = self.0.lock();
+        kept.retain(|it| !it.records.is_closed());
+        let found = kept.iter().position(|it| it.config == config && it.runtime == runtime);
+        let dispatcher = found.map(|place| kept.remove(place)).unwrap_or_else(|| {
+            let buffer = Arc::new(ProducerBuffer::new(config.buffer_bytes.max(1)));
+            let (records, inbox) = mpsc::unbounded_channel();
+            tokio::spawn(Dispatcher::new(cluster.clone(), config.clone()).run(inbox));
+            RunningDispatcher { config, runtime, records, buffer }
+        });
+        let own = OwnRecords::new(dispatcher.buffer.clone());
+        let producer = Producer {
+            records: dispatcher.records.clone(),
+            own,
+            json: dispatcher.config.content_type.is_json(),
+        };
+        if kept.len() == KEPT_DISPATCHERS {
+            kept.remove(0);
+        }
+        kept.push(dispatcher);
+        producer
+    }
+}
+
+/// Appends records to any number of streams, each exactly once and in order. A clone is the same
+/// producer, with the same failures. Records that are queued when the last clone is dropped are still sent.
 #[derive(Clone)]
 pub struct Producer {
     /// The channel to the dispatcher. It is bounded in effect, since each record first takes a
     /// share of the buffer.
-    records: mpsc::UnboundedSender<(StreamName, QueuedRecord)>,
-    buffer: Arc<ProducerBuffer>,
+    records: mpsc::UnboundedSender<QueuedRecord>,
+    own: Arc<OwnRecords>,
     json: bool,
 }
 
 impl Producer {
-    pub(crate) fn start(cluster: ClusterHandle, config: ProducerConfig) -> Self {
-        let buffer = Arc::new(ProducerBuffer::new(config.buffer_bytes.max(1)));
-        let (records, inbox) = mpsc::unbounded_channel();
-        let json = config.content_type.is_json();
-        tokio::spawn(Dispatcher::new(cluster, config).run(inbox));
-        Self { records, buffer, json }
-    }
-
     /// Queues a record behind the earlier ones of its stream, waiting only for room to do so.
     ///
-    /// If a record fails, so do those that are queued behind it then. Later ones start afresh.
+    /// If a record fails, so do all of this producer's later records for that stream. A record that
+    /// this call refuses was never queued, and stops no other.
     pub async fn append(
         &self,
         name: &StreamName,
@@ -68,27 +103,17 @@ impl Producer {
         let body = body.into();
         let record = Record { headers: headers.borrowed(), body: &body };
         check_record(&record, self.json)?;
-        let bytes = ((record.size() + RECORD_OVERHEAD_BYTES) as u32).min(self.buffer.bytes);
-        self.buffer.room.acquire_many(bytes).await.expect("never closed").forget();
+        let permit = self.own.reserve((record.size() + RECORD_OVERHEAD_BYTES) as u32).await;
         let (reply, receipt) = oneshot::channel();
-        let permit = BufferPermit { buffer: self.buffer.clone(), bytes };
-        let waiter =
-            ReceiptSender { reply: Some(reply), permit, appender: ProducerCaller::current() };
-        _ = self.records.send((name.clone(), QueuedRecord { headers, body, waiter }));
+        let waiter = ReceiptSender { reply: Some(reply), permit, name: name.clone() };
+        _ = self.records.send(QueuedRecord { headers, body, waiter });
         Ok(Receipt(receipt))
     }
 
-    /// Waits until every record so far is settled. New records wait meanwhile.
-    ///
-    /// It fails if a record has failed that no flush had reported when this one began, or one that this
-    /// task has appended since its own last flush.
+    /// Waits until this producer's records so far are settled, and fails if any has ever failed. Its
+    /// new records wait meanwhile.
     pub async fn flush(&self) -> Result<(), Error> {
-        let at_start = self.buffer.unreported.lock().clone();
-        let _all = self.buffer.room.acquire_many(self.buffer.bytes).await;
-        let at_end = std::mem::take(&mut *self.buffer.unreported.lock());
-        let report = self.buffer.unreported_by_caller.lock().take(ProducerCaller::current());
-        [at_start.get(), at_end.get()].iter().flatten().for_each(|error| report.add(error));
-        report.get().map_or(Ok(()), Err)
+        self.own.flush().await
     }
 }
 

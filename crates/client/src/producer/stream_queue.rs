@@ -213,20 +213,20 @@ mod tests {
     use std::sync::Arc;
 
     use freshet_core::stream::Ack;
-    use freshet_core::{Seq, StreamEpoch};
+    use freshet_core::{Seq, StreamEpoch, StreamName};
     use futures::FutureExt;
     use tokio::sync::oneshot;
 
     use super::*;
     use crate::producer::Receipt;
-    use crate::producer::buffer::{BufferPermit, ProducerBuffer};
-    use crate::producer::failures::ProducerCaller;
+    use crate::producer::buffer::{OwnRecords, ProducerBuffer};
 
     fn push(queue: &mut StreamQueue) -> Receipt {
-        let permit = BufferPermit { buffer: Arc::new(ProducerBuffer::new(1)), bytes: 1 };
+        let permit =
+            OwnRecords::new(Arc::new(ProducerBuffer::new(1))).reserve(1).now_or_never().unwrap();
         let (reply, receipt) = oneshot::channel();
         let waiter =
-            ReceiptSender { reply: Some(reply), permit, appender: ProducerCaller::current() };
+            ReceiptSender { reply: Some(reply), permit, name: StreamName::new("a").unwrap() };
         queue.push(QueuedRecord { headers: Default::default(), body: "x".into(), waiter });
         Receipt(receipt)
     }

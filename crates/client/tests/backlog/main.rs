@@ -1,5 +1,6 @@
 //! What the client sends to a node that is slow, refuses, stops reading or freezes.
 
+mod feeds;
 mod node;
 mod outcomes;
 

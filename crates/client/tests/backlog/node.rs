@@ -46,6 +46,7 @@ pub struct Node {
 pub struct Call {
     pub path: String,
     pub headers: HeaderMap,
+    pub body: Bytes,
     pub items: Vec<Item>,
     reply: oneshot::Sender<Response<Vec<u8>>>,
 }
@@ -142,7 +143,7 @@ impl Handler {
                 };
                 let items = items.into_iter().map(|it| it.item).collect();
                 let path = head.uri.path().to_owned();
-                let call = Call { path, headers: head.headers, items, reply };
+                let call = Call { path, headers: head.headers, body, items, reply };
                 if !call.items.is_empty() && call.items.iter().all(|item| item.op == Op::LookUp) {
                     call.acknowledge();
                 } else {
@@ -188,6 +189,10 @@ impl Call {
     pub fn answer(self, outcomes: &[Outcome]) {
         let mut body = Vec::new();
         batch::encode(&outcomes, &mut body);
+        self.answer_with(body);
+    }
+
+    pub fn answer_with(self, body: Vec<u8>) {
         _ = self.reply.send(Response::new(body));
     }
 

@@ -24,7 +24,26 @@ async fn every_flush_that_waits_for_a_failed_record_reports_it() {
     let failing = async { call.answer(&[Err(Refusal::NotFound)]) };
     let (first, second, ()) = tokio::join!(biased; producer.flush(), producer.flush(), failing);
     assert_eq!([first, second], [Err(Refusal::NotFound.into()), Err(Refusal::NotFound.into())]);
-    assert_eq!(producer.flush().await, Ok(()));
+    assert_eq!(producer.flush().await, Err(Refusal::NotFound.into()));
+}
+
+#[tokio::test]
+async fn producers_share_their_calls_and_neither_wait_nor_fail_for_each_others_records() {
+    let mut node = Node::start().await;
+    let client = node.client(Config::default()).await;
+    let [failing, sound, idle] =
+        [(); 3].map(|()| client.producer(ProducerConfig::of(ContentType::JSON)));
+    append(&failing, "a").await;
+    append(&sound, "b").await;
+    let shared = node.next_call().await;
+    assert_eq!(shared.appends(), [("a", 0, 1), ("b", 0, 1)]);
+    assert_eq!(idle.flush().now_or_never(), Some(Ok(())));
+    shared.answer(&[Err(Refusal::NotFound), Err(Refusal::Unavailable)]);
+    node.next_call().await.acknowledge();
+    assert_eq!(
+        [failing.flush().await, sound.flush().await],
+        [Err(Refusal::NotFound.into()), Ok(())]
+    );
 }
 
 #[tokio::test]

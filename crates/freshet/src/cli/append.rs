@@ -63,8 +63,7 @@ pub async fn append(
     let cut = if content_type.is_json() { input::values } else { input::lines };
     // The records and the closing are for this stream, and for no later one of the name.
     let last_deletion = Some(look_up(&client, name).await?);
-    let config =
-        ProducerConfig { halt_on_failure: true, last_deletion, ..ProducerConfig::of(content_type) };
+    let config = ProducerConfig { last_deletion, ..ProducerConfig::of(content_type) };
 
     let bar = bar();
     let mut stored = StoredPrefix::default();

@@ -12,7 +12,7 @@ use serde_json::json;
 use tokio::task::spawn_blocking;
 
 use super::connection::ConnectionFlags;
-use super::failure::CommandFailure;
+use super::failure::{CommandFailure, FailureCode};
 use super::output::{OutputFormat, stdout_closed, unread_stdout_bytes};
 use super::records::write_records;
 
@@ -30,6 +30,11 @@ pub struct FeedFlags {
     /// Stop once every change so far has been printed
     #[arg(long, conflicts_with = "group")]
     once: bool,
+    /// Go on if the position is so old that some deletions are no longer known
+    // Off because a mirror would keep erased streams. Give it once what is held has been compared with
+    // a listing. See `journal/bug-242-forgotten-deletions.md`.
+    #[arg(long)]
+    allow_forgotten_deletions: bool,
     /// Share the streams with the other workers of this group, whose position is kept in this stream
     #[arg(long, value_name = "STREAM", value_parser = StreamName::new, requires = "worker")]
     group: Option<StreamName>,
@@ -84,7 +89,7 @@ pub async fn feed(flags: FeedFlags) -> anyhow::Result<()> {
     let prefix = flags.prefix.clone();
     let from = flags.from.clone().into();
     let mut events = match flags.group.clone().zip(flags.worker.clone()) {
-        None => EventSource::Whole(client.feed(FeedRequest {
+        None => EventSource::Whole(client.feed_with_warnings(FeedRequest {
             prefix,
             from,
             records: flags.records,
@@ -92,7 +97,7 @@ pub async fn feed(flags: FeedFlags) -> anyhow::Result<()> {
         })),
         Some((group, worker)) => {
             let join = CommitRequest { from, ..CommitRequest::join(group, prefix, worker) };
-            EventSource::Share(client.feed_worker(join, flags.records).into())
+            EventSource::Share(client.feed_worker(join, flags.records).with_warnings().into())
         }
     };
     let printing = async {
@@ -129,7 +134,15 @@ impl FeedFlags {
                 writeln!(out, "{}", json!({"position": position, "up_to_date": up_to_date}))?;
             }
             FeedEvent::Position { .. } => {}
-            FeedEvent::DeletionsForgotten => eprintln!("freshet: {}", FeedEvent::FORGOTTEN_ADVICE),
+            // `--records` prints no deletions anyway.
+            FeedEvent::DeletionsForgotten if self.allow_forgotten_deletions || self.records => {
+                eprintln!("freshet: {}", FeedEvent::FORGOTTEN_ADVICE);
+            }
+            FeedEvent::DeletionsForgotten => {
+                let advice =
+                    format!("{}; --allow-forgotten-deletions goes on", FeedEvent::FORGOTTEN_ADVICE);
+                return Err(FailureCode::Conflict.because(advice).into());
+            }
         }
         Ok(())
     }

@@ -62,16 +62,22 @@ async fn a_stream_goes_from_its_creation_to_its_deletion() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_producer_that_halts_stores_nothing_behind_a_failure() -> Result<()> {
+async fn a_producer_stores_nothing_behind_a_failure() -> Result<()> {
     let (cluster, client) = start(1, Config::default()).await?;
     let stream = client.stream("s")?;
-    let config = ProducerConfig { halt_on_failure: true, ..ProducerConfig::of(ContentType::JSON) };
-    let (producer, missing) = (client.producer(config), Error::from(Refusal::NotFound));
+    let config = ProducerConfig::of(ContentType::JSON);
+    let (producer, missing) = (client.producer(config.clone()), Error::from(Refusal::NotFound));
     assert_eq!(producer.append(stream.name(), "1").await?.await, Err(missing.clone()));
     stream.create(ContentType::JSON).await?;
-    assert_eq!(producer.append(stream.name(), "2").await?.await, Err(missing.clone()));
-    assert_eq!(producer.flush().await, Err(missing));
-    assert_eq!(producer.append(stream.name(), "3").await?.await, Ok(Seq(0)));
+    for _ in 0..2 {
+        let halted = Error::Halted(missing.clone().into());
+        assert_eq!(producer.append(stream.name(), "2").await?.await, Err(halted));
+        assert_eq!(producer.flush().await, Err(missing.clone()));
+    }
+    let other = client.stream("other")?;
+    other.create(ContentType::JSON).await?;
+    assert_eq!(producer.append(other.name(), "1").await?.await, Ok(Seq(0)));
+    assert_eq!(client.producer(config).append(stream.name(), "3").await?.await, Ok(Seq(0)));
     cluster.stop().await
 }
 
@@ -103,8 +109,8 @@ async fn a_producer_waits_when_its_buffer_is_full_and_reports_what_failed() -> R
     let lost = producer.append(&names[1], vec![3; 60_000]).await?;
     let not_found = Error::from(Refusal::NotFound);
     assert_eq!(producer.flush().await, Err(not_found.clone()));
-    assert_eq!((stored.await, lost.await), (Ok(Seq(0)), Err(not_found)));
-    assert_eq!(producer.flush().await, Ok(()));
+    assert_eq!((stored.await, lost.await), (Ok(Seq(0)), Err(not_found.clone())));
+    assert_eq!(producer.flush().await, Err(not_found));
     cluster.stop().await
 }
 

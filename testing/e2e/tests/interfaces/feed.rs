@@ -80,7 +80,7 @@ async fn workers_get_every_record_in_order_though_a_node_and_one_of_them_die() -
         let sender = sender.clone();
         tokio::spawn(async move {
             loop {
-                if let FeedEvent::Change(change) = worker.next().await.unwrap() {
+                if let FeedEvent::Change(change) = worker.commit_and_receive().await.unwrap() {
                     sender.send(change).await.unwrap();
                 }
             }

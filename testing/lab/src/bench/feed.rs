@@ -78,7 +78,7 @@ pub async fn run(target: &Target, options: FeedOptions) -> Result<Figures> {
         members.push(connect(false).await?.feed_worker(join, true));
     }
     // The first event is a position, so the group exists before any record does.
-    members[0].next().await?;
+    members[0].receive().await?;
 
     schedule.start = Instant::now() + JOINING;
     let next = (0..streams).map(|_| AtomicU64::new(0)).collect();
@@ -127,7 +127,7 @@ impl Deliveries {
     async fn work(self: Arc<Self>, mut worker: FeedWorker, away: Duration) -> Result<Latencies> {
         let mut latencies = Latencies::default();
         let mut expected = Vec::new();
-        while let Some(event) = self.stop.run_until_cancelled(worker.next()).await {
+        while let Some(event) = self.stop.run_until_cancelled(worker.commit_and_receive()).await {
             let FeedEvent::Change(change) = event? else { continue };
             let Some(stream) = self.schedule.shelf.number_of(&change.name) else { continue };
             let index = stream.wrapping_sub(self.schedule.first_stream) as usize;

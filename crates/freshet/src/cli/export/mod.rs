@@ -65,7 +65,7 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
 
     let from = state.progress.position.clone();
     let request = FeedRequest { prefix: flags.prefix, from, records: true, live: Some(false) };
-    let mut events = client.feed(request);
+    let mut events = client.feed_with_warnings(request);
     let bar = progress("{spinner} {human_pos} records", None);
     let files_before = state.progress.files;
     let mut open_part = None::<PartFile>;

@@ -1,0 +1,132 @@
+"""What a producer keeps for itself: which of its records are unsettled, and which have failed."""
+
+from collections.abc import Callable
+from functools import lru_cache, partial
+from typing import Any, Unpack
+
+from ._cluster import Cluster
+from ._dispatcher import Dispatcher, ProducerOptions
+from ._error import FreshetError
+from ._records import Headers
+from ._stream_queue import Outcome, QueuedRecord, RecordSequence
+
+# How many sets of options a client keeps a dispatcher for. Each may have its own `expires_at`.
+_KEPT_DISPATCHERS = 16
+# A producer that has failed in this many streams halts in all, which bounds its memory.
+_MAX_HALTED_STREAMS = 100_000
+# For how many producers the unreported failures are kept apart. Many end without a flush.
+_MAX_UNREPORTED = 10_000
+
+
+def _worse(kept: FreshetError | None, error: FreshetError) -> FreshetError:
+    """The one error that stands for two: the first, unless the later record may be stored."""
+    return error if kept is None or (error.code == "unknown" and kept.code != "unknown") else kept
+
+
+class SharedProducerState:
+    """What a client's producers have in common, in one process."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._busy: set[Dispatcher] = set()
+        # For each producer, the failures of `append` that no flush has raised. Closing raises them.
+        self.unreported: dict[object, FreshetError] = {}
+
+        @lru_cache(_KEPT_DISPATCHERS)
+        def dispatcher_for(**options: Unpack[ProducerOptions]) -> Dispatcher:
+            return Dispatcher(cluster, options, self._busy)
+
+        self.dispatcher_for = dispatcher_for
+
+    def note_unreported(self, producer: object, error: FreshetError) -> None:
+        if len(self.unreported) >= _MAX_UNREPORTED and producer not in self.unreported:
+            producer = None
+        self.unreported[producer] = _worse(self.unreported.get(producer), error)
+
+    async def flush(self) -> None:
+        """Waits for every producer's records, for the client's closing."""
+        for dispatcher in list(self._busy):
+            await dispatcher.wait_for(dispatcher.unsettled)
+        failure = None
+        for error in self.unreported.values():
+            failure = _worse(failure, error)
+        self.unreported.clear()
+        if failure:
+            raise failure
+
+
+class ProducerHandle:
+    """Any thread may call `encode`. All else runs on the event loop."""
+
+    def __init__(self, shared: SharedProducerState, options: ProducerOptions) -> None:
+        self.dispatcher = shared.dispatcher_for(**options)
+        self._shared = shared
+        self._key = object()
+        self._unsettled: set[QueuedRecord] = set()
+        # The first failure in each stream that has had one.
+        self._halted: dict[str, FreshetError] = {}
+        self._failure: FreshetError | None = None
+
+    def encode(
+        self,
+        stream: str,
+        value: Any,
+        headers: Headers | None,
+        resolve: Callable[[Outcome], None] | None = None,
+    ) -> QueuedRecord:
+        """Makes a record, or raises. `resolve` settles its future, if it has one."""
+        return self.dispatcher.encode(stream, value, headers, partial(self._on_settled, resolve))
+
+    def enqueue(self, record: QueuedRecord, sequence: RecordSequence | None = None) -> None:
+        """Queues a record that has its share of the buffer, unless one before it has failed."""
+        if sequence:
+            record.sequence = sequence
+            sequence.last = record
+        if sequence and sequence.failure:
+            self.dispatcher.refuse(record, sequence.failure)
+        elif self._halted and (refusal := self._refusal(record.stream)):
+            self.dispatcher.refuse(record, refusal)
+        else:
+            self._unsettled.add(record)
+            self.dispatcher.enqueue(record)
+
+    async def finish(self, sequence: RecordSequence) -> None:
+        """Waits for the last record of a sequence. It can be stored only if all the others are."""
+        if sequence.last:
+            await self.dispatcher.wait_for({sequence.last})
+        if sequence.failure:
+            raise sequence.failure
+
+    async def flush(self) -> None:
+        await self.dispatcher.wait_for(self._unsettled)
+        if self._failure:
+            self._shared.unreported.pop(self._key, None)
+            # Each raising would add to the traceback.
+            raise self._failure.with_traceback(None)
+
+    def _refusal(self, stream: str) -> FreshetError | None:
+        has_room = len(self._halted) < _MAX_HALTED_STREAMS
+        cause = self._halted.get(stream) if has_room else self._failure
+        if cause is None:
+            return None
+        advice = f"see what {stream} holds, and go on with a new producer"
+        return FreshetError("halted", f"an earlier record has failed ({cause}); {advice}")
+
+    def _on_settled(
+        self, resolve: Callable[[Outcome], None] | None, record: QueuedRecord, outcome: Outcome
+    ) -> None:
+        self._unsettled.discard(record)
+        if isinstance(outcome, FreshetError):
+            self._note_failure(record, outcome)
+        if resolve:
+            resolve(outcome)
+
+    def _note_failure(self, record: QueuedRecord, error: FreshetError) -> None:
+        self._failure = _worse(self._failure, error)
+        if record.sequence:
+            record.sequence.failure = record.sequence.failure or error
+        else:
+            self._shared.note_unreported(self._key, error)
+        # A sequence whose stream has been deleted leaves no gap in a later stream of the name.
+        is_deleted = record.continues_sequence and error.code in ("not_found", "gone")
+        if not is_deleted and len(self._halted) < _MAX_HALTED_STREAMS:
+            self._halted.setdefault(record.stream, error)

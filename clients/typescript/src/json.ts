@@ -1,0 +1,71 @@
+// JSON that keeps its numbers: an integer that a `number` cannot hold is a `bigint`.
+//
+// `JSON.rawJSON` and a reviver's `source` would do this, but Node.js 20 has neither. So such a number
+// passes through the built-in functions as a string that begins with a random mark.
+
+/** Matches at least every text with an integer beyond 2^53, which has 16 digits. */
+const LONG_INTEGER = /(?:^|[\s:,[])-?\d{16}/;
+/** Matches at least every text in which `JSON.stringify` has changed or emptied a value. */
+const MAYBE_CHANGED = /(?:^|[:,[])(?:-?\d{16}|null|\{\})/;
+/** An escape, a quote or a number. A pattern for whole strings would overflow on a long one. */
+const TOKEN = /\\.|"|-?\d[\d.eE+-]*/g;
+
+const newMark = (): string => `${crypto.getRandomValues(new Uint32Array(4)).join("-")}:`;
+
+export function parseExactly(text: string): unknown {
+  if (!LONG_INTEGER.test(text)) return JSON.parse(text);
+  const mark = newMark();
+  let isInString = false;
+  const marked = text.replace(TOKEN, (token) => {
+    if (token === '"') isInString = !isInString;
+    const isLong = !isInString && /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token));
+    return isLong ? `"${mark}${token}"` : token;
+  });
+  return replaceLeaves(JSON.parse(marked), (leaf) =>
+    typeof leaf === "string" && leaf.startsWith(mark) ? toBigInt(leaf.slice(mark.length)) : leaf,
+  );
+}
+
+/** Some browsers limit a `bigint` to about 300,000 digits. A longer one must not hold up its page. */
+function toBigInt(digits: string): bigint | string {
+  try {
+    return BigInt(digits);
+  } catch {
+    return digits;
+  }
+}
+
+/** Like `JSON.stringify`, but writes a `bigint`, and throws where that would lose a value's content. */
+export function stringifyExactly(value: unknown): string | undefined {
+  try {
+    const text = JSON.stringify(value);
+    if (!MAYBE_CHANGED.test(text)) return text;
+  } catch {
+    // Unless the cause is a `bigint`, it is thrown again below.
+  }
+  let mark: string | undefined;
+  const text = JSON.stringify(value, (_, part: unknown) => {
+    const isNumber = typeof part === "number";
+    if (part instanceof Map || part instanceof Set || (isNumber && !Number.isFinite(part))) {
+      throw new TypeError(`JSON cannot hold ${part}; convert it first`);
+    }
+    if (typeof part === "bigint") return `${(mark ??= newMark())}${part}`;
+    // With an exponent, a large `number` is read as a `number` again.
+    const isLarge = isNumber && Math.abs(part) > Number.MAX_SAFE_INTEGER;
+    return isLarge ? `${(mark ??= newMark())}${part.toExponential()}` : part;
+  });
+  return mark ? text.replace(new RegExp(`"${mark}([^"]+)"`, "g"), "$1") : text;
+}
+
+/** Changes parsed JSON in place. It does not recurse, since a record may be nested to any depth. */
+export function replaceLeaves<T>(root: T, replace: (leaf: unknown) => unknown): T {
+  const top = { root };
+  const parents: Record<string, unknown>[] = [top];
+  for (const parent of parents) {
+    for (const [key, child] of Object.entries(parent)) {
+      if (child && typeof child === "object") parents.push(child as Record<string, unknown>);
+      else parent[key] = replace(child);
+    }
+  }
+  return top.root;
+}

@@ -1,0 +1,18 @@
+# Bug 246: `work()` committed what a loader still held
+
+**How it showed.** A loader gathered changes for a batch, and died before it wrote them. Its successor got none of them, since asking for a change committed the one before.
+
+| Option | Verdict |
+|---|---|
+| Add `commit`, and keep the default | The loader still loses records unless its author reads the note. |
+| Commit only on request | Every existing loop would silently stop committing. |
+| **No default** | Chosen. The library cannot tell the two loops apart, so `work()` fails at once unless it is told. In Rust, `next` no longer compiles. |
+
+A worker holds each position until the changes before it are committed. `commit` takes a change, since a writer that runs beside the loop would otherwise commit what came during its write. In Rust the borrow rules that out.
+A commit after the loop raises, since it could save nothing. A handler for batches is built on the same, and by default ends a batch at each position.
+
+A share that is due to change waits for a moment at which everything is committed. Handing it over sooner would have two workers write one stream, and pausing the feed would starve a loader that waits for a full batch.
+
+**The tests** have "saves only what is committed", "keeps its share" and "batch" in their names, in all three clients.
+
+**The cost.** Every program that calls `work()` needs one more argument. A worker that always holds an uncommitted change gives no streams to a newcomer.

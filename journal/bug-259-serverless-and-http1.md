@@ -1,0 +1,11 @@
+# Bug 259: the clients failed in serverless runtimes, and behind a proxy without HTTP/2
+
+**Serverless runtimes** refuse random numbers at start-up, so a dispatcher now draws its ID at its first append. They also drop a request's timers and calls when it ends, which leaves other requests' records waiting.
+So the manual asks for a producer in each request, and in Cloudflare Workers and Vercel's edge runtime [producers share no dispatcher](bug-233-producer-left-a-hole.md).
+
+**The command line** spoke only HTTP/2, and blamed TLS when a proxy hung up. `deploy/nginx.conf` is such a proxy. A better message would have left it unusable, so the Rust client now falls back to HTTP/1.1.
+It does so only if an address has never answered, and answers HTTP/2's preface with text. Trying HTTP/1.1 after any failure could leave a sound node on the slower protocol for good.
+
+**The tests** are "in a serverless runtime a producer draws nothing at start-up…" and "the command line works through nginx without HTTP/2", with and without TLS.
+
+**The cost.** Two more connections at the start behind such a proxy, and one for each open request. A frozen node is noticed there after 15 s, not 2.25.
