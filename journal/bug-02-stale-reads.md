@@ -21,15 +21,30 @@ help. That was part of bug 71. The excuse is deleted, and `a_database_that_has_f
 and at most 250 for one that serves small reads, or 10,000 for the cluster. A read waits for that commit. While the standby is down, and for about
 a second after a restart of the database, reads take as long as appends. The schema is unchanged.
 
-**What is left.** A node that is cut from the store, and still reaches its own database, cannot learn that an operator has given the bucket to
-another database. Only a proof from the store for every read could tell it, and reads would then end whenever the store is down.
-That is `a_node_that_is_cut_from_the_store_gives_no_stale_read_after_another_database_took_over`, which is expected to fail.
-
-No fix is possible. Take two histories of a node that reaches its database, and neither the store nor a peer. In one, the store is down, and reads of records in memory must go on for as long as that lasts. In the
-other, a rebuild has taken the bucket, and its cluster has acknowledged a record, so the read must fail. The node gets the same answers in both. A lease from the store would end the reads of the first history,
-and would rest on the node's clock. Nor can the rebuild wait for that node or tell its database: it must succeed when both are lost, and cannot tell lost from cut off.
-
-**Attempts to break it.** The test on PostgreSQL fails when `make_durable` is taken out of the query. A review found only the case above. The database's contract
+**Attempts to break it.** The test on PostgreSQL fails when `make_durable` is taken out of the query. A review found only the case below. The database's contract
 tests now also compare the incarnation, and the simulation excuses less, so both are stricter.
 
-**A check of the proof.** A tester found the proof sound, but only for a node that reaches no peer either. Nothing was run.
+## After a rebuild or `adopt-database`
+
+A node that is cut from the store, and still reaches its own database, cannot learn that an operator has given the bucket to another database.
+This was first called unfixable: to that node it looks like an outage of the store, through which reads were promised to go on. But that promise
+was only a convenience, and a right answer outranks it.
+
+| Option | Cost |
+|---|---|
+| A GET for each check | Every read waits for the store, and none outlasts an outage. |
+| **A lease of 30 s from a GET that finds no later claim** | Reads end 30 s into an outage. A rebuild and `adopt-database` take 35 s, not 3. It assumes that uptime runs on during a pause. |
+
+The lease counts from the GET's sending. The oldest three nodes make that GET each second anyway. The others make it at most every 5 s, and only while they are read from,
+so an idle cluster costs no more. Their first read after 30 idle seconds waits for one GET, and fails if the store is down.
+
+The commands wait *before* they write the database, so a killed one leaves nothing on which a node could start, and no deadline is stored. A rebuild replays its WALs
+meanwhile. A restore does not wait, since no node has run in its bucket.
+
+Until an adopted database has its first marker, the former one can take the bucket back, and get new leases. The first attempt therefore made every starting
+node wait if it found another database's claim. In the simulation, 30 of 500 seeds then went unserved for too long, where a mistaken copy had left a claim.
+Now only an adopted database without a marker waits again, which `Pairing::adopted_under` tells.
+
+**Tests.** `a_node_that_is_cut_from_the_store_gives_no_stale_read_after_another_database_took_over`, and the four that follow it.
+
+**What is left.** A node whose store's address leads to an empty bucket finds no later claim there either. A second GET would show that, but would double an idle cluster's requests.

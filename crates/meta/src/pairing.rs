@@ -52,10 +52,12 @@ pub struct Pairing {
     pub database_addresses: Vec<String>,
     /// The database's lineage when it made its claim, if that is known.
     pub lineage: Option<DatabaseLineage>,
+    /// The generation of the claim that `freshet adopt-database` has last made for the database.
+    pub adopted_under: Option<Generation>,
 }
 
 impl Versioned for Pairing {
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
         match version {
@@ -63,20 +65,8 @@ impl Versioned for Pairing {
                 let (claim, bucket_name, peer_secret) = codec::decode(bytes)?;
                 Ok(Self { claim, bucket_name, peer_secret, ..Self::default() })
             }
-            2 => {
-                let (claim, bucket_name, peer_secret, life, database_addresses) =
-                    codec::decode(bytes)?;
-                Ok(Self {
-                    claim,
-                    bucket_name,
-                    peer_secret,
-                    life,
-                    database_addresses,
-                    lineage: None,
-                })
-            }
-            // Its lineage was made of less, so the next node records that anew.
-            3 => Ok(Self { lineage: None, ..codec::decode(bytes)? }),
+            // It lacks the last field, whose `None` is one zero.
+            4 => codec::decode(&[bytes, &[0]].concat()),
             _ => Err(DecodeError::Version(version)),
         }
     }

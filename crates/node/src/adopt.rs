@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use freshet_host::Host;
-use freshet_meta::{Database, Wanted};
+use freshet_meta::{Database, Pairing, Wanted};
 use freshet_storage::wal::{ProgressReport, StoreOpener, delete_receipts};
 use freshet_storage::{Store, keys};
 
@@ -63,8 +63,16 @@ async fn refuse_original_address(context: &NodeContext) {
 
 async fn adopt_copies(context: &NodeContext) -> Vec<String> {
     let original = context.metadata.snapshot(&Wanted::Epochs).await.pairing;
-    context.claims.claim_bucket(Claimant::AdoptCopy).await;
-    context.log_upgrade(&original).await;
+    let prepare = || detach_from_original(context, &original);
+    context.claims.prepare_and_claim(Claimant::AdoptCopy, prepare).await;
+    let folder =
+        keys::log_bucket_folder(context.identity.seed, &original.bucket_name, original.life);
+    context.map().uncleared_log_buckets().iter().map(|url| format!("{url}/{folder}/")).collect()
+}
+
+/// Ends all that the copies hold of the running original. It may be repeated.
+async fn detach_from_original(context: &NodeContext, original: &Pairing) {
+    context.log_upgrade(original).await;
     // A bucket is not copied at one moment, so its reports and receipts may tell of batches that its
     // WALs lack. The heartbeats can still be believed, since the database is copied first.
     ProgressReport::delete_all(&context.bucket).await;
@@ -73,7 +81,4 @@ async fn adopt_copies(context: &NodeContext) -> Vec<String> {
     for row in context.metadata.snapshot(&Wanted::Epochs).await.epochs {
         context.metadata.seal_with_retries(row.node).await;
     }
-    let folder =
-        keys::log_bucket_folder(context.identity.seed, &original.bucket_name, original.life);
-    context.map().uncleared_log_buckets().iter().map(|url| format!("{url}/{folder}/")).collect()
 }

@@ -2,8 +2,9 @@
 //!
 //! It takes the bucket from the old database, reads the [`Roots`], and recovers the WAL of every node
 //! among them as a failover would. Old nodes may still be running: the claim stops them from deleting
-//! or adopting anything, and the fences from acknowledging anything. The database is written last, in
-//! one transaction, so a rebuild that is interrupted can simply be run again.
+//! or adopting anything, and the fences from acknowledging anything. Their reads end with their leases,
+//! for which the rebuild waits. The database is written last, in one transaction, so
+//! a rebuild that is interrupted can simply be run again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,8 +12,8 @@ use std::time::Duration;
 
 use freshet_core::cluster::{ClusterMap, FinishedLog, Ownership, Shard, TimeSetting};
 use freshet_core::codec::{DecodeError, Versioned};
-use freshet_core::{ClusterLife, HashRange, LogPosition, NodeEpoch, Timestamp};
-use freshet_host::{Host, ThreadPool};
+use freshet_core::{ClusterLife, Generation, HashRange, LogPosition, NodeEpoch, Timestamp};
+use freshet_host::{Host, Instant, ThreadPool};
 use freshet_meta::{BucketClaim, Database, Incarnation, Pairing, Rebuilt, TableRow, Wanted};
 use freshet_storage::keys::{self, WalKeys};
 use freshet_storage::lsm::checkpoint::Checkpoint;
@@ -29,7 +30,7 @@ use futures::{StreamExt, TryStreamExt};
 
 use crate::config::NodeConfig;
 use crate::metadata::{ClusterIdentity, retry_until_answered};
-use crate::timing::control::CLAIM_CONTEST_PERIOD;
+use crate::timing::control::{CLAIM_CONTEST_PERIOD, TAKEOVER_WAIT};
 
 /// The new command log begins this far beyond the last position in any marker. Node epochs are
 /// positions, and name objects, so none may be used twice.
@@ -103,7 +104,11 @@ pub async fn rebuild(
     let bucket = RetryingStore::new(store, host.clone());
     report("Claiming the bucket".to_owned());
     let claim = take_bucket(&bucket).await?;
-    let job = RebuildJob { open_log_store, database, config, consent, claim, old_end };
+    // No node has run in a bucket that had no claim, such as a restore's.
+    let wait = if claim.generation > Generation(1) { TAKEOVER_WAIT } else { Duration::ZERO };
+    // The claim had landed before its contest began.
+    let leases_end = host.now() + wait.saturating_sub(CLAIM_CONTEST_PERIOD);
+    let job = RebuildJob { open_log_store, database, config, consent, claim, old_end, leases_end };
     let rebuilt =
         bucket.with_landmark(keys::claim(claim.generation), |it| rebuild_from(it, job, report));
     rebuilt.await.ok_or(RebuildError::Swapped)?
@@ -118,13 +123,15 @@ struct RebuildJob {
     claim: BucketClaim,
     /// The end of the command log in the database that is replaced.
     old_end: LogPosition,
+    /// When no node of the old database answers reads any more.
+    leases_end: Instant,
 }
 
 /// Does the rest of a rebuild. The `bucket` is tied to the job's claim, since a WAL would seem empty
 /// in any other.
 async fn rebuild_from(
     bucket: RetryingStore,
-    RebuildJob { open_log_store, database, config, consent, claim, old_end }: RebuildJob,
+    RebuildJob { open_log_store, database, config, consent, claim, old_end, leases_end }: RebuildJob,
     report: impl Fn(String),
 ) -> Result<(), RebuildError> {
     let host = bucket.host().clone();
@@ -161,6 +168,15 @@ async fn rebuild_from(
         report(format!("Recovered {done} of {wals} logs"));
     }
 
+    let wait = leases_end - host.now();
+    if !wait.is_zero() {
+        report(format!(
+            "Waiting {} s, until any old nodes have stopped answering reads",
+            wait.as_secs()
+        ));
+        host.sleep(wait).await;
+    }
+
     let reached = markers.iter().map(|marker| marker.position.max(LogPosition(marker.node.0)));
     // Only a later position replaces a database, so this orders rebuilds that find the same markers.
     let margin = POSITION_MARGIN + claim.generation.0;
@@ -184,6 +200,7 @@ async fn rebuild_from(
             // Nodes may reach the database another way, as through a pooler. The first records its own.
             database_addresses: Vec::new(),
             lineage: None,
+            adopted_under: None,
             peer_secret: std::array::from_fn(|_| host.random()),
             life,
         },

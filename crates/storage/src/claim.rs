@@ -48,6 +48,17 @@ pub async fn is_superseded(bucket: &RetryingStore, generation: Generation) -> bo
     read(bucket, generation + 1).await.is_some()
 }
 
+/// Whether another incarnation has made a claim after the generation `since`, and before `claim`.
+pub async fn follows_rival(bucket: &RetryingStore, since: Generation, claim: BucketClaim) -> bool {
+    for generation in since.0 + 1..claim.generation.0 {
+        let found = read(bucket, Generation(generation)).await.and_then(|it| it.claim);
+        if found.is_some_and(|found| found.incarnation != claim.incarnation) {
+            return true;
+        }
+    }
+    false
+}
+
 /// Follows the chain from `known` to its end.
 pub async fn last(bucket: &RetryingStore, known: BucketClaim) -> LastClaim {
     let mut last = LastClaim { generation: known.generation, claim: Some(known) };

@@ -14,9 +14,11 @@
 //!
 //! That keeps every record, but lets an up-to-date copy of the database take over from a cluster that
 //! is silent. So the database also records its own addresses and its lineage, and a new incarnation with
-//! others gets the bucket only from running nodes, or by an operator's command.
+//! others gets the bucket only from running nodes, or by an operator's command. It then waits until the
+//! [leases](ClaimLease) of the other database's nodes have run out.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_core::cluster::ClusterMap;
 use freshet_core::{ClusterLife, Generation, NodeEpoch};
@@ -28,12 +30,15 @@ use freshet_storage::{RetryingStore, keys};
 use futures::future::join;
 use parking_lot::Mutex;
 
+use super::claim_lease::ClaimLease;
 use super::client::MetadataClient;
 use super::map_watcher::MapWatcher;
 use super::rollback_check::RollbackCheck;
 use crate::config::NodeConfig;
 use crate::fatal::{FatalSignal, Mismatch};
-use crate::timing::control::{CLAIM_CONTEST_PERIOD, CLAIM_POLL_INTERVAL, UNKNOWN_ADDRESS_WAIT};
+use crate::timing::control::{
+    CLAIM_CONTEST_PERIOD, CLAIM_POLL_INTERVAL, TAKEOVER_WAIT, UNKNOWN_ADDRESS_WAIT,
+};
 
 /// How many of the oldest nodes poll the bucket for rival claims. They do so even when idle.
 const POLLING_NODES: usize = 3;
@@ -58,6 +63,7 @@ pub(crate) struct BucketClaims {
     nonces: Mutex<Vec<u64>>,
     /// Held while the bucket is being claimed, so that the node's tasks list the markers only once.
     claiming: tokio::sync::Mutex<()>,
+    pub lease: ClaimLease,
 }
 
 /// The kind of process that claims the bucket, which decides who wins a contest for it.
@@ -84,6 +90,7 @@ impl BucketClaims {
             metadata: rollback_check.metadata.clone(),
             map_watcher: rollback_check.map_watcher.clone(),
             fatal: rollback_check.fatal.clone(),
+            lease: ClaimLease::new(rollback_check.bucket.host().clone()),
             rollback_check,
             pairing: Mutex::default(),
             nonces: Mutex::default(),
@@ -159,26 +166,34 @@ impl BucketClaims {
             && ProgressMarker::list(&self.bucket).await.contains(&ProgressMarker::of_rebuild(last))
     }
 
-    /// Claims the bucket again if it has a claim later than `generation`. Returns whether it had.
+    /// Claims the bucket again if it has a claim later than `generation`, and otherwise renews the
+    /// lease. Returns whether it had.
     async fn reclaim_if_superseded(&self, generation: Generation) -> bool {
+        let sent = self.host.uptime();
         let is_superseded = claim::is_superseded(&self.bucket, generation).await;
         if is_superseded {
             self.claim_bucket(Claimant::Running).await;
+        } else {
+            self.lease.renew(sent);
         }
         is_superseded
     }
 
     /// Keeps [`Self::pairing`] up to date, since peers compare their claims even while the database
     /// is down. The oldest nodes also claim the bucket after a restart of the database, and supersede
-    /// the claims of its copies.
+    /// the claims of its copies. The others look at the bucket only to renew their leases.
     pub async fn watch_forever(&self, own_epoch: impl Fn() -> NodeEpoch) -> ! {
         let mut generations = self.map_watcher.generations();
         let must_poll =
             |map: &ClusterMap| map.live().take(POLLING_NODES).any(|(node, _)| node == own_epoch());
         loop {
-            self.host.timeout(CLAIM_POLL_INTERVAL, generations.changed()).await;
+            let wants_lease = tokio::select! {
+                biased;
+                () = self.lease.renewal_wanted() => true,
+                _ = self.host.timeout(CLAIM_POLL_INTERVAL, generations.changed()) => false,
+            };
             let latest = *generations.borrow_and_update();
-            if self.map_watcher.peek(must_poll) {
+            if wants_lease || self.map_watcher.peek(must_poll) {
                 let generation = self.trusted_snapshot(NO_ROWS).await.0.generation();
                 self.reclaim_if_superseded(generation).await;
             } else if latest > self.pairing().claim.generation {
@@ -190,6 +205,15 @@ impl BucketClaims {
     /// Returns once the bucket's last claim is the database's, and is for its present incarnation.
     /// Stops the node if the database is not allowed to have the bucket.
     pub async fn claim_bucket(&self, claimant: Claimant) {
+        self.prepare_and_claim(claimant, || async {}).await
+    }
+
+    /// Like [`Self::claim_bucket`], and runs `prepare` once nothing speaks against the claim. Only then
+    /// is the claim recorded, so a claimant that is killed before it has prepared can be run again.
+    pub async fn prepare_and_claim<F>(&self, claimant: Claimant, prepare: impl Fn() -> F)
+    where
+        F: Future<Output = ()>,
+    {
         let _claiming = self.claiming.lock().await;
         loop {
             let snapshot = self.metadata.snapshot(NO_ROWS).await;
@@ -203,10 +227,21 @@ impl BucketClaims {
                 return self.remember(&snapshot.pairing);
             }
             let Some(claim) = self.extend_chain(&snapshot, last).await else { continue };
+            if self.is_takeover(claimant, &snapshot, claim).await {
+                tracing::info!(
+                    "waiting {TAKEOVER_WAIT:?} for another database's nodes to stop reading"
+                );
+                if !self.outlast_leases(claim).await {
+                    continue;
+                }
             // No node can be running in a bucket that had no claim.
-            if claimant != Claimant::Running && claim.generation > Generation(1) {
-                self.give_way_to_running_nodes(claim).await;
+            } else if claimant != Claimant::Running && claim.generation > Generation(1) {
+                tracing::info!(
+                    "the database has restarted or is a copy; asking any running nodes first"
+                );
+                self.give_way_to_running_nodes(claim, CLAIM_CONTEST_PERIOD).await;
             }
+            prepare().await;
             if let Some(pairing) = self.record(claimant, &snapshot, claim).await {
                 return self.remember(&pairing);
             }
@@ -336,11 +371,45 @@ impl BucketClaims {
         claim::is_in(&self.bucket, claim).await.then_some(claim)
     }
 
+    /// Whether the nodes of another database may have held leases when `claim` landed.
+    async fn is_takeover(
+        &self,
+        claimant: Claimant,
+        snapshot: &MetadataSnapshot,
+        claim: BucketClaim,
+    ) -> bool {
+        match claimant {
+            Claimant::AdoptDatabase => true,
+            Claimant::AdoptCopy => false,
+            // Until an adopted database has a marker, the former one can take the bucket back.
+            Claimant::Starting | Claimant::Running => {
+                let Some(adopted) = snapshot.pairing.adopted_under else { return false };
+                claim::follows_rival(&self.bucket, snapshot.generation(), claim).await
+                    && ProgressMarker::list(&self.bucket)
+                        .await
+                        .iter()
+                        .all(|it| it.generation < adopted)
+            }
+        }
+    }
+
+    /// Waits until every lease from before `claim` has run out, and gives way to running nodes meanwhile.
+    /// Returns `false` as soon as another node of this database has recorded a claim instead.
+    async fn outlast_leases(&self, claim: BucketClaim) -> bool {
+        let end = self.host.now() + TAKEOVER_WAIT;
+        while self.host.now() < end {
+            self.give_way_to_running_nodes(claim, CLAIM_CONTEST_PERIOD).await;
+            if self.metadata.snapshot(NO_ROWS).await.generation() >= claim.generation {
+                return false;
+            }
+        }
+        true
+    }
+
     /// Gives the running nodes of another database time to supersede `claim`. Stops this node if
     /// they do.
-    async fn give_way_to_running_nodes(&self, claim: BucketClaim) {
-        tracing::info!("the database has restarted or is a copy; asking any running nodes first");
-        self.host.sleep(CLAIM_CONTEST_PERIOD).await;
+    async fn give_way_to_running_nodes(&self, claim: BucketClaim, time: Duration) {
+        self.host.sleep(time).await;
         let winner = claim::last(&self.bucket, claim).await.claim.map(|last| last.incarnation);
         let own = self.metadata.snapshot(NO_ROWS).await.incarnation;
         if own == claim.incarnation && winner != Some(own) {
@@ -365,14 +434,14 @@ impl BucketClaims {
             Pairing {
                 claim,
                 bucket_name: self.bucket_name.clone(),
-                database_addresses: Vec::new(),
-                lineage: None,
                 peer_secret,
                 life,
+                ..Pairing::default()
             }
         };
         if claimant == Claimant::AdoptDatabase {
             pairing.database_addresses.clear();
+            pairing.adopted_under = Some(claim.generation);
         }
         pairing.add_addresses(&self.database_addresses);
         // The pairing is written only to the snapshot's incarnation, so this is the lineage of that.

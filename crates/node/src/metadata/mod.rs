@@ -10,6 +10,7 @@
 //! - [`BucketCheck`] detects a bucket that was emptied or swapped under a running node.
 
 mod bucket_check;
+mod claim_lease;
 mod claims;
 mod client;
 mod clock;

@@ -70,6 +70,16 @@ const _: () = assert!(CLAIM_CONTEST_PERIOD.as_millis() > 2 * CLAIM_POLL_INTERVAL
 /// How long a starting node, whose database is a new incarnation at an unknown address, waits for other
 /// nodes to claim the bucket for it. Those may be starting too, and so need a whole contest first.
 pub const UNKNOWN_ADDRESS_WAIT: Duration = CLAIM_CONTEST_PERIOD.saturating_mul(2);
+/// For how long a node believes its database after it has asked the bucket, and found no later claim.
+/// Reads outlast an outage of the store by this much.
+pub const CLAIM_LEASE: Duration = Duration::from_secs(30);
+/// The age at which a read has that lease renewed, without waiting for the renewal.
+pub const CLAIM_LEASE_RENEWED_AFTER: Duration = Duration::from_secs(5);
+/// How long a read waits for a lease that has run out, before it waits for a WAL batch instead.
+pub const CLAIM_LEASE_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long after its claim has landed another database may begin to serve. The margin is for clocks
+/// that run at different rates.
+pub const TAKEOVER_WAIT: Duration = CLAIM_LEASE.saturating_add(Duration::from_secs(5));
 
 /// How long a joining node waits for a running one to find its marker in the bucket. After that it
 /// serves, since the others may be failing, and goes on asking.

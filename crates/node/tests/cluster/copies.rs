@@ -15,6 +15,7 @@ use hyper::Request;
 
 use crate::faults::Faults;
 use crate::http;
+use crate::rebuild::{REPLACE, try_rebuild};
 use crate::rig::{Rig, append, create, is_behind, name, name_at, read_all, soon};
 
 const COPY: &str = "copy";
@@ -495,7 +496,6 @@ async fn a_copy_of_the_servers_files_at_the_originals_address_does_not_get_the_b
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 2:")]
 async fn a_node_that_is_cut_from_the_store_gives_no_stale_read_after_another_database_took_over() {
     let mut rig = Rig::new();
     let (old, faults) = rig.start_faulty().await;
@@ -509,13 +509,105 @@ async fn a_node_that_is_cut_from_the_store_gives_no_stale_read_after_another_dat
     rig.adopt(&copy, Adoption::Database).await.unwrap();
     let new = rig.start_with_database_of(&copy).await.unwrap();
     append(&new, &name(0), 1, "new").await;
-    assert_ne!(read_all(&old, &name(0)).await, Ok(vec!["old".to_owned()]), "bug 2: a stale read");
+    assert_ne!(read_all(&old, &name(0)).await, Ok(vec!["old".to_owned()]), "a stale read");
+}
+
+/// A node whose stream has one record, and that reaches only a database of its own from then on.
+async fn node_with_own_database(rig: &Rig) -> (Node, impl Sized + use<>) {
+    let faults = Faults::new(rig.store.clone(), rig.empty_beside().database);
+    let old = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    create(&old, &name(0)).await;
+    append(&old, &name(0), 0, "old").await;
+    let cuts =
+        (["get", "put", "list"].map(|calls| faults.hold(calls)), rig.intercept(&old, "hidden"));
+    (old, cuts)
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 27")]
-async fn a_node_whose_database_and_bucket_have_both_vanished_creates_no_cluster() {
+async fn a_node_that_is_cut_from_the_store_answers_no_read_once_a_rebuild_has_written_its_database()
+{
     let rig = Rig::new();
-    drop(rig.start(1).await);
-    assert!(rig.empty_beside().try_start().await.is_err(), "bug 27: it serves an empty cluster");
+    let (old, _cuts) = node_with_own_database(&rig).await;
+    let killed = rig.host.timeout(Duration::from_secs(25), try_rebuild(&rig, REPLACE)).await;
+    assert!(killed.is_none());
+    assert_eq!(refusal(rig.try_start().await), Mismatch::OtherCluster);
+    assert_eq!(read_all(&old, &name(0)).await.unwrap(), ["old"]);
+
+    try_rebuild(&rig, REPLACE).await.unwrap();
+    assert_eq!(read_all(&old, &name(0)).await, Err(Refusal::Unavailable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_of_the_store_that_was_long_on_its_way_renews_no_lease() {
+    let mut rig = Rig::new();
+    let (old, faults) = rig.start_faulty().await;
+    create(&old, &name(0)).await;
+    let late = faults.hold_answers("get claims/");
+    late.caught(1).await;
+    let _cuts = ["get", "put", "list"].map(|calls| faults.hold(calls));
+    let copy = rig.copy().await;
+    rig.reach_database_at("successor");
+    rig.adopt(&copy, Adoption::Database).await.unwrap();
+
+    drop(late);
+    assert_eq!(read_all(&old, &name(0)).await, Err(Refusal::Unavailable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_adopted_database_waits_again_if_the_former_one_has_taken_the_bucket_back() {
+    let mut rig = Rig::new();
+    let (old, faults) = rig.start_faulty().await;
+    create(&old, &name(0)).await;
+    let cut = || ["get", "put", "list"].map(|calls| faults.hold(calls));
+    let (first_cut, _peers_cut) = (cut(), rig.intercept(&old, "hidden"));
+    let copy = rig.copy().await;
+    rig.reach_database_at("successor");
+    rig.adopt(&copy, Adoption::Database).await.unwrap();
+    let _no_markers = faults.hold("put marks/");
+    drop(first_cut);
+    rig.host.sleep(Duration::from_secs(5)).await;
+    let _second_cut = cut();
+    assert_eq!(read_all(&old, &name(0)).await, Ok(Vec::new()));
+
+    let new = rig.start_with_database_of(&copy).await.unwrap();
+    append(&new, &name(0), 0, "new").await;
+    assert_eq!(read_all(&old, &name(0)).await, Err(Refusal::Unavailable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_whose_lease_has_run_out_while_it_was_idle_reads_without_a_write() {
+    let (rig, mut nodes) = (Rig::new(), Vec::new());
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    for _ in 0..5 {
+        nodes.push(rig.try_start_with(faults.clone(), faults.clone()).await.unwrap());
+    }
+    rig.host.sleep(Duration::from_secs(60)).await;
+    let stream = name_at(&nodes[4]);
+    create(&nodes[4], &stream).await;
+    rig.host.sleep(Duration::from_secs(120)).await;
+    let before = faults.calls("put log/");
+    assert_eq!(read_all(&nodes[4], &stream).await, Ok(Vec::new()));
+    assert_eq!(faults.calls("put log/"), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_node_starts_after_a_killed_adopt_copy_until_that_has_been_run_again() {
+    for step in ["list progress/", "sql seal"] {
+        let production = Production::start(3).await;
+        let copy = production.rig.copy_elsewhere().await;
+        let faults = Faults::new(copy.store.clone(), copy.database.clone());
+        let held = faults.hold(step);
+        let (host, opener, config) =
+            (copy.host.clone(), copy.log_stores.opener(), copy.config.clone());
+        tokio::select! {
+            biased;
+            done = adopt(host, faults.clone(), opener, faults.clone(), config, Adoption::Copies) => {
+                panic!("it got past {step}: {done:?}")
+            }
+            () = held.caught(1) => {}
+        }
+        assert!(matches!(refusal(copy.try_start().await), Mismatch::OtherName { .. }));
+        copy.adopt(&copy, Adoption::Copies).await.unwrap();
+        production.assert_served_by(&copy.start(1).await[0]).await;
+    }
 }

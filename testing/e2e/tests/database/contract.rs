@@ -167,6 +167,7 @@ pub async fn a_pairing_is_replaced_only_in_turn_and_for_this_incarnation(rig: &R
         life: None,
         database_addresses: vec!["db:5432/freshet".to_owned()],
         lineage: None,
+        adopted_under: None,
     };
     let pair = async |after, pairing: Pairing| -> Result<_> {
         db.pair(Generation(after), &pairing).await?;

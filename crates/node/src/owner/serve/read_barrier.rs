@@ -95,12 +95,16 @@ impl ReadBarrier {
             self.added.notified().await;
             let answers = std::mem::take(&mut *self.answers.lock());
             answers.iter().for_each(|(responder, _)| self.hurry_if_large(responder));
+            let claims = &self.context.claims;
             match self.context.map_watcher.current().await {
                 Some((map, _)) if !map.is_live(self.epoch) => return,
-                Some((_, incarnation)) if self.context.claims.is_granted_to(incarnation) => {
+                Some((_, incarnation))
+                    if claims.is_granted_to(incarnation) && claims.lease.holds().await =>
+                {
                     answers.into_iter().for_each(|(responder, outcome)| responder.send(outcome));
                 }
-                // The database is slow, or may have forgotten a seal. A WAL batch serves as the check.
+                // The database is slow, may have forgotten a seal, or may have lost the bucket. A WAL
+                // batch serves as the check.
                 _ => {
                     self.context.host.note(Event::ReadBarrierPassedByBatch);
                     let mut batch = self.wal.open_batch();

@@ -239,10 +239,13 @@ async fn an_erasure_deletes_a_fork_whose_source_between_them_went_with_the_lost_
 
 #[tokio::test(start_paused = true)]
 async fn an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_after_the_upgrade() {
-    let (Scene { rig, node, names }, fork_ref) = Scene::with_a_chain_of_an_earlier_release().await;
+    let (Scene { mut rig, node, names }, fork_ref) =
+        Scene::with_a_chain_of_an_earlier_release().await;
     // A rebuild begins the same repair as an upgrade.
     drop(node);
     lose_and_rebuild(&rig).await;
+    // The run to be damaged must not have come due for a compaction while the rebuild waited.
+    rig.config.reclaim_within *= 3;
     let scene = Scene { node: rig.start(1).await.remove(0), rig, names };
     scene.until_repaired().await;
     let scene = scene.lose_middle_fork(&fork_ref).await;
@@ -484,10 +487,12 @@ async fn an_erasure_deletes_an_earlier_releases_fork_that_loses_its_creation_aft
     scene.fork(1, 0).await;
     let creation = scene.newest_table().await;
     scene.append(1, "own").await;
-    let Scene { rig, node, names } = scene.without_newer_links(0).await;
+    let Scene { mut rig, node, names } = scene.without_newer_links(0).await;
     // A rebuild begins the same repair as an upgrade.
     drop(node);
     lose_and_rebuild(&rig).await;
+    // The run to be damaged must not have come due for a compaction while the rebuild waited.
+    rig.config.reclaim_within *= 3;
     let scene = Scene { node: rig.start(1).await.remove(0), rig, names };
     scene.until_repaired().await;
     scene.await_checkpoint().await;
