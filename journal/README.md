@@ -135,6 +135,9 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 23](bug-23-retention-before-acknowledgement.md): a retention trimmed a record before it was acknowledged.
 - [Bug 26](bug-26-appends-to-a-swapped-bucket.md): appends were acknowledged from a swapped bucket, and what the GET after each PUT costs.
 - [Bug 27](bug-27-missing-volume-and-adopt-copy.md): an empty cluster on a missing volume, and `adopt-copy` on a restarted original.
+- [Bug 238](bug-238-killed-adopt-copy.md): `adopt-copy` records its pairing last, so a killed one can be run again.
+- [Bug 252](bug-252-publication.md): tables without a key have a replica identity, so a publication stops nothing.
+- [Bug 257](bug-257-libpqs-rules.md): URLs, variables and certificates follow libpq's rules.
 - [Bug 89](bug-89-fork-renewed-inherited-records.md): a fork's first append renewed the retention of what it had inherited.
 - [Bug 100](bug-100-mixed-releases.md): a node of this release crippled a running cluster of the last.
 - [Bug 103](bug-103-clock-jump-seals-nodes.md): a jump of the database's clock had healthy nodes sealed.

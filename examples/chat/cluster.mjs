@@ -78,7 +78,7 @@ export class Cluster {
   async #launch(node) {
     const ports = ["--admin-listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0"];
     ports.push(`--listen=${node.url ? new URL(node.url).host : "127.0.0.1:0"}`);
-    const flags = ["--sql=sqlite:meta.db", "--store=bucket", "--threads=2", "--log-format=json"];
+    const flags = ["--sql=sqlite:meta.db", "--store=bucket", "--create", "--threads=2", "--log-format=json"];
     flags.push("--auth-keys=auth-keys.json");
     const options = { cwd: this.#home, env: {}, stdio: ["ignore", "ignore", "pipe"] };
     node.child = spawn(this.program, ["serve", ...flags, ...ports], options);

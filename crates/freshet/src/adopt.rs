@@ -1,7 +1,6 @@
 //! `freshet adopt-copy`, which makes a cluster of its own out of a copied database and a copied bucket,
 //! and `freshet adopt-database`, which gives a bucket to its database at a new address.
 
-use anyhow::Context;
 use clap::Args;
 use freshet_host::{Host, RealMachine};
 use freshet_node::{Adoption, NodeConfig};
@@ -35,12 +34,13 @@ pub fn copy(flags: AdoptCopyFlags) -> anyhow::Result<()> {
 }
 
 pub fn database(flags: LocationFlags) -> anyhow::Result<()> {
+    eprintln!("This takes about 36 s, so that any old nodes have stopped answering reads.");
     run(flags.resolve()?, Adoption::Database)
 }
 
 #[tokio::main]
 async fn run(locations: Locations, adoption: Adoption) -> anyhow::Result<()> {
-    let database = freshet_meta::open_existing(&locations.sql).await.context("cannot use --sql")?;
+    let database = locations.open_database().await?;
     let database = stall::watch_database(database);
     let (store, name) = store::open(&locations, StoreUser::Command).await?;
     let host = Host::new(RealMachine::on_current_runtime());

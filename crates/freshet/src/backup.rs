@@ -147,6 +147,7 @@ pub async fn run(flags: BackupFlags) -> anyhow::Result<()> {
 async fn take(flags: &BackupFlags, backups: &BackupStore, host: Host) -> anyhow::Result<()> {
     // No database is opened. Its place only decides how a directory is named.
     let locations = Locations {
+        allow_plaintext: false,
         sql: LOCAL_SQL.to_owned(),
         store: flags.store.clone(),
         store_name: flags.store_name.clone(),

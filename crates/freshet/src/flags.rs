@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use freshet_client::Bodies;
+use freshet_meta::{Database, OpenPolicy};
 use freshet_node::NodeConfig;
 use sysinfo::System;
 
@@ -32,6 +34,12 @@ pub struct LocationFlags {
     /// [default: from --store and the endpoint]
     #[arg(long, env = "FRESHET_STORE_NAME", value_name = "NAME")]
     store_name: Option<String>,
+    // Spares the certificates, about 1 µs of each request, and 8 KB of each waiting reader. Off because
+    // whoever sees the traffic gets tokens, records and the cluster's secret. Turn it on where the
+    // network encrypts by itself or is trusted. See `journal/bug-240-plaintext-by-default.md`.
+    /// Go without verified TLS beyond loopback: for tokens, between nodes, and to the database
+    #[arg(long, env = "FRESHET_ALLOW_PLAINTEXT")]
+    pub allow_plaintext: bool,
 }
 
 /// [`LocationFlags`] with the defaults filled in.
@@ -40,6 +48,23 @@ pub struct Locations {
     pub sql: String,
     pub store: String,
     pub store_name: Option<String>,
+    pub allow_plaintext: bool,
+}
+
+impl Locations {
+    /// Opens the database, and makes it if it is a SQLite file that does not exist.
+    pub async fn open_or_create_database(&self) -> anyhow::Result<Arc<dyn Database>> {
+        self.open_database_with(false).await
+    }
+
+    pub async fn open_database(&self) -> anyhow::Result<Arc<dyn Database>> {
+        self.open_database_with(true).await
+    }
+
+    async fn open_database_with(&self, must_exist: bool) -> anyhow::Result<Arc<dyn Database>> {
+        let policy = OpenPolicy { must_exist, allow_plaintext: self.allow_plaintext };
+        freshet_meta::open_with(&self.sql, policy).await.context("cannot use --sql")
+    }
 }
 
 impl LocationFlags {
@@ -51,7 +76,12 @@ impl LocationFlags {
             (None, None) => (LOCAL_SQL, LOCAL_STORE),
             _ => bail!("give both --sql and --store, or neither to keep the data in freshet-data/"),
         };
-        Ok(Locations { sql: sql.into(), store: store.into(), store_name: self.store_name.clone() })
+        Ok(Locations {
+            sql: sql.into(),
+            store: store.into(),
+            store_name: self.store_name.clone(),
+            allow_plaintext: self.allow_plaintext,
+        })
     }
 }
 
@@ -60,11 +90,15 @@ pub struct ServeFlags {
     #[command(flatten)]
     pub locations: LocationFlags,
 
-    // Gains an error in place of an empty cluster; that was not measured. Off because a first start
-    // looks the same. Turn it on after the first start. See
+    // Lets a first start succeed. Off because a missing volume looks the same, and the node would
+    // serve an empty cluster. Give it for the first start only. See
     // `journal/bug-27-missing-volume-and-adopt-copy.md`.
-    /// Fail if the database and the bucket are unused, as when their volume is missing, instead of
-    /// creating a cluster. Set it once the cluster exists
+    /// Create a new cluster if the SQLite file that --sql names does not exist. Give it only once
+    #[arg(long, conflicts_with = "must_exist")]
+    create: bool,
+    // Gains an error in place of an empty cluster. Off because a first start looks the same, and
+    // needs no flag there. Turn it on after the first start. See the same entry.
+    /// Create no cluster in an unused PostgreSQL database either, or in freshet-data/
     #[arg(long, env = "FRESHET_MUST_EXIST")]
     must_exist: bool,
 
@@ -194,10 +228,12 @@ impl ServeFlags {
         };
         let memory_bytes = self.memory.map_or_else(|| memory_limit_bytes() / 2, |size| size.0);
         let default_log_puts_per_s = if self.log_store.is_empty() { 50 } else { 200 };
+        let is_named_file =
+            self.locations.sql.as_deref().and_then(freshet_meta::sqlite_path).is_some();
         Ok(NodeConfig {
             url,
             peer_address,
-            must_exist: self.must_exist,
+            must_exist: self.must_exist || is_named_file && !self.create,
             log_stores: self.log_stores()?,
             zone: self.zone.clone().unwrap_or_default(),
             weight: self.weight,

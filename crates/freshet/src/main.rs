@@ -21,7 +21,6 @@ mod text;
 mod timing;
 mod tokens;
 mod verify;
-mod volume;
 
 use std::process::ExitCode;
 

@@ -1,6 +1,5 @@
 //! `freshet rebuild`: writes a new database from the bucket alone.
 
-use anyhow::Context;
 use clap::Args;
 use freshet_host::{Host, RealMachine};
 use freshet_node::{NodeConfig, RebuildConsent};
@@ -31,7 +30,7 @@ pub struct RebuildFlags {
 pub async fn run(flags: RebuildFlags) -> anyhow::Result<()> {
     let RebuildFlags { locations, replace, accept_loss } = flags;
     let locations = locations.resolve()?;
-    let database = freshet_meta::open(&locations.sql).await.context("cannot use --sql")?;
+    let database = locations.open_or_create_database().await?;
     let database = stall::watch_database(database);
     let (store, bucket_name) = store::open(&locations, StoreUser::Command).await?;
     let host = Host::new(RealMachine::on_current_runtime());

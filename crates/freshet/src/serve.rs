@@ -34,10 +34,13 @@ pub fn run(flags: ServeFlags) -> anyhow::Result<()> {
 async fn run_node(flags: ServeFlags) -> anyhow::Result<()> {
     let mut stop = StopSignals::new()?;
     let locations = flags.locations.resolve()?;
-    crate::volume::check_is_mounted(&locations.sql)?;
-    flags.security.check_exposure(PortKind::Clients, "--listen", flags.listen)?;
-    flags.security.check_exposure(PortKind::Admin, "--admin-listen", flags.admin_listen)?;
-    flags.security.check_exposure(PortKind::Peers, "--peer-listen", flags.peer_listen)?;
+    for (kind, flag, address) in [
+        (PortKind::Clients, "--listen", flags.listen),
+        (PortKind::Admin, "--admin-listen", flags.admin_listen),
+        (PortKind::Peers, "--peer-listen", flags.peer_listen),
+    ] {
+        flags.security.check_exposure(kind, flag, address, locations.allow_plaintext)?;
+    }
     let security = flags.security.load()?;
     let clients = listen(flags.listen, "--listen")?;
     let operators = listen(flags.admin_listen, "--admin-listen")?;
@@ -101,8 +104,8 @@ async fn join(
 ) -> anyhow::Result<Node> {
     let host = Host::new(RealMachine::with_thread_pools(threads)?);
     // The store's connections run on the thread pool on which it is opened.
-    let sql = locations.sql.clone();
-    let store = async move { store::open(&locations, StoreUser::Node).await };
+    let to_open = locations.clone();
+    let store = async move { store::open(&to_open, StoreUser::Node).await };
     let (store, bucket_name) = host.spawn(ThreadPool::Store, store).await?;
     for url in &config.log_stores {
         store::open_log_bucket(url).await.context("cannot use --log-store")?;
@@ -112,9 +115,12 @@ async fn join(
         open_log_store: log_store::opener(),
         host,
         network: peers,
-        database: freshet_meta::open(&sql).await.context("cannot use --sql")?,
+        database: match config.must_exist {
+            true => locations.open_database().await?,
+            false => locations.open_or_create_database().await?,
+        },
     };
-    let database_addresses = database_addresses(&sql, &bucket_name)?;
+    let database_addresses = database_addresses(&locations.sql, &bucket_name)?;
     Ok(Node::start(environment, NodeConfig { bucket_name, database_addresses, ..config }).await?)
 }
 

@@ -31,7 +31,7 @@ type NamedStore = (Arc<dyn Store>, String);
 
 /// Opens a cluster's store. Its background tasks run on the current runtime.
 pub async fn open(locations: &Locations, user: StoreUser) -> anyhow::Result<NamedStore> {
-    let Locations { sql, store: url, store_name } = locations;
+    let Locations { sql, store: url, store_name, .. } = locations;
     let opened = match StoreUrl::parse(url)? {
         StoreUrl::Remote(provider, path) => bucket(provider, path)
             .await

@@ -1,6 +1,6 @@
 //! `freshet verify`: reads a whole bucket against its database, and says what it found.
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use bytesize::ByteSize;
 use clap::Args;
 use freshet_host::{Host, RealMachine};
@@ -27,7 +27,7 @@ pub struct VerifyFlags {
 pub async fn run(flags: VerifyFlags) -> anyhow::Result<()> {
     let locations = flags.locations.resolve()?;
     let (store, name) = store::open(&locations, StoreUser::Command).await?;
-    let database = freshet_meta::open_existing(&locations.sql).await.context("cannot use --sql")?;
+    let database = locations.open_database().await?;
     let database = stall::watch_database(database);
     let host =
         Host::new(RealMachine::with_thread_pools(std::thread::available_parallelism()?.get())?);

@@ -18,7 +18,8 @@ use crate::{Answered, DatabaseLineage, Pairing};
 /// then changes nothing, and returns [`WriteOutcome::Behind`].
 #[async_trait]
 pub trait Database: Send + Sync + 'static {
-    /// The cluster's identity, if it has one. Writes nothing, not even the schema.
+    /// The cluster's identity, if it has one. Writes no row and creates no schema, but completes the
+    /// schema of an earlier release.
     async fn identity(&self) -> Answered<Option<Bytes>>;
 
     /// Creates the schema if need be, and returns the cluster's identity. If there was none,

@@ -27,8 +27,16 @@ pub type Answered<T> = Result<T, Unavailable>;
 pub enum OpenError {
     #[error("the database's URL must start with postgres://, postgresql:// or sqlite:")]
     Scheme,
-    #[error("the PostgreSQL URL is malformed, or has an option that is not supported")]
+    #[error("the PostgreSQL URL or a PG* variable is malformed, or the URL has an unknown option")]
     Url,
+    #[error(
+        "PostgreSQL's option {0} is not supported; remove it from the URL or the PG* variables"
+    )]
+    Unsupported(&'static str),
+    #[error(
+        "the PostgreSQL service is not in PGSERVICEFILE or ~/.pg_service.conf, or is malformed"
+    )]
+    Service,
     #[error("cannot set up TLS for PostgreSQL: {0}")]
     Tls(String),
     #[error("cannot open the SQLite database: {0}")]

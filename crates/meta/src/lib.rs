@@ -17,7 +17,7 @@ mod timing;
 pub use database::Database;
 pub use error::{Answered, OpenError, Unavailable};
 pub use memory::{MemoryBackup, MemoryDatabase};
-pub use open::{open, open_existing, sqlite_path};
+pub use open::{OpenPolicy, open, open_with, sqlite_path};
 pub use pairing::{BucketClaim, DatabaseLineage, Incarnation, Pairing};
 pub use postgres::Postgres;
 pub use rows::*;

@@ -64,7 +64,7 @@ class Solo(Script):
         addresses = {"FRESHET_LISTEN": self.port, "FRESHET_ADMIN_LISTEN": self.admin, "FRESHET_PEER_LISTEN": self.peer}
         environment = {name: f"127.0.0.1:{port}" for name, port in addresses.items()} | {"NO_COLOR": "1"} | environment
         with open(self.folder / "node.log", "a") as log:
-            self.mark, line = log.tell(), [BINARIES / "freshet", "serve", "--threads=2", *flags]
+            self.mark, line = log.tell(), [BINARIES / "freshet", "serve", "--create", "--threads=2", *flags]
             self.process = subprocess.Popen(line, cwd=self.folder, env=environment, stdout=log, stderr=log)
         started.append(self.process)
 

@@ -167,7 +167,7 @@ async fn restore_cluster(
     locations: &LocationFlags,
 ) -> anyhow::Result<()> {
     let locations = locations.resolve()?;
-    let database = freshet_meta::open(&locations.sql).await.context("cannot use --sql")?;
+    let database = locations.open_or_create_database().await?;
     let database = stall::watch_database(database);
     let (store, bucket_name) = store::open(&locations, StoreUser::Command).await?;
     let config = NodeConfig { bucket_name, ..NodeConfig::default() };

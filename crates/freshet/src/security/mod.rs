@@ -51,12 +51,6 @@ pub struct SecurityFlags {
     /// Listen beyond loopback without --auth-keys. Whoever reaches a port can do anything
     #[arg(long, env = "FRESHET_ALLOW_ANONYMOUS")]
     allow_anonymous: bool,
-    // Spares the certificates, about 1 µs of each request, and 8 KB of each waiting reader. Off because
-    // whoever sees the traffic gets tokens, records and the cluster's secret. Turn it on where the
-    // network encrypts by itself or is trusted. See `journal/bug-240-plaintext-by-default.md`.
-    /// Go without verified TLS beyond loopback: for tokens, between nodes, and to the database
-    #[arg(long, env = "FRESHET_ALLOW_PLAINTEXT")]
-    pub allow_plaintext: bool,
     // Gains webhooks on one machine; that was not measured. Off because a client could run admin
     // commands that way. Turn it on only for development. See
     // `journal/bug-37-loopback-webhooks.md`.
@@ -121,13 +115,14 @@ impl SecurityFlags {
         kind: PortKind,
         flag: &str,
         address: SocketAddr,
+        allow_plaintext: bool,
     ) -> anyhow::Result<()> {
         if address.ip().to_canonical().is_loopback() {
             return Ok(());
         }
         if kind == PortKind::Peers || self.requires_tokens() {
             ensure!(
-                self.encrypts(kind) || self.allow_plaintext,
+                self.encrypts(kind) || allow_plaintext,
                 "{flag} {address} would show its traffic to the network; encrypt that port with \
                  --tls-cert and --tls-key, or give --allow-plaintext"
             );

@@ -6,6 +6,8 @@ use std::pin::pin;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select};
 use tokio::time::timeout;
+use tokio_postgres::config::SslMode;
+use tokio_postgres::error::SqlState;
 use tokio_postgres::{AsyncMessage, Client, Error};
 
 use super::server::Server;
@@ -25,8 +27,19 @@ impl PostgresConnection {
     /// The server's timeout covers the whole handshake, since a host may accept and then say nothing.
     pub async fn open(server: &Server) -> Answered<Self> {
         let connecting = timeout(server.connect_timeout, async {
-            let config = server.current_config().await?;
-            config.connect(server.tls.clone()).await.map_err(Unavailable::because)
+            let (mut config, tls) = server.current_settings().await?;
+            let mut connected = config.connect(tls.clone()).await;
+            let may_work_in_plain_text = |error: &Error| {
+                is_of_tls(error)
+                    || error.code() == Some(&SqlState::INVALID_AUTHORIZATION_SPECIFICATION)
+            };
+            if config.get_ssl_mode() == SslMode::Prefer
+                && connected.as_ref().is_err_and(may_work_in_plain_text)
+            {
+                let plain = config.ssl_mode(SslMode::Disable).connect(tls).await;
+                connected = plain.or(connected);
+            }
+            connected.map_err(|error| explain(server, error))
         });
         let timed_out = |_| Unavailable(format!("connecting to {} timed out", server.name));
         let (client, mut socket) = connecting.await.map_err(timed_out)??;
@@ -62,4 +75,19 @@ impl PostgresConnection {
     pub fn unless_closed(mut self) -> Option<Self> {
         (&mut self.driver).now_or_never().is_none().then_some(self)
     }
+}
+
+/// The driver shows an error's kind only in its message.
+fn is_of_tls(error: &Error) -> bool {
+    error.to_string().contains("TLS handshake")
+}
+
+fn explain(server: &Server, error: Error) -> Unavailable {
+    let needs_advice = server.must_verify && is_of_tls(&error);
+    let mut unavailable = Unavailable::because(error);
+    if needs_advice {
+        unavailable.0 += ". Beyond loopback the database must have a verified certificate: add \
+                          sslrootcert=FILE to its URL, or give --allow-plaintext";
+    }
+    unavailable
 }

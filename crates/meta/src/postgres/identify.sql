@@ -8,7 +8,9 @@ begin
     -- Any number would do. This one spells "freshet".
     perform pg_advisory_xact_lock(x'66726573686574'::bigint);
     if not exists (select from pg_tables where schemaname = 'freshet' and tablename = 'cluster') then
-        execute $install$ {schema} {guards} {reads} {writes} $install$;
+        -- Even `if not exists` would need the right to create schemas.
+        if to_regnamespace('freshet') is null then create schema freshet; end if;
+        execute $install$ {schema} {replica_identities} {guards} {reads} {writes} $install$;
         -- The planner takes a table that it has not analysed for a thousand rows, so it would have a
         -- join of two tables of one row compiled by LLVM, at up to half a second for each call.
         for _function in

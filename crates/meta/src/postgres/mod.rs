@@ -3,9 +3,14 @@
 mod connection;
 mod hosts;
 mod literal;
+mod options;
 mod padding;
+mod passwords;
 mod server;
 mod session;
+mod text;
+mod tls;
+mod verifier;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +34,10 @@ use crate::{Answered, Database, DatabaseLineage, Incarnation, OpenError, Pairing
 
 /// The version of the tables and of the functions.
 const SCHEMA_VERSION: u32 = 7;
+const REPLICA_IDENTITIES: &str = include_str!("replica_identities.sql");
+/// Whether the schema lacks any of [`REPLICA_IDENTITIES`].
+const IS_OUTDATED: &str = "exists (select from pg_class where relkind = 'r'
+    and relnamespace = to_regnamespace('freshet') and not relhasindex and relreplident <> 'f')";
 
 /// A [`Database`] on PostgreSQL. It has one session for each kind of call, so that no kind queues
 /// behind another. It needs a tokio runtime. A call has no time limit of its own: drop it to give
@@ -48,9 +57,10 @@ pub struct Postgres {
 }
 
 impl Postgres {
-    /// Connects only when it is first asked something.
-    pub fn new(url: &str) -> Result<Self, OpenError> {
-        let hosts = Arc::new(PostgresHosts::new(Server::parse(url)?));
+    /// Connects only when it is first asked something. Beyond loopback it demands verified TLS, unless
+    /// with `allow_plaintext`.
+    pub fn new(url: &str, allow_plaintext: bool) -> Result<Self, OpenError> {
+        let hosts = Arc::new(PostgresHosts::new(Server::parse(url, allow_plaintext)?));
         let [control, urgent, durable, bulk] = &std::array::from_fn(|_| Arc::default());
         let session = |own, lenders| PostgresSession::new(hosts.clone(), own, lenders);
         Ok(Self {
@@ -65,7 +75,22 @@ impl Postgres {
 
     /// The address of the database on each of the URL's hosts. None has a secret in it.
     pub fn addresses(url: &str) -> Result<Vec<String>, OpenError> {
-        Ok(Server::parse(url)?.iter().map(Server::database_address).collect())
+        Ok(Server::parse(url, true)?.iter().map(Server::database_address).collect())
+    }
+
+    async fn migrate(&self) -> Answered<()> {
+        let sql = format!(
+            include_str!("migrate.sql"),
+            replica_identities = REPLICA_IDENTITIES,
+            is_outdated = IS_OUTDATED,
+        );
+        if self.durable.write(&sql).await? == "t" {
+            tracing::warn!(
+                "cannot set `replica identity full` on the tables without a key, so a publication of \
+                 them would stop all failovers; run `freshet verify` once as their owner"
+            );
+        }
+        Ok(())
     }
 
     async fn guarded(&self, function: &str, arguments: &[&dyn Literal]) -> Answered<WriteOutcome> {
@@ -77,9 +102,11 @@ impl Postgres {
 impl Database for Postgres {
     async fn identity(&self) -> Answered<Option<Bytes>> {
         // The functions that guard every other statement may not be installed yet.
-        let sql = "select current_setting('transaction_read_only')::boolean, exists (
-            select from pg_tables where schemaname = 'freshet' and tablename = 'cluster')";
-        let rows = self.bulk.read(sql, &[]).await?;
+        let sql = format!(
+            "select current_setting('transaction_read_only')::boolean, exists (
+            select from pg_tables where schemaname = 'freshet' and tablename = 'cluster'), {IS_OUTDATED}"
+        );
+        let rows = self.bulk.read(&sql, &[]).await?;
         let row = rows.first().ok_or_else(malformed)?;
         let (is_read_only, has_schema): (bool, bool) = (get(row, 0)?, get(row, 1)?);
         if is_read_only {
@@ -87,6 +114,10 @@ impl Database for Postgres {
             return Err(Unavailable("this server is read-only, so it is not the primary".into()));
         } else if !has_schema {
             return Ok(None);
+        }
+        // This comes first, since `make_durable` is among the statements that a publication stops.
+        if get(row, 2)? {
+            self.migrate().await?;
         }
         let sql = "select version || ' ' || encode(identity, 'hex'), freshet.make_durable()
             from freshet.cluster";
@@ -98,6 +129,7 @@ impl Database for Postgres {
         let sql = format!(
             include_str!("identify.sql"),
             schema = include_str!("schema.sql"),
+            replica_identities = REPLICA_IDENTITIES,
             guards = include_str!("guards.sql"),
             reads = include_str!("reads.sql"),
             writes = include_str!("writes.sql"),

@@ -2,8 +2,6 @@
 -- updates in place, or is vacuumed early, or both. None lets vacuum truncate it, because that
 -- locks readers out.
 
-create schema if not exists freshet;
-
 create table freshet.cluster (
     version  integer not null,
     identity bytea   not null

@@ -6,6 +6,7 @@ mod postgres;
 mod races;
 mod rig;
 mod state;
+mod tls;
 
 macro_rules! for_every_database {
     ($($file:ident::$promise:ident),* $(,)?) => {

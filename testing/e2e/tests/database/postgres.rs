@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use freshet_core::LogPosition;
 use freshet_harness::Postgres;
-use freshet_meta::{Commit, Database, TableRow, Wanted, open};
+use freshet_meta::{Commit, Database, Pairing, Rebuilt, TableRow, Wanted, open};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -348,5 +349,48 @@ async fn no_statement_is_compiled_however_costly_the_planner_thinks_it() -> Resu
         where pronamespace = 'freshet'::regnamespace and proname <> 'fingerprint'
         and proconfig is distinct from array['jit=off']";
     assert_eq!(server.query(compiled).await?, "0");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_publication_of_all_tables_stops_no_write_even_in_the_schema_of_an_earlier_release()
+-> Result<()> {
+    let (server, db, _logs) = start().await?;
+    // With a standby, every call writes to `barriers`.
+    let _standby = server.start_standby(false).await?;
+    server.query("create publication everything for all tables").await?;
+    // This writes to every table.
+    let replace = async |position| {
+        let (identity, map) = (bytes("cluster"), bytes("map"));
+        let (position, pairing) = (LogPosition(position), Pairing::default());
+        db.replace(&Rebuilt { identity, pairing, position, map, tables: Vec::new() }).await
+    };
+    replace(10).await?;
+
+    let before = db.catch_up(START).await?.incarnation;
+    for table in ["barriers", "cluster", "log", "pairing", "snapshot"] {
+        server.query(&format!("alter table freshet.{table} replica identity default")).await?;
+    }
+    assert_eq!(db.identity().await?, Some(bytes("cluster")));
+    assert_eq!(db.catch_up(START).await?.incarnation, before);
+    Ok(replace(20).await?)
+}
+
+#[tokio::test]
+async fn a_role_that_may_not_change_the_schema_of_an_earlier_release_can_still_use_it() -> Result<()>
+{
+    let (server, url, _logs) = start_with_restricted_role().await?;
+    server.query("alter table freshet.log replica identity default").await?;
+    assert_eq!(open(&url).await?.identity().await?, Some(bytes("cluster")));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_role_needs_nothing_but_a_schema_of_its_own() -> Result<()> {
+    let logs = TempDir::new()?;
+    let server = Postgres::start(&logs.path().join("log"), false).await?;
+    server.query("create role app login; create schema freshet authorization app").await?;
+    let db = open(&server.url().replace("//freshet", "//app")).await?;
+    assert_eq!(db.identify(bytes("cluster")).await?, bytes("cluster"));
     Ok(())
 }

@@ -277,7 +277,8 @@ async fn a_command_that_a_frozen_node_carries_out_late_undoes_no_later_one() {
 async fn a_node_that_cannot_read_the_revocations_takes_only_the_commands_that_repair_them() {
     let vault = Vault::new();
     let [keys, store, sql] = ["auth-keys.json", "store", "meta.db"].map(|it| vault.path(it));
-    let flags = format!("--tenants --auth-keys {keys} --store file://{store} --sql sqlite:{sql}");
+    let flags =
+        format!("--tenants --auth-keys {keys} --store file://{store} --sql sqlite:{sql} --create");
     std::fs::create_dir(&store).unwrap();
     let [operator, mallory] =
         ["operator", "mallory"].map(|it| vault.token(&format!("--admin --subject {it}")));

@@ -35,7 +35,8 @@ fn refusal(command: &str, flags: &[String]) -> String {
 /// A folder whose `data/` has a stream with one record, and is in use by no node.
 async fn used_data() -> TempDir {
     let folder = TempDir::new().unwrap();
-    let mut node = start(&flags(folder.path(), "data/meta.db", "data/bucket")).await;
+    let [sql, store] = flags(folder.path(), "data/meta.db", "data/bucket");
+    let mut node = Solo::start_with(&[&sql, &store, "--create"]).await;
     node.stream("s", Http1).put("1").expect(201).await;
     assert!(node.terminate().await.success());
     folder

@@ -48,7 +48,8 @@ impl Store {
     }
 
     async fn start_node(&self, env: &[(&str, &str)]) -> Solo {
-        let flags = ["--sql", "sqlite:meta.db", "--store", &format!("s3://{BUCKET}/prefix")];
+        let flags =
+            ["--create", "--sql", "sqlite:meta.db", "--store", &format!("s3://{BUCKET}/prefix")];
         let node = Solo::spawn_with(&flags, env);
         node.wait_for("/ready").await;
         node.stream("s", Version::Http1).put("").expect(201).await;

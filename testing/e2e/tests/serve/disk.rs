@@ -5,7 +5,6 @@ use std::time::Duration;
 use std::{env, io};
 
 use base64::prelude::*;
-use freshet_harness::programs;
 use reqwest::Method;
 use serde_json::json;
 use tempfile::TempDir;
@@ -141,18 +140,16 @@ async fn a_bucket_whose_volume_is_missing_is_refused_and_not_made_anew() {
 }
 
 #[tokio::test]
-async fn no_cluster_is_created_on_a_volume_that_fstab_lists_and_that_is_not_mounted() {
+async fn a_node_whose_database_and_bucket_have_both_vanished_creates_no_cluster() {
     let volume = TempDir::new().unwrap();
-    let script = r#"mount -t tmpfs none /etc && echo "/dev/absent $(pwd -P) ext4" >/etc/fstab &&
-        exec "$0" serve --listen 127.0.0.1:0 --admin-listen 127.0.0.1:0 --peer-listen 127.0.0.1:0"#;
-    let serve = Command::new("unshare")
-        .args(["--map-root-user", "--mount", "sh", "-c", script])
-        .arg(programs::freshet().unwrap())
-        .current_dir(&volume)
-        .kill_on_drop(true)
-        .output();
-    let output = timeout(PATIENCE, serve).await.expect("the node must exit").unwrap();
-    assert!(String::from_utf8_lossy(&output.stderr).contains("is not mounted"), "{output:?}");
+    let data = volume.path().join("data");
+    let sql = format!("--sql=sqlite:{}/meta.db", data.display());
+    let store = format!("--store={}/bucket", data.display());
+    for flags in [&[&*sql, &store, "--create"][..], &[&sql, &store]] {
+        assert!(Solo::start_with(flags).await.terminate().await.success());
+    }
+    fs::remove_dir_all(data).unwrap();
+    assert_eq!(Solo::spawn(&[&sql, &store]).exit().await.code(), Some(1));
     assert_eq!(fs::read_dir(&volume).unwrap().count(), 0);
 }
 

@@ -52,7 +52,7 @@ async fn status_and_verify_name_an_object_that_answers_403_and_its_error() {
     let env =
         [("AWS_ENDPOINT_URL", &*url), ("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "s")];
     let sql = format!("--sql=sqlite:{}/meta.db", folder.path().display());
-    let flags = [&*sql, &format!("--store=s3://{BUCKET}")];
+    let flags = [&*sql, &format!("--store=s3://{BUCKET}"), "--create"];
     let mut node = Solo::spawn_with(&flags, &env);
     node.wait_for("/ready").await;
     node.stream("s", Http1).put("1").expect(201).await;

@@ -78,6 +78,9 @@ const RETIRED_AS_TYPES: &[(&str, &str)] = &[
 /// Files that record the past, or must spell the retired words.
 const EXEMPT_PREFIXES: &[&str] = &["journal/", "CHANGELOG.md", "testing/tidy/"];
 
+/// Names that libraries have chosen.
+const EXEMPT_NAMES: &[&str] = &["verify_server_cert_signed_by_trust_anchor"];
+
 /// The glossary is exempt from this heading on.
 const FORMER_NAMES_HEADING: &str = "## Former names";
 
@@ -105,7 +108,7 @@ pub fn retired_words(repository: &Repository) -> Result<Vec<Violation>> {
         let names = paths(module.tokens())
             .into_iter()
             .flat_map(|path| path.segments.into_iter().map(move |name| (name, path.line)));
-        for (name, line) in names.chain(own_name) {
+        for (name, line) in names.chain(own_name).filter(|it| !EXEMPT_NAMES.contains(&&*it.0)) {
             let as_type = RETIRED_AS_TYPES.iter().filter(|(word, _)| *word == name);
             for retired in found_in(&name, RETIRED_IN_NAMES).chain(as_type) {
                 report(&module.file, line, retired);
