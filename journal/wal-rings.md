@@ -32,7 +32,7 @@ variants of that rule lose data. It also saves no time, since slot 0 needs a who
 need in any case. Keys are made from when a shard is planned for the node, beside the recovery or the handoff. The cost: for a moment after a first adoption, only the
 objects themselves say that keys exist, so the loss of all of them would go unnoticed. A commit and a marker end that moment.
 
-**A purge leaves the ring.** The first plan filled a lap with empty batches, and checked each key's header: 1,132 PUTs and GETs, over 23 s. A new ring needs only
+**A purge leaves the ring.** The first plan filled a lap with empty batches, and checked each key's header: 1,382 PUTs and GETs, over 28 s. A new ring needs only
 the 132 slots whose keys are chosen, and a listing shows that the old one is gone, as it did before. A late PUT cannot bring a record back, because `If-Match` fails on a missing key.
 The same is done each hour, busy or not. That costs a busy writer 0.6% more PUTs, and saves a rule.
 

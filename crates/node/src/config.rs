@@ -158,14 +158,15 @@ impl NodeConfig {
         if self.writer_load.is_some() { wanted.max(FEWEST_WRITERS) } else { usize::MAX }
     }
 
-    /// A ring lasts a busy writer for four checkpoint intervals. A slot waits for up to one until its
+    /// A ring lasts a busy writer for five checkpoint intervals, or for half as long on a store so quick
+    /// that each batch gets a second object of its own. A slot waits for up to one interval until its
     /// checkpoint, and for up to another until a marker shows that.
     pub(crate) fn wal_shape(&self, buckets: usize) -> WalShape {
         let slots_in =
             |time: Duration| (time.as_secs_f64() * f64::from(self.log_puts_per_s)) as u32;
         let window = self.tuning.window;
         let lookahead = u32::from(window) + slots_in(WAL_KEYS_AHEAD).clamp(16, 256);
-        let lap = slots_in(self.checkpoint_every.saturating_mul(4)).min(8192).max(lookahead);
+        let lap = slots_in(self.checkpoint_every.saturating_mul(5)).min(8192).max(lookahead);
         let has_two_objects = buckets == 1 && !self.log_single_copy;
         WalShape { window, ring_size: lookahead + lap, lookahead, buckets, has_two_objects }
     }

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_core::cluster::{ClusterMap, Ownership, Shard, TimeSetting, WalGap};
 use freshet_core::codec::{DecodeError, Versioned};

@@ -176,10 +176,12 @@ impl Owner {
     }
 
     /// For how long the main store, or a majority of the WAL's buckets, has answered no request. GETs or
-    /// PUTs alone count for as long as the WAL has been waiting too, since its new keys need both.
+    /// PUTs alone count once the WAL is in use. Its keys last for some seconds without GETs, but its
+    /// checkpoints and the loads of cold streams do not.
     pub fn store_silence(&self) -> Duration {
         let bucket = &self.context.bucket;
-        let half = bucket.half_stalled().min(self.wal.step_lag());
+        let is_writing = self.wal.rings.is_used() || !self.wal.lag().is_zero();
+        let half = if is_writing { bucket.half_stalled() } else { Duration::ZERO };
         bucket.stalled().max(half).max(self.wal.buckets.stalled())
     }
 

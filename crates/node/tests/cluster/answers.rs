@@ -68,11 +68,16 @@ async fn an_owner_that_has_been_replaced_unawares_answers_nothing() {
         append(new_owner, &name(0), 0, "fresh").await;
         create(new_owner, &name(1)).await;
 
-        let slots = faults.calls("put log/").len();
+        // A new key's blank is no write past a fence.
+        let keys = rig.keys("log/").await;
+        let writes =
+            || keys.iter().map(|key| faults.calls(&format!("put {key}")).len()).sum::<usize>();
+        let slots = writes();
         let outcome = old.call(name(stream), op.clone()).await;
         assert!(matches!(outcome, Err(Refusal::Unavailable | Refusal::Unknown)), "{outcome:?}");
         assert_eq!(old.epoch(), None, "{op:?}");
-        assert_eq!(faults.calls("put log/").len(), slots + 1, "it wrote on past a fence");
+        // The batch and its second object are sent together.
+        assert_eq!(writes(), slots + 2, "it wrote on past a fence");
     }
 }
 
@@ -102,10 +107,11 @@ async fn a_release_waits_for_the_last_entry_and_nothing_is_answered_once_it_is_s
 
     let (_map, log) = (faults.hold("sql catch up"), faults.hold("put log/"));
     let release = faults.hold_answers("sql commit command");
+    let earlier_commands = faults.calls("sql commit command");
     let last = node.call(name(0), stamped(0, "last"));
     let checks = async {
         log.caught(10).await;
-        assert_eq!(faults.calls("sql commit command"), [""; 0]);
+        assert_eq!(faults.calls("sql commit command"), earlier_commands);
         drop(log);
         last.await.unwrap();
         release.caught(1).await;
@@ -122,9 +128,9 @@ async fn a_batch_from_before_a_request_confirms_nothing_however_late_it_is_heard
     let (old, faults) = rig.start_faulty().await;
     create(&old, &name(0)).await;
     let _cut = ["sql", "get seals/"].map(|calls| faults.hold(calls));
-    let landing = faults.hold_answers("put acks/");
+    let landing = faults.hold_answers("put log/");
     let deletion = old.call(name(0), Op::Delete);
-    landing.caught(1).await;
+    landing.caught(2).await;
 
     let new_owner = &rig.start(1).await[0];
     create(new_owner, &name(0)).await;

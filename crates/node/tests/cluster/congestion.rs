@@ -20,13 +20,27 @@ const RECORD_BYTES: usize = 1200;
 /// The records are random, and so do not compress.
 const RECORD_BYTES_PER_S: f64 = APPENDS_PER_S as f64 * RECORD_BYTES as f64;
 
-/// Of a request to the store, which takes 30 to 150 ms.
-const PUT_P99: Duration = Duration::from_millis(150);
+/// The PUTs that an append waits for, each of which takes 30 to 150 ms.
+#[derive(Clone, Copy, PartialEq)]
+enum Floor {
+    OneObject,
+    /// The second is sent 20 ms after the first.
+    TwoObjects,
+}
+
+impl Floor {
+    const BOTH: [Self; 2] = [Self::OneObject, Self::TwoObjects];
+
+    fn p99(self) -> Duration {
+        Duration::from_millis(if self == Self::OneObject { 150 } else { 170 })
+    }
+}
 
 struct Cluster {
     rig: Rig,
     store: Arc<ShortStore>,
     nodes: Vec<Node>,
+    floor: Floor,
 }
 
 /// The outcomes of the appends that were sent during one period.
@@ -44,13 +58,14 @@ impl Outcome {
 }
 
 impl Cluster {
-    async fn start() -> Self {
+    async fn start(floor: Floor) -> Self {
         let mut rig = Rig::new();
-        rig.config = NodeConfig::default();
+        rig.config =
+            NodeConfig { log_single_copy: floor == Floor::OneObject, ..NodeConfig::default() };
         let store = ShortStore::install(&mut rig);
         let nodes = rig.start(3).await;
         join_all((0..STREAMS).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
-        let cluster = Self { rig, store, nodes };
+        let cluster = Self { rig, store, nodes, floor };
         cluster.load(Limits::default(), 5).await;
         cluster
     }
@@ -91,7 +106,7 @@ impl Cluster {
     async fn recovers(&self) {
         self.load(Limits::default(), 10).await;
         let after = self.load(Limits::default(), 5).await;
-        assert!(after.p99() < PUT_P99 * 5 / 4 && after.refused == 0, "{:?}", after.p99());
+        assert!(after.p99() < self.floor.p99() * 5 / 4 && after.refused == 0, "{:?}", after.p99());
         assert_eq!(self.rig.host.count(Event::Rejoined), 0);
     }
 }
@@ -102,35 +117,41 @@ fn bandwidth(times_the_records: f64) -> Limits {
 
 #[tokio::test(start_paused = true)]
 async fn carry_shrinks_to_fit_a_store_with_four_times_the_records_bandwidth() {
-    let cluster = Cluster::start().await;
-    cluster.load(bandwidth(4.0), 5).await;
-    let short = cluster.load(bandwidth(4.0), 40).await;
-    cluster.recovers().await;
-    assert!(short.p99() < PUT_P99 * 5 / 2 && short.refused == 0, "{:?}", short.p99());
+    for floor in Floor::BOTH {
+        let cluster = Cluster::start(floor).await;
+        cluster.load(bandwidth(4.0), 5).await;
+        let short = cluster.load(bandwidth(4.0), 40).await;
+        cluster.recovers().await;
+        assert!(short.p99() < floor.p99() * 5 / 2 && short.refused == 0, "{:?}", short.p99());
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn appends_beyond_the_stores_bandwidth_are_refused_and_the_rest_stay_quick() {
-    let cluster = Cluster::start().await;
-    cluster.load(bandwidth(0.8), 10).await;
-    let short = cluster.load(bandwidth(0.8), 30).await;
-    cluster.recovers().await;
-    assert!(short.refused > 0 && short.latencies.len() > short.refused / 4);
-    assert!(short.p99() < Duration::from_secs(3), "{:?}", short.p99());
+    for floor in Floor::BOTH {
+        let cluster = Cluster::start(floor).await;
+        cluster.load(bandwidth(0.8), 10).await;
+        let short = cluster.load(bandwidth(0.8), 30).await;
+        cluster.recovers().await;
+        assert!(short.refused > 0 && short.latencies.len() > short.refused / 4);
+        assert!(short.p99() < Duration::from_secs(3), "{:?}", short.p99());
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn appends_beyond_the_stores_bandwidth_wait_if_their_clients_do() {
-    let cluster = Cluster::start().await;
-    let short = cluster.load_from(Requester::default(), bandwidth(0.8), 4).await;
-    cluster.recovers().await;
-    assert!(cluster.rig.host.count(Event::Overloaded) > 0, "the log never lagged");
-    assert_eq!(short.refused, 0);
+    for floor in Floor::BOTH {
+        let cluster = Cluster::start(floor).await;
+        let short = cluster.load_from(Requester::default(), bandwidth(0.8), 4).await;
+        cluster.recovers().await;
+        assert!(cluster.rig.host.count(Event::Overloaded) > 0, "the log never lagged");
+        assert_eq!(short.refused, 0);
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn pacing_ends_with_the_shortage_although_the_load_goes_on() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start(Floor::TwoObjects).await;
     let host = &cluster.rig.host;
     let median_latency = async |client| {
         let outcome = cluster.load_from(client, Limits::default(), 4).await;
@@ -180,13 +201,15 @@ async fn a_burst_on_a_quiet_node_is_not_multiplied_until_it_jams_a_narrow_store(
 
 #[tokio::test(start_paused = true)]
 async fn a_store_that_throttles_gets_little_more_than_it_allows() {
-    let cluster = Cluster::start().await;
-    let limits = Limits { log_puts_per_s: Some(50), ..Limits::default() };
-    cluster.load(limits, 5).await;
-    let short = cluster.load(limits, 20).await;
-    cluster.recovers().await;
-    assert!(short.log_puts < 20 * 50 * 6 / 5, "{} attempts", short.log_puts);
-    assert!(short.latencies[short.latencies.len() / 2] < PUT_P99 * 2);
+    for floor in Floor::BOTH {
+        let cluster = Cluster::start(floor).await;
+        let limits = Limits { log_puts_per_s: Some(50), ..Limits::default() };
+        cluster.load(limits, 5).await;
+        let short = cluster.load(limits, 20).await;
+        cluster.recovers().await;
+        assert!(short.log_puts < 20 * 50 * 6 / 5, "{} attempts", short.log_puts);
+        assert!(short.latencies[short.latencies.len() / 2] < floor.p99() * 2);
+    }
 }
 
 fn requests(per_s: u32) -> Limits {
@@ -195,7 +218,7 @@ fn requests(per_s: u32) -> Limits {
 
 #[tokio::test(start_paused = true)]
 async fn a_store_that_serves_few_requests_gets_fewer_batches_and_every_append() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start(Floor::TwoObjects).await;
     cluster.load(requests(2000), 3).await;
     let short = cluster.load_from(Requester::default(), requests(100), 15).await;
     assert!(short.p99() < Duration::from_secs(5) && short.refused == 0, "{:?}", short.p99());
@@ -206,7 +229,7 @@ async fn a_store_that_serves_few_requests_gets_fewer_batches_and_every_append() 
 
 #[tokio::test(start_paused = true)]
 async fn a_failover_takes_under_ten_seconds_on_a_store_that_serves_few_requests() {
-    let mut cluster = Cluster::start().await;
+    let mut cluster = Cluster::start(Floor::TwoObjects).await;
     cluster.load(requests(2000), 3).await;
     let doomed = cluster.nodes.pop();
     let kill = async {
@@ -221,7 +244,7 @@ async fn a_failover_takes_under_ten_seconds_on_a_store_that_serves_few_requests(
 
 #[tokio::test(start_paused = true)]
 async fn batches_stay_few_for_some_seconds_after_their_confirmations_have_queued() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start(Floor::TwoObjects).await;
     let load = |seconds| cluster.load_from(Requester::default(), Limits::default(), seconds);
     let usual = load(2).await.log_puts;
     cluster.load_from(Requester::default(), requests(100), 3).await;
@@ -233,7 +256,7 @@ async fn batches_stay_few_for_some_seconds_after_their_confirmations_have_queued
 /// So it is when a busy store is slow to accept connections, and serves those that are open.
 #[tokio::test(start_paused = true)]
 async fn batches_become_few_while_some_confirmations_are_stuck_and_others_are_prompt() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start(Floor::TwoObjects).await;
     let load = |limits| cluster.load_from(Requester::default(), limits, 4);
     let usual = load(requests(2000)).await.log_puts;
     let limits = Limits { log_gets_stuck_for: Some(Duration::from_secs(1)), ..requests(2000) };
@@ -269,8 +292,14 @@ async fn a_recovery_reads_a_long_wal_only_once_from_a_narrow_store() {
 
 #[tokio::test(start_paused = true)]
 async fn a_healthy_store_keeps_its_carry_however_its_latencies_scatter() {
-    let healthy = Cluster::start().await.load(Limits::default(), 40).await;
-    assert!(healthy.p99() < PUT_P99 * 11 / 10 && healthy.refused == 0, "{:?}", healthy.p99());
+    for floor in Floor::BOTH {
+        let healthy = Cluster::start(floor).await.load(Limits::default(), 40).await;
+        assert!(
+            healthy.p99() < floor.p99() * 11 / 10 && healthy.refused == 0,
+            "{:?}",
+            healthy.p99()
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,6 +15,7 @@ use futures::future::join_all;
 use crate::faults::Faults;
 use crate::rebuild::lose_and_rebuild;
 use crate::rig::{Rig, SKIPPED, append, create, history, name, name_at, read_all, stamped};
+use crate::wal::wal_objects;
 
 #[tokio::test(start_paused = true)]
 async fn neither_the_database_nor_a_start_grows_with_the_streams() {
@@ -255,8 +256,14 @@ async fn an_outage_that_fills_the_wal_leaves_less_than_a_checkpoint_to_replay() 
     let checkpoint_slots = node.gauges().uncheckpointed_limit_bytes / 4 / body.len();
     drop(node);
 
+    let mut objects = wal_objects(&*rig.store).await;
+    objects.retain(|object| object.has_new_entries());
     let (new_owner, faults) = rig.start_faulty().await;
-    let slots_read = BTreeSet::from_iter(faults.calls("get log/")).len();
+    // Afterwards the audit reads the first bytes of every key.
+    let recovery = faults.calls("").into_iter().take_while(|call| !call.starts_with("sql finish"));
+    let recovery = BTreeSet::from_iter(recovery);
+    let slots_read =
+        objects.iter().filter(|it| recovery.contains(&format!("get {}", it.key))).count();
     assert!(slots_read < checkpoint_slots + 128, "{slots_read} slots were read");
     assert_eq!(read_all(&new_owner, &name(0)).await.unwrap().len(), stored as usize);
 }

@@ -514,7 +514,7 @@ fn with_log_buckets() -> Rig {
 }
 
 async fn has_wal(rig: &Rig, bucket: &str) -> bool {
-    rig.log_stores.slots(bucket).await.iter().any(|slot| slot.bytes > 0)
+    rig.log_stores.wal_objects(bucket).await.iter().any(|object| !object.batches.is_empty())
 }
 
 #[tokio::test(start_paused = true)]

@@ -131,14 +131,18 @@ async fn a_large_batch_is_sent_again_only_once_it_has_had_time_to_transfer() {
     let (node, faults) = rig.start_faulty().await;
     create(&node, &name(0)).await;
 
+    // By then the idle batch is written. The blanks of further keys are not counted.
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let keys = rig.keys("log/").await;
+    let writes = || keys.iter().map(|key| faults.calls(&format!("put {key}")).len()).sum::<usize>();
     let upload = faults.hold("put log/");
-    let before = faults.calls("put log/").len();
+    let before = writes();
     let _answer = node.call(name(0), random_append(&rig.host, 8 << 20));
     upload.caught(1).await;
     rig.host.sleep(Duration::from_millis(350)).await;
-    assert_eq!(faults.calls("put log/").len(), before + 1);
+    assert_eq!(writes(), before + 1);
     rig.host.sleep(Duration::from_millis(100)).await;
-    assert_eq!(faults.calls("put log/").len(), before + 2);
+    assert_eq!(writes(), before + 2);
 }
 
 #[tokio::test(start_paused = true)]

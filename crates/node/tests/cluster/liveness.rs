@@ -217,7 +217,7 @@ async fn a_node_whose_reads_or_writes_alone_hang_is_sealed_as_soon_as_one_that_i
     }
 }
 
-/// Whether an append is answered in time that is sent as its owner's GETs begin to hang.
+/// Whether an append is answered in time that is sent as its owner's GETs begin to hang, and the shards move in time.
 async fn fails_over_in_time(latency: Duration) -> bool {
     let rig = Rig::new();
     let nodes = [rig.start_faulty().await, rig.start_faulty().await, rig.start_faulty().await];
@@ -228,7 +228,11 @@ async fn fails_over_in_time(latency: Duration) -> bool {
         faults.delay_reads(latency);
     }
     let _hold = nodes[2].1.hold("get");
-    nodes[0].0.call(name, stamped(0, "x")).await.is_ok()
+    let (owner, deadline) = (nodes[2].0.epoch().unwrap(), rig.host.sleep(Duration::from_secs(10)));
+    let is_answered = nodes[0].0.call(name, stamped(0, "x")).await.is_ok();
+    // An append needs no GET, so the owner may have answered it.
+    deadline.await;
+    is_answered && nodes[0].0.map().shards_of(owner).next().is_none()
 }
 
 #[tokio::test(start_paused = true)]

@@ -187,7 +187,7 @@ async fn deleted_trimmed_and_expired_records_leave_the_bucket_untouched() {
     rig.until("no orphans", async || rig.verify().await.unreferenced.is_empty()).await;
     let verification = rig.verify().await;
     assert_eq!((verification.streams, verification.live_bytes), (1, 0));
-    assert!(rig.keys("log/").await.is_empty());
+    assert!(wal::wal_objects(&*rig.store).await.iter().all(|object| object.batches.is_empty()));
 }
 
 #[tokio::test(start_paused = true)]

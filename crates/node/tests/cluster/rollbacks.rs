@@ -14,6 +14,7 @@ use freshet_storage::{Put, keys};
 
 use crate::faults::Faults;
 use crate::rig::{Rig, append, create, is_behind, name, name_at, plan_shard, read_all, soon};
+use crate::wal::wal_objects;
 
 async fn is_refused(rig: &Rig, backup: MemoryBackup) -> bool {
     rig.database.restore(backup);
@@ -78,14 +79,14 @@ async fn a_sweep_deletes_nothing_for_a_commit_that_no_marker_shows() {
     let (coordinator, (owner, faults)) = (rig.start(1).await, rig.start_faulty().await);
     let (backup, collection) = (rig.database.backup(), faults.hold("sql snapshot"));
     create(&owner, &name_at(&owner)).await;
-    let wal = rig.keys("log/").await;
+    let wal = wal_objects(&*rig.store).await;
     rig.until("a checkpoint", async || rig.host.count(Event::Checkpointed) > 0).await;
     // The loss of this orphan shows that a sweep has deleted all that it would.
     let orphan = keys::run_object(ObjectId { node: NodeEpoch(999), serial: 0 });
     rig.store.put(&orphan, Vec::new(), Put::Overwrite).await.unwrap();
     rig.host.sleep(Duration::from_secs(30)).await;
     assert!(!rig.keys("runs/").await.contains(&orphan));
-    assert!(!wal.is_empty() && rig.keys("log/").await == wal);
+    assert!(!wal.is_empty() && wal_objects(&*rig.store).await.starts_with(&wal));
 
     drop(collection);
     rig.until_trimmed().await;

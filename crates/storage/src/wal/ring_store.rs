@@ -19,7 +19,7 @@ use super::buckets::{WalBucket, WalBuckets};
 use super::object::{BLANK_BYTES, Contents, SlotObject, blank_body};
 use crate::keys::WalKeys;
 use crate::store::retrying::READS_BEFORE_DAMAGE;
-use crate::{StorePriority, Tag, Tagged, Unreadable, timing};
+use crate::{RetryingStore, StorePriority, Tag, Tagged, Unreadable, timing};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Landing {
@@ -75,14 +75,14 @@ impl RingStore {
     /// and then each key.
     pub async fn make_keys(&self, bucket: usize, keys: &[RingKey]) -> Option<Vec<RingKey>> {
         let (tags, bucket) = (&self.tags[bucket], self.bucket(bucket));
-        let store = bucket.store.with_priority(StorePriority::Recovery);
+        let store = bucket.store.with_priority(StorePriority::Blank);
         let blank = || blank_body(self.log.node, store.host().random());
         join_all(keys.iter().map(async |&key| store.create(&self.log.key(key), blank).await)).await;
         if !self.is_own(bucket).await {
             return None;
         }
         let read_back = async |&key: &RingKey| {
-            let found = self.read(bucket, key, BLANK_BYTES).await.transpose()?.ok();
+            let found = self.read(&store, key, BLANK_BYTES).await.transpose()?.ok();
             let is_open = |found: &Tagged| {
                 let contents = Contents::parse(self.log.node, key.first_slot(), &found.body);
                 matches!(contents, Contents::Open | Contents::Torn)
@@ -170,6 +170,8 @@ impl RingStore {
         mut tag: Option<Tag>,
     ) -> Result<Tag, Landing> {
         let store = bucket.store.with_priority(StorePriority::Log);
+        // As requests of the log's own class, reads would dilute that class's signal of congestion.
+        let reader = bucket.store.with_priority(StorePriority::Recovery);
         let key = self.log.key(object.cut.key);
         let mut backoff = Backoff::new(store.host(), "a write to the log");
         let mut bad_reads = 0;
@@ -181,7 +183,7 @@ impl RingStore {
                 return Ok(tag);
             }
             let own: Bytes = object.to_bytes();
-            match self.read(bucket, object.cut.key, own.len() as u64).await {
+            match self.read(&reader, object.cut.key, own.len() as u64).await {
                 Ok(Some(found)) if found.body == own => {
                     store.host().note(Event::SlotFoundOwn);
                     return Ok(found.tag);
@@ -211,11 +213,10 @@ impl RingStore {
     /// the writer would then replace what may be a fence.
     async fn read(
         &self,
-        bucket: &WalBucket,
+        store: &RetryingStore,
         key: RingKey,
         limit: u64,
     ) -> Result<Option<Tagged>, Unreadable> {
-        let store = bucket.store.with_priority(StorePriority::Recovery);
         let mut backoff = Backoff::new(store.host(), "a read of the log");
         loop {
             match store.try_get_tagged(&self.log.key(key), limit, Some(limit)).await? {

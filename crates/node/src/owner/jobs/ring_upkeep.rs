@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use freshet_core::BatchNo;
 use freshet_core::cluster::{ClusterMap, PurgeStage};
-use futures::future::join3;
+use futures::future::join4;
 
 use super::gc::GarbageCollector;
 use crate::context::NodeContext;
@@ -21,7 +22,13 @@ pub(crate) struct RingUpkeep {
 
 impl RingUpkeep {
     pub async fn run(self) {
-        join3(self.announce_keys(), self.renew_periodically(), self.renew_for_purges()).await;
+        join4(
+            self.announce_keys(),
+            self.announce_deletions(),
+            self.renew_periodically(),
+            self.renew_for_purges(),
+        )
+        .await;
     }
 
     /// Tells the database and a marker that the first keys exist, unless the first adoption could say so
@@ -34,6 +41,16 @@ impl RingUpkeep {
         self.rings.until_ready().await;
         if self.committer.lock().await.name_rings(|| self.rings.current()).await {
             self.gc.save_marker().await;
+        }
+    }
+
+    /// Tells the database of each ring that has been deleted, so that a sweep clears it from a log bucket
+    /// that was down at the time.
+    async fn announce_deletions(&self) {
+        let mut oldest = BatchNo(0);
+        loop {
+            oldest = self.rings.until_deleted_before(oldest + 1).await;
+            self.committer.lock().await.name_rings(|| self.rings.current()).await;
         }
     }
 

@@ -146,7 +146,12 @@ impl WalRings {
             *fill_until = first.max(*fill_until);
         }
         self.unblocked.notify_one();
-        until(&self.protocol, |protocol| (protocol.oldest_ring() >= first).then_some(())).await
+        self.until_deleted_before(first).await;
+    }
+
+    /// Waits until no ring is left that begins before `slot`, and returns the first slot of the oldest.
+    pub async fn until_deleted_before(&self, slot: BatchNo) -> BatchNo {
+        until(&self.protocol, |it| Some(it.oldest_ring()).filter(|&oldest| oldest >= slot)).await
     }
 
     pub(super) fn fill_until(&self) -> BatchNo {

@@ -8,6 +8,8 @@ pub enum StorePriority {
     Log,
     /// What a failover or a handoff waits for: WAL recovery, fences, markers and adoption.
     Recovery,
+    /// The blanks of the log's new keys, which are made some seconds before an append needs them.
+    Blank,
     /// The head of a cold stream, for which a request is waiting.
     Load,
     Checkpoint,
@@ -18,9 +20,10 @@ pub enum StorePriority {
 }
 
 impl StorePriority {
-    pub(super) const ALL: [Self; 7] = [
+    pub(super) const ALL: [Self; 8] = [
         Self::Log,
         Self::Recovery,
+        Self::Blank,
         Self::Load,
         Self::Checkpoint,
         Self::Replay,
