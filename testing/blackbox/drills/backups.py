@@ -20,12 +20,14 @@ async def a_backup_is_refused_once_an_object_has_been_deleted(node):
     await node.start("--checkpoint-every=200ms")
     records = [await node.noise("s", 100)]
     copy_database(database, backup)
-    older, seen = set(node.objects("log")), set()
+    records.append(later := await node.noise("s", 100))
+    holders = [file for file in node.objects("log") if later in file.read_bytes()]
+    assert holders
 
     async def a_later_object_is_gone():
-        records.append(await node.noise("s", 100))
-        seen.update(there := set(node.objects("log")))
-        return bool(seen - older - there)
+        for _ in range(50):
+            records.append(await node.noise("s", 100))
+        return not any(file.exists() and later in file.read_bytes() for file in holders)
 
     node.claim("the node deletes an object", await until(a_later_object_is_gone, 90))
     node.kill()

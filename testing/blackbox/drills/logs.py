@@ -52,12 +52,16 @@ async def a_restored_log_loses_nothing(node):
         node.kill()
 
 
-async def meet_a_long_gap(node, reports):
+async def meet_a_long_gap(node, reports, is_forgotten=False):
     """Listings take 3 s, longer than a recovery waits. The database is locked, so that no heartbeat tells of the log's end.
 
-    The progress `reports` are "kept", "lost", or "wound back" to those from before the lock."""
+    The progress `reports` are "kept", "lost", or "wound back" to those from before the lock.
+    The gap's keys are missing, or hold blanks again if it `is_forgotten`."""
     async def keys(prefix="log/1-"):
         return re.findall(r"<Key>(.*?)</Key>", (await call(store, "GET", f"/freshet?list-type=2&prefix={prefix}")).body.decode())
+
+    async def contents(prefix="log/1-"):
+        return {key: (await call(store, "GET", f"/freshet/{key}")).body for key in await keys(prefix)}
 
     async def answers(status):
         statuses.append((await node.send("HEAD", "s")).status)
@@ -67,21 +71,25 @@ async def meet_a_long_gap(node, reports):
     await node.start(*ON_S3, "--checkpoint-every=1h", **aws(store))
     first = await node.noise("s", 100)
     await asyncio.sleep(1)
-    earlier = {key: (await call(store, "GET", f"/freshet/{key}")).body for key in await keys("progress/")}
+    earlier = await contents("progress/")
     with closing(sqlite3.connect(node.folder / "meta.db", isolation_level=None)) as database:
         database.execute("begin exclusive")
         records = [first, *await killed_after(node, 100)]
-    log = await keys()
-    for key in log[20:-10] + await keys("acks/") + ([] if reports == "kept" else await keys("progress/")):
+    ring = await contents()
+    blank, log = min(ring.values(), key=len), [key for key, body in ring.items() if any(record in body for record in records)]
+    gap = [key for key in ring if log[40] <= key < log[-10]]
+    assert len(gap) > 70
+    for key in gap + ([] if reports == "kept" else await keys("progress/")):
         assert (await call(store, "DELETE", f"/freshet/{key}")).status == 204
-    if is_wound_back := reports == "wound back":
-        for key, body in earlier.items():
-            assert (await call(store, "PUT", f"/freshet/{key}", body)).status == 200
+    put_back = (dict.fromkeys(gap, blank) if is_forgotten else {}) | (earlier if reports == "wound back" else {})
+    for key, body in put_back.items():
+        assert (await call(store, "PUT", f"/freshet/{key}", body)).status == 200
+    is_traceless = is_forgotten and reports != "kept"
     await node.start(*ON_S3, "--checkpoint-every=200ms", "--sweep-every=1s", **aws(store))
     node.claim("it is stopped", await until(lambda: answers(500), 20))
-    node.claim("it is served first only if the reports are wound back", 200 in statuses, is_wound_back)
+    node.claim("it is served first only if neither a key nor a report shows the gap", 200 in statuses, is_traceless)
     node.claim("the status names the log", await node.status_says("log/1-"))
-    node.claim("and says whether the streams have gone on", "gone on" in node.status, is_wound_back)
+    node.claim("and says whether the streams have gone on", "gone on" in node.status, is_traceless)
     await node.command("cluster", "retry")
     node.kill()
     await node.start(*ON_S3, "--sweep-every=1s", **aws(store))
@@ -96,19 +104,24 @@ async def meet_a_long_gap(node, reports):
 
 
 async def a_long_gap_is_found_before_the_failover(node):
-    await meet_a_long_gap(node, reports="kept")
+    await meet_a_long_gap(node, reports="kept", is_forgotten=True)
 
 
 async def a_long_gap_is_found_before_the_failover_though_the_progress_reports_are_lost(node):
     await meet_a_long_gap(node, reports="lost")
 
 
-async def a_long_gap_is_found_after_the_failover_if_the_progress_reports_are_wound_back(node):
+async def a_long_gap_is_found_before_the_failover_though_the_progress_reports_are_wound_back(node):
     await meet_a_long_gap(node, reports="wound back")
+
+
+async def a_long_gap_is_found_after_the_failover_if_the_store_forgets_it_and_the_reports(node):
+    await meet_a_long_gap(node, reports="wound back", is_forgotten=True)
 
 
 DRILLS = [
     a_restored_log_loses_nothing, a_long_gap_is_found_before_the_failover,
     a_long_gap_is_found_before_the_failover_though_the_progress_reports_are_lost,
-    a_long_gap_is_found_after_the_failover_if_the_progress_reports_are_wound_back,
+    a_long_gap_is_found_before_the_failover_though_the_progress_reports_are_wound_back,
+    a_long_gap_is_found_after_the_failover_if_the_store_forgets_it_and_the_reports,
 ]

@@ -40,7 +40,7 @@ pub enum Fault {
     ForgottenWrite,
     /// A PUT lands whatever its key holds.
     IgnoredCondition,
-    /// The first bucket loses its keys and its cookie.
+    /// The last bucket loses its keys and its cookie.
     EmptiedBucket,
 }
 

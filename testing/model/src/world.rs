@@ -141,7 +141,7 @@ impl World {
             }
             Step::Lose(place) => _ = store.keys.remove(&place),
             Step::Forget(place) => _ = store.keys.insert(place, Held::Blank),
-            Step::EmptyBucket => store.empty(0),
+            Step::EmptyBucket => store.empty(design.shape.buckets - 1),
         }
         self.faults += u8::from(matches!(
             step,

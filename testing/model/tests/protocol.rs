@@ -19,7 +19,8 @@ fn explore(design: Design, expected: &[&'static str]) {
     let checker = design.checker().finish_when(broken).spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     promises.into_iter().for_each(|promise| checker.assert_no_discovery(promise));
-    for name in expected.iter().chain(&[ALL_COMMITTED]) {
+    let commit = design.readers.contains(&ReadPurpose::Seal).then_some(&ALL_COMMITTED);
+    for name in expected.iter().chain(commit) {
         checker.assert_any_discovery(name);
     }
 }
@@ -85,7 +86,7 @@ mod promises {
 
     #[test]
     fn hold_if_any_one_key_is_lost_while_any_other_is_silent() {
-        holds(Design { faults: &[Fault::LostKey], repeats_blanks: true, ..one_bucket() });
+        holds(Design { faults: &[Fault::LostKey], ..one_bucket() });
     }
 
     #[test]
@@ -104,7 +105,7 @@ mod promises {
 
     #[test]
     fn hold_whenever_one_of_three_buckets_is_emptied() {
-        holds(Design { faults: &[Fault::EmptiedBucket], ..Design::sound(3, 2, 2) });
+        holds(Design { faults: &[Fault::EmptiedBucket], ..three_buckets() });
     }
 
     #[test]
@@ -159,6 +160,13 @@ mod limits {
         for design in [one_bucket(), three_buckets()] {
             breaks(NOTHING_BEYOND_THE_END, Design { faults: &[Fault::ForgottenWrite], ..design });
         }
+    }
+
+    #[test]
+    fn a_lost_key_that_a_late_blank_makes_again_is_like_a_forgotten_write() {
+        let design = Design { faults: &[Fault::LostKey], repeats_blanks: true, ..one_bucket() };
+        holds(Design { is_patient: true, ..design });
+        breaks(NOTHING_BEYOND_THE_END, design);
     }
 
     #[test]

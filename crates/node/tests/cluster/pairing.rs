@@ -225,7 +225,8 @@ async fn no_shard_changes_hands_on_fences_that_a_store_without_conditions_has_ta
         let ((sealer, faults), owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
         write_a_record(&owner).await;
 
-        let fences = begins_while_fencing.then(|| faults.hold("put log/"));
+        let to_wal: &str = format!("put log/{}-", owner.epoch().unwrap()).leak();
+        let fences = begins_while_fencing.then(|| faults.hold(to_wal));
         drop(owner);
         if let Some(fences) = &fences {
             fences.caught(1).await;
@@ -234,7 +235,7 @@ async fn no_shard_changes_hands_on_fences_that_a_store_without_conditions_has_ta
         drop(fences);
         assert_eq!(soon(sealer.stopped()).await, Fatal::Unconditional);
         assert_eq!(faults.calls("sql finish"), [""; 0]);
-        assert_eq!(faults.calls("put log/").is_empty(), !begins_while_fencing);
+        assert_eq!(faults.calls(to_wal).is_empty(), !begins_while_fencing);
     }
 }
 

@@ -12,7 +12,7 @@ use crate::backups::Vault;
 use crate::faults::Faults;
 use crate::rebuild::{REPLACE, move_shard, try_rebuild};
 use crate::rig::{Rig, append, create, name, name_at, owns};
-use crate::wal::wal_objects;
+use crate::wal::{Harm, wal_objects};
 
 async fn marker_of(rig: &Rig, node: &Node) -> String {
     let is_own = |key: &String| ProgressMarker::parse(key).map(|it| it.node) == node.epoch();
@@ -193,6 +193,7 @@ async fn the_loss_of_a_marker_and_its_receipt_is_noticed_after_the_wal_has_been_
         }
         rig.until_trimmed_where(|it| Some(it) == node.epoch()).await;
         drop(node);
+        forget_wals(&rig).await;
         let lost = [rig.keys("marks/").await, rig.keys("receipts/").await].concat();
         rig.store.delete(&lost).await.unwrap();
         rig.store.put(&earlier, vec![body], Put::IfAbsent).await.unwrap();
@@ -284,12 +285,20 @@ async fn a_run_shows_that_its_nodes_earlier_marker_lacks_a_trimmed_part_of_the_w
     create(&node, &name(0)).await;
     rig.until_trimmed().await;
     drop(node);
+    forget_wals(&rig).await;
     lose_all_markers_and_receipts(&rig).await;
     rig.store.put(&earlier, vec![body], Put::IfAbsent).await.unwrap();
 
     let backup = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
     assert!(matches!(backup, Err(BackupError::DamagedCluster(_))), "{backup:?}");
     assert!(matches!(try_rebuild(&rig, REPLACE).await, Err(RebuildError::Gap(_))));
+}
+
+/// A trimmed batch stays in its ring for a lap, and could be replayed from there. This leaves no trace of any.
+async fn forget_wals(rig: &Rig) {
+    for object in wal_objects(&*rig.store).await {
+        object.harm(&*rig.store, Harm::Forgotten).await;
+    }
 }
 
 async fn lose_all_markers_and_receipts(rig: &Rig) {

@@ -462,17 +462,21 @@ async fn forgotten_writes_in_more_than_a_window_of_slots_are_found_without_a_rep
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_only_object_beyond_a_gap_is_waited_for_though_its_reads_fail() {
-    let log = DeadLog::of(28, false).await;
-    log.harm(6..29, Harm::Forgotten).await;
-    log.writes[28][0].restore(&*log.rig.store).await;
-    let faults = log.faults();
-    faults.fail_reads(log.key(28), StoreError::Failed("500".to_owned()));
-    let new_owner = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
-    assert_eq!(read_all(&new_owner, &name(0)).await, Err(Refusal::Unavailable));
+async fn a_gap_is_found_though_the_reads_of_the_only_object_beyond_it_fail_at_first() {
+    for harm in [Harm::Lost, Harm::Forgotten] {
+        let log = DeadLog::of(28, false).await;
+        log.harm(6..29, harm).await;
+        log.writes[28][0].restore(&*log.rig.store).await;
+        let faults = log.faults();
+        faults.fail_reads(log.key(28), StoreError::Failed("500".to_owned()));
+        let new_owner = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+        let read = read_all(&new_owner, &name(0)).await;
+        // Forgotten writes leave no trace but that object, so only the audit can find them.
+        assert!(read.is_err() || harm == Harm::Forgotten, "{read:?}");
 
-    faults.mend_reads();
-    log.rig.until("the stop", async || new_owner.map().has_stopped(log.node)).await;
+        faults.mend_reads();
+        log.rig.until("the stop", async || new_owner.map().has_stopped(log.node)).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -710,12 +714,13 @@ async fn a_heartbeat_of_an_unknown_version_is_not_taken_to_say_that_nothing_was_
     log.lose(6..76).await;
     log.rig.database.write_heartbeat(log.node, Bytes::from_static(&[u8::MAX])).await.unwrap();
     let faults = log.faults();
-    let _listings = faults.hold("list log/1-");
+    let listings = faults.hold("list log/1-");
     let new_owner = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
     let stored = new_owner.call(name(0), stamped(5, "new")).await;
     assert!(stored.is_err(), "the stream goes on from before the gap");
 
     log.restore(6..76).await;
+    drop(listings);
     assert_eq!(log.read_once_served(&new_owner).await, bodies(130));
 }
 

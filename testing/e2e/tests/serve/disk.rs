@@ -70,12 +70,14 @@ async fn a_node_that_has_filled_its_disk_restarts_reads_deletes_and_takes_append
     // The log and its checkpoint take room side by side for a while, so only a refusal that
     // outlasts the log shows a disk that is full of records.
     let log = node.dir.path().join("freshet-data/bucket/log/1-32");
+    let is_large = |file: fs::DirEntry| file.metadata().is_ok_and(|it| it.len() > 4096);
+    let holds_a_record = || fs::read_dir(&log).unwrap().flatten().any(is_large);
     let mut is_full = false;
     while !is_full {
         while large.post(&large_record()).send().await.unwrap().status() == 204 {
             sleep(Duration::from_millis(10)).await;
         }
-        until("an empty log", async || fs::read_dir(&log).unwrap().count() == 0).await;
+        until("a log without records", async || !holds_a_record()).await;
         sleep(Duration::from_millis(300)).await;
         is_full = large.post(&large_record()).send().await.unwrap().status() != 204;
     }

@@ -36,7 +36,10 @@ async fn the_status_names_a_lost_log_object_and_its_stream_is_whole_once_it_is_b
     let log = node.dir.path().join("freshet-data/bucket/log/1-32");
     let away = node.dir.path().join("away");
     let mut lost = Vec::from_iter(fs::read_dir(&log).unwrap().map(|slot| slot.unwrap().path()));
-    // The last object stays. It states that the first batch was durable, so it does not carry that.
+    // The smallest files are blanks. Of the others the last stays, which does not carry the first batch.
+    let size = |slot: &PathBuf| slot.metadata().unwrap().len();
+    let blank = lost.iter().map(size).min().unwrap();
+    lost.retain(|slot| size(slot) > blank);
     lost.sort();
     lost.pop();
     fs::create_dir(&away).unwrap();
@@ -47,7 +50,7 @@ async fn the_status_names_a_lost_log_object_and_its_stream_is_whole_once_it_is_b
     let stream = node.stream("s", Version::Http1);
     stream.get("").expect(500).await;
     let status = node.order("status").await;
-    assert!(status.contains("node 1 are stopped: log/1-32/000000000000"), "{status}");
+    assert!(status.contains("node 1 are stopped: log/1-32/r000000000000-00000"), "{status}");
     assert!(node.order("retry").await.contains("the recovery of node 1"));
 
     lost.iter().for_each(|slot| fs::rename(hidden(slot), slot).unwrap());
