@@ -1,6 +1,7 @@
 //! Three nodes under a steady load, on a store that is the bottleneck. The clock is simulated, so
 //! the latencies here do not depend on the machine.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -242,15 +243,26 @@ async fn a_failover_takes_under_ten_seconds_on_a_store_that_serves_few_requests(
     assert!(slowest < Duration::from_secs(10) && short.refused == 0, "{slowest:?}");
 }
 
+/// A burst of deletions can stall a store that serves few requests for seconds.
 #[tokio::test(start_paused = true)]
-async fn batches_stay_few_for_some_seconds_after_their_confirmations_have_queued() {
+async fn a_shortage_of_requests_leaves_no_wal_objects_to_delete() {
     let cluster = Cluster::start(Floor::TwoObjects).await;
-    let load = |seconds| cluster.load_from(Requester::default(), Limits::default(), seconds);
-    let usual = load(2).await.log_puts;
+    cluster.load_from(Requester::default(), Limits::default(), 2).await;
     cluster.load_from(Requester::default(), requests(100), 3).await;
-    let after = load(2).await.log_puts;
-    assert!(after < usual / 4, "{after} PUTs, against {usual}");
+    let keys = BTreeSet::from_iter(cluster.rig.keys("log/").await);
+    cluster.load_from(Requester::default(), Limits::default(), 2).await;
     cluster.recovers().await;
+    assert!(keys.is_subset(&BTreeSet::from_iter(cluster.rig.keys("log/").await)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_its_first_lap_a_busy_writer_makes_one_request_for_each_batch() {
+    let cluster = Cluster::start(Floor::TwoObjects).await;
+    cluster.load(Limits::default(), 25).await;
+    let read_before = cluster.store.traffic.lock().log_bytes_read;
+    let Outcome { log_puts, .. } = cluster.load(Limits::default(), 10).await;
+    assert!(log_puts < 3 * 50 * 10 * 21 / 20, "{log_puts} PUTs");
+    assert_eq!(cluster.store.traffic.lock().log_bytes_read, read_before);
 }
 
 /// So it is when a busy store is slow to accept connections, and serves those that are open.

@@ -187,7 +187,9 @@ async fn deleted_trimmed_and_expired_records_leave_the_bucket_untouched() {
     rig.until("no orphans", async || rig.verify().await.unreferenced.is_empty()).await;
     let verification = rig.verify().await;
     assert_eq!((verification.streams, verification.live_bytes), (1, 0));
-    assert!(wal::wal_objects(&*rig.store).await.iter().all(|object| object.batches.is_empty()));
+    let objects = async || wal::wal_objects(&*rig.store).await;
+    assert!(!objects().await.iter().any(|it| it.body.windows(6).any(|bytes| bytes == b"doomed")));
+    rig.until("no entries", async || objects().await.iter().all(|it| it.batches.is_empty())).await;
 }
 
 #[tokio::test(start_paused = true)]

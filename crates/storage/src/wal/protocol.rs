@@ -190,11 +190,17 @@ impl WriterProtocol {
         self.unmade.iter_mut().for_each(|unmade| unmade.retain(|key| key.ring >= first));
     }
 
-    /// Whether a majority of the buckets has the keys of the next slot, and of a whole window after it.
+    /// How many more slots could be cut with the keys that a majority of the buckets has. Each needs its
+    /// own, and those of a whole window after it.
+    pub fn spare_keys(&self) -> u64 {
+        let mut ready = self.rings.ready;
+        ready.sort_unstable();
+        let end = ready[MOST_WAL_BUCKETS - majority_of(self.shape.buckets)];
+        end.0.saturating_sub(self.next_slot().0 + u64::from(self.shape.window))
+    }
+
     pub fn has_keys(&self) -> bool {
-        let last = self.next_slot() + u64::from(self.shape.window);
-        let ready = self.rings.ready.iter().filter(|&&ready| ready > last);
-        ready.count() >= majority_of(self.shape.buckets)
+        self.spare_keys() > 0
     }
 
     fn key(&self, slot: BatchNo) -> RingKey {

@@ -1,11 +1,12 @@
 //! The [writer's protocol](WriterProtocol) as an owner's tasks share it, and the upkeep of its keys.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::BatchNo;
 use freshet_core::cluster::Rings;
-use freshet_host::watch;
+use freshet_host::{Host, Instant, watch};
 use freshet_storage::keys::WalKeys;
 use freshet_storage::markers::Adoptions;
 use freshet_storage::wal::{RingStore, WalBuckets, WriterProtocol};
@@ -20,11 +21,14 @@ use crate::wait::until;
 const FIRST_SPARE_KEYS: usize = 16;
 
 pub(crate) struct WalRings {
+    host: Host,
     pub(super) store: RingStore,
     window: u16,
     protocol: watch::Sender<WriterProtocol>,
     /// A node that has never been about to own a shard has no keys.
     is_wanted: watch::Sender<bool>,
+    /// For each bucket, when it was asked for the keys that it is making now.
+    making_since: Mutex<Vec<Option<Instant>>>,
     /// The writer cuts batches, if only empty ones, until those before this one are durable.
     fill_until: Mutex<BatchNo>,
     /// Notified when the writer may have a slot to cut that it had not before.
@@ -46,6 +50,8 @@ impl WalRings {
         });
         let protocol = WriterProtocol::new(context.config.wal_shape(store.bucket_count()));
         Arc::new(Self {
+            host: context.host.clone(),
+            making_since: vec![None; store.bucket_count()].into(),
             store,
             window: keys.window,
             protocol: watch::Sender::new(protocol),
@@ -104,14 +110,29 @@ impl WalRings {
                 (!keys.is_empty()).then_some(keys)
             };
             let keys = until(&self.protocol, unmade).await;
+            self.making_since.lock()[bucket] = Some(self.host.now());
             let made = self.store.make_keys(bucket, &keys).await;
             self.step(|it| made.iter().flatten().for_each(|&key| it.note_ready(bucket, key)));
             self.unblocked.notify_one();
             if made.is_none() {
                 return;
             }
+            self.making_since.lock()[bucket] = None;
             most = usize::MAX;
         }
+    }
+
+    /// The least time between two cuts, for the spare keys to last twice as long as a majority of the
+    /// buckets has taken over the next ones so far.
+    ///
+    /// A store that is slow to make keys thus gets fewer and larger batches. At its usual pace the writer
+    /// would use up its keys, and then take no append at all until more were ready.
+    pub(super) fn key_ration(&self) -> Duration {
+        let now = self.host.now();
+        let mut began = Vec::from_iter(self.making_since.lock().iter().map(|it| it.unwrap_or(now)));
+        began.sort_unstable();
+        let waited = now - began[(began.len() - 1) / 2];
+        waited * 2 / self.read(WriterProtocol::spare_keys).max(1) as u32
     }
 
     /// Frees the keys of the slots before `marked`, a committed trim point that a marker shows. They are

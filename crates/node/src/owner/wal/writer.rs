@@ -95,6 +95,8 @@ struct WriterConditions {
     has_backpressure: bool,
     /// The age at which a batch in flight is sent again.
     hedge_after: Duration,
+    /// The least time between two cuts, while new keys are slow to come.
+    pause: Duration,
     /// Whether the carry budget has room.
     may_carry: bool,
     /// Somebody waits for a batch that has not landed, although no PUT is in flight: a slot was spoiled.
@@ -178,7 +180,9 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let lag = age.saturating_sub(transfer);
         let was_reached = self.wal.open_batch().has_reached_lag_limit();
         let allowed = self.lag_limit.update(now, lag, was_reached);
-        self.wal.limit_lag(allowed, self.in_flight.iter().map(|(_, batch)| batch));
+        let ration = self.wal.rings.key_ration().min(WAL_MAX_INTERVAL);
+        let pause = if ration > self.configured_interval() { ration } else { Duration::ZERO };
+        self.wal.limit_lag(allowed, pause, self.in_flight.iter().map(|(_, batch)| batch));
 
         // A batch that is merely queued must not be hedged: that takes bandwidth the store lacks.
         let has_backpressure = allowed.is_some();
@@ -187,7 +191,9 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         }
         let min_queueing = if has_backpressure { WAL_TARGET_LAG } else { Duration::ZERO };
         let queueing = capacity.queueing_delay.unwrap_or_default().max(min_queueing);
-        let hedge_after = scale_to_store(WAL_HEDGE_AFTER, &capacity) + transfer + queueing * 2;
+        // A store that is quick with small objects need not be so with a large one.
+        let margin = scale_to_store(WAL_HEDGE_AFTER, &capacity).max(transfer.min(WAL_HEDGE_AFTER));
+        let hedge_after = margin + transfer + queueing * 2;
 
         // If batches are late in spite of carry, all PUTs are slow, and more bytes would add to
         // that.
@@ -199,7 +205,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             0
         });
         let is_stranded = has_no_puts && self.in_flight_since().is_some();
-        WriterConditions { now, capacity, has_backpressure, hedge_after, may_carry, is_stranded }
+        WriterConditions { now, capacity, has_backpressure, hedge_after, pause, may_carry, is_stranded }
     }
 
     /// When the oldest batch was cut that somebody waits for. Nobody waits for an empty one.
@@ -247,7 +253,8 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             }
             None => return None,
         };
-        Some((due.max(conditions.now + conditions.capacity.wait), reason))
+        let allowed = (conditions.now + conditions.capacity.wait).max(self.last_cut + conditions.pause);
+        Some((due.max(allowed), reason))
     }
 
     /// When to cut the second object of a batch that has none. A busy writer's next batch serves as that.
