@@ -51,6 +51,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 ## Stores
 
 - [Other stores, and their contract](other-stores.md): one suite tests every store, nodes repeat its essential test, and uploads to every provider have a checksum.
+- [Conditional replacement](conditional-replacement.md): tags and `If-Match` on every store, how a directory swaps without a lock, and what nodes test.
 
 ## Damage
 

@@ -14,8 +14,9 @@ pub enum Fatal {
     #[error(transparent)]
     Mismatch(#[from] Mismatch),
     #[error(
-        "the store overwrote an object despite If-None-Match; Freshet needs a store that honours \
-         conditional writes. If it did before, undo what has changed, such as a proxy or the \
+        "the store overwrote an object despite If-None-Match, or took If-Match with a wrong tag or \
+         for a missing key; Freshet needs a store that honours conditional writes. Upgrade the \
+         store, or if it honoured them before, undo what has changed, such as a proxy or the \
          bucket's versioning. `freshet check-store` tests it"
     )]
     Unconditional,

@@ -76,7 +76,8 @@ pub enum RebuildError {
     #[error("a write-ahead log was written by another release: {0}")]
     Format(#[from] DecodeError),
     #[error(
-        "the store ignores If-None-Match, so old nodes cannot be fenced; see `freshet check-store`"
+        "the store ignores If-None-Match or If-Match, so old nodes cannot be fenced; see \
+         `freshet check-store`"
     )]
     Unconditional,
     #[error("another process has taken the bucket or the database meanwhile; run this again")]

@@ -84,6 +84,12 @@ pub(crate) fn condition_check(node: NodeEpoch) -> String {
     format!("{CHECKS}{}", node.0 % 1024)
 }
 
+/// A key without an object, which a node tries to replace. It is new each time, since an unsound store
+/// creates the object.
+pub(crate) fn missing_check(random: u64) -> String {
+    format!("{CHECKS}missing-{random:016x}")
+}
+
 /// What the keys of one run of the contract's tests begin with.
 pub(crate) fn contract_prefix(random: u64) -> String {
     format!("{CONTRACT}{random:016x}-")

@@ -124,6 +124,8 @@ pub const CARRY_REGROWTH: Duration = Duration::from_secs(9);
 pub const CONTRACT_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// The pause between attempts. The few of them outlast a limit of one write a second to a key.
 pub const CONTRACT_RETRY_PAUSE: Duration = Duration::from_millis(600);
+/// How long an object is left alone before writers race to replace it.
+pub(crate) const CONTRACT_REWRITE_PAUSE: Duration = Duration::from_secs(1);
 /// The highest median latency that passes. Above it, most requests would count as late.
 pub const SLOWEST_USABLE_STORE: Duration =
     HIGHEST_BASELINE.saturating_mul(2).saturating_add(LATENESS_MARGIN);

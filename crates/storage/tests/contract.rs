@@ -24,6 +24,10 @@ enum Quirk {
     CachesAbsence,
     CachesObjects,
     IgnoresConditions,
+    IgnoresTags,
+    ReplacesMissingKeys,
+    RefusesEveryTag,
+    ComparesTagBeforeUpload,
     TakesEmptyForAbsent,
     TestsConditionBeforeUpload,
     StoresLoserOfRace,
@@ -81,7 +85,9 @@ impl QuirkyStore {
 #[async_trait]
 impl Store for QuirkyStore {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
-        let before = self.inner.get(key, None).await.ok();
+        let before = self.inner.get_tagged(key, None).await.ok();
+        let was_allowed = mode.allows(before.as_ref().map(|it| &it.tag));
+        let (before, has_tag) = (before.map(|it| it.body), matches!(mode, Put::IfMatch(_)));
         let is_raced = self.upload(key, body.iter().map(Bytes::len).sum()).await;
         if self.corrupts_uploads && self.quirk != Quirk::IgnoresChecksums {
             return Err(StoreError::Denied("400 BadDigest".into()));
@@ -93,7 +99,11 @@ impl Store for QuirkyStore {
             Quirk::RefusesEveryRacer if is_raced => return Err(StoreError::Exists),
             Quirk::IgnoresConditions => Put::Overwrite,
             Quirk::TakesEmptyForAbsent if before == Some(Bytes::new()) => Put::Overwrite,
-            Quirk::TestsConditionBeforeUpload if before.is_none() => Put::Overwrite,
+            Quirk::TestsConditionBeforeUpload if !has_tag && was_allowed => Put::Overwrite,
+            Quirk::ComparesTagBeforeUpload if has_tag && was_allowed => Put::Overwrite,
+            Quirk::IgnoresTags if has_tag && before.is_some() => Put::Overwrite,
+            Quirk::ReplacesMissingKeys if has_tag && before.is_none() => Put::Overwrite,
+            Quirk::RefusesEveryTag if has_tag => return Err(StoreError::Exists),
             _ => mode,
         };
         let is_tenth = self.state.lock().puts.is_multiple_of(10);
@@ -205,7 +215,11 @@ async fn each_defect_breaks_its_own_rules_and_no_others() {
         (Quirk::DeniesAbsentObjects, &[Access, ReadAfterWrite, Deletion, Checksums]),
         (Quirk::CachesAbsence, &[ReadAfterWrite]),
         (Quirk::CachesObjects, &[ReadAfterWrite]),
-        (Quirk::IgnoresConditions, &[ConditionalWrites, Races]),
+        (Quirk::IgnoresConditions, &[ConditionalWrites, Replacement, Races]),
+        (Quirk::IgnoresTags, &[Replacement, Races]),
+        (Quirk::ReplacesMissingKeys, &[Replacement]),
+        (Quirk::RefusesEveryTag, &[Replacement, Races]),
+        (Quirk::ComparesTagBeforeUpload, &[Races]),
         (Quirk::TakesEmptyForAbsent, &[ConditionalWrites]),
         (Quirk::TestsConditionBeforeUpload, &[Races]),
         (Quirk::StoresLoserOfRace, &[Races]),

@@ -11,6 +11,8 @@ use crate::stats::{Stats, top_prefix};
 #[derive(Default)]
 pub struct Bucket {
     objects: BTreeMap<String, Object>,
+    /// What each key held before its last write, if anything.
+    replaced: HashMap<String, Object>,
     /// Kept up to date so that `/stats` never walks the objects.
     usage_by_prefix: HashMap<String, Usage>,
     writes: u64,
@@ -45,24 +47,43 @@ impl Bucket {
 
     /// Returns the new object's ETag.
     pub fn put(&mut self, key: &str, body: Bytes) -> String {
-        self.remove(key);
-        let usage = self.usage(key);
-        usage.objects += 1;
-        usage.bytes += body.len() as u64;
+        if let Some(earlier) = self.take(key) {
+            self.replaced.insert(key.to_owned(), earlier);
+        }
         self.writes += 1;
         let etag = format!("{:032x}", self.writes);
-        let object = Object { body, etag: etag.clone(), modified: SystemTime::now() };
-        self.objects.insert(key.to_owned(), object);
+        self.insert(key, Object { body, etag: etag.clone(), modified: SystemTime::now() });
         etag
     }
 
     /// Returns whether there was such an object.
     pub fn remove(&mut self, key: &str) -> bool {
-        let Some(object) = self.objects.remove(key) else { return false };
+        self.replaced.remove(key);
+        self.take(key).is_some()
+    }
+
+    /// Undoes the last write to `key`. Returns whether there was one.
+    pub fn forget_write(&mut self, key: &str) -> bool {
+        let was_written = self.take(key).is_some();
+        if let Some(earlier) = self.replaced.remove(key) {
+            self.insert(key, earlier);
+        }
+        was_written
+    }
+
+    fn insert(&mut self, key: &str, object: Object) {
+        let usage = self.usage(key);
+        usage.objects += 1;
+        usage.bytes += object.body.len() as u64;
+        self.objects.insert(key.to_owned(), object);
+    }
+
+    fn take(&mut self, key: &str) -> Option<Object> {
+        let object = self.objects.remove(key)?;
         let usage = self.usage(key);
         usage.objects -= 1;
         usage.bytes -= object.body.len() as u64;
-        true
+        Some(object)
     }
 
     /// Damages an object and leaves its ETag and date alone. Returns whether it has that bit.

@@ -46,6 +46,13 @@ pub struct Faults {
     pub torn_rate: f64,
     /// GETs whose answer has one bit flipped. The object stays sound.
     pub flip_rate: f64,
+    /// PUTs that arrive a second time, `duplicate_ms` later and with the same condition.
+    pub duplicate_rate: f64,
+    pub duplicate_ms: u64,
+    /// `If-Match` passes with any tag, if the key exists.
+    pub ignores_tags: bool,
+    /// `If-Match` passes if the key is missing.
+    pub replaces_missing_keys: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -26,6 +26,7 @@ struct Damage {
 #[serde(rename_all = "snake_case")]
 enum Harm {
     Lose,
+    ForgetWrite,
     FlipBit(u64),
 }
 
@@ -71,6 +72,7 @@ async fn set_conditions(State(store): State<Arc<Store>>, Json(conditions): Json<
 async fn damage(State(store): State<Arc<Store>>, Json(damage): Json<Damage>) -> StatusCode {
     let found = store.in_bucket(&damage.bucket, |bucket| match damage.harm {
         Harm::Lose => bucket.remove(&damage.key),
+        Harm::ForgetWrite => bucket.forget_write(&damage.key),
         Harm::FlipBit(bit) => bucket.flip_bit(&damage.key, bit),
     });
     if found { StatusCode::OK } else { StatusCode::NOT_FOUND }
@@ -141,6 +143,12 @@ impl StoreControl {
     /// Makes an object vanish.
     pub async fn lose(&self, key: &str) -> Result<()> {
         self.damage(key, Harm::Lose).await.with_context(|| format!("losing {key}"))
+    }
+
+    /// Undoes the last write to a key. The key gets back its earlier object with that object's tag, or
+    /// vanishes if it had none. Only one earlier object is kept.
+    pub async fn forget_write(&self, key: &str) -> Result<()> {
+        self.damage(key, Harm::ForgetWrite).await.with_context(|| format!("winding back {key}"))
     }
 
     /// Flips one bit of a stored object, counted from its start. A second call repairs it.

@@ -13,7 +13,7 @@ use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use tokio::time::{Instant, sleep_until};
 
 use crate::bucket::{Bucket, with_flipped_bit};
-use crate::conditions::{Conditions, PutFate, happens};
+use crate::conditions::{Conditions, Faults, PutFate, happens};
 use crate::{LOG_BUCKETS, Store, upload};
 
 const MAX_KEYS: i32 = 1000;
@@ -93,18 +93,24 @@ async fn reach(moment: Instant) {
 }
 
 /// Stores `body` if the request's preconditions hold, and returns its ETag.
-fn put_if(bucket: &mut Bucket, request: &PutObjectInput, body: Bytes) -> S3Result<String> {
+fn put_if(
+    bucket: &mut Bucket,
+    request: &PutObjectInput,
+    body: Bytes,
+    faults: Faults,
+) -> S3Result<String> {
     let current = bucket.get(&request.key);
     let matches = |condition: &ETagCondition| match condition {
         ETagCondition::Any => current.is_some(),
         ETagCondition::ETag(etag) => current.is_some_and(|object| object.etag == etag.value()),
     };
-    if request.if_match.is_some() && current.is_none() {
+    let ignores_tag =
+        if current.is_some() { faults.ignores_tags } else { faults.replaces_missing_keys };
+    let if_match = request.if_match.as_ref().filter(|_| !ignores_tag);
+    if if_match.is_some() && current.is_none() {
         return Err(s3_error!(NoSuchKey));
     }
-    if request.if_none_match.as_ref().is_some_and(matches)
-        || !request.if_match.as_ref().is_none_or(matches)
-    {
+    if request.if_none_match.as_ref().is_some_and(matches) || !if_match.is_none_or(matches) {
         return Err(s3_error!(PreconditionFailed));
     }
     Ok(bucket.put(&request.key, body))
@@ -130,14 +136,23 @@ impl S3 for Api {
         if let PutFate::LandsAfter(hang) = fate {
             lead += hang;
         }
-        let input = request.input;
+        let (input, faults) = (Arc::new(request.input), conditions.faults);
+        if happens(faults.duplicate_rate) {
+            let (store, input, body) = (self.0.clone(), input.clone(), body.clone());
+            tokio::spawn(async move {
+                reach(Instant::now() + lead + Duration::from_millis(faults.duplicate_ms)).await;
+                drop(store.in_bucket(&input.bucket, |bucket| put_if(bucket, &input, body, faults)));
+            });
+        }
         let landing = self.perform(input.bucket.clone(), lead, move |bucket| {
             match fate {
-                PutFate::Lands | PutFate::LandsAfter(_) => return put_if(bucket, &input, body),
-                PutFate::LandsButFails => drop(put_if(bucket, &input, body)),
+                PutFate::Lands | PutFate::LandsAfter(_) => {
+                    return put_if(bucket, &input, body, faults);
+                }
+                PutFate::LandsButFails => drop(put_if(bucket, &input, body, faults)),
                 PutFate::Tears => {
                     let kept = rand::random_range(0..body.len().max(1));
-                    drop(put_if(bucket, &input, body.slice(..kept)));
+                    drop(put_if(bucket, &input, body.slice(..kept), faults));
                 }
                 PutFate::Fails => {}
             }

@@ -274,6 +274,7 @@ fn mishaps() -> Mishaps {
         spurious_exists: chance(most),
         torn: chance(most),
         flipped: chance(most),
+        duplicated: chance(most),
     }
 }
 

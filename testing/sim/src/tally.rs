@@ -61,6 +61,7 @@ faults! {
     CallHung,
     SpuriousExists,
     TornUpload,
+    PutDuplicated,
     FlippedBit,
     ObjectLost,
     ObjectCorrupted,

@@ -147,7 +147,7 @@ async fn a_store_that_ignores_conditions_is_refused() {
 async fn a_running_node_stops_once_its_store_begins_to_ignore_conditions() {
     let rig = Rig::new();
     let (node, faults) = rig.start_faulty().await;
-    let tests = || faults.calls("put checks/").len();
+    let tests = || faults.calls("put checks/missing").len();
     let at_start = tests();
     create(&node, &name(0)).await;
     for counter in 0..60 {

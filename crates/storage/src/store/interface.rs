@@ -107,6 +107,11 @@ impl Tag {
         Self(text.into())
     }
 
+    /// A tag that no object has, for tests of a store. It is a number, as Google's store demands.
+    pub fn of_no_object() -> Self {
+        Self::new("1000000000000001")
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }

@@ -78,3 +78,25 @@ async fn a_store_that_returns_wrong_bytes_fails_with_advice() -> Result<()> {
     assert_eq!(cluster.store_control().expect("the stand-in has one").stats().await?.objects, 0);
     cluster.stop().await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_refuses_a_store_whose_if_match_is_unsound() -> Result<()> {
+    let mut cluster = start(StoreChoice::Lab(Conditions::perfect()), 1).await?;
+    let control = cluster.store_control().expect("the stand-in has one").clone();
+    cluster.terminate(0).await?;
+    let defects = [
+        Faults { ignores_tags: true, ..Faults::default() },
+        Faults { replaces_missing_keys: true, ..Faults::default() },
+    ];
+    for (earlier, faults) in defects.into_iter().enumerate() {
+        control.set_faults(faults).await?;
+        cluster.spawn(0).await?;
+        ensure!(!cluster.wait_exit(0).await?.success());
+        let log = cluster.log_of(0)?;
+        ensure!(
+            log.matches("If-Match with a wrong tag or for a missing").count() > earlier,
+            "{log}"
+        );
+    }
+    cluster.stop().await
+}

@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, Checksum};
 use object_store::path::Path;
-use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion};
 
 const BODY: Bytes = Bytes::from_static(b"0123456789");
 
@@ -246,4 +246,30 @@ async fn a_bit_flipped_in_transit_passes_but_damage_at_rest_stays() {
     control.lose("a").await.unwrap();
     control.lose("a").await.unwrap_err();
     assert!(matches!(read(&s3, "a").await, Err(Error::NotFound { .. })));
+}
+
+#[tokio::test]
+async fn a_forgotten_write_leaves_the_earlier_object_with_its_tag() {
+    let (s3, control) = start(Conditions::perfect()).await;
+    let key = Path::from("a");
+    let first = UpdateVersion::from(s3.put(&key, BODY.into()).await.unwrap());
+    let replace = || s3.put_opts(&key, "second".into(), PutMode::Update(first.clone()).into());
+    replace().await.unwrap();
+    assert!(matches!(replace().await, Err(Error::Precondition { .. })));
+    control.forget_write("a").await.unwrap();
+    assert_eq!(read(&s3, "a").await.unwrap(), BODY);
+    replace().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_duplicate_is_a_second_write() {
+    let (s3, control) = start(Conditions::perfect()).await;
+    let faults = Faults { duplicate_rate: 1.0, duplicate_ms: 20, ..Faults::default() };
+    control.set_faults(faults).await.unwrap();
+    let key = Path::from("a");
+    s3.put(&key, BODY.into()).await.unwrap();
+    // The stand-in's ETags count the writes to their bucket.
+    let second_write =
+        async { while !s3.head(&key).await.unwrap().e_tag.unwrap().ends_with("02\"") {} };
+    tokio::time::timeout(Duration::from_secs(60), second_write).await.unwrap();
 }

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::audit::Audit;
 use super::cpu::{charge, cost};
 use super::remote::Remote;
-use super::{Mishaps, Place, Weather, dice, trace};
+use super::{Mishaps, Place, Weather, dice, executor, trace};
 use crate::tally::{self, Fault};
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -102,6 +102,42 @@ fn tag_of(object: &Bytes) -> Tag {
     Tag::new(&hasher.finish().to_string())
 }
 
+/// A PUT reaches the store.
+fn land(
+    audit: &Audit,
+    key: String,
+    body: Bytes,
+    mode: &Put,
+    mishaps: Mishaps,
+) -> Result<Tag, StoreError> {
+    let current = audit.objects.lock().get(&key).map(tag_of);
+    let exists = current.is_some();
+    if !mode.allows(current.as_ref())
+        || (*mode != Put::Overwrite
+            && dice::befalls(mishaps.spurious_exists, Fault::SpuriousExists))
+    {
+        return Err(StoreError::Exists);
+    }
+    tracing::trace!(key, bytes = body.len(), "put");
+    if exists {
+        audit.removing(&key, false);
+    }
+    if let Put::IfMatch(_) = mode {
+        let earlier = audit.objects.lock()[&key].clone();
+        audit.replaced.lock().insert(key.clone(), earlier);
+    } else {
+        audit.replaced.lock().remove(&key);
+    }
+    let can_tear = !(exists && *mode == Put::Overwrite) && body.len() > 1;
+    if can_tear && dice::befalls(mishaps.torn, Fault::TornUpload) {
+        audit.objects.lock().insert(key, body.slice(..1 + dice::below(body.len() - 1)));
+        return Err(StoreError::Failed("the upload broke off".into()));
+    }
+    audit.objects.lock().insert(key.clone(), body.clone());
+    audit.changed(&key);
+    Ok(tag_of(&body))
+}
+
 #[async_trait]
 impl Store for RetryingStore {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
@@ -109,29 +145,15 @@ impl Store for RetryingStore {
         trace::record((&key, &body));
         self.audit.putting(&key, &body);
         self.transfer(body.len()).await;
-        self.call(move |audit| {
-            let current = audit.objects.lock().get(&key).map(tag_of);
-            let exists = current.is_some();
-            if !mode.allows(current.as_ref())
-                || (mode != Put::Overwrite
-                    && dice::befalls(mishaps.spurious_exists, Fault::SpuriousExists))
-            {
-                return Err(StoreError::Exists);
-            }
-            tracing::trace!(key, bytes = body.len(), "put");
-            if exists {
-                audit.removing(&key, false);
-            }
-            let can_tear = !(exists && mode == Put::Overwrite) && body.len() > 1;
-            if can_tear && dice::befalls(mishaps.torn, Fault::TornUpload) {
-                audit.objects.lock().insert(key, body.slice(..1 + dice::below(body.len() - 1)));
-                return Err(StoreError::Failed("the upload broke off".into()));
-            }
-            audit.objects.lock().insert(key.clone(), body.clone());
-            audit.changed(&key);
-            Ok(tag_of(&body))
-        })
-        .await
+        if mode != Put::Overwrite && dice::befalls(mishaps.duplicated, Fault::PutDuplicated) {
+            let (audit, key, body, mode) =
+                (self.audit.clone(), key.clone(), body.clone(), mode.clone());
+            executor::spawn(async move {
+                executor::sleep(dice::millis(100..60_000)).await;
+                _ = land(&audit, key, body, &mode, Mishaps::default());
+            });
+        }
+        self.call(move |audit| land(audit, key, body, &mode, mishaps)).await
     }
 
     async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
@@ -194,6 +216,7 @@ impl Store for RetryingStore {
         self.call(move |audit| {
             for key in keys {
                 if audit.objects.lock().remove(&key).is_some() {
+                    audit.replaced.lock().remove(&key);
                     tracing::trace!(key, "deleted");
                     audit.removing(&key, true);
                     audit.changed(&key);

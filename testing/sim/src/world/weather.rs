@@ -23,10 +23,12 @@ pub struct Mishaps {
     pub fails_after: u64,
     pub lands_late: u64,
     pub hangs: u64,
-    /// These three befall only the store.
+    /// These four befall only the store.
     pub spurious_exists: u64,
     pub torn: u64,
     pub flipped: u64,
+    /// A conditional PUT arrives a second time, up to a minute later.
+    pub duplicated: u64,
 }
 
 #[derive(Default)]

@@ -22,6 +22,7 @@ pub enum StoreRule {
     Access,
     ReadAfterWrite,
     ConditionalWrites,
+    Replacement,
     Races,
     Ranges,
     Listing,
@@ -32,10 +33,11 @@ pub enum StoreRule {
 
 impl StoreRule {
     /// Every rule, in the order in which they are tested. The others mean nothing without the first.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Access,
         Self::ReadAfterWrite,
         Self::ConditionalWrites,
+        Self::Replacement,
         Self::Races,
         Self::Ranges,
         Self::Listing,
@@ -49,6 +51,7 @@ impl StoreRule {
             Self::Access => "access",
             Self::ReadAfterWrite => "read after write",
             Self::ConditionalWrites => "conditional writes",
+            Self::Replacement => "replacement",
             Self::Races => "races",
             Self::Ranges => "ranges",
             Self::Listing => "listing",
@@ -73,6 +76,10 @@ impl StoreRule {
             Self::ConditionalWrites => {
                 "A failover could not stop the old owner, so nodes refuse this store. Upgrade it. \
                  On Ceph, suspend the bucket's versioning."
+            }
+            Self::Replacement => {
+                "Freshet writes its logs with If-Match, and cannot use this store. Upgrade it, and \
+                 bypass any proxy that changes or drops `If-Match` or `ETag`."
             }
             Self::Races => {
                 "A failover could lose acknowledged records, and nodes cannot detect that. Do not \
@@ -120,6 +127,7 @@ impl ContractCheck {
             StoreRule::Access => objects::access(scratch).await,
             StoreRule::ReadAfterWrite => objects::read_after_write(scratch).await,
             StoreRule::ConditionalWrites => conditions::one_at_a_time(scratch).await,
+            StoreRule::Replacement => conditions::replacement(scratch).await,
             StoreRule::Races => conditions::races(scratch).await,
             StoreRule::Ranges => objects::ranges(scratch).await,
             StoreRule::Listing => objects::listing(scratch).await,

@@ -79,21 +79,32 @@ impl ScratchSpace {
         self.in_time(store.put(key, parts, mode)).await
     }
 
-    pub async fn put(&self, key: &str, body: &Bytes) -> Result<(), BrokenRule> {
+    pub async fn put(&self, key: &str, body: &Bytes) -> Result<Tag, BrokenRule> {
         let put = || self.put_once(&*self.store, key, body, Put::Overwrite);
-        self.retry(put).await.map(drop).map_err(|error| match error {
+        self.retry(put).await.map_err(|error| match error {
             StoreError::NotFound => BrokenRule("the bucket does not exist".to_owned()),
             error => failed("PUT", error),
         })
     }
 
     /// Returns whether the store reported that it wrote the object.
-    pub async fn put_if_absent(&self, key: &str, body: &Bytes) -> Result<bool, BrokenRule> {
-        match self.retry(|| self.put_once(&*self.store, key, body, Put::IfAbsent)).await {
+    pub async fn put_if(
+        &self,
+        key: &str,
+        body: &Bytes,
+        condition: Put,
+    ) -> Result<bool, BrokenRule> {
+        match self.retry(|| self.put_once(&*self.store, key, body, condition.clone())).await {
             Ok(_) => Ok(true),
             Err(StoreError::Exists) => Ok(false),
             Err(error) => Err(failed("conditional PUT", error)),
         }
+    }
+
+    /// The tag that a GET reports for an object that exists.
+    pub async fn tag(&self, key: &str) -> Result<Tag, BrokenRule> {
+        let found = self.retry(|| self.in_time(self.store.get_tagged(key, Some(0..1)))).await;
+        found.map(|it| it.tag).map_err(|error| failed("GET", error))
     }
 
     /// Returns `None` if the object is absent.

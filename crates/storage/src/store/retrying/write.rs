@@ -147,12 +147,21 @@ impl RetryingStore {
         self.retry_forever(keys::RUNS, StoreRequest::Bulk, call).await;
     }
 
-    /// Tests whether the store refuses a conditional PUT to a key that exists, as fencing needs. The
-    /// node's key is never deleted, so after the first call this is one request.
+    /// Tests whether the store refuses each PUT that fencing needs it to: one that demands a free key and
+    /// finds an object, one with a wrong tag, and one with a tag for a key that is missing. The node's
+    /// key is never deleted, so after the first call this takes one round trip.
     pub async fn honours_conditions(&self, node: NodeEpoch) -> bool {
         let key = keys::condition_check(node);
-        let is_stored = async || self.put(&key, &[], Put::IfAbsent).await;
-        !(is_stored().await && is_stored().await)
+        let missing = keys::missing_check(self.host.random());
+        let wrong_tag = Tag::of_no_object();
+        let test_key = || {
+            future::join(self.put(&key, &[], Put::IfAbsent), self.replace(&key, &[], &wrong_tag))
+        };
+        match future::join(test_key(), self.replace(&missing, &[], &wrong_tag)).await {
+            // The key was free until now, so nothing has been tested on it yet.
+            ((true, None), None) => test_key().await == (false, None),
+            answers => answers == ((false, None), None),
+        }
     }
 
     /// The time of day by the store's clock, to about a second, if it has a clock of its own.
