@@ -18,6 +18,8 @@ pub const SECOND_LOOK_FOR_LANDMARK_AFTER: Duration = Duration::from_secs(1);
 /// The HTTP client's own timeout. It is only a backstop, since [`crate::RetryingStore`] times
 /// attempts itself and lets slow ones run on.
 pub const LONGEST_STORE_REQUEST: Duration = Duration::from_secs(600);
+/// The timeout of a request for a token or a session. Every other request to the store waits for it.
+pub const LONGEST_CREDENTIALS_REQUEST: Duration = Duration::from_secs(10);
 /// How long a read that somebody waits for is retried, from its first failure.
 pub const READ_PATIENCE: Duration = Duration::from_secs(5);
 /// How long an adoption waits for a filter whose object keeps failing. Most streams may not need it.

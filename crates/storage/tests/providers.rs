@@ -5,7 +5,9 @@ use std::mem::discriminant;
 
 use bytes::Bytes;
 use freshet_core::Timestamp;
-use freshet_storage::{ObjectStoreBackend, Put, Store, StoreError};
+use freshet_host::{Host, RealMachine};
+use freshet_storage::{ObjectStoreBackend, Put, RetryingStore, Store, StoreError, Tag, timing};
+use futures::{FutureExt, TryFutureExt};
 use object_store::aws::AmazonS3Builder;
 use object_store::azure::MicrosoftAzureBuilder;
 use object_store::gcp::GoogleCloudStorageBuilder;
@@ -28,6 +30,15 @@ impl Provider {
         Self { store, listener }
     }
 
+    async fn s3() -> Self {
+        let builder = AmazonS3Builder::new().with_region("r").with_skip_signature(true);
+        Self::start(|url| ObjectStoreBackend::s3(builder.clone().with_endpoint(url), "b/p")).await
+    }
+
+    async fn all() -> [Self; 3] {
+        [Self::s3().await, Self::gcs().await, Self::azure().await]
+    }
+
     async fn gcs() -> Self {
         let builder = GoogleCloudStorageBuilder::new().with_bearer_token("token");
         Self::start(|url| ObjectStoreBackend::gcs(builder.clone().with_base_url(&url), "b/p")).await
@@ -42,16 +53,27 @@ impl Provider {
 
     /// Answers one request with `status`, and returns the request's line and headers.
     async fn answer(&self, status: u16) -> String {
+        self.answer_with(status, "", if status == 404 { "<Code>NoSuchKey</Code>" } else { "" })
+            .await
+    }
+
+    /// The same with more `headers`, each with its line's end, and a `body`. The request's body is
+    /// returned too.
+    async fn answer_with(&self, status: u16, headers: &str, body: &str) -> String {
         let mut socket = BufReader::new(self.listener.accept().await.unwrap().0);
         let mut head = String::new();
         while !head.ends_with("\r\n\r\n") {
             assert_ne!(socket.read_line(&mut head).await.unwrap(), 0);
         }
-        if head.starts_with("PUT") {
-            socket.read_exact(&mut BODY.concat()).await.unwrap();
-        }
+        let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+        let length = length.map_or(0, |it| it.parse().unwrap());
+        (&mut socket).take(length).read_to_string(&mut head).await.unwrap();
         let date = "Fri, 02 Jan 1970 00:00:01 GMT";
-        let answer = format!("HTTP/1.1 {status} -\r\ndate: {date}\r\nconnection: close\r\n\r\n");
+        let answer = format!(
+            "HTTP/1.1 {status} -\r\ndate: {date}\r\nconnection: close\r\n{headers}\
+             content-length: {}\r\n\r\n{body}",
+            body.len()
+        );
         socket.write_all(answer.as_bytes()).await.unwrap();
         head
     }
@@ -106,12 +128,101 @@ async fn each_status_has_its_meaning() {
 
 #[tokio::test]
 async fn a_stores_clock_is_read_from_the_date_of_an_answer() {
-    let builder = AmazonS3Builder::new().with_region("r").with_skip_signature(true);
-    let s3 =
-        Provider::start(|url| ObjectStoreBackend::s3(builder.clone().with_endpoint(url), "b/p"));
-    for provider in [s3.await, Provider::gcs().await, Provider::azure().await] {
+    for provider in Provider::all().await {
         let (head, date) = tokio::join!(provider.answer(404), provider.store.date("key"));
         assert!(head.starts_with("HEAD"));
         assert_eq!(date, Ok(Some(Timestamp(86_401_000))));
     }
+}
+
+#[tokio::test]
+async fn no_answer_of_a_proxy_passes_for_the_stores() {
+    let page = "content-type: text/html\r\netag: \"1\"\r\nx-goog-generation: 1\r\n\
+                last-modified: Fri, 02 Jan 1970 00:00:01 GMT\r\n";
+    let answers = [
+        (404, "", "404 page not found"),
+        (404, "", ""),
+        (200, page, "<html><body>Back soon</body></html>"),
+        (200, "", "<status>ok</status>"),
+        (200, "", ""),
+    ];
+    for provider in Provider::all().await {
+        let (store, keys) = (&provider.store, ["key".to_owned()]);
+        for (status, headers, body) in answers {
+            let put = |mode| store.put("key", BODY.into(), mode).map_ok(drop).boxed();
+            let requests = [
+                store.get("key", None).map_ok(drop).boxed(),
+                put(Put::IfAbsent),
+                put(Put::Overwrite),
+                put(Put::IfMatch(Tag::new("1"))),
+                store.list("log/", "log/".."~").map_ok(drop).boxed(),
+                store.delete(&keys),
+            ];
+            for request in requests {
+                let (sent, outcome) =
+                    tokio::join!(provider.answer_with(status, headers, body), request);
+                assert!(
+                    matches!(outcome, Err(StoreError::Failed(_))),
+                    "{outcome:?} from {status} {body} to {sent}"
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_code_of_a_400_tells_throttling_and_a_broken_upload_from_a_denial() {
+    let s3 = Provider::s3().await;
+    for (code, kind) in [
+        ("KMS.ThrottlingException", StoreError::Throttled(String::new())),
+        ("RequestTimeout", StoreError::Failed(String::new())),
+        ("KMS.DisabledException", StoreError::Denied(String::new())),
+    ] {
+        let body = format!("<Error><Code>{code}</Code></Error>");
+        let put = s3.store.put("key", BODY.into(), Put::IfAbsent);
+        let error = tokio::join!(s3.answer_with(400, "", &body), put).1.unwrap_err();
+        assert_eq!(discriminant(&error), discriminant(&kind), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn only_the_keys_that_failed_in_a_bulk_delete_are_sent_again() {
+    for code in ["InternalError", "SlowDown"] {
+        let s3 = Provider::s3().await;
+        let host = Host::new(RealMachine::on_current_runtime());
+        let bucket = RetryingStore::new(std::sync::Arc::new(s3.store.clone()), host);
+        let failure =
+            format!("<Error><Key>p/b</Key><Code>{code}</Code><Message>-</Message></Error>");
+        let answer = async |result: &str| {
+            s3.answer_with(200, "", &format!("<DeleteResult>{result}</DeleteResult>")).await
+        };
+        let second_request = async {
+            answer(&failure).await;
+            answer("<Deleted><Key>p/b</Key></Deleted>").await
+        };
+        let keys = ["a", "b", "c"].map(str::to_owned);
+        let (sent, ()) = tokio::join!(second_request, bucket.delete(&keys));
+        assert!(sent.contains("<Key>p/b<") && sent.matches("<Key>").count() == 1, "{sent}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_for_credentials_that_hangs_is_soon_given_up() {
+    let builder =
+        AmazonS3Builder::new().with_region("r").with_access_key_id("a").with_secret_access_key("s");
+    let open = |url| ObjectStoreBackend::s3(builder.clone().with_endpoint(url), "b--az1--x-s3");
+    let (express, host) =
+        (Provider::start(open).await, Host::new(RealMachine::on_current_runtime()));
+    let get = host.timeout(timing::LONGEST_CREDENTIALS_REQUEST * 2, express.store.get("key", None));
+    // Blocking work keeps the paused clock still, so that the connection is made before any timeout.
+    let (connected, until_connected) = std::sync::mpsc::channel::<()>();
+    tokio::runtime::Handle::current().spawn_blocking(move || until_connected.recv());
+    let stay_silent = async {
+        let mut socket = express.listener.accept().await.unwrap().0;
+        socket.read_u8().await.unwrap();
+        drop(connected);
+        socket
+    };
+    let (outcome, _socket) = tokio::join!(get, stay_silent);
+    assert!(matches!(outcome, Some(Err(StoreError::Failed(_)))), "{outcome:?}");
 }

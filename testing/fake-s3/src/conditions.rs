@@ -49,6 +49,12 @@ pub struct Faults {
     /// PUTs that arrive a second time, `duplicate_ms` later and with the same condition.
     pub duplicate_rate: f64,
     pub duplicate_ms: u64,
+    /// Every request gets the plain 404 of a proxy that has no route to the store.
+    pub no_route: bool,
+    /// Requests that get 400 ThrottlingException, as from S3 when its key service is overloaded.
+    pub key_service_throttle_rate: f64,
+    /// Keys of a bulk delete that get InternalError within an answer of 200, and are not deleted.
+    pub delete_failure_rate: f64,
     /// `If-Match` passes with any tag, if the key exists.
     pub ignores_tags: bool,
     /// `If-Match` passes if the key is missing.

@@ -60,7 +60,8 @@ pub async fn serve(listener: TcpListener, conditions: Conditions) -> Result<()> 
     let log_buckets =
         LOG_BUCKETS.map(|_| Store::new(Conditions { latency, ..conditions }, Vec::new()));
     let store = Store::new(conditions, log_buckets.to_vec());
-    let service_of = |store: &Arc<Store>| S3ServiceBuilder::new(s3::Api(store.clone())).build();
+    let service_of =
+        |store: &Arc<Store>| (store.clone(), S3ServiceBuilder::new(s3::Api(store.clone())).build());
     let services = Arc::new((service_of(&store), log_buckets.each_ref().map(service_of)));
     let mut routes = control::routes(store.clone());
     for (index, bucket) in log_buckets.iter().enumerate() {
@@ -114,7 +115,10 @@ pub fn listen(address: SocketAddr) -> Result<TcpListener> {
     Ok(socket.listen(4096)?)
 }
 
-async fn call_s3(service: &S3Service, mut request: Request) -> Response {
+async fn call_s3((store, service): &(Arc<Store>, S3Service), mut request: Request) -> Response {
+    if store.conditions.lock().faults.no_route {
+        return (StatusCode::NOT_FOUND, "404 page not found\n").into_response();
+    }
     // `s3s` turns a signed request away unless it knows the secret.
     request.headers_mut().remove(http::header::AUTHORIZATION);
     gcs::translate(request.headers_mut());

@@ -24,6 +24,9 @@ pub struct Limits {
     /// PUTs a second under each top-level prefix, such as `log/`. The rest get 503 SlowDown.
     #[arg(long, value_name = "RATE")]
     pub prefix_writes_per_s: Option<u32>,
+    /// Count each key of a bulk delete towards that rate, as S3 does. The rest get SlowDown one by one.
+    #[arg(long)]
+    pub deletes_are_writes: bool,
     /// PUTs a second to each key, such as 1 on GCS and R2. The rest get 429.
     #[arg(long, value_name = "RATE")]
     pub key_writes_per_s: Option<u32>,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use http::StatusCode;
 use rand::seq::SliceRandom;
 use s3s::dto::*;
-use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use tokio::time::{Instant, sleep_until};
 
 use crate::bucket::{Bucket, with_flipped_bit};
@@ -40,6 +40,10 @@ impl Api {
             Err(s3_error!(ServiceUnavailable, "the store is down"))
         } else if happens(faults.throttle_rate) {
             Err(s3_error!(SlowDown, "the store is throttling requests"))
+        } else if happens(faults.key_service_throttle_rate) {
+            let mut refusal = S3Error::new(S3ErrorCode::Custom("ThrottlingException".into()));
+            refusal.set_status_code(StatusCode::BAD_REQUEST);
+            Err(refusal)
         } else {
             // A task of its own, because a client that hangs up takes nothing back.
             let store = self.0.clone();
@@ -73,6 +77,16 @@ impl Api {
         }
         self.0.stats.lock().count_throttled(key);
         Err(refusal)
+    }
+
+    /// The error code for one key of a bulk delete, if it gets one.
+    fn refusal_to_delete(&self, key: &str) -> Option<&'static str> {
+        let Conditions { faults, limits, .. } = self.conditions();
+        let rate = limits.prefix_writes_per_s.filter(|_| limits.deletes_are_writes);
+        if rate.is_some_and(|per_s| !self.0.prefix_rates.lock().admit(key, per_s)) {
+            return Some("SlowDown");
+        }
+        happens(faults.delete_failure_rate).then_some("InternalError")
     }
 
     fn delete_delay(&self) -> Duration {
@@ -280,14 +294,30 @@ impl S3 for Api {
         if delete.objects.len() > MAX_KEYS as usize {
             return Err(s3_error!(MalformedXML, "delete at most {MAX_KEYS} keys at once"));
         }
+        let (mut accepted, mut errors) = (Vec::new(), Vec::new());
+        for ObjectIdentifier { key, .. } in delete.objects {
+            match self.refusal_to_delete(&key) {
+                None => accepted.push(key),
+                Some(code) => errors.push(Error {
+                    key: Some(key),
+                    code: Some(code.to_owned()),
+                    message: Some("try again".to_owned()),
+                    ..Default::default()
+                }),
+            }
+        }
         let deletion = self.perform(bucket, self.delete_delay(), move |bucket| {
-            let remove = |object: ObjectIdentifier| {
-                bucket.remove(&object.key);
-                DeletedObject { key: Some(object.key), ..Default::default() }
+            let remove = |key: String| {
+                bucket.remove(&key);
+                DeletedObject { key: Some(key), ..Default::default() }
             };
-            Ok(delete.objects.into_iter().map(remove).collect())
+            Ok(accepted.into_iter().map(remove).collect())
         });
         let deleted = Some(deletion.await?).filter(|_| delete.quiet != Some(true));
-        Ok(S3Response::new(DeleteObjectsOutput { deleted, ..Default::default() }))
+        Ok(S3Response::new(DeleteObjectsOutput {
+            deleted,
+            errors: Some(errors),
+            ..Default::default()
+        }))
     }
 }

@@ -152,6 +152,9 @@ pub enum StoreError {
     /// The answer to a listing says that the bucket itself does not exist.
     #[error("{0}")]
     NoBucket(String),
+    /// A bulk delete has removed some of its objects, but perhaps not those that are `left`.
+    #[error("{} keys were not deleted: {cause}", left.len())]
+    PartlyDeleted { left: Vec<String>, cause: Box<StoreError> },
     #[error("{0}")]
     Failed(String),
 }

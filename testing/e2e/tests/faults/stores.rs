@@ -1,6 +1,7 @@
 //! `freshet check-store` passes each kind of store that the tests run on, and fails a bad one.
 
 use std::process::Output;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use freshet_fake_s3::{Conditions, Faults, LOG_BUCKETS};
@@ -98,5 +99,37 @@ async fn a_node_refuses_a_store_whose_if_match_is_unsound() -> Result<()> {
             "{log}"
         );
     }
+    cluster.stop().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_store_that_fails_some_keys_of_each_bulk_delete_passes() -> Result<()> {
+    let faults = Faults {
+        delete_failure_rate: 0.01,
+        key_service_throttle_rate: 0.0005,
+        ..Faults::default()
+    };
+    passes(StoreChoice::Lab(Conditions { faults, ..Conditions::perfect() })).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_outlasts_the_404s_of_a_proxy_before_its_store() -> Result<()> {
+    let cluster = start(StoreChoice::Lab(Conditions::perfect()), 1).await?;
+    let control = cluster.store_control().expect("the stand-in has one");
+    let stream = format!("{}/v1/stream/kept", cluster.state().nodes[0].url);
+    let client = reqwest::Client::new();
+    client.put(&stream).body("a record").send().await?.error_for_status()?;
+
+    // The record's checkpoint makes the node look for its claim.
+    control.set_faults(Faults { no_route: true, ..Faults::default() }).await?;
+    let has_asked = async {
+        while !cluster.log_of(0)?.contains("/claims/") {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        anyhow::Ok(())
+    };
+    tokio::time::timeout(Duration::from_secs(60), has_asked).await??;
+    control.set_faults(Faults::default()).await?;
+    assert_eq!(client.get(&stream).send().await?.text().await?, "a record");
     cluster.stop().await
 }

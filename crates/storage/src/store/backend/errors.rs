@@ -2,32 +2,42 @@
 //!
 //! | | S3 | Google Cloud Storage | Azure |
 //! |---|---|---|---|
-//! | The key of a conditional PUT is taken | 412, or 409 in a race | 412 | 409, or 412 |
-//! | Slow down | 503 | 429 or 503 | 503 |
+//! | The condition of a PUT fails | 412, 404, or 409 in a race | 412 | 409, 412 or 404 |
+//! | The object is absent | 404 `NoSuchKey` | 404 `NoSuchKey` | 404 `BlobNotFound` |
+//! | Slow down | 503, or 400 if its key service throttles | 429 or 503 | 503 |
+//! | An upload was too slow, or broke off | 400 | 408 | 500 |
 //! | The object is archived | 403 | It can still be read | 409 |
+//!
+//! The answer to a bulk delete can succeed, and yet hold one of these for each key.
 
 use std::error::Error;
 
-use object_store::Error::{AlreadyExists, NotFound, Precondition};
+use object_store::Error::{AlreadyExists, NotFound, PermissionDenied, Precondition};
 use object_store::RetryError;
 
 use crate::StoreError;
 
-/// Classifies the error of a PUT, for which a conflict means that the key may be taken.
+const NO_OBJECT: [&str; 2] = ["NoSuchKey", "BlobNotFound"];
+const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
+/// The last three are how `object_store` words the status of one key in a batch of Google's or Azure's.
+const THROTTLING: [&str; 5] =
+    ["SlowDown", "ThrottlingException", "429 Too Many", "503 Service", "(code: 503)"];
+const BROKEN_UPLOAD: [&str; 2] = ["RequestTimeout", "IncompleteBody"];
+
+/// Classifies the error of a PUT, for which a conflict means that its condition may have failed.
 pub fn of_put(error: object_store::Error) -> StoreError {
     match error {
-        AlreadyExists { .. } | Precondition { .. } => StoreError::Exists,
+        AlreadyExists { .. } | Precondition { .. } if !is_unexplained_404(&error) => {
+            StoreError::Exists
+        }
         other => of_request(other),
     }
 }
 
-/// Classifies the error of a listing. A 404 counts only with the provider's own code for a missing
-/// bucket, since a proxy may answer with one too.
+/// Classifies the error of a listing.
 pub fn of_list(error: object_store::Error) -> StoreError {
-    let text = error.to_string();
-    let names_bucket = ["NoSuchBucket", "ContainerNotFound"].iter().any(|code| text.contains(code));
-    if names_bucket && has_status(&error, &[404]) {
-        StoreError::NoBucket(text)
+    if has_status(&error, &[404]) && has_code(&error, &NO_BUCKET) {
+        StoreError::NoBucket(error.to_string())
     } else {
         of_request(error)
     }
@@ -35,21 +45,47 @@ pub fn of_list(error: object_store::Error) -> StoreError {
 
 /// Classifies the error of any other request.
 pub fn of_request(error: object_store::Error) -> StoreError {
-    match error {
-        NotFound { .. } => StoreError::NotFound,
-        other if is_throttling(&other) => StoreError::Throttled(other.to_string()),
-        // S3 answers 400 if an object's encryption key is disabled.
-        other if has_status(&other, &[400, 401, 403, 409]) => StoreError::Denied(other.to_string()),
-        other => StoreError::Failed(other.to_string()),
+    if is_unexplained_404(&error) {
+        return StoreError::Failed(format!(
+            "a 404 lacks the store's own error code, so it may be a proxy's: {error}"
+        ));
     }
+    let kind = match error {
+        NotFound { .. } => return StoreError::NotFound,
+        _ if is_throttling(&error) => StoreError::Throttled,
+        _ if has_code(&error, &BROKEN_UPLOAD) => StoreError::Failed,
+        PermissionDenied { .. } => StoreError::Denied,
+        _ if has_code(&error, &["AccessDenied"]) => StoreError::Denied,
+        // S3 answers 400 if an object's encryption key is disabled.
+        _ if has_status(&error, &[400, 401, 403, 409]) => StoreError::Denied,
+        _ => StoreError::Failed,
+    };
+    kind(error.to_string())
 }
 
 pub fn is_throttling(error: &object_store::Error) -> bool {
-    has_status(error, &[429, 503])
+    has_status(error, &[429, 503]) || has_code(error, &THROTTLING)
 }
 
-fn has_status(error: &(dyn Error + 'static), wanted: &[u16]) -> bool {
-    let causes = std::iter::successors(Some(error), |&error| error.source());
-    let mut statuses = causes.filter_map(|cause| cause.downcast_ref::<RetryError>()?.status());
-    statuses.any(|status| wanted.contains(&status.as_u16()))
+/// Whether the answer was a 404 that does not say what is missing. A proxy that has no route to the
+/// store gives one for every key.
+fn is_unexplained_404(error: &object_store::Error) -> bool {
+    has_status(error, &[404]) && !has_code(error, &NO_OBJECT) && !has_code(error, &NO_BUCKET)
+}
+
+fn has_status(error: &object_store::Error, wanted: &[u16]) -> bool {
+    answer_of(error).and_then(RetryError::status).is_some_and(|it| wanted.contains(&it.as_u16()))
+}
+
+/// Looks in the body of the answer. The error for one key of a bulk delete has only its text.
+fn has_code(error: &object_store::Error, codes: &[&str]) -> bool {
+    let is_in = |text: &str| codes.iter().any(|code| text.contains(code));
+    match answer_of(error) {
+        Some(answer) => answer.body().is_some_and(is_in),
+        None => is_in(&error.to_string()),
+    }
+}
+
+fn answer_of<'a>(error: &'a (dyn Error + 'static)) -> Option<&'a RetryError> {
+    std::iter::successors(Some(error), |&error| error.source()).find_map(|it| it.downcast_ref())
 }

@@ -1,12 +1,14 @@
 //! Real stores, through the `object_store` crate: S3, Google Cloud Storage and Azure Blob Storage, or
 //! memory for tests.
 
+mod answers;
 mod clients;
 mod errors;
 mod express;
 mod tags;
 mod uploads;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -177,7 +179,13 @@ impl Store for ObjectStoreBackend {
     async fn written_at(&self, key: &str) -> Result<Option<Timestamp>, StoreError> {
         let objects = self.objects.clone();
         let path = Path::from(key);
-        let head = async move { objects.head(&path).await };
+        let head = async move {
+            match objects.head(&path).await {
+                // The answer to a HEAD has no body, so only a GET shows whose 404 this is.
+                Err(object_store::Error::NotFound { .. }) => Ok(objects.get(&path).await?.meta),
+                found => found,
+            }
+        };
         let object = self.run(head.map_err(errors::of_request)).await?;
         // The client gives the Unix epoch if the store has named no time.
         let millis = u64::try_from(object.last_modified.timestamp_millis()).ok();
@@ -190,19 +198,45 @@ impl Store for ObjectStoreBackend {
         let date = AnswerDate::default();
         let mut options = GetOptions { head: true, ..GetOptions::default() };
         options.extensions.insert(date.clone());
-        let head = async move { objects.get_opts(&path, options).await.map(drop) };
-        match self.run(head.map_err(errors::of_request)).await {
-            Ok(()) | Err(StoreError::NotFound) => Ok(date.0.get().copied()),
-            Err(error) => Err(error),
-        }
+        let head = async move {
+            match objects.get_opts(&path, options).await {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(date.0.get().copied()),
+                Err(error) => Err(errors::of_request(error)),
+            }
+        };
+        self.run(head).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         let paths: Vec<_> = keys.iter().map(|key| Ok(Path::from(key.as_str()))).collect();
         let results = self.objects.delete_stream(stream::iter(paths).boxed());
-        let absent = |error: &_| matches!(error, &object_store::Error::NotFound { .. });
-        let results =
-            results.filter(move |result| future::ready(!result.as_ref().is_err_and(absent)));
-        self.run(results.map_err(errors::of_request).try_for_each(|_| future::ok(()))).await
+        let results = results.map(|result| match result.map_err(errors::of_request) {
+            Err(StoreError::NotFound) => Ok(None),
+            result => result.map(Some),
+        });
+        let results: Vec<_> = self.run(async { Ok(results.collect().await) }).await?;
+
+        let errors = results.iter().filter_map(|result| result.as_ref().err());
+        let Some(cause) = errors.max_by_key(|it| matches!(it, StoreError::Throttled(_))).cloned()
+        else {
+            return Ok(());
+        };
+        let left: Vec<_> = if results.len() == keys.len() {
+            keys.iter()
+                .zip(&results)
+                .filter(|(_, it)| it.is_err())
+                .map(|(key, _)| key.clone())
+                .collect()
+        } else {
+            // A whole batch has failed, with one error for all of its keys.
+            let deleted: BTreeSet<&str> =
+                results.iter().flatten().flatten().map(Path::as_ref).collect();
+            keys.iter().filter(|key| !deleted.contains(key.as_str())).cloned().collect()
+        };
+        Err(if left.len() == keys.len() {
+            cause
+        } else {
+            StoreError::PartlyDeleted { left, cause: cause.into() }
+        })
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! `object_store` sends one only to S3. For the other providers, a layer of its HTTP client adds the
 //! header. That layer can also corrupt an upload on purpose, to test that the store does refuse it.
-//! And it passes on the `Date` of an answer, which `object_store` drops.
+//! It passes on the `Date` of an answer, which `object_store` drops, and refuses a proxy's [`answers`].
+//! And it gives up a request for credentials soon, since all other requests wait behind that one.
 
 use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
@@ -20,6 +21,9 @@ use object_store::client::{
     ReqwestConnector,
 };
 use object_store::{ClientOptions, PutPayload};
+
+use super::answers;
+use crate::timing;
 
 pub type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -86,28 +90,36 @@ fn signing_account(request: &HttpRequest) -> Option<String> {
 impl HttpConnector for UploadChecksum {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let client = ReqwestConnector::default().connect(options)?;
-        Ok(HttpClient::new(ChecksummingClient { client, checksum: self.clone() }))
+        let for_credentials = options.clone().with_timeout(timing::LONGEST_CREDENTIALS_REQUEST);
+        Ok(HttpClient::new(ChecksummingClient { client, for_credentials, checksum: self.clone() }))
     }
 }
 
 #[derive(Debug)]
 struct ChecksummingClient {
     client: HttpClient,
+    for_credentials: ClientOptions,
     checksum: UploadChecksum,
 }
 
 #[async_trait]
 impl HttpService for ChecksummingClient {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let invalid = |error| HttpError::new_boxed(HttpErrorKind::InvalidRequest, error);
+        if asks_for_credentials(&request) {
+            let client = ReqwestConnector::default().connect(&self.for_credentials);
+            return client.map_err(|error| invalid(error.into()))?.execute(request).await;
+        }
         if let Some(upload) = request.extensions_mut().remove::<ObjectUpload>() {
-            let invalid = |error| HttpError::new_boxed(HttpErrorKind::InvalidRequest, error);
             self.checksum.add(&mut request, &upload.body).await.map_err(invalid)?;
             if upload.is_corrupted {
                 *request.body_mut() = with_flipped_bit(&upload.body).into();
             }
         }
         let wanted = request.extensions_mut().remove::<AnswerDate>();
-        let response = self.client.execute(request).await?;
+        let is_listing = answers::is_listing(&request);
+        let response =
+            answers::unless_foreign(self.client.execute(request).await?, is_listing).await?;
         if let Some(AnswerDate(wanted)) = wanted
             && let Some(date) = date_of(&response)
         {
@@ -115,6 +127,14 @@ impl HttpService for ChecksummingClient {
         }
         Ok(response)
     }
+}
+
+/// Whether the request is for a session of S3 Express, for a role's credentials, or for an OAuth token.
+fn asks_for_credentials(request: &HttpRequest) -> bool {
+    let query = request.uri().query().unwrap_or_default();
+    query == "session"
+        || query.contains("Action=AssumeRole")
+        || request.uri().path().ends_with("/token")
 }
 
 fn with_flipped_bit(body: &PutPayload) -> Vec<u8> {

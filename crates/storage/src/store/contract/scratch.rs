@@ -138,8 +138,13 @@ impl ScratchSpace {
 
     pub async fn delete(&self, keys: &[String]) -> Result<(), BrokenRule> {
         for keys in keys.chunks(KEYS_PER_DELETE) {
-            let delete = || self.in_time(self.store.delete(keys));
-            self.retry(delete).await.map_err(|error| failed("DELETE", error))?;
+            let mut keys = keys.to_vec();
+            while let Err(error) = self.retry(|| self.in_time(self.store.delete(&keys))).await {
+                let StoreError::PartlyDeleted { left, .. } = error else {
+                    return Err(failed("DELETE", error));
+                };
+                keys = left;
+            }
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ use freshet_core::{NodeEpoch, ObjectId, Timestamp};
 use freshet_host::ThreadPool;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, future, stream};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::congestion::StoreRequest;
@@ -128,16 +129,11 @@ impl RetryingStore {
     pub async fn delete(&self, keys: &[String]) {
         let this = self.with_priority(StorePriority::GarbageCollection);
         for keys in keys.chunks(KEYS_PER_DELETE) {
-            let call = |store: Arc<dyn Store>| {
-                let keys = keys.to_vec();
-                async move {
-                    match store.delete(&keys).await {
-                        Err(error) if error.is_failure() => Err(error),
-                        _ => Ok(()),
-                    }
-                }
-            };
-            this.retry_forever(&keys[0], StoreRequest::Bulk, call).await;
+            let left = Arc::new(Mutex::new(keys.to_vec()));
+            while let Some(first) = { left.lock().first().cloned() } {
+                let call = |store| delete_some(store, left.clone());
+                this.retry_forever(&first, StoreRequest::Bulk, call).await;
+            }
         }
     }
 
@@ -225,6 +221,22 @@ impl RetryingStore {
         });
         is_stored.await == Ok(true)
     }
+}
+
+/// Makes one attempt to delete the keys that are `left`, and leaves only those that have failed. Deleting
+/// some counts as a success, unless the store has throttled the others.
+async fn delete_some(
+    store: Arc<dyn Store>,
+    left: Arc<Mutex<Vec<String>>>,
+) -> Result<(), StoreError> {
+    let keys = left.lock().clone();
+    let (failed, cause) = match store.delete(&keys).await {
+        Err(StoreError::PartlyDeleted { left, cause }) => (left, Some(*cause)),
+        Err(error) if error.is_failure() => return Err(error),
+        _ => (Vec::new(), None),
+    };
+    *left.lock() = failed;
+    cause.filter(|it| matches!(it, StoreError::Throttled(_))).map_or(Ok(()), Err)
 }
 
 fn put_of(body: &[Bytes]) -> StoreRequest {

@@ -1,0 +1,25 @@
+# Bug 253: a proxy's 404 passed for an absent object
+
+**How it showed.** A proxy before a self-hosted store had no route for one second, and answered `404 page not found`. Every node took its claim for missing, and exited.
+By reading, a recovery could have taken such an answer for the end of a WAL, and a deletion for done.
+
+**Cause.** The status alone decided what an answer meant.
+
+**Fix.** A 404 means "absent" only with `NoSuchKey`, `BlobNotFound`, or the code of a missing bucket, by which a deleted log bucket shows. Any other is a failure, and is retried.
+The other answers that a proxy may give were gone through too:
+
+| Answer | Before | Now |
+|---|---|---|
+| A plain 404 to a PUT with `If-Match`, or to a listing | A refused condition; a sign of a healthy store | A failure |
+| A plain 404 to a HEAD, which never has a body | The store seemed to have no clock | A GET decides |
+| 200 with a web page, as after a redirect to sign in | An object's bytes, an empty listing, or with an `ETag` a stored PUT | A failure |
+| 200 with any other body | An object's bytes, or an empty listing | A failure, unless it has an object's tag or a listing's end |
+| 403 | Told from an object's own by a GET of the claim | The same |
+| 409 or 412 to a PUT | The caller reads the key | The same |
+
+**Rejected.** A header such as `x-amz-request-id` would cover every answer at once, but not all stores with S3's API send one. A second look at the claim
+after a pause would only have outlasted a shorter fault.
+
+**The cost.** A store or proxy that strips the bodies of errors can no longer be used. `check-store` fails its first rule, and says why.
+
+**The tests** are `no_answer_of_a_proxy_passes_for_the_stores`, with five answers to six requests of three providers, and `a_node_outlasts_the_404s_of_a_proxy_before_its_store`.
