@@ -72,6 +72,10 @@ impl RetryingStore {
                     self.failing.lock().note_answer(key);
                     return Ok(answer);
                 }
+                Some(Err(StoreError::Exists)) if gives_up(&StoreError::Exists) => {
+                    self.failing.lock().note_answer(key);
+                    return Err(StoreError::Exists);
+                }
                 Some(Err(error)) => (error, false),
                 None => (StoreError::Failed("timed out".to_owned()), true),
             };
@@ -161,8 +165,8 @@ impl RetryingStore {
     }
 }
 
-/// Waits until any attempt succeeds or the newest fails. Returns `None` if the newest becomes
-/// overdue first.
+/// Waits until any attempt succeeds or is refused, or the newest fails. Returns `None` if the
+/// newest becomes overdue first.
 async fn first_answer<T>(
     attempts: &mut Vec<Task<Result<T, StoreError>>>,
     overdue: oneshot::Receiver<()>,
@@ -179,7 +183,7 @@ async fn first_answer<T>(
             Either::Right(_) => return None,
         };
         drop(attempts.remove(at));
-        if result.is_ok() || at == attempts.len() {
+        if matches!(result, Ok(_) | Err(StoreError::Exists)) || at == attempts.len() {
             return Some(result);
         }
     }

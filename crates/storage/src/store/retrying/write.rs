@@ -51,18 +51,13 @@ impl RetryingStore {
         mut body: impl FnMut() -> Vec<Bytes>,
         mode: &Put,
     ) -> Option<Tag> {
-        let is_conditional = *mode != Put::Overwrite;
         let call = |store: Arc<dyn Store>| {
             let (key, body, mode) = (key.to_owned(), body(), mode.clone());
-            async move {
-                match store.put(&key, body, mode).await {
-                    Err(StoreError::Exists) if is_conditional => Ok(None),
-                    // Otherwise `Exists` is a race with another writer of the key, and is retried.
-                    stored => stored.map(Some),
-                }
-            }
+            async move { store.put(&key, body, mode).await }
         };
-        self.retry_forever(key, request, call).await
+        // Without a condition, `Exists` is a race with another writer of the key, and is retried.
+        let is_refusal = |error: &_| *error == StoreError::Exists && *mode != Put::Overwrite;
+        self.retry(key, request, is_refusal, call).await.ok()
     }
 
     /// Makes one attempt to write a small object if its key is free, outside congestion control.

@@ -318,8 +318,9 @@ impl AttemptPermit {
         let took = now - self.sent;
         let class = state.class(self.priority);
         class.pacer.count(now, error);
-        let is_answer = !error.is_some_and(StoreError::is_failure);
-        let Some(late_after) = self.attempt.late_after.filter(|_| is_answer) else { return };
+        // A refused PUT has stored nothing, so it can be far quicker than any real one.
+        let is_sample = error.is_none_or(|error| *error == StoreError::NotFound);
+        let Some(late_after) = self.attempt.late_after.filter(|_| is_sample) else { return };
         class.signal.sample(self.attempt.body_bytes, took > late_after);
         // Even one large request at a time from each node can fill a link. So a background class
         // that is at its least window also pauses between requests.
