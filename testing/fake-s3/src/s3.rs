@@ -9,11 +9,11 @@ use bytes::Bytes;
 use http::StatusCode;
 use rand::seq::SliceRandom;
 use s3s::dto::*;
-use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use tokio::time::{Instant, sleep_until};
 
 use crate::bucket::{Bucket, with_flipped_bit};
-use crate::conditions::{Conditions, PutFate, happens};
+use crate::conditions::{Conditions, Faults, PutFate, happens};
 use crate::{LOG_BUCKETS, Store, upload};
 
 const MAX_KEYS: i32 = 1000;
@@ -40,6 +40,10 @@ impl Api {
             Err(s3_error!(ServiceUnavailable, "the store is down"))
         } else if happens(faults.throttle_rate) {
             Err(s3_error!(SlowDown, "the store is throttling requests"))
+        } else if happens(faults.key_service_throttle_rate) {
+            let mut refusal = S3Error::new(S3ErrorCode::Custom("ThrottlingException".into()));
+            refusal.set_status_code(StatusCode::BAD_REQUEST);
+            Err(refusal)
         } else {
             // A task of its own, because a client that hangs up takes nothing back.
             let store = self.0.clone();
@@ -75,6 +79,16 @@ impl Api {
         Err(refusal)
     }
 
+    /// The error code for one key of a bulk delete, if it gets one.
+    fn refusal_to_delete(&self, key: &str) -> Option<&'static str> {
+        let Conditions { faults, limits, .. } = self.conditions();
+        let rate = limits.prefix_writes_per_s.filter(|_| limits.deletes_are_writes);
+        if rate.is_some_and(|per_s| !self.0.prefix_rates.lock().admit(key, per_s)) {
+            return Some("SlowDown");
+        }
+        happens(faults.delete_failure_rate).then_some("InternalError")
+    }
+
     fn delete_delay(&self) -> Duration {
         Duration::from_millis(self.conditions().limits.delete_delay_ms)
     }
@@ -93,18 +107,24 @@ async fn reach(moment: Instant) {
 }
 
 /// Stores `body` if the request's preconditions hold, and returns its ETag.
-fn put_if(bucket: &mut Bucket, request: &PutObjectInput, body: Bytes) -> S3Result<String> {
+fn put_if(
+    bucket: &mut Bucket,
+    request: &PutObjectInput,
+    body: Bytes,
+    faults: Faults,
+) -> S3Result<String> {
     let current = bucket.get(&request.key);
     let matches = |condition: &ETagCondition| match condition {
         ETagCondition::Any => current.is_some(),
         ETagCondition::ETag(etag) => current.is_some_and(|object| object.etag == etag.value()),
     };
-    if request.if_match.is_some() && current.is_none() {
+    let ignores_tag =
+        if current.is_some() { faults.ignores_tags } else { faults.replaces_missing_keys };
+    let if_match = request.if_match.as_ref().filter(|_| !ignores_tag);
+    if if_match.is_some() && current.is_none() {
         return Err(s3_error!(NoSuchKey));
     }
-    if request.if_none_match.as_ref().is_some_and(matches)
-        || !request.if_match.as_ref().is_none_or(matches)
-    {
+    if request.if_none_match.as_ref().is_some_and(matches) || !if_match.is_none_or(matches) {
         return Err(s3_error!(PreconditionFailed));
     }
     Ok(bucket.put(&request.key, body))
@@ -130,14 +150,23 @@ impl S3 for Api {
         if let PutFate::LandsAfter(hang) = fate {
             lead += hang;
         }
-        let input = request.input;
+        let (input, faults) = (Arc::new(request.input), conditions.faults);
+        if happens(faults.duplicate_rate) {
+            let (store, input, body) = (self.0.clone(), input.clone(), body.clone());
+            tokio::spawn(async move {
+                reach(Instant::now() + lead + Duration::from_millis(faults.duplicate_ms)).await;
+                drop(store.in_bucket(&input.bucket, |bucket| put_if(bucket, &input, body, faults)));
+            });
+        }
         let landing = self.perform(input.bucket.clone(), lead, move |bucket| {
             match fate {
-                PutFate::Lands | PutFate::LandsAfter(_) => return put_if(bucket, &input, body),
-                PutFate::LandsButFails => drop(put_if(bucket, &input, body)),
+                PutFate::Lands | PutFate::LandsAfter(_) => {
+                    return put_if(bucket, &input, body, faults);
+                }
+                PutFate::LandsButFails => drop(put_if(bucket, &input, body, faults)),
                 PutFate::Tears => {
                     let kept = rand::random_range(0..body.len().max(1));
-                    drop(put_if(bucket, &input, body.slice(..kept)));
+                    drop(put_if(bucket, &input, body.slice(..kept), faults));
                 }
                 PutFate::Fails => {}
             }
@@ -265,14 +294,30 @@ impl S3 for Api {
         if delete.objects.len() > MAX_KEYS as usize {
             return Err(s3_error!(MalformedXML, "delete at most {MAX_KEYS} keys at once"));
         }
+        let (mut accepted, mut errors) = (Vec::new(), Vec::new());
+        for ObjectIdentifier { key, .. } in delete.objects {
+            match self.refusal_to_delete(&key) {
+                None => accepted.push(key),
+                Some(code) => errors.push(Error {
+                    key: Some(key),
+                    code: Some(code.to_owned()),
+                    message: Some("try again".to_owned()),
+                    ..Default::default()
+                }),
+            }
+        }
         let deletion = self.perform(bucket, self.delete_delay(), move |bucket| {
-            let remove = |object: ObjectIdentifier| {
-                bucket.remove(&object.key);
-                DeletedObject { key: Some(object.key), ..Default::default() }
+            let remove = |key: String| {
+                bucket.remove(&key);
+                DeletedObject { key: Some(key), ..Default::default() }
             };
-            Ok(delete.objects.into_iter().map(remove).collect())
+            Ok(accepted.into_iter().map(remove).collect())
         });
         let deleted = Some(deletion.await?).filter(|_| delete.quiet != Some(true));
-        Ok(S3Response::new(DeleteObjectsOutput { deleted, ..Default::default() }))
+        Ok(S3Response::new(DeleteObjectsOutput {
+            deleted,
+            errors: Some(errors),
+            ..Default::default()
+        }))
     }
 }

@@ -64,6 +64,7 @@ faults! {
     WalWriteForgotten,
     SpuriousExists,
     TornUpload,
+    PutDuplicated,
     FlippedBit,
     ObjectLost,
     ObjectCorrupted,

@@ -107,6 +107,11 @@ impl Tag {
         Self(text.into())
     }
 
+    /// A tag that no object has, for tests of a store. It is a number, as Google's store demands.
+    pub fn of_no_object() -> Self {
+        Self::new("1000000000000001")
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }
@@ -147,6 +152,9 @@ pub enum StoreError {
     /// The answer to a listing says that the bucket itself does not exist.
     #[error("{0}")]
     NoBucket(String),
+    /// A bulk delete has removed some of its objects, but perhaps not those that are `left`.
+    #[error("{} keys were not deleted: {cause}", left.len())]
+    PartlyDeleted { left: Vec<String>, cause: Box<StoreError> },
     #[error("{0}")]
     Failed(String),
 }

@@ -14,9 +14,8 @@ use parking_lot::Mutex;
 
 use super::audit::Audit;
 use super::cpu::{charge, cost};
-use super::executor;
 use super::remote::Remote;
-use super::{Mishaps, Place, Weather, dice, trace};
+use super::{Mishaps, Place, Weather, dice, executor, trace};
 use crate::tally::{self, Fault};
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -143,9 +142,9 @@ impl Store for RetryingStore {
         self.transfer(body.len()).await;
         // A blank that is repeated could reopen a key in an emptied log bucket, which is a known limit.
         let may_reopen = mode == Put::IfAbsent && self.remote.service == FRAGILE_BUCKET;
-        let may_repeat = key.contains(keys::LOG) && !may_reopen;
+        let may_repeat = mode != Put::Overwrite && !may_reopen;
         let put = move |audit: &Audit| apply_put(audit, &key, &body, &mode, mishaps);
-        if may_repeat && dice::befalls(mishaps.lands_late, Fault::PutRepeated) {
+        if may_repeat && dice::befalls(mishaps.duplicated, Fault::PutDuplicated) {
             let (audit, put) = (self.audit.clone(), put.clone());
             executor::spawn(async move {
                 executor::sleep(dice::millis(100..60_000)).await;

@@ -7,6 +7,7 @@ use freshet_core::{NodeEpoch, ObjectId, Timestamp};
 use freshet_host::ThreadPool;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, future, stream};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::congestion::StoreRequest;
@@ -50,18 +51,13 @@ impl RetryingStore {
         mut body: impl FnMut() -> Vec<Bytes>,
         mode: &Put,
     ) -> Option<Tag> {
-        let is_conditional = *mode != Put::Overwrite;
         let call = |store: Arc<dyn Store>| {
             let (key, body, mode) = (key.to_owned(), body(), mode.clone());
-            async move {
-                match store.put(&key, body, mode).await {
-                    Err(StoreError::Exists) if is_conditional => Ok(None),
-                    // Otherwise `Exists` is a race with another writer of the key, and is retried.
-                    stored => stored.map(Some),
-                }
-            }
+            async move { store.put(&key, body, mode).await }
         };
-        self.retry_forever(key, request, call).await
+        // Without a condition, `Exists` is a race with another writer of the key, and is retried.
+        let is_refusal = |error: &_| *error == StoreError::Exists && *mode != Put::Overwrite;
+        self.retry(key, request, is_refusal, call).await.ok()
     }
 
     /// Stores `body` as a new object, and returns its ID. Each attempt has an ID of its own, so an
@@ -123,16 +119,11 @@ impl RetryingStore {
     pub async fn delete(&self, keys: &[String]) {
         let this = self.with_priority(StorePriority::GarbageCollection);
         for keys in keys.chunks(KEYS_PER_DELETE) {
-            let call = |store: Arc<dyn Store>| {
-                let keys = keys.to_vec();
-                async move {
-                    match store.delete(&keys).await {
-                        Err(error) if error.is_failure() => Err(error),
-                        _ => Ok(()),
-                    }
-                }
-            };
-            this.retry_forever(&keys[0], StoreRequest::Bulk, call).await;
+            let left = Arc::new(Mutex::new(keys.to_vec()));
+            while let Some(first) = { left.lock().first().cloned() } {
+                let call = |store| delete_some(store, left.clone());
+                this.retry_forever(&first, StoreRequest::Bulk, call).await;
+            }
         }
     }
 
@@ -142,12 +133,21 @@ impl RetryingStore {
         self.retry_forever(keys::RUNS, StoreRequest::Bulk, call).await;
     }
 
-    /// Tests whether the store refuses a conditional PUT to a key that exists, as fencing needs. The
-    /// node's key is never deleted, so after the first call this is one request.
+    /// Tests whether the store refuses each PUT that fencing needs it to: one that demands a free key and
+    /// finds an object, one with a wrong tag, and one with a tag for a key that is missing. The node's
+    /// key is never deleted, so after the first call this takes one round trip.
     pub async fn honours_conditions(&self, node: NodeEpoch) -> bool {
         let key = keys::condition_check(node);
-        let is_stored = async || self.put(&key, &[], Put::IfAbsent).await;
-        !(is_stored().await && is_stored().await)
+        let missing = keys::missing_check(self.host.random());
+        let wrong_tag = Tag::of_no_object();
+        let test_key = || {
+            future::join(self.put(&key, &[], Put::IfAbsent), self.replace(&key, &[], &wrong_tag))
+        };
+        match future::join(test_key(), self.replace(&missing, &[], &wrong_tag)).await {
+            // The key was free until now, so nothing has been tested on it yet.
+            ((true, None), None) => test_key().await == (false, None),
+            answers => answers == ((false, None), None),
+        }
     }
 
     /// The time of day by the store's clock, to about a second, if it has a clock of its own.
@@ -211,6 +211,22 @@ impl RetryingStore {
         });
         is_stored.await == Ok(true)
     }
+}
+
+/// Makes one attempt to delete the keys that are `left`, and leaves only those that have failed. Deleting
+/// some counts as a success, unless the store has throttled the others.
+async fn delete_some(
+    store: Arc<dyn Store>,
+    left: Arc<Mutex<Vec<String>>>,
+) -> Result<(), StoreError> {
+    let keys = left.lock().clone();
+    let (failed, cause) = match store.delete(&keys).await {
+        Err(StoreError::PartlyDeleted { left, cause }) => (left, Some(*cause)),
+        Err(error) if error.is_failure() => return Err(error),
+        _ => (Vec::new(), None),
+    };
+    *left.lock() = failed;
+    cause.filter(|it| matches!(it, StoreError::Throttled(_))).map_or(Ok(()), Err)
 }
 
 fn put_of(body: &[Bytes]) -> StoreRequest {
