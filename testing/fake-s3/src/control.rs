@@ -38,6 +38,7 @@ pub(super) fn routes(store: Arc<Store>) -> Router {
         .route("/_lab/damage", post(damage))
         .route("/_lab/empty", post(empty))
         .route("/_lab/objects", get(objects))
+        .route("/_lab/fronts", get(fronts))
         .with_state(store)
 }
 
@@ -55,6 +56,13 @@ async fn objects(State(store): State<Arc<Store>>) -> Json<Vec<(String, u64)>> {
     let objects =
         buckets.values().flat_map(|it| it.list("", "", Bound::Unbounded, usize::MAX).objects);
     Json(objects.map(|(key, object)| (key, object.body.len() as u64)).collect())
+}
+
+async fn fronts(State(store): State<Arc<Store>>) -> Json<Vec<(String, Vec<u8>)>> {
+    let buckets = store.buckets.lock();
+    let objects =
+        buckets.values().flat_map(|it| it.list("", "", Bound::Unbounded, usize::MAX).objects);
+    Json(objects.map(|(key, it)| (key, it.body.iter().take(64).copied().collect())).collect())
 }
 
 async fn stats(State(store): State<Arc<Store>>) -> Json<Stats> {
@@ -115,6 +123,11 @@ impl StoreControl {
     /// Every object's key and size, in order.
     pub async fn objects(&self) -> Result<Vec<(String, u64)>> {
         self.get("/_lab/objects").await
+    }
+
+    /// Every object's key and its first 64 bytes, in order.
+    pub async fn fronts(&self) -> Result<Vec<(String, Vec<u8>)>> {
+        self.get("/_lab/fronts").await
     }
 
     pub async fn stats(&self) -> Result<Stats> {

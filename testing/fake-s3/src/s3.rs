@@ -181,8 +181,8 @@ impl S3 for Api {
         request: S3Request<GetObjectInput>,
     ) -> S3Result<S3Response<GetObjectOutput>> {
         let GetObjectInput { bucket, key, range, .. } = request.input;
-        let first_byte = range.and_then(|it| it.check(u64::MAX).ok()).map_or(0, |it| it.start);
-        self.0.stats.lock().count_get(&key, first_byte);
+        let asked = range.and_then(|it| it.check(u64::MAX).ok());
+        self.0.stats.lock().count_get(&key, asked);
         let object = self.read(bucket, key.clone()).await?;
 
         let (mut body, mut content_range) = (object.body, None);

@@ -11,7 +11,7 @@ pub struct Stats {
     /// The PUTs that were refused for going beyond a write rate. The others were allowed.
     pub put_throttled: u64,
     pub get: u64,
-    /// The GETs in `log/` that do not begin at the first byte, which are the writers' read-backs.
+    /// The GETs in `log/` that ask for just the bytes of a blank, which are the writers' read-backs.
     #[serde(default)]
     pub wal_read_backs: u64,
     pub head: u64,
@@ -49,7 +49,7 @@ impl Stats {
     /// the read-backs.
     pub fn wal_puts_and_gets(&self) -> (u64, u64) {
         match self.log_buckets.first().filter(|bucket| bucket.put > 0) {
-            Some(bucket) => (bucket.put, bucket.get),
+            Some(bucket) => (bucket.put, bucket.get - bucket.wal_read_backs),
             None => self
                 .prefixes
                 .get("log/")
@@ -70,8 +70,9 @@ impl Stats {
         self.prefix(key).put_throttled += 1;
     }
 
-    pub(super) fn count_get(&mut self, key: &str, first_byte: u64) {
-        self.wal_read_backs += u64::from(first_byte > 0 && top_prefix(key) == "log/");
+    pub(super) fn count_get(&mut self, key: &str, range: Option<std::ops::Range<u64>>) {
+        const BLANK_BYTES: u64 = 53;
+        self.wal_read_backs += u64::from(range == Some(0..BLANK_BYTES) && key.contains("log/"));
         self.get += 1;
         self.prefix(key).get += 1;
     }

@@ -59,7 +59,6 @@ faults! {
     CallFailedAfter,
     CallLandedLate,
     CallHung,
-    PutRepeated,
     WalKeyLost,
     WalWriteForgotten,
     SpuriousExists,

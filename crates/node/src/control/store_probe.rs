@@ -14,7 +14,7 @@ use std::time::Duration;
 use freshet_core::cluster::Heartbeats;
 use freshet_core::timing::{STORE_STALL_TIMEOUT, late_after};
 use freshet_host::Instant;
-use futures::future::join3;
+use futures::future::{join3, join4};
 use parking_lot::Mutex;
 
 use crate::context::NodeContext;
@@ -22,6 +22,7 @@ use crate::owner::Owner;
 use crate::timing::control::{
     BANDWIDTH_PROBE_INTERVAL, PROBE_STORE_AFTER_OWN_SILENCE, PROBE_STORE_AFTER_PEER_STALL_FOR,
     SLOW_STORE_PROBE_TIMEOUT, STORE_PROBE_INTERVAL, STORE_PROBE_TIMEOUT,
+    WRITER_READ_PROBE_INTERVAL,
 };
 
 /// How many nodes upload large probes, which add to the load of a store that may be short already.
@@ -121,7 +122,21 @@ impl StoreProbe {
 
     pub async fn run_forever(self: Arc<Self>) -> ! {
         let bandwidth = self.probe_bandwidth_forever();
-        join3(self.probe_forever(), self.probe_patiently_forever(), bandwidth).await.0
+        let reads = self.probe_reads_while_writing();
+        join4(self.probe_forever(), self.probe_patiently_forever(), bandwidth, reads).await.0
+    }
+
+    /// An append needs no GET, so a writer whose GETs hang might not notice until its next checkpoint.
+    async fn probe_reads_while_writing(&self) -> ! {
+        let NodeContext { host, bucket, .. } = &*self.context;
+        let mut written = self.owner.wal.written();
+        loop {
+            let interval = host.sleep(WRITER_READ_PROBE_INTERVAL);
+            if std::mem::replace(&mut written, self.owner.wal.written()) < written {
+                host.timeout(SLOW_STORE_PROBE_TIMEOUT, bucket.probe_reads()).await;
+            }
+            interval.await;
+        }
     }
 
     async fn probe_bandwidth_forever(&self) -> ! {

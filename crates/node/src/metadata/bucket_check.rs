@@ -99,17 +99,17 @@ impl BucketCheck {
         self.fatal.stop_node(Fatal::Unconditional).await
     }
 
-    /// Repeats the test of conditional writes, whenever the `durable` prefix of the node's WAL has
+    /// Repeats the test of conditional writes, whenever the `written` part of the node's WAL has
     /// grown. So an idle node makes no requests. It also looks for the cookie of each log bucket, since
     /// no write does that in a bucket that is slower than the majority.
     pub async fn check_forever(
         &self,
         node: NodeEpoch,
         wal: &WalBuckets,
-        durable: impl Fn() -> BatchNo,
+        written: impl Fn() -> BatchNo,
     ) -> ! {
-        let log_buckets = wal.log_buckets().map(|it| self.check_until_lost(it, node, &durable));
-        let conditions = self.check_conditions_forever(node, &durable);
+        let log_buckets = wal.log_buckets().map(|it| self.check_until_lost(it, node, &written));
+        let conditions = self.check_conditions_forever(node, &written);
         join(conditions, join_all(log_buckets)).await.0
     }
 
@@ -119,11 +119,11 @@ impl BucketCheck {
         &self,
         bucket: &WalBucket,
         node: NodeEpoch,
-        durable: impl Fn() -> BatchNo,
+        written: impl Fn() -> BatchNo,
     ) {
         let mut next_test = self.host.now();
         loop {
-            let checked = durable();
+            let checked = written();
             if !bucket.is_intact().await {
                 return;
             }
@@ -134,7 +134,7 @@ impl BucketCheck {
                 next_test = self.host.now() + CONDITION_CHECK_INTERVAL;
             }
             self.host.sleep(BUCKET_CHECK_INTERVAL).await;
-            while durable() == checked {
+            while written() == checked {
                 self.host.sleep(BUCKET_CHECK_INTERVAL).await;
             }
         }
@@ -142,11 +142,11 @@ impl BucketCheck {
 
     /// The long pause follows each test, so a node that begins to write is tested promptly, and one
     /// that has stopped writing sends no late PUT.
-    async fn check_conditions_forever(&self, node: NodeEpoch, durable: impl Fn() -> BatchNo) -> ! {
+    async fn check_conditions_forever(&self, node: NodeEpoch, written: impl Fn() -> BatchNo) -> ! {
         loop {
-            let before = durable();
+            let before = written();
             self.host.sleep(BUCKET_CHECK_INTERVAL).await;
-            if durable() > before {
+            if written() > before {
                 self.check_conditions(node).await;
                 self.host.sleep(CONDITION_CHECK_INTERVAL - BUCKET_CHECK_INTERVAL).await;
             }

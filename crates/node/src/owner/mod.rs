@@ -197,7 +197,7 @@ impl Owner {
 
 /// Notices a store that begins to overwrite, or a log bucket that is emptied, while the WAL is written.
 async fn run_bucket_checks(context: Arc<NodeContext>, epoch: NodeEpoch, wal: Arc<WalBuffer>) {
-    context.bucket_check.check_forever(epoch, &wal.buckets, || wal.durable()).await
+    context.bucket_check.check_forever(epoch, &wal.buckets, || wal.written()).await
 }
 
 /// Returns, and so ends the epoch, once the bucket shows what a silent database cannot tell: that the

@@ -201,6 +201,9 @@ impl RingStore {
             }
             if tag.is_some() && tag == tried {
                 backoff.wait("the store refuses the tag that it shows").await;
+            } else if tag.is_some() && !self.is_own(bucket).await {
+                // A blank that arrived twice has made the key anew in a bucket that was emptied.
+                return Err(Landing::Spoiled);
             }
         }
         tracing::warn!(key, "a key of the WAL is lost or damaged, so its ring will be left");

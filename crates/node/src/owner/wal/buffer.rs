@@ -180,6 +180,12 @@ impl WalBuffer {
         BatchNo(self.durable.load(Ordering::Acquire))
     }
 
+    /// The number of the batch after the last one that was cut and is not empty. It stands still on an idle
+    /// node, whose durable prefix may not.
+    pub fn written(&self) -> BatchNo {
+        self.unsent.lock().empty_from
+    }
+
     /// The number of the first batch whose answers have not all been sent.
     pub fn acknowledged(&self) -> BatchNo {
         BatchNo(self.acknowledged.load(Ordering::Acquire))

@@ -205,7 +205,15 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             0
         });
         let is_stranded = has_no_puts && self.in_flight_since().is_some();
-        WriterConditions { now, capacity, has_backpressure, hedge_after, pause, may_carry, is_stranded }
+        WriterConditions {
+            now,
+            capacity,
+            has_backpressure,
+            hedge_after,
+            pause,
+            may_carry,
+            is_stranded,
+        }
     }
 
     /// When the oldest batch was cut that somebody waits for. Nobody waits for an empty one.
@@ -253,7 +261,8 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             }
             None => return None,
         };
-        let allowed = (conditions.now + conditions.capacity.wait).max(self.last_cut + conditions.pause);
+        let allowed =
+            (conditions.now + conditions.capacity.wait).max(self.last_cut + conditions.pause);
         Some((due.max(allowed), reason))
     }
 

@@ -1,10 +1,12 @@
 //! A store that misbehaves in every way it can. Nodes die meanwhile, so that recovery meets it too.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use freshet_fake_s3::{Conditions, Faults};
+use freshet_storage::wal::{Preamble, WalObjectKind};
 use tokio::time::sleep;
 
 use super::nodes::{self, LASTING};
@@ -62,15 +64,20 @@ async fn damage(trial: &mut Trial) -> Result<()> {
     trial.hurt_all(Harm::Kill).await?;
     trial.story.damaged_from = Some(trial.clients.now());
 
-    // A deletion that was on its way may still land, and leave only the newest slots.
+    // A request that was on its way may still land.
     sleep(Duration::from_millis(500)).await;
 
     // Not the very end of a log: if that is lost, nothing is left to say that it ever was.
     for (epoch, is_lost) in epochs.into_iter().zip([true, false]) {
         let logs = trial.log_of(epoch).await?;
-        let inner_slot =
-            logs.first().and_then(|(_, slots)| slots.iter().nth_back(20.min(slots.len() / 2)));
-        let (key, _) = inner_slot.context("the log is too short")?;
+        let (bucket, _) = logs.first().context("the log is gone")?;
+        let slot_of = |(key, front): (String, Vec<u8>)| {
+            let Preamble { kind, node, slot, .. } = Preamble::parse(&front.into())?;
+            (kind == WalObjectKind::Batches && node.0 == epoch).then_some((slot, key))
+        };
+        let slots = BTreeMap::from_iter(bucket.fronts().await?.into_iter().filter_map(slot_of));
+        let key =
+            slots.values().nth_back(20.min(slots.len() / 2)).context("the log is too short")?;
         let copies = logs.iter().filter(|(_, slots)| slots.iter().any(|(other, _)| other == key));
         for (bucket, _) in copies {
             if is_lost { bucket.lose(key).await? } else { bucket.flip_bit(key, 200).await? }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use freshet_harness::Direction::{Both, Inbound, Outbound};
 use freshet_harness::Link::{Peers, Sql, Store};
 use freshet_harness::wait::wait_for;
+use freshet_storage::wal::FENCE_BYTES;
 use tokio::time::sleep;
 
 use crate::chaos::trial::{Harm, Trial};
@@ -31,7 +32,8 @@ pub async fn zombie(trial: &mut Trial) -> Result<()> {
     let collected = async || {
         let slots = trial.log_of(epoch).await?.into_iter().flat_map(|(_, slots)| slots);
         let largest = slots.map(|(_, size)| size).max();
-        Ok((largest.context("the paused node's log has lost its fences")? == 0).then_some(()))
+        Ok((largest.context("the paused node's log has lost its fences")? == FENCE_BYTES)
+            .then_some(()))
     };
     wait_for("the collection of the paused node's log", collected).await?;
     come_back(trial).await

@@ -85,7 +85,8 @@ impl RatePacer {
         else {
             return;
         };
-        if accepted + throttled + failed < OUTCOMES {
+        let is_refused = throttled > 0 && accepted > 0 && self.policy.shares_prefix;
+        if accepted + throttled + failed < if is_refused { OUTCOMES / 2 } else { OUTCOMES } {
             return;
         }
         self.outcomes = OutcomeCounts::default();

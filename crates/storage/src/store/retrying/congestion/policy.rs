@@ -24,6 +24,9 @@ pub(super) struct ClassPolicy {
     /// adaptive throttling of Google's SRE book. Classes that somebody waits for tolerate more,
     /// since some stores throttle at random, whatever the rate.
     pub attempts_per_accept: f64,
+    /// Whether another class sends as many requests under the same prefix. Each sees half of the
+    /// throttling there, and so decides on half as many outcomes.
+    pub shares_prefix: bool,
     pub order: QueueOrder,
 }
 
@@ -48,6 +51,7 @@ impl ClassPolicy {
             most_requests,
             least_rate,
             attempts_per_accept: if is_awaited { 1.5 } else { 1.1 },
+            shares_prefix: matches!(priority, Log | Blank),
             order: if priority == Log { QueueOrder::NewestFirst } else { QueueOrder::OldestFirst },
         }
     }
