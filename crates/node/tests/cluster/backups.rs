@@ -20,9 +20,10 @@ use freshet_storage::backup::{
 use freshet_storage::{Put, RetryingStore, Store};
 use futures::future::join_all;
 
-use crate::faults::Faults;
+use crate::faults::{Faults, Hold};
 use crate::log_stores::ZONES;
 use crate::rig::{Rig, append, create, history, name, name_at, plan_shard, read_all, soon};
+use crate::wal::{Harm, WalMark, holders_of_change, wal_objects};
 
 /// A place for the backups of one cluster, with fault injection towards it and towards the cluster.
 pub struct Vault {
@@ -63,6 +64,20 @@ impl Vault {
         backup::take(source, &self.backups, earlier_copies, progress).await
     }
 
+    /// Holds up the next cut of the node's shards at its reads of the WAL, once it has found the WAL's end and
+    /// has read the root.
+    fn catch_cut_of(&self, node: &Node) -> impl Future<Output = Hold> {
+        let reads = format!("get log/{}-", node.epoch().unwrap()).leak();
+        let noting = self.own_faults.hold("put backup-cuts/");
+        async move {
+            noting.caught(1).await;
+            let reading = self.source_faults.hold(reads);
+            drop(noting);
+            reading.caught(1).await;
+            reading
+        }
+    }
+
     pub async fn verify(&self, backup: &Backup) -> Result<(), BackupError> {
         backup::verify(&self.backups, backup, BackupProgress::default()).await
     }
@@ -82,6 +97,17 @@ impl Vault {
         let found = rig.verify().await;
         assert_eq!((found.problems, found.streams), (Vec::new(), backup.streams));
         (rig, node)
+    }
+}
+
+/// Waits for a trim, and deletes the node's WAL objects, as if their ring had been left.
+async fn collect_wal(rig: &Rig, node: &Node) {
+    rig.until_trimmed().await;
+    let mut trimmed = wal_objects(&*rig.store).await;
+    trimmed.retain(|it| Some(it.node) == node.epoch() && !it.batches.is_empty());
+    assert!(!trimmed.is_empty());
+    for object in trimmed {
+        object.harm(&*rig.store, Harm::Lost).await;
     }
 }
 
@@ -217,10 +243,17 @@ async fn a_wal_that_is_trimmed_while_it_is_read_is_not_taken_for_an_empty_one() 
     create(node, &name(0)).await;
     append(node, &name(0), 0, "kept").await;
     let vault = Vault::of(&rig);
-    let reading = vault.source_faults.hold("get log/");
+    let reading = vault.catch_cut_of(node);
     let (backup, ()) = tokio::join!(vault.take(), async {
-        reading.caught(1).await;
-        rig.until_trimmed().await;
+        let reading = reading.await;
+        let last_holder = holders_of_change(&*rig.store, 1).await.pop().unwrap();
+        create(node, &name(1)).await;
+        for counter in 0.. {
+            append(node, &name(1), counter, "the next lap").await;
+            if !last_holder.is_in(&*rig.store).await {
+                break;
+            }
+        }
         drop(reading);
     });
     assert_eq!(read_all(&vault.restore(&backup).await.1, &name(0)).await.unwrap(), ["kept"]);
@@ -238,14 +271,14 @@ async fn a_fork_that_is_newer_than_the_cut_of_its_source_is_left_out_with_its_ow
     // Only the fork's node has a WAL to read. Its trimming makes the backup cut that node again.
     create(&nodes[1], &fork).await;
     let vault = Vault::of(&rig);
-    let reading = vault.source_faults.hold("get log/");
+    let reading = vault.catch_cut_of(&nodes[1]);
     let (backup, ()) = tokio::join!(vault.take(), async {
-        reading.caught(1).await;
+        let reading = reading.await;
         nodes[1].call(fork.clone(), Op::Delete).await.unwrap();
         append(&nodes[0], &source, 0, "inherited").await;
         nodes[1].fork(fork.clone(), Fork::of(source.clone())).await.unwrap();
         nodes[1].fork(grandchild.clone(), Fork::of(fork.clone())).await.unwrap();
-        rig.until_trimmed().await;
+        collect_wal(&rig, &nodes[1]).await;
         drop(reading);
     });
     let (_rig, restored) = vault.restore(&backup).await;
@@ -266,24 +299,24 @@ async fn a_fork_that_is_created_in_one_round_and_deleted_in_the_next_is_not_take
     // Only the fork's node has a WAL to read. Its trimming makes the backup cut that node again.
     nodes[1].call(fork.clone(), Op::Delete).await.unwrap();
     let vault = Vault::of(&rig);
-    let reading = vault.source_faults.hold("get log/");
+    let reading = vault.catch_cut_of(&nodes[1]);
     let (backup, ()) = tokio::join!(vault.take(), async {
-        reading.caught(1).await;
+        let reading = reading.await;
         nodes[1].fork(fork.clone(), Fork::of(source.clone())).await.unwrap();
-        rig.until_trimmed().await;
+        collect_wal(&rig, &nodes[1]).await;
         let next_round = vault.own_faults.hold("list backup-cuts/");
         drop(reading);
         next_round.caught(1).await;
 
         // Now it is the source's node that is cut later.
         nodes[0].call(source.clone(), Op::Delete).await.unwrap();
-        let reading = vault.source_faults.hold("get log/");
+        let reading = vault.catch_cut_of(&nodes[0]);
         drop(next_round);
-        reading.caught(1).await;
+        let reading = reading.await;
         nodes[1].call(fork.clone(), Op::Delete).await.unwrap();
         let inspect = || nodes[0].call(source.clone(), Op::Inspect);
         rig.until("the source's end", async || inspect().await == Err(Refusal::NotFound)).await;
-        rig.until_trimmed().await;
+        collect_wal(&rig, &nodes[0]).await;
         drop(reading);
     });
     assert_eq!(backup.streams, 0);
@@ -308,15 +341,15 @@ async fn forks_whose_records_a_later_cut_of_their_source_has_given_up_are_restor
     // Only the source's node has a WAL to read. Its trimming makes the backup cut that node again.
     node.call(source.clone(), Op::Delete).await.unwrap();
     let vault = Vault::of(&rig);
-    let reading = vault.source_faults.hold("get log/");
+    let reading = vault.catch_cut_of(&nodes[1]);
     let (backup, ()) = tokio::join!(vault.take(), async {
-        reading.caught(1).await;
+        let reading = reading.await;
         node.call(long.clone(), Op::Delete).await.unwrap();
         node.call(middle.clone(), Op::Delete).await.unwrap();
         let streams = node.streams(freshet_admission::Tenant::DEFAULT);
         let kept = async || streams.relatives(&source, None).await.unwrap().fork_refs.remove(0).1;
         rig.until("a narrower reference", async || kept().await.records.end == Seq(1)).await;
-        rig.until_trimmed().await;
+        collect_wal(&rig, &nodes[1]).await;
         drop(reading);
     });
     let (_rig, restored) = vault.restore(&backup).await;
@@ -342,17 +375,14 @@ async fn a_fork_whose_deletion_was_lost_is_backed_up_though_its_reference_stays_
         node.fork(fork.clone(), request).await.unwrap();
     }
     let dead = doomed.epoch().unwrap();
-    let folder = format!("log/{dead}-32/");
-    let before_deletion = rig.keys(&folder).await;
+    let before_deletion = WalMark::now(&*rig.store, dead).await;
     node.call(middle.clone(), Op::Delete).await.unwrap();
     let streams = node.streams(freshet_admission::Tenant::DEFAULT);
     let kept = async || streams.relatives(&source, None).await.unwrap().fork_refs.remove(0).1;
     rig.until("a narrower reference", async || kept().await.records.end == Seq(1)).await;
     rig.host.sleep(Duration::from_secs(1)).await;
     drop(doomed);
-    let mut lost = rig.keys(&folder).await;
-    lost.retain(|key| !before_deletion.contains(key));
-    rig.store.delete(&lost).await.unwrap();
+    before_deletion.harm_later_objects(&*rig.store, Harm::Lost).await;
     rig.until("the stop", async || node.map().has_stopped(dead)).await;
     node.propose(Command::Resume(dead)).await.unwrap();
     rig.until("the recovery", async || !node.map().has_stopped(dead)).await;
@@ -451,7 +481,9 @@ async fn a_lost_wal_object_is_not_taken_for_the_end_of_the_wal() {
     let nodes = rig.start(1).await;
     fill(&nodes[0], 1, 5).await;
     drop(nodes);
-    rig.store.delete(&rig.keys("log/").await[2..3]).await.unwrap();
+    for object in holders_of_change(&*rig.store, 2).await {
+        object.harm(&*rig.store, Harm::Lost).await;
+    }
     let refusal = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
     assert!(matches!(refusal, Err(BackupError::DamagedCluster(_))));
 }
@@ -664,14 +696,8 @@ async fn a_backup_takes_no_wal_for_empty_because_the_bucket_was_swapped_while_it
     rig.config.checkpoint_every = Duration::from_secs(3600);
     create(&rig.start(1).await[0], &name(0)).await;
     let vault = Vault::of(&rig);
-    let swap = vault.source_faults.swap_briefly("list log/1-", "list acks/1/");
-    let held = vault.source_faults.hold("list acks/1/");
-    let release = async {
-        held.caught(1).await;
-        rig.host.sleep(Duration::from_millis(1)).await;
-        drop(held);
-    };
-    let ((), (), taken) = tokio::join!(swap, release, vault.try_take(EarlierCopies::Trust));
+    let swap = vault.source_faults.swap_briefly("list log/1-", "list log/1-");
+    let ((), taken) = tokio::join!(swap, vault.try_take(EarlierCopies::Trust));
     assert_eq!(taken.unwrap().streams, 1);
 }
 

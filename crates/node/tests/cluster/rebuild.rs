@@ -18,6 +18,7 @@ use crate::rig::{
     Rig, SKIPPED, append, create, history, is_behind, name, name_at, owns, plan_shard, read_all,
     stamped,
 };
+use crate::wal::{Harm, holders_of_change};
 
 pub const REPLACE: RebuildConsent = RebuildConsent { replace: true, accept_loss: false };
 
@@ -213,7 +214,9 @@ async fn a_gap_in_a_wal_stops_the_rebuild_unless_its_loss_is_accepted() {
         append(&nodes[0], &name(0), counter, "x").await;
     }
     drop(nodes);
-    rig.store.delete(&rig.keys("log/").await[3..4]).await.unwrap();
+    for object in holders_of_change(&*rig.store, 3).await {
+        object.harm(&*rig.store, Harm::Lost).await;
+    }
 
     assert!(matches!(try_rebuild(&rig, REPLACE).await, Err(RebuildError::Gap(_))));
     try_rebuild(&rig, RebuildConsent { accept_loss: true, ..REPLACE }).await.unwrap();

@@ -2,17 +2,19 @@
 
 use std::time::Duration;
 
-use freshet_core::NodeEpoch;
 use freshet_core::cluster::Job;
 use freshet_core::stream::Refusal;
+use freshet_core::NodeEpoch;
 use freshet_host::Event;
 use freshet_meta::Database;
 use freshet_storage::StoreError;
+use freshet_storage::wal::FENCE_BYTES;
 
 use crate::faults::Faults;
 use crate::rig::{Rig, append, create, name, name_at, read_all, stamped};
+use crate::wal::{Harm, WalObject, blank_keys, holders_of_change, wal_objects};
 
-/// Starts a node that dies with a stream in three slots of its log, and in no checkpoint.
+/// Starts a node that dies with a stream in three batches of its log, and in no checkpoint.
 async fn leave_a_log(rig: &mut Rig) -> NodeEpoch {
     rig.config.checkpoint_every = Duration::from_secs(3600);
     let node = &rig.start(1).await[0];
@@ -22,8 +24,17 @@ async fn leave_a_log(rig: &mut Rig) -> NodeEpoch {
     node.epoch().unwrap()
 }
 
-async fn lose_a_slot(rig: &Rig) {
-    rig.store.delete(&rig.keys("log/").await[1..2]).await.unwrap();
+async fn lose_a_batch(rig: &Rig) {
+    for object in holders_of_change(&*rig.store, 1).await {
+        object.harm(&*rig.store, Harm::Lost).await;
+    }
+}
+
+/// Leaves nothing but blanks, so that only a witness can tell that there was a log.
+async fn forget_the_log(rig: &Rig) {
+    for object in wal_objects(&*rig.store).await {
+        object.harm(&*rig.store, Harm::Forgotten).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -40,14 +51,15 @@ async fn a_sealer_fences_the_window_of_the_dead_node_and_not_its_own() {
     leave_a_log(&mut rig).await;
     let window = std::mem::replace(&mut rig.config.tuning.window, 4);
     let _sealer = rig.start(1).await;
-    assert_eq!(rig.keys("log/").await.len(), 3 + usize::from(window));
+    let listed = rig.store.list("log/", "log/".."~").await.unwrap();
+    assert_eq!(listed.iter().filter(|it| it.bytes == FENCE_BYTES).count(), usize::from(window));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_damaged_log_stops_its_shards_with_a_clear_error() {
     let mut rig = Rig::new();
     leave_a_log(&mut rig).await;
-    lose_a_slot(&rig).await;
+    lose_a_batch(&rig).await;
     let read = read_all(&rig.try_start().await.unwrap(), &name(0)).await;
     assert!(matches!(&read, Err(Refusal::Damaged(why)) if why.contains("log/")), "{read:?}");
 }
@@ -63,7 +75,7 @@ async fn the_damage_that_an_overtaken_sealer_sees_counts_for_nothing() {
     let _quick = rig.try_start().await.unwrap();
     rig.until("the recovery", async || rig.host.count(Event::RecoveryFinished) > 0).await;
 
-    lose_a_slot(&rig).await;
+    lose_a_batch(&rig).await;
     drop(reading);
     assert_eq!(read_all(&slow, &name(0)).await.unwrap(), ["a", "b"]);
 }
@@ -163,21 +175,24 @@ async fn a_recovery_does_not_wait_for_a_listing_of_the_log() {
     assert_eq!(read_all(&new_owner, &name(0)).await.unwrap(), ["a", "b"]);
 }
 
+/// Leaves a log whose batches are carried, or are too large for that. Returns the first append's own object.
+async fn leave_a_log_with_carry(rig: &mut Rig, is_carried: bool) -> WalObject {
+    if !is_carried {
+        rig.config.tuning.carry_bytes = 0;
+    }
+    leave_a_log(rig).await;
+    let holders = holders_of_change(&*rig.store, 1).await;
+    assert_eq!(holders.len() > 1, is_carried);
+    holders[0].clone()
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_slot_whose_reads_fail_is_passed_over_only_if_another_object_carries_its_batch() {
     for is_carried in [true, false] {
         let mut rig = Rig::new();
-        rig.config.checkpoint_every = Duration::from_secs(3600);
-        let (node, faults) = rig.start_faulty().await;
-        create(&node, &name(0)).await;
-        let slot = "log/1-32/000000000001";
-        let _late = is_carried.then(|| faults.hold_answers("put log/1-32/000000000001"));
-        append(&node, &name(0), 0, "a").await;
-        append(&node, &name(0), 1, "b").await;
-        drop(node);
-
+        let own = leave_a_log_with_carry(&mut rig, is_carried).await;
         let faults = Faults::new(rig.store.clone(), rig.database.clone());
-        faults.fail_reads(slot, StoreError::Failed("500".to_owned()));
+        faults.fail_reads(&own.key, StoreError::Failed("500".to_owned()));
         let new_owner = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
         if !is_carried {
             assert_eq!(read_all(&new_owner, &name(0)).await, Err(Refusal::Unavailable));
@@ -191,30 +206,26 @@ async fn a_slot_whose_reads_fail_is_passed_over_only_if_another_object_carries_i
 #[should_panic(expected = "bug 56")]
 async fn shards_are_served_in_time_though_the_only_copy_of_a_batch_cannot_be_read() {
     let mut rig = Rig::new();
-    rig.config.checkpoint_every = Duration::from_secs(3600);
-    let node = rig.start(1).await.remove(0);
-    create(&node, &name(0)).await;
-    append(&node, &name(0), 0, "a").await;
-    drop(node);
-
+    let only_copy = leave_a_log_with_carry(&mut rig, false).await;
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
-    faults.fail_reads("log/1-32/000000000001", StoreError::Failed("500".to_owned()));
+    faults.fail_reads(&only_copy.key, StoreError::Failed("500".to_owned()));
     let new_owner = rig.try_start_with(faults.clone(), faults).await.unwrap();
     assert_ne!(read_all(&new_owner, &name(0)).await, Err(Refusal::Unavailable), "bug 56");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_free_slot_whose_reads_fail_does_not_hold_up_a_failover() {
-    let rig = Rig::new();
-    let node = rig.start(1).await.remove(0);
-    create(&node, &name(0)).await;
-    append(&node, &name(0), 0, "a").await;
-    drop(node);
-
-    let faults = Faults::new(rig.store.clone(), rig.database.clone());
-    faults.fail_reads("log/1-32/000000000050", StoreError::Failed("500".to_owned()));
-    let new_owner = rig.try_start_with(faults.clone(), faults).await.unwrap();
-    assert_eq!(read_all(&new_owner, &name(0)).await.unwrap(), ["a"]);
+    // The first two are in the window that is fenced.
+    for free_slot in [0, 20, 48] {
+        let mut rig = Rig::new();
+        leave_a_log(&mut rig).await;
+        let faults = Faults::new(rig.store.clone(), rig.database.clone());
+        let key = &blank_keys(&*rig.store).await[free_slot];
+        faults.fail_reads(key, StoreError::Failed("500".to_owned()));
+        let new_owner = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+        assert_eq!(read_all(&new_owner, &name(0)).await.unwrap(), ["a", "b"]);
+        assert_ne!(faults.calls(&format!("get {key}")), [""; 0]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -264,7 +275,7 @@ async fn a_log_that_is_lost_whole_is_damage_if_a_heartbeat_told_of_it() {
     rig.host.sleep(Duration::from_secs(5)).await;
     drop(node);
 
-    rig.store.delete(&rig.keys("log/").await).await.unwrap();
+    forget_the_log(&rig).await;
     let read = read_all(&rig.try_start().await.unwrap(), &name(0)).await;
     assert!(matches!(&read, Err(Refusal::Damaged(why)) if why.contains("log/")), "{read:?}");
 }
@@ -282,7 +293,7 @@ async fn a_heartbeat_from_before_an_upgrade_still_tells_of_a_lost_log() {
     drop(node);
     rig.database.write_heartbeat(epoch, EARLIER_REPORT.into()).await.unwrap();
 
-    rig.store.delete(&rig.keys("log/").await).await.unwrap();
+    forget_the_log(&rig).await;
     let read = read_all(&rig.try_start().await.unwrap(), &name(0)).await;
     assert!(matches!(&read, Err(Refusal::Damaged(why)) if why.contains("log/")), "{read:?}");
 }

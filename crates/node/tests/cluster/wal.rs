@@ -87,6 +87,14 @@ pub async fn wal_objects(store: &dyn Store) -> Vec<WalObject> {
     BTreeMap::from_iter(found.into_iter().flatten()).into_values().collect()
 }
 
+/// The objects that hold one batch of the store's only WAL. It is the `nth` of those with entries.
+pub async fn holders_of_change(store: &dyn Store, nth: usize) -> Vec<WalObject> {
+    let mut objects = wal_objects(store).await;
+    let batch = objects.iter().filter(|it| it.has_new_entries()).nth(nth).unwrap().slot;
+    objects.retain(|it| it.batches.contains(&batch));
+    objects
+}
+
 /// The keys that hold blanks, in the order in which a WAL's first lap would use them.
 pub async fn blank_keys(store: &dyn Store) -> Vec<String> {
     let listed = store.list(keys::LOG, keys::LOG.."~").await.unwrap();
