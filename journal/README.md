@@ -8,6 +8,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 
 - [Carry](carry.md): each WAL object repeats the batches that are not yet durable, so one slow PUT delays no append.
 - [The WAL in rings](wal-rings.md): each batch replaces a key that exists, and is acknowledged once two objects hold it. Receipts and their checks are gone.
+- [Sealing a ring](sealing-a-ring.md): one table of cases serves every reader of a WAL. It excuses one hole, fences none, and lists nothing in a failover.
 - [A log in three zones](three-zones.md): an object counts in two of three fast buckets, and a bucket only if its cookie is found afterwards. Carry and the fixed interval stay.
 - [A model of sealing](sealing-model.md): garbage collection keeps at least as many slots as any sealer may fence.
 - [Holes in the starting design](holes-in-the-design.md): each upload attempt has its own key, each commit states a floor for garbage collection, and other safeguards that the design lacked.

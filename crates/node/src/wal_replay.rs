@@ -125,20 +125,23 @@ impl WalReplay {
         }
     }
 
-    /// Replays the WAL, and again if its checkpoints are not in the cluster's bucket.
+    /// Replays the WAL, and again if its checkpoints are not in the cluster's bucket. A new gap is looked for
+    /// twice, because every key is missing while the store's address leads elsewhere.
     async fn read_in_right_bucket(
         &self,
         context: &Arc<NodeContext>,
         scope: &ReplayScope,
     ) -> Result<(ReplayedWal, Option<WalGap>), DecodeError> {
         let node = self.sealed.log.node;
+        let mut is_gap_known = self.had_gap;
         loop {
             // The first reads go out beside the checks that must come before any fence.
             let (budget, sealed) = (&context.recovery_budget, self.sealed.clone());
             let reader = WalReader::open(&self.buckets, budget, sealed, ReadPurpose::Seal).await;
             let replay = checkpoint_in_ranges(context, self, reader, scope.clone());
             let replayed = context.bucket_check.check_fencing(node, &self.buckets, replay).await?;
-            if context.bucket_check.has_uploads(&self.lease).await {
+            let is_gap_new = replayed.1.is_some() && !std::mem::replace(&mut is_gap_known, true);
+            if !is_gap_new && context.bucket_check.has_uploads(&self.lease).await {
                 return Ok(replayed);
             }
         }

@@ -52,6 +52,8 @@ pub const LAST_LOG_BUCKET_WAIT: Duration = Duration::from_millis(200);
 /// How long the last log bucket is waited for before a WAL's end is fixed, or audited, without it. While
 /// a bucket is down, a recovery takes this much longer.
 pub const LOG_BUCKET_DOWN_AFTER: Duration = Duration::from_secs(1);
+/// How much longer the last log bucket is given to have all of a WAL's keys read, once it has listed them.
+pub const SLOW_LOG_BUCKET_WAIT: Duration = Duration::from_secs(10);
 /// How long a joining node waits for the last log bucket, if the map has no cookie for that. The node
 /// then does without the bucket until it is restarted, so this outlasts a few failed attempts.
 pub const FIRST_COOKIE_WAIT: Duration = Duration::from_secs(3);

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use freshet_core::NodeEpoch;
 use freshet_core::cluster::Job;
 use freshet_core::stream::Refusal;
-use freshet_core::NodeEpoch;
 use freshet_host::Event;
 use freshet_meta::Database;
 use freshet_storage::StoreError;
@@ -224,7 +224,6 @@ async fn a_free_slot_whose_reads_fail_does_not_hold_up_a_failover() {
         faults.fail_reads(key, StoreError::Failed("500".to_owned()));
         let new_owner = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
         assert_eq!(read_all(&new_owner, &name(0)).await.unwrap(), ["a", "b"]);
-        assert_ne!(faults.calls(&format!("get {key}")), [""; 0]);
     }
 }
 

@@ -10,6 +10,7 @@
 //! for any length of time. `journal/three-zones.md` has the alternatives.
 
 use std::cmp::Reverse;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use freshet_host::{Event, Host, Instant, ThreadPool};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use crate::{LogCapacity, RetryingStore, StorePriority, keys, timing};
+use crate::{ListedObject, LogCapacity, RetryingStore, StorePriority, keys, timing};
 
 pub(super) fn majority_of(buckets: usize) -> usize {
     buckets / 2 + 1
@@ -241,6 +242,38 @@ impl WalBuckets {
         ask: impl Fn(WalBucket) -> F,
     ) -> Vec<F::Output> {
         self.ask(self.recovery_quorum(), grace, ask).await
+    }
+
+    /// Like [`ask_all`](Self::ask_all), for work that lists a `folder` and then makes several rounds of
+    /// requests. The last bucket is given up if its listing is overdue, and otherwise gets time for the rest.
+    pub(super) async fn list_and_ask<F: Future<Output: Send> + Send + 'static>(
+        &self,
+        folder: &str,
+        priority: StorePriority,
+        ask: impl Fn(WalBucket, Vec<ListedObject>) -> F + Copy + Send + 'static,
+    ) -> Vec<F::Output> {
+        let listings = Arc::new(AtomicUsize::new(0));
+        let list_and_ask = |bucket: &WalBucket| {
+            let (folder, listings) = (folder.to_owned(), listings.clone());
+            let bucket =
+                WalBucket { store: bucket.store.with_priority(priority), ..bucket.clone() };
+            async move {
+                let listed = bucket.store.list_all_unless_deleted(&folder).await;
+                listings.fetch_add(1, Relaxed);
+                ask(bucket, listed).await
+            }
+        };
+        let mut pending = FuturesUnordered::from_iter(self.remaining().map(list_and_ask));
+        let mut answers = pending.by_ref().take(self.recovery_quorum()).collect::<Vec<_>>().await;
+        while !pending.is_empty() {
+            let mut last = self.host().timeout(timing::LOG_BUCKET_DOWN_AFTER, pending.next()).await;
+            if last.is_none() && listings.load(Relaxed) > answers.len() {
+                last = self.host().timeout(timing::SLOW_LOG_BUCKET_WAIT, pending.next()).await;
+            }
+            let Some(answer) = last.flatten() else { break };
+            answers.push(answer);
+        }
+        answers
     }
 
     pub(super) async fn ask<F: Future<Output: Send> + Send + 'static>(

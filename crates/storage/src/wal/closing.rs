@@ -11,7 +11,7 @@ use super::survey::{PARALLEL_KEYS, WalSurvey, written_slots};
 use super::visit::{KeyAnswer, SMALLEST_READ, SlotKey};
 use super::{RecoveryBudget, WalBucket, WalBuckets};
 use crate::keys::WalKeys;
-use crate::{Put, RetryingStore, keys, timing};
+use crate::{ListedObject, Put, RetryingStore, StorePriority, keys};
 
 /// Stops the writer of a WAL whose loss has been accepted.
 ///
@@ -19,19 +19,19 @@ use crate::{Put, RetryingStore, keys, timing};
 /// that it could still replace, which is any that has no object from the `trim` point on. The holes stay as
 /// they are, so that a later recovery finds the same gap.
 pub async fn fence_all_keys(buckets: &WalBuckets, log: WalKeys, trim: BatchNo) {
-    let fence_bucket = |bucket: WalBucket| async move {
+    let fence_bucket = move |bucket: WalBucket, listed: Vec<ListedObject>| async move {
         let fence = async |key: String| {
             let key = SlotKey::in_ring(&bucket, log, trim, key);
             if let KeyAnswer::Open(tag) = key.read(SMALLEST_READ, ReadPurpose::Seal).await {
                 key.fence(Some(tag), SMALLEST_READ).await;
             }
         };
-        let listed = bucket.store.list_all(&log.folder()).await.into_iter().map(|it| it.key);
+        let listed = listed.into_iter().map(|it| it.key);
         let fences =
             Vec::from_iter(listed.filter(|key| WalKeys::parse_key(key).is_some()).map(fence));
         stream::iter(fences).buffer_unordered(PARALLEL_KEYS).count().await;
     };
-    buckets.ask_all(timing::LOG_BUCKET_DOWN_AFTER, fence_bucket).await;
+    buckets.list_and_ask(&log.folder(), StorePriority::Recovery, fence_bucket).await;
 }
 
 /// Makes the copy of a running WAL, in the main `store`, end at the first batch that it lacks.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use freshet_core::BatchNo;
 use freshet_core::cluster::{FinishedLog, Rings};
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 
 use super::earlier::{self, parse_receipt};
@@ -45,9 +45,9 @@ impl WalSurvey {
     /// Surveys a quorum of intact buckets, if there is one, and the others unless they seem to be down.
     pub async fn of(buckets: &WalBuckets, known: &KnownLog, priority: StorePriority) -> Self {
         let (log, has_receipts) = (known.log, known.rings.is_earlier());
-        let survey = |bucket: WalBucket| async move {
-            let store = bucket.store.with_priority(priority);
-            let mut survey = Self::of_keys(&store, log, store.list_all(&log.folder()).await).await;
+        let survey = move |bucket: WalBucket, listed| async move {
+            let store = &bucket.store;
+            let mut survey = Self::of_keys(store, log, listed).await;
             if has_receipts {
                 for listed in store.list_all(&keys::wal_receipts(log.node)).await {
                     let end = parse_receipt(&listed).map_or(BatchNo(0), |(_, batch)| batch + 1);
@@ -63,7 +63,7 @@ impl WalSurvey {
         };
         let mut all = Self::default();
         loop {
-            let found = buckets.ask_all(timing::LOG_BUCKET_DOWN_AFTER, survey).await;
+            let found = buckets.list_and_ask(&log.folder(), priority, survey).await;
             let intact = found.iter().filter(|(_, is_intact)| *is_intact).count();
             found.into_iter().for_each(|(survey, _)| all.add(survey));
             if intact >= buckets.recovery_quorum() || buckets.has_lost_recovery_quorum() {
@@ -168,10 +168,8 @@ pub async fn audit(buckets: &WalBuckets, finished: &FinishedLog, rings: Rings) -
 
 /// The encoded adoptions that each WAL in these buckets names last, in a header or in a receipt.
 pub(crate) async fn latest_adoptions(buckets: &WalBuckets) -> Vec<Bytes> {
-    let read_all = |bucket: WalBucket| async move {
+    let read_all = |bucket: WalBucket, objects: Vec<ListedObject>| async move {
         let store = &bucket.store;
-        let list = |folder| store.list_all_unless_deleted(folder);
-        let (objects, receipts) = join(list(keys::LOG), list(keys::WAL_RECEIPTS)).await;
         let mut logs = BTreeMap::<WalKeys, Vec<ListedObject>>::new();
         for listed in objects {
             let in_ring = WalKeys::parse_key(&listed.key).map(|(log, _)| log);
@@ -182,11 +180,12 @@ pub(crate) async fn latest_adoptions(buckets: &WalBuckets) -> Vec<Bytes> {
         let surveys = logs.into_iter().map(|(log, listed)| WalSurvey::of_keys(store, log, listed));
         let mut named = Vec::from_iter(join_all(surveys).await.into_iter().map(|it| it.adoptions));
 
+        let receipts = store.list_all_unless_deleted(keys::WAL_RECEIPTS).await;
         let by_node = receipts.iter().filter_map(|it| Some((parse_receipt(it)?.0, it.key.clone())));
         for last_receipt in BTreeMap::from_iter(by_node).into_values() {
             named.extend(store.try_get(&last_receipt, 0, None).await.ok().flatten());
         }
         named
     };
-    buckets.ask_all(timing::LOG_BUCKET_DOWN_AFTER, read_all).await.concat()
+    buckets.list_and_ask(keys::LOG, StorePriority::Recovery, read_all).await.concat()
 }

@@ -159,8 +159,13 @@ impl SlotKey {
 
     async fn read_once(&self, limit: u64) -> KeyAnswer {
         let mut backoff = Backoff::new(self.store.host(), "a read of the log");
+        let get = || self.store.try_get_tagged(&self.key, limit, Some(limit));
         loop {
-            match self.store.try_get_tagged(&self.key, limit, Some(limit)).await {
+            let mut found = get().await;
+            if matches!(found, Ok(None)) && self.store.look_for_landmark().await {
+                found = get().await;
+            }
+            match found {
                 // It would pass for a torn upload, and a fence would then replace a whole object.
                 Ok(Some(found)) if (found.body.len() as u64) < found.size.min(limit) => {
                     backoff.wait("the answer is shorter than the object").await;

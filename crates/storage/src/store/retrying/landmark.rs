@@ -65,7 +65,7 @@ impl RetryingStore {
 
     /// Returns whether this handle has a landmark, once the bucket has shown it. Never returns if the bucket
     /// fails to do so twice.
-    pub(super) async fn look_for_landmark(&self) -> bool {
+    pub(crate) async fn look_for_landmark(&self) -> bool {
         let Some(landmark) = &self.landmark else { return false };
         let look = || Box::pin(self.shows(&landmark.key, &landmark.body));
         if !look().await {

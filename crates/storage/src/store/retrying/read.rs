@@ -138,11 +138,14 @@ impl RetryingStore {
     }
 
     /// Like [`Self::list_all`], but a bucket that has been deleted counts as empty.
-    pub(crate) async fn list_all_unless_deleted(&self, folder: &'static str) -> Vec<ListedObject> {
-        let call = |store: Arc<dyn Store>| async move {
-            match store.list(folder, folder..keys::END).await {
-                Err(StoreError::NoBucket(_)) => Ok(Vec::new()),
-                listed => listed,
+    pub(crate) async fn list_all_unless_deleted(&self, folder: &str) -> Vec<ListedObject> {
+        let call = |store: Arc<dyn Store>| {
+            let folder = folder.to_owned();
+            async move {
+                match store.list(&folder, folder.as_str()..keys::END).await {
+                    Err(StoreError::NoBucket(_)) => Ok(Vec::new()),
+                    listed => listed,
+                }
             }
         };
         self.confirm_listing(|| self.retry_forever(folder, StoreRequest::Bulk, &call)).await

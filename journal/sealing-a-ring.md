@@ -1,0 +1,55 @@
+# Sealing a ring
+
+**The problem.** [The rings](wal-rings.md) took away what a recovery had relied on. A listing no longer shows how far a WAL went, since every key exists beforehand.
+A slot can no longer be fenced without a read, since the fence must name the key's tag. And a key that is guessed wrongly may hold a batch that is still needed.
+
+The recovery was also hard to check. It was nine steps joined by `or`, with three more loops for backups, in-doubt writes and receipts, and the model had a sealer of its own.
+
+**The decision.** `Sealer` in `storage/src/wal/sealer.rs` is a state machine without I/O. It says which keys to read or fence, takes each answer, and concludes by a table.
+One driver runs it for recoveries, rebuilds, deferred replays, backups, `verify`, `adopt-copy` and in-doubt writes, and the model runs it too.
+[The commit protocol](../docs/commit-protocol.md#sealing) has the rules.
+
+## The choices
+
+**Answers one at a time, and no rounds.** A key is fenced as soon as it has been read, and a read is dropped once other objects have given its batches.
+That replaces the four *stragglers* of [bug 56](bug-56-shards-that-stayed-away.md) and their listing. The wait for the last log bucket ([bug 73](bug-73-last-log-bucket.md))
+now comes once, at the conclusion, where it came in each round of fences.
+
+By reading the code, these are the round trips to the store in a row, from the seal to the commit:
+
+| | Before | Now |
+|---|---|---|
+| Progress reports | 1 | 1 |
+| The test of conditions, and the claim | 1 | Beside the reads |
+| Reading the WAL | 1 | 1 |
+| Fences, beside the checkpoint's upload | 1 | 1 |
+| The test of conditions and the claim again, then the checkpoint's proof | 2 | 2 |
+| Progress reports again | 1 | |
+
+The second look at the witnesses was for a running writer that had gone on beyond a run of lost objects, into which the fences fitted. Lost objects are holes now. If the store
+*forgets* over 64 writes of a running writer, between the first look and the reads, only the audit notices.
+
+**No key is guessed.** Reading ahead by the last known ring would save round trips when the heartbeat is old. But where a new ring has begun, the guessed key holds an untrimmed
+batch, which looks like an earlier lap. So every statement of a prefix says how far keys are chosen, and the sealer asks for none beyond that.
+
+**One hole of any kind is excused.** The design excused only a missing key. The reason, that an acknowledged batch's other object would show, holds for an unreadable key too, and
+for one that does not answer. The last matters: a free slot whose GETs failed could be fenced unread before, and would now have held up the failover for ever.
+It is given 3 s. The price is that a key which is silent for that long, together with a forgotten write of the same batch, loses that batch if no heartbeat has told of it.
+
+Two recoveries of one bucket can therefore differ on an unacknowledged batch, as they could in three. So a relay now always waits for the new owner before it tells what became of an in-doubt write.
+
+**No hole is ever fenced.** The design fenced holes after a `resume`. A recovery that died after those fences would leave a WAL that looks whole, and the next would skip no numbers.
+Nor would they stop a paused writer that is further on than the holes let the sealer see. So an accepted loss lists the WAL, and fences every key that is open. That leaves up to a ring of
+45-byte fences for ever. A key that the store refuses to give stays unfenced.
+
+**Earlier WALs are one endless ring whose keys were never made.** The rule for a log bucket that lacks its blanks already says what they need: fence a missing key if it is absent.
+So `earlier.rs` has only their format. Their receipts are listed and no longer fenced, since the upgrade stops all nodes.
+
+**A copy's end is ragged.** A copy of the old WAL was a prefix, fixed by the tool's listing. In a copy of a ring, a key that was copied early can hold an earlier lap while the next states
+a later prefix, which is a gap. `adopt-copy` therefore ends the WAL at the first missing batch beyond the copied heartbeat. The price: if a copy of a *stopped* cluster really lacks both
+objects of a batch that is newer than its writer's last heartbeat, that batch and the later ones are dropped without a report.
+
+## What it costs
+
+An audit, a rebuild and each round of a backup read the first 128 bytes of every written key: up to 1,382 GETs for each WAL and bucket, or $0.0006, in place of one listing.
+A backup or a rebuild does that once more, to find the last adoptions. A recovery downloads up to 2 MiB of each earlier lap in its window, since it cannot know beforehand which keys hold one.
