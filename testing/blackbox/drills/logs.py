@@ -32,6 +32,8 @@ async def a_restored_log_loses_nothing(node):
     for harm, order, within in ((lose, None, 15), (flip_bits, ["retry"], 3), (lose, ["resume", 1], 3)):
         restore(node, sound)
         says, log = f"{harm.__name__}, then {order}:", {file: file.read_bytes() for file in node.objects("log")}
+        blank = min(log.values(), key=len)  # Fences may replace those.
+        log = {file: body for file, body in log.items() if len(body) > len(blank)}
         for file in (harmed := [file for file in log if records[4] in log[file]]):
             harm(file)
         await node.start("--sweep-every=1s")

@@ -25,15 +25,19 @@ async def logs_metrics_and_the_bill_are_as_described(node):
         return sum(int(count) for labels, count in series if 'folder="log"' in labels and 'method="put' in labels)
 
     async def write(until):
+        """Each of one writer's appends takes a batch of its own."""
+        batches = 0
         while now() < until:
-            await node.send("POST", "confidential", [0], CREATE)
+            batches += (await node.send("POST", "confidential", [0], CREATE)).status == 204
+        return batches
 
     await node.start("--log-format=json", "--log-puts-per-s=10")
     await node.batch({"create": {"stream": "confidential"}})
     t0, before = now(), await log_puts()
-    await asyncio.gather(*(write(t0 + 5) for _ in range(20)))
+    batches = max(await asyncio.gather(*(write(t0 + 5) for _ in range(20)))) / (now() - t0)
     rate = (await log_puts() - before) / (now() - t0)
-    node.claim("--log-puts-per-s caps the PUTs", 0 < rate < 11 or rate)
+    node.claim("--log-puts-per-s caps the batches", 0 < batches < 11 or batches)
+    node.claim("each takes at most two PUTs, and in the first lap their blanks", 0 < rate < 4 * 11 or rate)
     await asyncio.sleep(1)
     before = await log_puts()
     await asyncio.sleep(5)
