@@ -10,7 +10,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [The WAL in rings](wal-rings.md): each batch replaces a key that exists, and is acknowledged once two objects hold it. Receipts and their checks are gone.
 - [Sealing a ring](sealing-a-ring.md): one table of cases serves every reader of a WAL. It excuses one hole, fences none, and lists nothing in a failover.
 - [A log in three zones](three-zones.md): an object counts in two of three fast buckets, and a bucket only if its cookie is found afterwards. Carry and the fixed interval stay.
-- [A model of sealing](sealing-model.md): garbage collection keeps at least as many slots as any sealer may fence.
+- [A model of the commit protocol](sealing-model.md): the node's own writer and sealer, in every interleaving.
 - [Holes in the starting design](holes-in-the-design.md): each upload attempt has its own key, each commit states a floor for garbage collection, and other safeguards that the design lacked.
 - [Failover time](failover-time.md): a failover overlaps its round trips to the store, and sends each fence twice.
 - [No LIST in a failover](marks-off-the-failover.md): progress markers are listed only when the database may have been restored.
@@ -150,8 +150,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ### The WAL and its recovery
 
-- [Bug 7](bug-07-long-gaps.md): a writer stays within 64 slots of a heartbeat or a progress report, so a recovery finds any gap without a listing. If the store goes back to earlier reports and loses the receipts, the shards are served until the audit (open).
-- [Bug 25](bug-25-lost-end-of-a-wal.md): an acknowledgement waits for a WAL receipt, so a lost end shows. If the receipts are lost too, nothing can tell (open).
+- [Bug 7](bug-07-long-gaps.md): a long gap in a WAL passed for its end. In a ring, lost objects show as missing keys. A long run of forgotten writes is left to the audit.
+- [Bug 25](bug-25-lost-end-of-a-wal.md): the loss of a WAL's end went unnoticed. Two objects now hold each batch. If the store forgets both writes, nothing can tell.
 - [Bug 54](bug-54-failover-after-an-outage.md): a recovery commits the dead node's uncommitted checkpoints instead of replaying their batches.
 - [Bug 73](bug-73-last-log-bucket.md): a WAL's end is fixed only after the last bucket has had a second to answer.
 - [Bug 15](bug-15-emptied-log-buckets.md): a node looks for its cookies before it adopts, and a recovery reads emptied buckets too.

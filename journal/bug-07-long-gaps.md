@@ -7,7 +7,18 @@ Found in the review of `070fa5e` that listed bugs 1 to 78.
 
 **The cause.** Only the last heartbeat told a recovery how far to look, and without the database a writer went any distance beyond that.
 
-**The fix.** A writer starts no slot more than its window and 32 beyond a durable prefix that it has told a *witness*. That is an answered
+**The fix** is the [rings](wal-rings.md). Every key exists before its object, so lost objects leave missing keys, and two of those in the final window stop the shards. That needs no heartbeat, report or listing:
+`missing_keys_alone_show_any_loss_before_the_shards_are_served`. The expected failure, `no_lost_records_number_is_used_again_though_the_store_has_gone_back_to_earlier_reports`, now passes.
+
+**What is left.** A ring has a second kind of loss. A write that the store *forgets* leaves a blank or an earlier lap, which looks like the WAL's end. A sealer reads 32 slots past its window, so it finds a run of up to 63 such slots, if the
+object after them answers within a second. A longer run that no heartbeat or report tells of is found by the audit, after the shards have been served. Receipts showed that case at once, unless they were forgotten too.
+To find it before serving, a failover would have to read every key of the ring.
+
+## Before the rings
+
+The rest of this entry describes mechanisms and tests that the rings have mostly replaced.
+
+**The first fix.** A writer starts no slot more than its window and 32 beyond a durable prefix that it has told a *witness*. That is an answered
 heartbeat, or else a progress report in `progress/`. A recovery reads both, and then every slot within that reach. It reads the witnesses
 again after its fences, because a writer that is still running may have gone on beyond a gap.
 

@@ -7,7 +7,16 @@ status 200 and none of the records, and `verify` passed.
 
 **The cause.** The only witness of a WAL's length was the last heartbeat. A rebuild had none at all.
 
-**The fix.** Once a heartbeat or a commit has gone unanswered for 250 ms, the writer saves a [progress report](bug-07-long-gaps.md) every 250 ms
+**The fix** is the [rings](wal-rings.md). Two objects hold each batch, so one that is lost, forgotten or corrupted loses nothing: `a_failover_loses_no_record_to_any_one_lost_forgotten_or_corrupted_object`, and its twins for a rebuild and a backup.
+If both are lost, their keys are missing, and that is reported without any witness. Both expected failures now pass, as `the_loss_of_the_last_object_together_with_all_of_its_witnesses_is_noticed` and `the_loss_of_the_last_objects_is_noticed_while_the_database_answers`.
+
+**What is left** is a store that forgets all of a writer's last writes, and so holds what it would if it had never got them. `a_store_that_forgets_all_of_a_writers_last_writes_is_noticed` is expected to fail.
+
+## Before the rings
+
+The rest of this entry describes mechanisms and tests that the rings have mostly replaced.
+
+**The first fix.** Once a heartbeat or a commit has gone unanswered for 250 ms, the writer saves a [progress report](bug-07-long-gaps.md) every 250 ms
 in which its WAL has grown. Recoveries and rebuilds report a WAL that ends before the latest one. Relays are not asked: an append that came
 straight to its owner has no relay, so the reports are needed anyway.
 

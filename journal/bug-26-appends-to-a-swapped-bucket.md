@@ -80,7 +80,12 @@ The test is `no_node_acts_on_a_marker_for_whose_put_alone_the_bucket_was_swapped
 
 `backup` and `restore` did not read all of their uploads back, as a tester saw by reading. They, `prune` and `rebuild` now share [one mechanism](bug-154-commands-on-a-swapped-bucket.md).
 
-## What is open
+## Rings
+
+The [rings](wal-rings.md) have replaced the GETs after a WAL's PUT. That PUT now replaces a key with `If-Match`, and another bucket lacks the key. So the two expected failures of appends, which the next section describes, pass.
+A current replica has the key too: `no_append_is_acknowledged_while_the_address_leads_to_a_current_replica` is expected to fail.
+
+## What the GETs left open
 
 An address that leads to two buckets at once: `no_append_is_acknowledged_while_the_address_leads_to_two_buckets_at_once`, and
 `no_checkpoint_is_committed_while_the_address_leads_to_two_buckets_at_once`. The first look for the claim that goes astray stops the node, and if

@@ -8,7 +8,7 @@ prove its identity before its silence counts.
 
 ## What the model added to the plan
 
-`testing/model/src/three_buckets.rs` has a writer that carries, a recovery, stray fences and torn uploads, and a bucket that is
+The model of that time had a writer that carries, a recovery, stray fences and torn uploads, and a bucket that is
 emptied at any moment. It loses an acknowledged batch without any one of the plan's safeguards, and without two more:
 
 - **Copies count by object, not by batch.** The plan had a batch durable when landed objects cover it in two buckets. But fences go slot

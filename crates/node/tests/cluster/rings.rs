@@ -12,7 +12,7 @@ use futures::future::join_all;
 use crate::backups::Vault;
 use crate::faults::Faults;
 use crate::rebuild::lose_and_rebuild;
-use crate::rig::{Rig, SKIPPED, append, create, history, name, read_all};
+use crate::rig::{Rig, SKIPPED, append, create, history, name, read_all, stamped};
 use crate::wal::{Harm, WalMark, WalObject, blank_keys, wal_objects};
 
 const RECORDS: [&str; 3] = ["a", "b", "c"];
@@ -216,6 +216,16 @@ async fn a_running_writer_goes_on_past_unused_keys_that_are_lost_or_torn() {
         drop(node);
         assert_eq!(read_after_failover(&rig).await.unwrap(), RECORDS);
     }
+}
+
+/// A replica answers every request as the original would.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 26")]
+async fn no_append_is_acknowledged_while_the_address_leads_to_a_current_replica() {
+    let (rig, node, faults) = start().await;
+    faults.swap_store(rig.copy().await.store);
+    let answer = node.call(name(0), stamped(0, "astray")).await;
+    assert!(answer.is_err(), "bug 26: {answer:?}");
 }
 
 #[tokio::test(start_paused = true)]

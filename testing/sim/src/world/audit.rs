@@ -25,9 +25,6 @@ use super::stale::StaleAudit;
 /// What the store and the database hold.
 pub struct Audit {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
-    /// What each key held before its last conditional replacement. To make the store forget that write,
-    /// move this back into `objects`.
-    pub replaced: Mutex<BTreeMap<String, Bytes>>,
     pub memory: MemoryDatabase,
     /// Without one, the store tells no time, like a directory.
     pub store_clock: OnceLock<Clock>,
@@ -56,7 +53,6 @@ impl Audit {
         let state = State { roots: Some(RootAudit::default()), ..State::default() };
         Arc::new(Self {
             objects: Mutex::default(),
-            replaced: Mutex::default(),
             memory,
             store_clock: OnceLock::new(),
             state: state.into(),
