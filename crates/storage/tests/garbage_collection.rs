@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::cluster::ClusterMap;
-use freshet_core::cluster::Fingerprint;
+use freshet_core::cluster::{Fingerprint, RingKey};
 use freshet_core::stream::{Change, Entry};
 use freshet_core::{
-    BatchNo, Generation, HashRange, HashSeed, NameHash, NodeEpoch, ObjectId, StreamEpoch, StreamId,
-    StreamName, Timestamp,
+    BatchNo, Generation, HashRange, HashSeed, LogPosition, NameHash, NodeEpoch, ObjectId,
+    StreamEpoch, StreamId, StreamName, Timestamp,
 };
 use freshet_host::{Host, RealMachine};
 use freshet_meta::{EpochRow, MetadataSnapshot, TableKey, TableRow};
@@ -17,6 +17,7 @@ use freshet_storage::keys::{self, WalKeys};
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{CacheSizes, Manifest, RunReader, TableSizes};
 use freshet_storage::markers::{MarkedShard, MarkerBody, ProgressMarker, Roots};
+use freshet_storage::wal::{blank_body, fence_body};
 use freshet_storage::{ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store};
 
 const NODE: NodeEpoch = NodeEpoch(7);
@@ -204,4 +205,54 @@ async fn a_finished_log_that_is_cut_by_the_end_of_a_page_keeps_its_fences() {
         let left = bucket.all_pages(keys::LOG).next(usize::MAX).await;
         assert_eq!(Vec::from_iter(left.into_iter().map(|it| it.key)), slots[slots.len() - kept..]);
     }
+}
+
+/// Two rings, each with an object, a blank and a fence.
+async fn bucket_with_rings() -> (RetryingStore, Vec<String>) {
+    let store = Arc::new(ObjectStoreBackend::in_memory());
+    let mut keys = Vec::new();
+    for ring in [0, 4].map(BatchNo) {
+        let bodies = [Bytes::from(vec![1; 100]), blank_body(NODE, 0), fence_body(NODE, ring + 2)];
+        for (index, body) in (0..).zip(bodies) {
+            let key = WalKeys { node: NODE, window: 4 }.key(RingKey { ring, index });
+            store.put(&key, vec![body], Put::Overwrite).await.unwrap();
+            keys.push(key);
+        }
+    }
+    (RetryingStore::new(store, Host::new(RealMachine::on_current_runtime())), keys)
+}
+
+/// The orphans in `log/` of a finished node, by a listing that began after `position`.
+async fn orphaned_ring_keys(bucket: &RetryingStore, position: u64) -> Vec<String> {
+    let mut map = ClusterMap::default();
+    map.position = LogPosition(position);
+    let mut page = InventoryPages::new(bucket, Vec::new(), 2).next().await.unwrap();
+    page.listed_after(&map);
+    let mut found = page.orphans(&MetadataSnapshot::default(), &map, &Roots::read(bucket).await);
+    assert!(found.empty.is_empty());
+    found.delete.retain(|key| key.starts_with(keys::LOG));
+    found.delete
+}
+
+async fn mark_by_next_owner(bucket: &RetryingStore) {
+    let manifest = Manifest { range: HashRange::ALL, runs: Vec::new() };
+    let shards = vec![MarkedShard::new(&manifest, Generation(1), StreamEpoch(2))];
+    let marker = ProgressMarker { node: NodeEpoch(9), shards: 1, ..ProgressMarker::default() };
+    marker.save(bucket, &MarkerBody { shards, ..MarkerBody::default() }).await;
+}
+
+#[tokio::test]
+async fn the_rings_of_a_finished_log_go_but_for_their_fences_once_no_root_needs_them() {
+    let (bucket, keys) = bucket_with_rings().await;
+    mark(&bucket, 0, BatchNo(0)).await;
+    assert!(orphaned_ring_keys(&bucket, 20).await.is_empty());
+    mark_by_next_owner(&bucket).await;
+    assert_eq!(orphaned_ring_keys(&bucket, 20).await, [0, 1, 3, 4].map(|it| keys[it].clone()));
+}
+
+#[tokio::test]
+async fn no_key_goes_by_a_listing_that_may_be_older_than_its_fence() {
+    let (bucket, _) = bucket_with_rings().await;
+    mark_by_next_owner(&bucket).await;
+    assert!(orphaned_ring_keys(&bucket, NODE.0 - 1).await.is_empty());
 }

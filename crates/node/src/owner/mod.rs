@@ -159,6 +159,7 @@ impl Owner {
             host.spawn(Requests, gc.clone().run()),
             host.spawn(Background, gc.clone().run_sweeps()),
             host.spawn(Background, gc.clone().run_handovers()),
+            host.spawn(Background, wal.rings.clone().clear_trimmed_forever()),
             host.spawn(Background, purger.run()),
             host.spawn(Background, ref_repairer.run()),
             host.spawn(Background, wait_until_replaced(context.clone(), self.wal.clone())),

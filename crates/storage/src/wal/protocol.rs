@@ -167,6 +167,11 @@ impl WriterProtocol {
         self.trimmed = self.trimmed.max(marked);
     }
 
+    /// The trim point, if no durable batch follows it but empty ones.
+    pub fn final_trim(&self) -> Option<BatchNo> {
+        Some(self.trimmed).filter(|&trimmed| trimmed >= self.durable.min(self.awaited_end))
+    }
+
     /// Begins a new ring at the first slot whose key is not chosen, and returns that slot.
     pub fn leave_ring(&mut self) -> BatchNo {
         self.rings.begin_ring();

@@ -21,6 +21,11 @@ use crate::keys::WalKeys;
 use crate::store::retrying::READS_BEFORE_DAMAGE;
 use crate::{RetryingStore, StorePriority, Tag, Tagged, Unreadable, timing};
 
+/// A blank takes as much of a disk as an object of this size does.
+const DISK_BLOCK_BYTES: usize = 4 << 10;
+/// Trimmed objects that take less room together are left for the next lap.
+const WORTH_CLEARING_BYTES: usize = 1 << 20;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Landing {
     Landed,
@@ -30,6 +35,14 @@ pub enum Landing {
     Fenced,
 }
 
+/// What a key held when the writer last knew.
+struct KeyState {
+    /// `None` unless that was something which the next lap may replace.
+    tag: Option<Tag>,
+    /// The slot and the size of the writer's object.
+    object: Option<(BatchNo, usize)>,
+}
+
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct RingStore {
@@ -37,9 +50,8 @@ pub struct RingStore {
     log: WalKeys,
     /// Returns once the main store has shown the cluster's claim.
     check_claim: Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>,
-    /// The keys that have been made in each bucket. Each has the tag of what it last held, if that was
-    /// something that the next lap may replace.
-    tags: Arc<[watch::Sender<BTreeMap<RingKey, Option<Tag>>>]>,
+    /// The keys that have been made in each bucket.
+    tags: Arc<[watch::Sender<BTreeMap<RingKey, KeyState>>]>,
     /// The newest ring in which a key has been found lost or damaged.
     damaged_ring: Arc<Mutex<Option<BatchNo>>>,
 }
@@ -68,16 +80,29 @@ impl RingStore {
         *self.damaged_ring.lock()
     }
 
-    /// Puts blanks into new `keys` of one bucket, and returns those that are ready. `None` if the bucket
-    /// is lost.
+    /// Puts a blank into a new key of one bucket. The key is not ready until it has been
+    /// [confirmed](Self::confirm_keys).
+    ///
+    /// A store throttles blanks and objects together, since they share a prefix. While it does, blanks take
+    /// turns in the log's own class: two classes would each probe for the whole rate.
+    pub async fn put_blank(&self, bucket: usize, key: RingKey) {
+        let store = &self.bucket(bucket).store;
+        let is_throttled = store.log_capacity().is_throttled;
+        let store = store.with_priority(if is_throttled {
+            StorePriority::Log
+        } else {
+            StorePriority::Blank
+        });
+        store.create(&self.log.key(key), || blank_body(self.log.node, store.host().random())).await;
+    }
+
+    /// Returns those of `keys` whose blanks have reached the bucket, or `None` if the bucket is lost.
     ///
     /// A PUT's answer does not tell which bucket took it. So the bucket must show whose it is afterwards,
     /// and then each key.
-    pub async fn make_keys(&self, bucket: usize, keys: &[RingKey]) -> Option<Vec<RingKey>> {
+    pub async fn confirm_keys(&self, bucket: usize, keys: &[RingKey]) -> Option<Vec<RingKey>> {
         let (tags, bucket) = (&self.tags[bucket], self.bucket(bucket));
         let store = bucket.store.with_priority(StorePriority::Blank);
-        let blank = || blank_body(self.log.node, store.host().random());
-        join_all(keys.iter().map(async |&key| store.create(&self.log.key(key), blank).await)).await;
         if !self.is_own(bucket).await {
             return None;
         }
@@ -88,7 +113,7 @@ impl RingStore {
                 matches!(contents, Contents::Open | Contents::Torn)
             };
             let tag = found.filter(is_open).map(|found| found.tag);
-            tags.send_modify(|tags| _ = tags.insert(key, tag));
+            tags.send_modify(|tags| _ = tags.insert(key, KeyState { tag, object: None }));
             Some(key)
         };
         Some(join_all(keys.iter().map(read_back)).await.into_iter().flatten().collect())
@@ -111,6 +136,32 @@ impl RingStore {
         for tags in &*self.tags {
             tags.send_modify(|tags| keys.iter().for_each(|key| _ = tags.remove(key)));
         }
+    }
+
+    /// Replaces the large objects of the slots before `trimmed` by blanks, if they take much room in the main
+    /// store. That may be a disk, and a writer that has filled it makes no next lap.
+    pub async fn clear_trimmed(&self, trimmed: BatchNo) {
+        let is_large =
+            |&(slot, bytes): &(BatchNo, usize)| slot < trimmed && bytes > DISK_BLOCK_BYTES;
+        let large = |(&key, state): (&RingKey, &KeyState)| {
+            Some((key, state.tag.clone()?, state.object.filter(is_large)?.1))
+        };
+        let objects = Vec::from_iter(self.tags[0].borrow().iter().filter_map(large));
+        let bytes: usize = objects.iter().map(|(.., bytes)| bytes).sum();
+        if bytes < WORTH_CLEARING_BYTES || !self.buckets.recorded().is_empty() {
+            return;
+        }
+        let store = self.bucket(0).store.with_priority(StorePriority::GarbageCollection);
+        let clear = async |(key, tag, _): (RingKey, Tag, usize)| {
+            let blank = [blank_body(self.log.node, store.host().random())];
+            let cleared = store.replace(&self.log.key(key), &blank, &tag).await;
+            self.tags[0].send_modify(|tags| {
+                if let Some(state) = tags.get_mut(&key).filter(|it| it.tag.as_ref() == Some(&tag)) {
+                    *state = KeyState { tag: cleared, object: None };
+                }
+            });
+        };
+        join_all(objects.into_iter().map(clear)).await;
     }
 
     async fn write_to_majority(&self, object: Arc<SlotObject>) -> Landing {
@@ -138,14 +189,16 @@ impl RingStore {
         // A slot is cut once a majority has its key, so this bucket's may still be on its way.
         let mut made = tags.subscribe();
         let tag = loop {
-            if let Some(tag) = made.borrow_and_update().get(&key) {
-                break tag.clone();
+            if let Some(state) = made.borrow_and_update().get(&key) {
+                break state.tag.clone();
             }
             _ = made.changed().await;
         };
         match self.replace(self.bucket(bucket), object, tag).await {
             Ok(tag) => {
-                tags.send_modify(|tags| _ = tags.entry(key).and_modify(|it| *it = Some(tag)));
+                let state =
+                    KeyState { tag: Some(tag), object: Some((object.cut.slot, object.bytes())) };
+                tags.send_modify(|tags| _ = tags.entry(key).and_modify(|it| *it = state));
                 Landing::Landed
             }
             Err(Landing::Fenced) => {

@@ -43,7 +43,9 @@ impl SteppedWriter {
         while self.protocol.choose_key().is_some() {}
         for bucket in 0..self.store.bucket_count() {
             let keys = Vec::from_iter(self.protocol.unmade_keys(bucket));
-            for key in self.store.make_keys(bucket, &keys).await.unwrap() {
+            futures::future::join_all(keys.iter().map(|&key| self.store.put_blank(bucket, key)))
+                .await;
+            for key in self.store.confirm_keys(bucket, &keys).await.unwrap() {
                 self.protocol.note_ready(bucket, key);
             }
         }

@@ -1,24 +1,30 @@
 //! The [writer's protocol](WriterProtocol) as an owner's tasks share it, and the upkeep of its keys.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::BatchNo;
-use freshet_core::cluster::Rings;
+use freshet_core::cluster::{RingKey, Rings};
 use freshet_host::{Host, Instant, watch};
 use freshet_storage::keys::WalKeys;
 use freshet_storage::markers::Adoptions;
 use freshet_storage::wal::{RingStore, WalBuckets, WriterProtocol};
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::context::NodeContext;
+use crate::timing::owner::{CLEAR_RING_AFTER, USUAL_KEY_MAKING};
 use crate::wait::until;
 
 /// How many keys beyond the window are made at first. The first append waits for the slowest of them.
 const FIRST_SPARE_KEYS: usize = 16;
+/// How many times as long as the next keys have taken the spare ones are made to last, at most.
+const LARGEST_RATION_MARGIN: f64 = 5.0;
 
 pub(crate) struct WalRings {
     host: Host,
@@ -27,7 +33,7 @@ pub(crate) struct WalRings {
     protocol: watch::Sender<WriterProtocol>,
     /// A node that has never been about to own a shard has no keys.
     is_wanted: watch::Sender<bool>,
-    /// For each bucket, when it was asked for the keys that it is making now.
+    /// For each bucket, when it was asked for the oldest key that it is still making.
     making_since: Mutex<Vec<Option<Instant>>>,
     /// The writer cuts batches, if only empty ones, until those before this one are durable.
     fill_until: Mutex<BatchNo>,
@@ -102,28 +108,54 @@ impl WalRings {
         std::future::pending().await
     }
 
+    /// Each blank is sent as soon as its key is chosen, so blanks keep the pace of the batches and come in no
+    /// bursts. Those that are stored meanwhile are confirmed together.
     async fn make_keys_until_lost(&self, bucket: usize) {
+        let mut protocols = self.protocol.subscribe();
+        let mut begun = BTreeMap::<RingKey, Instant>::new();
+        let mut blanks = FuturesUnordered::new();
+        let mut stored = Vec::new();
+        let mut confirmation = FuturesUnordered::new();
         let mut most = usize::from(self.window) + FIRST_SPARE_KEYS;
         loop {
-            let unmade = move |protocol: &WriterProtocol| {
-                let keys = Vec::from_iter(protocol.unmade_keys(bucket).take(most));
-                (!keys.is_empty()).then_some(keys)
-            };
-            let keys = until(&self.protocol, unmade).await;
-            self.making_since.lock()[bucket] = Some(self.host.now());
-            let made = self.store.make_keys(bucket, &keys).await;
-            self.step(|it| made.iter().flatten().for_each(|&key| it.note_ready(bucket, key)));
-            self.unblocked.notify_one();
-            if made.is_none() {
-                return;
+            {
+                let protocol = protocols.borrow_and_update();
+                if protocol.has_keys() {
+                    most = usize::MAX;
+                }
+                for key in protocol.unmade_keys(bucket).take(most) {
+                    begun.entry(key).or_insert_with(|| {
+                        blanks.push(self.store.put_blank(bucket, key).map(move |()| key));
+                        self.host.now()
+                    });
+                }
             }
-            self.making_since.lock()[bucket] = None;
-            most = usize::MAX;
+            self.making_since.lock()[bucket] = begun.values().min().copied();
+            // The first append needs nearly all of the first keys, so a part of those would only hold up the rest.
+            let is_due = !stored.is_empty() && (most == usize::MAX || blanks.is_empty());
+            if is_due && confirmation.is_empty() {
+                let keys = std::mem::take(&mut stored);
+                confirmation
+                    .push(async move { (self.store.confirm_keys(bucket, &keys).await, keys) });
+            }
+            tokio::select! {
+                biased;
+                Some(key) = blanks.next() => stored.push(key),
+                Some((ready, keys)) = confirmation.next() => {
+                    keys.iter().for_each(|key| _ = begun.remove(key));
+                    self.step(|it| ready.iter().flatten().for_each(|&key| it.note_ready(bucket, key)));
+                    self.unblocked.notify_one();
+                    if ready.is_none() {
+                        return;
+                    }
+                }
+                () = protocols.changed() => {}
+            }
         }
     }
 
-    /// The least time between two cuts, for the spare keys to last twice as long as a majority of the
-    /// buckets has taken over the next ones so far.
+    /// The least time between two cuts, for the spare keys to outlast the wait for the next ones. The longer
+    /// a majority of the buckets has taken over those so far, the larger the margin.
     ///
     /// A store that is slow to make keys thus gets fewer and larger batches. At its usual pace the writer
     /// would use up its keys, and then take no append at all until more were ready.
@@ -132,7 +164,8 @@ impl WalRings {
         let mut began = Vec::from_iter(self.making_since.lock().iter().map(|it| it.unwrap_or(now)));
         began.sort_unstable();
         let waited = now - began[(began.len() - 1) / 2];
-        waited * 2 / self.read(WriterProtocol::spare_keys).max(1) as u32
+        let margin = waited.div_duration_f64(USUAL_KEY_MAKING).min(LARGEST_RATION_MARGIN);
+        waited.mul_f64(margin) / self.read(WriterProtocol::spare_keys).max(1) as u32
     }
 
     /// Frees the keys of the slots before `marked`, a committed trim point that a marker shows. They are
@@ -145,6 +178,18 @@ impl WalRings {
         if !spent.is_empty() {
             self.store.delete(&spent).await;
             self.step(|protocol| protocol.note_deleted(first_kept));
+        }
+    }
+
+    /// Gives back the room of trimmed objects whenever the writer has stood still since its last trim.
+    pub async fn clear_trimmed_forever(self: Arc<Self>) {
+        let mut seen = BatchNo(0);
+        loop {
+            seen = until(&self.protocol, |it| it.final_trim().filter(|&trim| trim > seen)).await;
+            self.host.sleep(CLEAR_RING_AFTER).await;
+            if self.read(WriterProtocol::final_trim) == Some(seen) {
+                self.store.clear_trimmed(seen).await;
+            }
         }
     }
 

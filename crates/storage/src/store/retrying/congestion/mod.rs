@@ -52,6 +52,8 @@ pub struct LogCapacity {
     pub carry_share: f64,
     /// Whether several PUTs in flight are late. This shows congestion sooner than the delay signal.
     pub is_backed_up: bool,
+    /// Whether the log's rate is still limited because the store has throttled it.
+    pub is_throttled: bool,
     /// How long the next PUT would wait for its turn, because the store is throttling.
     pub wait: Duration,
     /// While the store is congested, by how much the log's PUTs have been late.
@@ -154,6 +156,7 @@ impl CongestionController {
         let (mut state, now) = self.current();
         let log = state.class(StorePriority::Log);
         LogCapacity {
+            is_throttled: log.pacer.interval(now) > timing::DISPATCH_EVERY / 8,
             wait: log.pacer.wait(now, log.waiting()),
             is_backed_up: state.is_log_backed_up(now),
             carried_batches: state.carry.batches(now) as usize,

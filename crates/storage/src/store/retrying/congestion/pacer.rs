@@ -56,7 +56,7 @@ impl RatePacer {
         self.next_turn = self.next_turn.max(moment);
     }
 
-    fn interval(&self, now: Instant) -> Duration {
+    pub fn interval(&self, now: Instant) -> Duration {
         self.cut.map_or(Duration::ZERO, |cut| Duration::from_secs_f64(1.0 / cut.limit(now)))
     }
 
