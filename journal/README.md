@@ -183,7 +183,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 227](bug-227-note-with-another-key.md): an untrusted record of a note ends no restore, and hides none.
 - [Bug 228](bug-228-verify-missed-the-secret.md): `backup verify` reads the secret too.
 - [Bug 220](bug-220-hang-after-the-note.md): an overwrite releases its hold before it ends its note.
-- [Bug 225](bug-225-second-run-undid-an-erasure.md), open: the next run of a restore brings back a stream that has been erased since the first.
+- [Bug 225](bug-225-second-run-undid-an-erasure.md): erasures are logged as keyed hashes, and no restore undoes them.
 - [Bug 207](bug-207-wals-left-by-a-move.md), partly open: `adopt-copy` names the folders in which the original's WALs stay.
 - [Bug 208](bug-208-positions-in-a-copied-folder.md), partly open: a copied `freshet-data/` begins a life of its own.
 - [Bug 18](bug-18-unchecked-second-copy.md): a copy is mended only in the parts that were checked in the original.

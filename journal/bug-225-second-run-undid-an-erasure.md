@@ -1,13 +1,47 @@
-# Bug 225: the second run of a restore brings back a stream that has been erased since the first (open)
+# Bug 225: a restore brought back what had been erased since its backup
 
 **How it showed.** Found by a tester, with no fault. `restore --prefix` restored one stream and failed for another, and said that a second run tries only those. The first stream was erased, and the second run restored it again.
 
-**The cause.** Only the restored stream itself, by its producer, showed that it had been restored.
+It was wider than that. Any restore revived every user who had been erased since its backup. And a restored fork was no fork any more, so the next erasure of its source left it readable.
+
+**The cause.** Nothing told an erasure from a deletion.
 
 **What failed.** A run that ended with failures listed the streams that it had left in its note, and later runs touched no others. That passed the tester's script, but a second tester broke it.
 A backup that spans a restore can have the list without the streams. In a cluster restored from that, the next run called 18 to 24 of 40 missing streams restored, and succeeded.
 It also did nothing after a kill, for skipped streams, or if a narrower run came in between. Missing streams are worse than the bug, so it was undone. The command no longer says that it tries only the failed streams.
 
-A fix must tell a name that has been deleted since the first run from one that was never restored. A look-up of a name without a stream does not say that, so it takes a change of the protocol, which was not tried.
+## Where erasures are recorded
 
-**The tests** are `the_run_after_a_failure_brings_back_no_stream_that_was_restored_and_then_erased` and `the_run_after_a_skip_brings_back_no_stream_that_was_restored_and_then_erased`. Both are expected to fail.
+Only the last option was built.
+
+| Option | |
+|---|---|
+| In SQL | It would grow with the streams, and be lost in a rebuild. |
+| A tombstone that stays, or a stream for each erased name | A tombstone keeps the name. Either takes room in every filter for ever, and needs a look-up for each prefix of each restored name. |
+| **One stream of keyed hashes** | It survives a rebuild, is in every backup, and needs no new format. A restore reads only what its backup lacks. |
+
+**It logs what was asked, and not what was found.** A stream that had expired or been deleted is still in the backup, and the erasure never sees it. So the log has the prefix.
+Nor does it have the forks' names: the backup's own lineages tell them, for deleted forks too.
+
+**"Since the backup" is a place in the log,** and not a time. The backup's last record shows whether the cluster's log continues it. If not, as in a restored cluster, the two are compared record by record.
+
+One case needs times. A backup cuts its shards up to seconds apart, so it can have both a stream and the record of its erasure. Cutting the log's shard first would settle that, but any shard may have to be cut again.
+So an erasure is logged once more at its end, and records from the backup's own time cover the streams that were last changed before them.
+
+**A restored fork** is linked to its ancestors' names by [stand-ins](bug-107-erasure-misses-an-orphan.md), which erasures already search. To restore it as a real fork would fail whenever its source has been trimmed, deleted or replaced.
+
+**A new cluster** gets one more run, which deletes what the latest backup shows to be erased.
+
+## What it costs
+
+- An erasure's request waits for two more appends, and all erasures of a cluster share one stream. They fail while its shard is damaged. A full disk takes those appends all the same.
+- A restore reads the log's end after each batch call, and makes four more calls for a group with forks. It keeps the marks since its backup in memory.
+- Nothing was added to an append.
+
+## What is left
+
+- The doubtful cases are left out, and reported: streams under an erasure that failed, or whose request arrived again after the backup, and forks that an erasure had to keep.
+- A run that is killed between a write and its next look at the log keeps a stream whose erasure came just then. A fork is linked only after its first append, so a killed run must be run again.
+- A new cluster cannot know the erasures since the latest backup.
+
+**The tests** are in [`erased_in_backups.rs`](../crates/node/tests/cluster/erased_in_backups.rs). With real processes, they are `an_erased_user_comes_back_only_on_request_and_can_then_be_erased_with_the_forks` and the two that end in `…_restored_and_then_erased`.

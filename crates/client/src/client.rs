@@ -2,7 +2,7 @@
 
 use freshet_core::StreamName;
 use freshet_core::batch::{ConditionalItem, Item};
-use freshet_core::erasure::ErasedPage;
+use freshet_core::erasure::{ErasedPage, RestoredFork};
 use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest};
 use freshet_core::listing::{ListPage, ListedStream};
 use freshet_core::stream::{Answer, Chunk, Start};
@@ -117,6 +117,17 @@ impl Client {
         after: Option<StreamName>,
     ) -> Result<ErasedPage, Error> {
         erasure::erase_page(&self.cluster, prefix, after).await
+    }
+
+    /// Makes each of these streams go with any later erasure of its ancestor's name, as a restore must. It
+    /// takes an admin's token.
+    pub async fn link_restored_forks(&self, forks: &[RestoredFork]) -> Result<(), Error> {
+        erasure::link_restored_forks(&self.cluster, forks).await
+    }
+
+    /// The seed with which the cluster hashes names, as in its log of erasures.
+    pub async fn hash_seed(&self) -> Result<freshet_core::HashSeed, Error> {
+        erasure::hash_seed(&self.cluster).await
     }
 
     /// Every stream whose name begins with `prefix`, in order, fetched a page at a time.

@@ -1,11 +1,13 @@
 //! Showing a stream's source and forks, and erasing streams together with their forks.
 
 use bytes::Bytes;
-use freshet_core::StreamName;
-use freshet_core::erasure::{ErasedPage, ErasurePlan, ForksPage};
+use freshet_core::batch::Routes;
+use freshet_core::erasure::{ErasedPage, ErasurePlan, ForksPage, RestoredFork};
+use freshet_core::listing::MAX_LIMIT;
+use freshet_core::{HashSeed, StreamName};
 use http::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::Error;
 use crate::cluster::{ClusterHandle, Resend};
@@ -43,10 +45,29 @@ pub async fn erase_page(
     let ErasurePlan { streams, next_after } =
         call(cluster, Resend::Always, Method::GET, "/v1/erase", &query).await?;
     let roots = serde_json::to_vec(&streams).expect("they are plain data");
-    match cluster.call_any(Resend::Always, Method::POST, "/v1/erase", roots.into()).await {
+    let path = format!("/v1/erase?planned={}", utf8_percent_encode(prefix, NON_ALPHANUMERIC));
+    match cluster.call_any(Resend::Always, Method::POST, &path, roots.into()).await {
         Ok(erased) => Ok(ErasedPage { next_after, ..erased }),
         Err(failure) => Err(if failure.in_doubt { Error::UNKNOWN } else { failure.error }),
     }
+}
+
+pub async fn link_restored_forks(
+    cluster: &ClusterHandle,
+    forks: &[RestoredFork],
+) -> Result<(), Error> {
+    for page in forks.chunks(MAX_LIMIT) {
+        let body = serde_json::to_vec(page).expect("they are plain data").into();
+        let linked =
+            cluster.call_any::<IgnoredAny>(Resend::Always, Method::POST, "/v1/forks", body);
+        linked.await.map_err(|failure| failure.error)?;
+    }
+    Ok(())
+}
+
+pub async fn hash_seed(cluster: &ClusterHandle) -> Result<HashSeed, Error> {
+    let routes = cluster.call_any::<Routes>(Resend::Always, Method::GET, "/v1/map", Bytes::new());
+    Ok(HashSeed(routes.await.map_err(|failure| failure.error)?.seed))
 }
 
 async fn call<T: DeserializeOwned>(

@@ -64,6 +64,19 @@ pub struct ErasureRoot {
     pub id: StreamId,
 }
 
+/// A fork that a restore has made a stream of its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[serde(deny_unknown_fields)]
+pub struct RestoredFork {
+    pub name: StreamName,
+    #[serde(with = "id_as_text")]
+    #[cfg_attr(feature = "schema", schemars(with = "String"))]
+    pub id: StreamId,
+    /// A stream from which it has inherited records, and whose erasure must delete it too.
+    pub ancestor: StreamName,
+}
+
 /// The result of erasing one page of streams.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(rename = "Erased"))]

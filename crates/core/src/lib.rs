@@ -9,6 +9,7 @@ pub mod batch;
 pub mod cluster;
 pub mod codec;
 pub mod erasure;
+pub mod erasure_log;
 pub mod feed;
 mod headers;
 mod life;

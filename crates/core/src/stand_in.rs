@@ -4,14 +4,16 @@
 //! the same name in a folder of the cluster's own. An erasure of that name, or of a prefix of it, looks there
 //! too. Like any soft-deleted stream, a stand-in goes with its last fork.
 //!
+//! A restore makes a fork a stream of its own. The stand-ins for its ancestors' names then refer to that stream.
+//!
 //! The longest names do not fit there. Such a stand-in keeps the rest of the name in its content type, which a
 //! listing shows.
 
-use crate::listing::{ListedStream, NameRange};
+use crate::listing::NameRange;
 use crate::stream::ContentType;
 use crate::{HashSeed, StreamName};
 
-const FOLDER: &str = "_freshet/lost/";
+pub const FOLDER: &str = "_freshet/lost/";
 const MAX_NAME_BYTES: usize = StreamName::MAX_BYTES - FOLDER.len();
 const HASH_BYTES: usize = 16;
 /// How much is kept of a longer name. Its hash makes up the rest.
@@ -39,9 +41,9 @@ pub fn needs_whole_names(prefix: &str) -> bool {
 }
 
 /// The name of a stand-in's source.
-pub fn whole_source_of(stand_in: &ListedStream) -> Option<StreamName> {
-    let source = source_of(&stand_in.name)?;
-    let Some(rest) = stand_in.content_type.as_str().strip_prefix(REST_OF_NAME) else {
+pub fn whole_source_of(stand_in: &StreamName, content_type: &ContentType) -> Option<StreamName> {
+    let source = source_of(stand_in)?;
+    let Some(rest) = content_type.as_str().strip_prefix(REST_OF_NAME) else {
         return Some(source);
     };
     let mut name = source.as_str().as_bytes().to_vec();

@@ -147,17 +147,17 @@ fn route(head: &Parts, access: &Access, is_encrypted: bool) -> Result<ParsedRequ
         "/v1/streams" if head.method == Method::GET => {
             streams::ListStreamsRequest::parse(head, access).map(ParsedRequest::List)
         }
-        "/v1/forks" if head.method == Method::GET => {
+        "/v1/forks" if matches!(head.method, Method::GET | Method::POST) => {
             streams::ErasureRequest::parse_forks(head, access).map(ParsedRequest::Erasure)
         }
-        "/v1/streams" | "/v1/forks" => Err(ApiError::MethodNotAllowed { allowed: "GET" }),
+        "/v1/streams" => Err(ApiError::MethodNotAllowed { allowed: "GET" }),
         "/v1/erase" if head.method == Method::POST => {
             streams::ErasureRequest::parse_erase(head, access).map(ParsedRequest::Erasure)
         }
         "/v1/erase" if head.method == Method::GET => {
             streams::ErasureRequest::parse_plan(head, access).map(ParsedRequest::Erasure)
         }
-        "/v1/erase" => Err(ApiError::MethodNotAllowed { allowed: "GET, POST" }),
+        "/v1/erase" | "/v1/forks" => Err(ApiError::MethodNotAllowed { allowed: "GET, POST" }),
         _ if let Some(parsed) = batch::BatchCall::parse(head) => parsed.map(ParsedRequest::Batch),
         "/" | "/health" | "/ready" | "/metrics" => Err(ApiError::not_found(
             "streams are at /v1/stream/{name}; the console, health checks and metrics are on the \

@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use freshet_host::Host;
 use freshet_meta::{Database, Wanted};
-use freshet_storage::backup::{Backup, BackupError, BackupProgress, BackupStore, fill_bucket};
+use freshet_storage::backup::{
+    Backup, BackupError, BackupProgress, BackupStore, LeftOut, fill_bucket,
+};
 use freshet_storage::wal::StoreOpener;
 use freshet_storage::{RetryingStore, Store};
 
@@ -31,6 +33,7 @@ pub enum RestoreError {
 pub async fn restore(
     host: Host,
     (backups, backup): (&BackupStore, &Backup),
+    left_out: &LeftOut,
     store: Arc<dyn Store>,
     database: Arc<dyn Database>,
     config: NodeConfig,
@@ -43,7 +46,7 @@ pub async fn restore(
         }
     }
     let bucket = RetryingStore::new(store.clone(), host.clone());
-    fill_bucket(backups, backup, &bucket, progress).await?;
+    fill_bucket(backups, backup, left_out, &bucket, progress).await?;
     let no_log_store: StoreOpener = Arc::new(|_| unreachable!("the marker names no log bucket"));
     Ok(rebuild(host, store, no_log_store, database, config, RebuildConsent::default(), drop)
         .await?)

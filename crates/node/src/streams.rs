@@ -1,11 +1,13 @@
 //! The streams of the cluster, as one tenant uses them through this node.
 
-use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot, PrefixError};
+use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot, PrefixError, RestoredFork};
+use freshet_core::erasure_log;
 use freshet_core::feed::{Assignment, CommitRequest, FeedError, FeedQuery, FeedStart};
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::{Fork, ForkStep, Relatives};
 use freshet_core::stream::{Op, Outcome, Refusal, Start};
 use freshet_core::{StreamId, StreamName};
+use futures::future::try_join_all;
 
 use crate::admission::Requester;
 use crate::peer::wire::CallKind;
@@ -65,7 +67,12 @@ impl<'a> Streams<'a> {
         limit: usize,
     ) -> Result<ListPage, Refusal> {
         let names = NameRange { prefix: prefix.to_owned(), after };
-        self.relay.lists.list(self.requester, names, limit).await
+        let mut page = self.relay.lists.list(self.requester, names, limit).await?;
+        // An erasure adds nothing to a listing of all streams, and a script that deletes those spares its log.
+        if !prefix.starts_with(StreamName::SYSTEM_PREFIX) {
+            page.streams.retain(|listed| listed.name.as_str() != erasure_log::NAME);
+        }
+        Ok(page)
     }
 
     /// The stream's source, and the first of its forks whose IDs come after `after`. The stream may be
@@ -87,18 +94,26 @@ impl<'a> Streams<'a> {
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, Refusal> {
         let erasure = self.erasure(may_delete);
-        let erase = async { erasure.erase(erasure.find_roots(&name).await?).await };
-        erasure.within_deadline(erase).await
+        erasure.within_deadline(erasure.erase_name(&name)).await
     }
 
-    /// [Erases](Self::erase) these very streams, and so no later ones, however late it is called.
+    /// [Erases](Self::erase) these very streams, and so no later ones, however late it is called. If they
+    /// were `planned` for a prefix, restores take all of that prefix for erased.
     pub async fn erase_roots(
         self,
         roots: Vec<ErasureRoot>,
+        planned: Option<&str>,
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, Refusal> {
         let erasure = self.erasure(may_delete);
-        erasure.within_deadline(erasure.erase(roots)).await
+        erasure.within_deadline(erasure.erase(roots, planned)).await
+    }
+
+    /// Makes each of these streams go with any later erasure of its ancestor's name. It may be repeated.
+    pub async fn link_restored_forks(self, forks: Vec<RestoredFork>) -> Result<(), Refusal> {
+        let requester = self.for_steps().requester;
+        let link = |fork| relay::link_restored_fork(&self.relay.calls, requester, fork);
+        try_join_all(forks.into_iter().map(link)).await.map(drop)
     }
 
     /// A page of the streams whose names begin with `prefix` and sort after `after`, those that are
@@ -158,7 +173,7 @@ impl<'a> Streams<'a> {
         let this = self.for_steps();
         let ErasurePlan { streams, next_after } =
             this.plan_erasure_of_segments(prefix, after).await?;
-        Ok(ErasedPage { next_after, ..this.erase_roots(streams, may_delete).await? })
+        Ok(ErasedPage { next_after, ..this.erase_roots(streams, Some(prefix), may_delete).await? })
     }
 
     /// A handle whose calls all have the deadline of a request that begins now.

@@ -176,3 +176,7 @@ pub fn transfer(per_byte: Duration, bytes: u64) -> Duration {
 
 /// A store gives the time of an object's write in whole seconds.
 pub const STORE_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
+
+/// By how much a backup's time may be ahead of the cluster's, when a restore looks for the erasures that ran
+/// while the backup was taken.
+pub const BACKUP_CLOCK_ERROR: Duration = Duration::from_secs(10);

@@ -13,7 +13,9 @@ use freshet_node::{
     ItemOutcome, NodeConfig, Rejection, StreamOutcome, StreamRestore, StreamSelection,
     finish_spooled,
 };
-use freshet_storage::backup::{Backup, BackupHold, BackupProgress, BackupReader, BackupStore};
+use freshet_storage::backup::{
+    Backup, BackupHold, BackupProgress, BackupReader, BackupStore, ErasedStreams, LeftOut,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::json;
@@ -35,6 +37,8 @@ const NOT_KEPT: &str = "Records keep their numbers and offsets, and streams thei
 const CREATED_SINCE: &str = "a stream with the name has been created since this restore began, or \
     was unavailable then, so --overwrite leaves it. To replace it, delete it first";
 
+const ERASED: &str = "it has been erased since the backup, and only --include-erased restores it";
+
 /// The most items of a rejected batch call that are being sent again at once, each by itself.
 const PARALLEL_SINGLE_ITEMS: usize = 16;
 
@@ -44,6 +48,11 @@ pub struct RestoreFlags {
     place: BackupPlaceFlags,
     #[command(flatten)]
     choice: BackupChoiceFlags,
+    // Undoes a mistaken erasure. Off because it brings back records that somebody was told are gone for
+    // good. Give it with the narrowest prefix. See `journal/bug-225-second-run-undid-an-erasure.md`.
+    /// Also restore the streams that have been erased since the backup
+    #[arg(long)]
+    include_erased: bool,
     #[command(flatten)]
     output: OutputFormat,
     #[command(flatten, next_help_heading = "A new cluster, in an empty database and bucket")]
@@ -76,11 +85,24 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     let host = host_on_all_cores()?;
     let backups = flags.place.open(&host).await?;
     let StreamSelectionFlags { prefix, new_prefix, overwrite } = flags.streams;
+    let erased =
+        if flags.include_erased { ErasedStreams::Include } else { ErasedStreams::LeaveOut };
     let Some(prefix) = prefix else {
         let backup = flags.choice.find(&backups).await?;
-        restore_cluster(host, &backups, &backup, &flags.locations).await?;
+        let left_out = match erased {
+            ErasedStreams::LeaveOut => LeftOut::find(&backups, &backup).await?,
+            ErasedStreams::Include => LeftOut::default(),
+        };
+        restore_cluster(host, &backups, &backup, &left_out, &flags.locations).await?;
+        left_out.names().for_each(|name| eprintln!("erased: {name}: {ERASED}"));
+        let erased = left_out.names().len() as u64;
+        let mut counts = json!({"restored": backup.streams.saturating_sub(erased)});
+        if erased > 0 {
+            eprintln!("`freshet cluster purge` removes their records from the new bucket.");
+            counts["erased"] = erased.into();
+        }
         let text = "The cluster is restored. Start its nodes with the same --sql and --store.";
-        return flags.output.print(json!({"restored": backup.streams}), text);
+        return flags.output.print(counts, text);
     };
     let new_prefix = new_prefix.unwrap_or_else(|| prefix.clone());
     let spool_folder = SpoolFolder::of(&new_prefix);
@@ -99,8 +121,13 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     let backup = flags.choice.find(&backups).await?;
     let client = flags.connection.open().await?;
     let reader = BackupReader::new(&backups, &backup);
-    let selection =
-        StreamSelection { prefix, new_prefix: new_prefix.clone(), overwrite, ..<_>::default() };
+    let selection = StreamSelection {
+        prefix,
+        new_prefix: new_prefix.clone(),
+        overwrite,
+        erased,
+        ..<_>::default()
+    };
     if overwrite && let Some(neighbour) = selection.find_neighbour(&reader).await? {
         bail!(
             "nothing is restored: the prefix ends inside a segment of {neighbour}, which --overwrite \
@@ -125,6 +152,8 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     }
     let mut restore = StreamRestore {
         now: note.cluster_time,
+        seed: client.hash_seed().await.map_err(CommandFailure::from)?,
+        backups: &backups,
         backup: &backup,
         reader,
         selection: StreamSelection {
@@ -135,6 +164,9 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
             ..selection
         },
         send: |items| send(&client, items),
+        link: async |forks: Vec<_>| {
+            Ok(client.link_restored_forks(&forks).await.map_err(CommandFailure::from)?)
+        },
     };
     if let Some(survey) = restore.survey().await? {
         restore.selection.surveys.push(survey.clone());
@@ -164,6 +196,7 @@ async fn restore_cluster(
     host: Host,
     backups: &BackupStore,
     backup: &Backup,
+    left_out: &LeftOut,
     locations: &LocationFlags,
 ) -> anyhow::Result<()> {
     let locations = locations.resolve()?;
@@ -172,8 +205,15 @@ async fn restore_cluster(
     let (store, bucket_name) = store::open(&locations, StoreUser::Command).await?;
     let config = NodeConfig { bucket_name, ..NodeConfig::default() };
     let progress = BackupProgress::default();
-    let restoring =
-        freshet_node::restore(host, (backups, backup), store, database, config, progress.clone());
+    let restoring = freshet_node::restore(
+        host,
+        (backups, backup),
+        left_out,
+        store,
+        database,
+        config,
+        progress.clone(),
+    );
     Ok(with_progress(restoring, || describe_copy(progress.counts())).await?)
 }
 
@@ -211,6 +251,7 @@ impl OutcomeTally {
             StreamOutcome::NameTaken => ("skipped", Some("a live stream has the name")),
             StreamOutcome::CreatedSince => ("skipped", Some(CREATED_SINCE)),
             StreamOutcome::Expired => ("expired", Some("it had expired")),
+            StreamOutcome::Erased => ("erased", Some(ERASED)),
             StreamOutcome::Failed(why) => ("failed", Some(why.as_str())),
         };
         why.inspect(|why| eprintln!("{kind}: {name}: {why}"));

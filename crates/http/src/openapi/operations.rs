@@ -4,7 +4,7 @@
 //! defines.
 
 use freshet_core::batch::Routes;
-use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot, ForksPage};
+use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot, ForksPage, RestoredFork};
 use freshet_core::feed::{Assignment, CommitRequest, FeedRequest};
 use freshet_core::listing::ListPage;
 use serde_json::{Value, json};
@@ -68,7 +68,7 @@ pub fn paths(schemas: &mut Schemas) -> Value {
             "delete": delete().0,
         },
         "/v1/streams": {"get": list(schemas).0},
-        "/v1/forks": {"get": forks(schemas).0},
+        "/v1/forks": {"get": forks(schemas).0, "post": link_forks(schemas).0},
         "/v1/erase": {"get": plan_erasure(schemas).0, "post": erase(schemas).0},
         "/v1/batch": {"post": batch(schemas).0},
         "/v1/tail": {"post": tail(schemas).0},
@@ -136,6 +136,14 @@ fn forks(schemas: &mut Schemas) -> Operation {
         .fails(&[404])
 }
 
+fn link_forks(schemas: &mut Schemas) -> Operation {
+    Operation::new("linkForks", "Have restored forks erased with their ancestors", &[])
+        .takes(json!({json::MEDIA_TYPE: schemas.request::<Vec<RestoredFork>>()}), true)
+        .answers(200, "They are linked.", &[])
+        .with(json!({json::MEDIA_TYPE: {"schema": {"type": "object"}}}))
+        .fails(&[408, 413, 507])
+}
+
 fn plan_erasure(schemas: &mut Schemas) -> Operation {
     Operation::new("planErasure", "Show the streams to erase under a prefix", &["prefix after"])
         .answers(200, "A page. Only a null `next_after` is the end.", &[])
@@ -145,7 +153,7 @@ fn plan_erasure(schemas: &mut Schemas) -> Operation {
 
 fn erase(schemas: &mut Schemas) -> Operation {
     let summary = "Delete one stream, those under a prefix or those in the body, with their forks";
-    Operation::new("erase", summary, &["stream prefix after"])
+    Operation::new("erase", summary, &["stream prefix after planned"])
         .takes(json!({json::MEDIA_TYPE: schemas.request::<Vec<ErasureRoot>>()}), false)
         .answers(200, "A page is done. Only a null `next_after` is the end.", &[])
         .with(json!({json::MEDIA_TYPE: schemas.response::<ErasedPage>()}))

@@ -1,17 +1,18 @@
-//! `GET /v1/forks`, which shows a stream's source and forks, and `/v1/erase`, which deletes streams
+//! `/v1/forks`, which shows a stream's source and forks, or links restored ones, and `/v1/erase`, which deletes streams
 //! together with their forks, or shows which it would.
 
 use freshet_admission::cost;
 use freshet_core::batch::Bounded;
-use freshet_core::erasure::{ErasureRoot, ForksPage, PrefixError, Relative};
+use freshet_core::erasure::{ErasureRoot, ForksPage, PrefixError, Relative, RestoredFork};
 use freshet_core::listing::MAX_LIMIT;
 use freshet_core::stream::fork::ForkRef;
 use freshet_core::{StreamId, StreamName};
 use freshet_node::Node;
-use http::StatusCode;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use http::request::Parts;
+use http::{Method, StatusCode};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
@@ -37,11 +38,20 @@ pub enum ErasureRequest {
         after: Option<StreamName>,
     },
     /// The body lists the streams, each with its ID.
-    EraseRoots,
+    EraseRoots {
+        /// The prefix in whose plan they were.
+        planned: Option<String>,
+    },
+    /// The body lists restored forks.
+    LinkForks,
 }
 
 impl ErasureRequest {
     pub fn parse_forks(head: &Parts, access: &Access) -> Result<Self, ApiError> {
+        if head.method == Method::POST {
+            access.may_administer()?;
+            return parameters(head, []).map(|[]| Self::LinkForks);
+        }
         let [stream, after] = parameters(head, ["stream", "after"])?;
         let name = name(&stream.ok_or_else(|| ApiError::bad_request("give a stream"))?)?;
         access.may(Right::Read, &name)?;
@@ -58,14 +68,17 @@ impl ErasureRequest {
     }
 
     pub fn parse_erase(head: &Parts, access: &Access) -> Result<Self, ApiError> {
-        match parameters(head, ["stream", "prefix", "after"])? {
-            [None, None, None] => Ok(Self::EraseRoots),
-            [Some(stream), None, None] => {
+        match parameters(head, ["stream", "prefix", "after", "planned"])? {
+            [None, None, None, planned] => {
+                planned.iter().try_for_each(|prefix| access.may_erase(prefix))?;
+                Ok(Self::EraseRoots { planned })
+            }
+            [Some(stream), None, None, None] => {
                 let name = name(&stream)?;
                 access.may(Right::Delete, &name)?;
                 Ok(Self::EraseStream(name))
             }
-            [None, Some(prefix), after] if prefix.len() <= StreamName::MAX_BYTES => {
+            [None, Some(prefix), after, None] if prefix.len() <= StreamName::MAX_BYTES => {
                 access.may_erase(&prefix)?;
                 Ok(Self::ErasePrefix { prefix, after: after.as_deref().map(name).transpose()? })
             }
@@ -83,11 +96,17 @@ impl ErasureRequest {
         context: &RequestContext,
     ) -> Result<ResponseBuilder, ApiError> {
         let mut roots = Vec::new();
+        let mut forks = Vec::new();
         let mut _memory = None;
-        if matches!(self, Self::EraseRoots) {
+        if matches!(self, Self::EraseRoots { .. }) {
             let body = upload.receive(MAX_ROOTS_BYTES, context).await?;
             context.acquire_cpu(cost::LISTING).await;
             roots = parse_roots(&body.bytes, access)?;
+            _memory = body.memory;
+        } else if matches!(self, Self::LinkForks) {
+            let body = upload.receive(2 * MAX_ROOTS_BYTES, context).await?;
+            context.acquire_cpu(cost::LISTING).await;
+            forks = parse_restored_forks(&body.bytes, access)?;
             _memory = body.memory;
         } else {
             upload.ignore(cost::LISTING, context).await;
@@ -126,8 +145,13 @@ impl ErasureRequest {
                 let plan = streams.plan_erasure_of_segments(&prefix, after).await;
                 respond_with(&plan.map_err(prefix_error)?, context)
             }
-            Self::EraseRoots => {
-                respond_with(&streams.erase_roots(roots, &may_delete).await?, context)
+            Self::EraseRoots { planned } => {
+                let erased = streams.erase_roots(roots, planned.as_deref(), &may_delete).await?;
+                respond_with(&erased, context)
+            }
+            Self::LinkForks => {
+                streams.link_restored_forks(forks).await?;
+                respond_with(&serde_json::json!({}), context)
             }
         }
     }
@@ -140,9 +164,24 @@ fn prefix_error(error: PrefixError) -> ApiError {
     }
 }
 
+/// A JSON array of at most a page's length.
+fn parse_page<T: DeserializeOwned>(body: &[u8]) -> Option<Vec<T>> {
+    let Bounded(items) = serde_json::from_slice(body).ok()?;
+    (items.len() <= MAX_LIMIT).then_some(items)
+}
+
+fn parse_restored_forks(body: &[u8], access: &Access) -> Result<Vec<RestoredFork>, ApiError> {
+    let Some(forks) = parse_page::<RestoredFork>(body) else {
+        return Err(ApiError::bad_request(format_args!(
+            "send an array of at most {MAX_LIMIT} streams, each with its name, id and ancestor"
+        )));
+    };
+    forks.iter().try_for_each(|fork| access.may(Right::Append, &fork.name))?;
+    Ok(forks)
+}
+
 fn parse_roots(body: &[u8], access: &Access) -> Result<Vec<ErasureRoot>, ApiError> {
-    let roots = serde_json::from_slice::<Bounded<ErasureRoot>>(body).ok();
-    let Some(Bounded(roots)) = roots.filter(|roots| roots.0.len() <= MAX_LIMIT) else {
+    let Some(roots) = parse_page::<ErasureRoot>(body) else {
         return Err(ApiError::bad_request(format_args!(
             "give a stream, or a prefix that is not empty, or send an array of at most {MAX_LIMIT} \
              streams, each with its name and id"

@@ -36,7 +36,7 @@ use self::calls::{CallTable, DeferredCalls};
 use self::feed::FeedClient;
 pub(crate) use self::feed::commit;
 pub use self::feed::{Feed, FeedPage};
-pub(crate) use self::forks::{Erasure, relatives};
+pub(crate) use self::forks::{Erasure, link_restored_fork, relatives};
 use self::forks::{ForkCreator, ForkRefChecker, InheritedReader};
 use self::list::ListClient;
 use self::maintenance::Maintenance;

@@ -35,6 +35,8 @@ pub enum StreamOutcome {
     CreatedSince,
     /// Its fixed time of expiry has passed, or its TTL had run out before the backup.
     Expired,
+    /// It has been erased since the backup, by its name or with an ancestor.
+    Erased,
     Failed(String),
 }
 
@@ -57,7 +59,7 @@ pub(super) enum CopyError {
 
 pub(super) struct StreamCopy {
     pub saved: SavedStream,
-    name: StreamName,
+    pub name: StreamName,
     /// The first record that the backup's retention had not removed.
     first: Seq,
     producer: ProducerId,
@@ -168,6 +170,22 @@ impl StreamCopy {
             spooled,
             has_spooled: false,
         }
+    }
+
+    /// Whether the stream has taken one of its appends, from this run or an earlier one.
+    pub fn is_begun(&self) -> bool {
+        self.written.stored.is_some()
+    }
+
+    pub fn has_new_appends(&self) -> bool {
+        self.written.has_new_appends
+    }
+
+    /// An append that changes nothing. Only the stream that this copy has begun takes it, as a duplicate.
+    pub fn proof(&self) -> Op {
+        let stamp = Some(Stamp { producer: self.producer.clone(), epoch: 0, counter: 0 });
+        let bodies = Bodies::one(b"0").expect("it is short");
+        Op::Append(Append { bodies, stamp, if_next: Some(Seq(u64::MAX)), ..Append::default() })
     }
 
     /// Removes what it has spooled, unless that may be needed to finish the stream.

@@ -3,26 +3,35 @@
 //! Each stream is written by an idempotent producer that is named after the backup, the stream and the
 //! restore, in appends that are cut at the same records every time. So a second run skips what the first has
 //! stored, and can tell a stream that it has begun from one that belongs to somebody else.
+//!
+//! An erasure may come at any time. It is logged before it deletes anything, and a restore reads that log after
+//! each of its writes. So a copy that the erasure has missed is deleted again by the run that has written it.
 
 mod copy;
+mod erasures;
+mod own_copies;
 mod redo;
 mod survey;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use freshet_core::batch::{ConditionalItem, Item, MAX_ITEMS};
+use freshet_core::erasure::RestoredFork;
 use freshet_core::listing::NameRange;
 use freshet_core::stream::{
     Answer, Change, Context, Expiry, Op, ProducerId, StreamUsage, due_expiry_change,
     due_retention_trim,
 };
-use freshet_core::{Record, StreamName, Timestamp};
-use freshet_storage::backup::{Backup, BackupError, BackupReader, SavedStream, Spool};
+use freshet_core::{HashSeed, Record, StreamName, Timestamp, erasure_log};
+use freshet_storage::backup::{
+    Ancestry, Backup, BackupError, BackupReader, BackupStore, ErasedStreams, SavedStream, Spool,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use self::copy::StreamCopy;
 pub use self::copy::{ItemOutcome, RESTORED_HEADER, Rejection, StreamOutcome};
+use self::erasures::ErasureWatch;
 pub use self::redo::finish_spooled;
 pub use self::survey::StreamSurvey;
 
@@ -42,6 +51,7 @@ pub struct StreamSelection {
     pub new_prefix: String,
     /// Whether to delete a live stream that has one of those names.
     pub overwrite: bool,
+    pub erased: ErasedStreams,
     /// Tells this restore from earlier ones of the same backup, whose streams then count as live ones.
     /// Every run of one restore has the same, and leaves alone what the others have restored.
     pub restore_id: Option<u64>,
@@ -68,10 +78,10 @@ impl StreamSelection {
     }
 
     /// The cluster's own streams are restored only by name. Otherwise restoring all streams would undo
-    /// the revocations and the usage since the backup.
+    /// the revocations and the usage since the backup. The erasure log never goes back.
     fn wants(&self, name: &StreamName) -> bool {
         let is_system = |text: &str| text.starts_with(StreamName::SYSTEM_PREFIX);
-        !is_system(name.as_str()) || is_system(&self.prefix)
+        name.as_str() != erasure_log::NAME && (!is_system(name.as_str()) || is_system(&self.prefix))
     }
 
     /// The old or the new name of a selected stream, if its prefix ends inside one of that name's segments.
@@ -82,18 +92,14 @@ impl StreamSelection {
         if [&self.prefix, &self.new_prefix].iter().all(|it| it.is_empty() || it.ends_with('/')) {
             return Ok(None);
         }
-        for shard in reader.shards() {
-            let mut names = NameRange { prefix: self.prefix.clone(), after: None };
-            loop {
-                let (page, through) = reader.page(shard, &names).await?;
-                for old in page.into_iter().map(|it| it.name).filter(|it| self.wants(it)) {
-                    let new = self.new_name(&old).ok().filter(|it| !it.is_within(&self.new_prefix));
-                    if let Some(found) = (!old.is_within(&self.prefix)).then_some(old).or(new) {
-                        return Ok(Some(found));
-                    }
-                }
-                let Some(last) = through else { break };
-                names.after = Some(last);
+        let mut heads = reader.all_heads(&self.prefix);
+        while let Some(SavedStream { name: old, head }) = heads.try_next().await? {
+            if head.settings().is_none() || !self.wants(&old) {
+                continue;
+            }
+            let new = self.new_name(&old).ok().filter(|it| !it.is_within(&self.new_prefix));
+            if let Some(found) = (!old.is_within(&self.prefix)).then_some(old).or(new) {
+                return Ok(Some(found));
             }
         }
         Ok(None)
@@ -111,20 +117,43 @@ impl StreamSelection {
     }
 }
 
-/// The restoring of some streams. `send` makes a batch call, and fails only if no call can succeed.
-pub struct StreamRestore<'a, Send> {
+/// A stream that is being restored.
+struct RestoringStream {
+    copy: StreamCopy,
+    /// The names besides its old one whose erasure covers it: its new one, and its ancestors' old and new ones.
+    other_names: BTreeSet<StreamName>,
+    /// The new names of the ancestors to which it has yet to be linked.
+    unlinked: Vec<StreamName>,
+}
+
+impl RestoringStream {
+    fn is_erased(&self, erasures: Option<&ErasureWatch>) -> bool {
+        erasures.is_some_and(|watch| watch.known.cover(&self.copy.saved, &self.other_names))
+    }
+}
+
+/// A stream whose latest op has been answered, with its outcome if that was its last.
+type Stepped = (RestoringStream, Option<StreamOutcome>);
+
+/// The restoring of some streams. `send` makes a batch call, and fails only if no call can succeed. `link` tells
+/// the cluster of restored forks.
+pub struct StreamRestore<'a, Send, Link> {
     /// The time of day, by the cluster's clock if that is known.
     pub now: Timestamp,
+    /// The cluster's, which need not be that of the backup.
+    pub seed: HashSeed,
+    pub backups: &'a BackupStore,
     pub backup: &'a Backup,
     pub reader: BackupReader,
     pub selection: StreamSelection,
     pub send: Send,
+    pub link: Link,
 }
 
-impl<Send, Sent, Error> StreamRestore<'_, Send>
+impl<Send, Link, Error> StreamRestore<'_, Send, Link>
 where
-    Send: Fn(Vec<ConditionalItem>) -> Sent,
-    Sent: Future<Output = Result<Vec<ItemOutcome>, Error>>,
+    Send: AsyncFn(Vec<ConditionalItem>) -> Result<Vec<ItemOutcome>, Error>,
+    Link: AsyncFn(Vec<RestoredFork>) -> Result<(), Error>,
     Error: From<BackupError>,
 {
     /// Finds the live streams that have the names of those to be restored, unless an earlier run has,
@@ -155,21 +184,46 @@ where
 
     /// Restores the streams, and tells `report` of each by its name in the backup.
     pub async fn run(&self, report: impl Fn(&StreamName, StreamOutcome)) -> Result<(), Error> {
-        // The cluster's time may have been behind the clocks that dated the backup.
-        let lead = self.backup.time_setting.largest_lead().as_millis() as u64;
-        let taken = Timestamp(self.reader.earliest_time().await.0.saturating_sub(lead));
-        let taken = taken.min(self.now);
+        let taken = self.reader.earliest_time().await.min(self.now);
+        let ancestry = Ancestry::read(&self.reader).await;
+        let (ancestry, erasures) = match self.selection.erased {
+            ErasedStreams::LeaveOut => {
+                let ancestry =
+                    ancestry.map_err(|it| BackupError::UnknownErasures(it.to_string()))?;
+                let watch = ErasureWatch::begin(self.backups, &self.reader, self.seed, &self.send);
+                (ancestry, Some(watch.await?))
+            }
+            ErasedStreams::Include => (ancestry.unwrap_or_default(), None),
+        };
+        let erasures = erasures.as_ref();
         self.for_each_page(async |streams| {
+            let begin = async |saved: SavedStream| {
+                (saved.name.clone(), self.begin_with_ancestors(saved, taken, &ancestry).await)
+            };
+            let mut begun = stream::iter(streams).map(begin).buffered(PARALLEL_READS);
             let mut waiting = VecDeque::new();
-            for saved in streams {
-                let name = saved.name.clone();
-                match self.begin(saved, taken) {
-                    Ok(copy) => waiting.push_back(copy),
+            while let Some((name, stream)) = begun.next().await {
+                match stream {
+                    Ok(stream) if stream.is_erased(erasures) => {
+                        report(&name, StreamOutcome::Erased)
+                    }
+                    Ok(stream) => waiting.push_back(stream),
                     Err(outcome) => report(&name, outcome),
                 }
             }
             while !waiting.is_empty() {
-                self.step_group(&mut waiting, &report).await?;
+                let mut group = self.step_group(&mut waiting, erasures).await?;
+                self.link_forks(&mut group).await?;
+                self.withdraw_erased(&mut group, erasures).await?;
+                for (stream, outcome) in group {
+                    match outcome {
+                        Some(outcome) => {
+                            stream.copy.end(&outcome).await;
+                            report(&stream.copy.saved.name, outcome);
+                        }
+                        None => waiting.push_front(stream),
+                    }
+                }
             }
             Ok(())
         })
@@ -211,6 +265,25 @@ where
         first.is_some_and(|first| StreamSelection::is_note(&saved.name, &first))
     }
 
+    async fn begin_with_ancestors(
+        &self,
+        saved: SavedStream,
+        taken: Timestamp,
+        ancestry: &Ancestry,
+    ) -> Result<RestoringStream, StreamOutcome> {
+        let copy = self.begin(saved, taken)?;
+        let ancestors = ancestry.ancestors_of(&self.reader, &copy.saved).await;
+        let mut other_names =
+            ancestors.map_err(|error| StreamOutcome::Failed(error.to_string()))?;
+        let renamed = |name: &StreamName| {
+            let selected = Some(name).filter(|it| it.as_str().starts_with(&self.selection.prefix));
+            selected.and_then(|it| self.selection.new_name(it).ok()).unwrap_or_else(|| name.clone())
+        };
+        let unlinked = Vec::from_iter(other_names.iter().map(renamed));
+        other_names.extend(unlinked.iter().chain([&copy.name]).cloned());
+        Ok(RestoringStream { copy, other_names, unlinked })
+    }
+
     /// Begins the copy of a stream from the backup, which was `taken` at that time.
     fn begin(&self, saved: SavedStream, taken: Timestamp) -> Result<StreamCopy, StreamOutcome> {
         let StreamSelection { overwrite, restore_id, spool, .. } = &self.selection;
@@ -238,42 +311,95 @@ where
         Ok(StreamCopy::new(saved, name, first, producer, *overwrite, spool.as_ref()))
     }
 
-    /// Sends the next op of the first few streams, and puts back those that have more.
+    /// Takes the first few streams, and sends the next op of each that is not known to be erased.
     async fn step_group(
         &self,
-        waiting: &mut VecDeque<StreamCopy>,
-        report: &impl Fn(&StreamName, StreamOutcome),
-    ) -> Result<(), Error> {
+        waiting: &mut VecDeque<RestoringStream>,
+        erasures: Option<&ErasureWatch<'_>>,
+    ) -> Result<Vec<Stepped>, Error> {
         let mut group = Vec::new();
+        let mut sent = Vec::new();
         let mut items = Vec::new();
         let mut bytes = 0;
         while bytes < GROUP_BYTES && !waiting.is_empty() {
-            let copies = waiting.drain(..waiting.len().min(PARALLEL_READS));
-            let reads = copies.map(async |mut copy| (copy.next_item(&self.reader).await, copy));
-            for (item, copy) in futures::future::join_all(reads).await {
+            let streams = waiting.drain(..waiting.len().min(PARALLEL_READS));
+            let reads = streams.map(async |mut it| (it.copy.next_item(&self.reader).await, it));
+            for (item, stream) in futures::future::join_all(reads).await {
                 match item {
+                    _ if stream.is_erased(erasures) => group.push((stream, None)),
                     Ok(item) => {
                         bytes += item.item.op.bytes();
                         items.push(item);
-                        group.push(copy);
+                        sent.push(stream);
                     }
                     Err(error) => {
-                        let outcome = StreamOutcome::Failed(error.to_string());
-                        copy.end(&outcome).await;
-                        report(&copy.saved.name, outcome);
+                        group.push((stream, Some(StreamOutcome::Failed(error.to_string()))))
                     }
                 }
             }
         }
-        for (mut copy, outcome) in group.into_iter().zip((self.send)(items).await?) {
-            match copy.note_answer(outcome, &self.selection.surveys) {
-                Some(outcome) => {
-                    copy.end(&outcome).await;
-                    report(&copy.saved.name, outcome);
+        for (mut stream, answer) in sent.into_iter().zip((self.send)(items).await?) {
+            let outcome = stream.copy.note_answer(answer, &self.selection.surveys);
+            group.push((stream, outcome));
+        }
+        Ok(group)
+    }
+
+    /// Links the forks whose copies have just begun to their ancestors' names.
+    async fn link_forks(&self, group: &mut [Stepped]) -> Result<(), Error> {
+        let is_due = |(it, _): &&mut Stepped| it.copy.is_begun() && !it.unlinked.is_empty();
+        let due = Vec::from_iter(group.iter_mut().filter(is_due));
+        let found = self.send_to_own_copies(&due, Op::Inspect).await?;
+        let mut forks = Vec::new();
+        for ((stream, outcome), found) in due.into_iter().zip(found) {
+            let ancestors = std::mem::take(&mut stream.unlinked).into_iter();
+            let name = || stream.copy.name.clone();
+            match found {
+                Ok(Some(Answer::Found(info))) => {
+                    let id = info.id;
+                    forks.extend(ancestors.map(|ancestor| RestoredFork {
+                        name: name(),
+                        id,
+                        ancestor,
+                    }));
                 }
-                None => waiting.push_front(copy),
+                Ok(_) => {}
+                Err(why) => *outcome = Some(StreamOutcome::Failed(why)),
+            }
+        }
+        if forks.is_empty() { Ok(()) } else { (self.link)(forks).await }
+    }
+
+    /// Ends the streams that have been erased by now, and deletes those to which this run has written.
+    async fn withdraw_erased(
+        &self,
+        group: &mut [Stepped],
+        erasures: Option<&ErasureWatch<'_>>,
+    ) -> Result<(), Error> {
+        let Some(watch) = erasures else { return Ok(()) };
+        watch.catch_up(&self.send).await?;
+        let mut erased = Vec::from_iter(group.iter_mut().filter(|(it, _)| it.is_erased(erasures)));
+        erased.iter_mut().for_each(|(_, outcome)| *outcome = Some(StreamOutcome::Erased));
+        erased.retain(|(stream, _)| stream.copy.has_new_appends());
+        let deleted = self.send_to_own_copies(&erased, Op::Delete).await?;
+        for ((_, outcome), deleted) in erased.into_iter().zip(deleted) {
+            if let Err(why) = deleted {
+                let advice =
+                    format!("it was erased while it was being restored; erase it again: {why}");
+                *outcome = Some(StreamOutcome::Failed(advice));
             }
         }
         Ok(())
+    }
+
+    /// Sends `op` to the stream that each copy has begun, and to no other of its name. An answer is `None` if that
+    /// stream is gone.
+    async fn send_to_own_copies(
+        &self,
+        streams: &[&mut Stepped],
+        op: Op,
+    ) -> Result<Vec<Result<Option<Answer>, String>>, Error> {
+        let copies = Vec::from_iter(streams.iter().map(|(stream, _)| &stream.copy));
+        own_copies::send_to(&copies, op, &self.send).await
     }
 }

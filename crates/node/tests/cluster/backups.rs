@@ -71,7 +71,17 @@ impl Vault {
         let Rig { host, store, database, config, .. } = rig;
         let from = (&self.backups, backup);
         let progress = BackupProgress::default();
-        restore(host.clone(), from, store.clone(), database.clone(), config.clone(), progress).await
+        let left_out = backup::LeftOut::find(&self.backups, backup).await?;
+        restore(
+            host.clone(),
+            from,
+            &left_out,
+            store.clone(),
+            database.clone(),
+            config.clone(),
+            progress,
+        )
+        .await
     }
 
     /// Starts a node on a cluster that is restored from the backup, and verifies that cluster.
@@ -577,9 +587,10 @@ async fn a_restore_that_is_killed_at_any_step_can_be_run_again() {
         let from = (&vault.backups, &backup);
         let config = target.config.clone();
         let progress = BackupProgress::default();
+        let left_out = backup::LeftOut::default();
         tokio::select! {
             biased;
-            _ = restore(rig.host.clone(), from, faults.clone(), faults.clone(), config, progress) => {
+            _ = restore(rig.host.clone(), from, &left_out, faults.clone(), faults.clone(), config, progress) => {
                 unreachable!("{step}")
             }
             () = hold.caught(1) => {}
@@ -652,7 +663,8 @@ async fn a_restore_is_whole_though_its_bucket_was_swapped_for_one_put() {
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
     let from = (&vault.backups, &backup);
     let (host, config, progress) = (rig.host.clone(), rig.config.clone(), Default::default());
-    let restored = restore(host, from, faults.clone(), faults.clone(), config, progress);
+    let left_out = backup::LeftOut::default();
+    let restored = restore(host, from, &left_out, faults.clone(), faults.clone(), config, progress);
     tokio::join!(faults.swap_briefly("put streams/", "put streams/"), restored).1.unwrap();
     let node = rig.start(1).await.remove(0);
     assert_eq!(read_all(&node, &name(0)).await, Ok((0..10).map(body).collect()));

@@ -11,6 +11,7 @@ mod costly_calls;
 mod damage;
 mod database;
 mod deadlines;
+mod erased_in_backups;
 mod erasure;
 mod faults;
 mod feed;

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_admission::Tenant;
 use freshet_core::batch::{ConditionalItem, Item, check_op};
+use freshet_core::erasure::RestoredFork;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{
     Answer, Append, ContentType, Create, Expiry, Info, Op, ProducerId, Refusal, Retention,
@@ -34,15 +36,12 @@ pub fn select(new_prefix: &str, overwrite: bool) -> StreamSelection {
         prefix: "streams/".to_owned(),
         new_prefix: new_prefix.to_owned(),
         overwrite,
-        restore_id: None,
-        surveys: Vec::new(),
-        notes: Vec::new(),
-        spool: None,
+        ..StreamSelection::default()
     }
 }
 
 /// Makes a batch call.
-async fn send(node: &Node, items: Vec<ConditionalItem>) -> Vec<ItemOutcome> {
+pub async fn send(node: &Node, items: Vec<ConditionalItem>) -> Vec<ItemOutcome> {
     let calls =
         items.into_iter().map(|ConditionalItem { item: Item { name, op }, last_deletion }| {
             check_op(&op).unwrap();
@@ -51,7 +50,12 @@ async fn send(node: &Node, items: Vec<ConditionalItem>) -> Vec<ItemOutcome> {
     join_all(calls).await.into_iter().map(Ok).collect()
 }
 
-async fn restore_through(
+async fn link(node: &Node, forks: Vec<RestoredFork>) -> Result<(), BackupError> {
+    node.streams(Tenant::DEFAULT).link_restored_forks(forks).await.unwrap();
+    Ok(())
+}
+
+pub async fn restore_through(
     send: impl AsyncFn(Vec<ConditionalItem>) -> Result<Vec<ItemOutcome>, BackupError>,
     node: &Node,
     (vault, backup): (&Vault, &Backup),
@@ -59,10 +63,13 @@ async fn restore_through(
 ) -> Result<Outcomes, BackupError> {
     let restore = StreamRestore {
         now: node.host().wall(),
+        seed: node.seed(),
+        backups: &vault.backups,
         backup,
         reader: BackupReader::new(&vault.backups, backup),
         selection,
         send: |items| send(items),
+        link: async |forks| link(node, forks).await,
     };
     let outcomes = RefCell::new(Outcomes::new());
     restore.run(|name, outcome| drop(outcomes.borrow_mut().insert(name.clone(), outcome))).await?;
@@ -461,10 +468,13 @@ async fn a_run_finishes_the_copy_that_a_late_replacement_of_a_killed_run_has_beg
         let from = (&vault, &backup);
         let surveyor = StreamRestore {
             now: node.host().wall(),
+            seed: node.seed(),
+            backups: &vault.backups,
             backup: &backup,
             reader: BackupReader::new(&vault.backups, &backup),
             selection: select("streams/", true),
             send: |items| send(&node, items).map(Ok::<_, BackupError>),
+            link: async |forks| link(&node, forks).await,
         };
         let surveys = Vec::from_iter(surveyor.survey().await.unwrap());
         let selection = || StreamSelection { surveys: surveys.clone(), ..select("streams/", true) };

@@ -58,6 +58,11 @@ pub enum BackupError {
          run this again"
     )]
     Swapped(&'static str),
+    #[error(
+        "cannot tell what has been erased since the backup: {0}. If that lasts, restore with \
+         --include-erased, and repeat the erasures"
+    )]
+    UnknownErasures(String),
     #[error("a prune has begun meanwhile; run this again")]
     Pruning,
     #[error(transparent)]

@@ -8,11 +8,14 @@
 //! [roots](crate::markers::Roots) as a rebuild, and begins a shard again, from its new root, whenever
 //! garbage collection has got to an object first.
 
+mod ancestry;
 mod copier;
 mod cut;
+mod erasures;
 mod error;
 mod forks;
 mod hold;
+mod left_out;
 mod progress;
 mod prune;
 mod reader;
@@ -22,9 +25,12 @@ mod shard;
 mod spool;
 mod store;
 
+pub use ancestry::Ancestry;
 pub use cut::check_wals;
+pub use erasures::{ErasedStreams, KnownErasures};
 pub use error::BackupError;
 pub use hold::BackupHold;
+pub use left_out::LeftOut;
 pub use progress::{BackupProgress, CopyCounts};
 pub use prune::{Pruned, prune};
 pub use reader::{BackupReader, SavedStream};

@@ -1,13 +1,18 @@
 //! Reading single streams out of a backup, as an owner reads them out of its runs.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::listing::{MAX_LIMIT, NameRange};
 use freshet_core::stream::{Origin, StreamHead};
 use freshet_core::{HashRange, HashSeed, NameHash, Seq, Span, StreamName, Timestamp};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 
 use super::error::BackupError;
+use super::shard::PARALLEL_SHARDS;
 use super::store::{Backup, BackupStore};
 use crate::lsm::{CacheSizes, ListQuery, ListScan, Manifest, RecordReader, RunReader};
 use crate::markers::MarkedShard;
@@ -23,9 +28,11 @@ const CACHES: CacheSizes = CacheSizes {
 
 pub struct BackupReader {
     run_reader: RunReader,
-    seed: HashSeed,
-    time: Timestamp,
+    pub(super) seed: HashSeed,
+    pub(super) time: Timestamp,
     earliest_time: Timestamp,
+    /// The most by which the clocks that dated the backup were ahead of the cluster's time.
+    clock_lead: Duration,
     /// In the order of their ranges.
     manifests: Vec<Manifest>,
 }
@@ -43,15 +50,17 @@ impl BackupReader {
             seed: backup.seed,
             time: backup.time,
             earliest_time: backup.earliest_time(),
+            clock_lead: backup.time_setting.largest_lead(),
             manifests: backup.shards.iter().map(MarkedShard::manifest).collect(),
         }
     }
 
-    /// When the backup was taken, by its machine's clock or a store's, whichever says earlier. So one
-    /// clock that was fast makes nothing count as expired.
+    /// The cluster's time when the backup was taken, by its machine's clock or a store's, whichever says
+    /// earlier. So one clock that was fast makes nothing count as expired.
     pub async fn earliest_time(&self) -> Timestamp {
         let listed = self.run_reader.bucket().written_at(&keys::backup(self.time)).await;
-        listed.map_or(self.earliest_time, |listed| listed.min(self.earliest_time))
+        let Timestamp(time) = listed.map_or(self.earliest_time, |it| it.min(self.earliest_time));
+        Timestamp(time.saturating_sub(self.clock_lead.as_millis() as u64))
     }
 
     pub fn shards(&self) -> Vec<HashRange> {
@@ -64,14 +73,48 @@ impl BackupReader {
         shard: HashRange,
         names: &NameRange,
     ) -> Result<(Vec<SavedStream>, Option<StreamName>), BackupError> {
+        let (heads, through) = self.heads(shard, names).await?;
+        let live = heads.into_iter().filter(|(_, head)| head.settings().is_some());
+        Ok((live.map(|(name, head)| SavedStream { name, head }).collect(), through))
+    }
+
+    /// Like [`Self::page`], with the deleted streams too. These heads may lack their fork references.
+    async fn heads(
+        &self,
+        shard: HashRange,
+        names: &NameRange,
+    ) -> Result<(BTreeMap<StreamName, StreamHead>, Option<StreamName>), BackupError> {
         // The limit counts the streams of all shards.
         let limit = (MAX_LIMIT as f64 / shard.share()) as usize;
         let query =
             ListQuery { tenant: Tenant::DEFAULT, seed: self.seed, hashes: shard, names, limit };
         let scan = query.take(&self.run_reader, self.manifest_of(shard.start)).await;
         let ListScan { heads, through } = scan.map_err(BackupError::in_backup)?;
-        let live = heads.into_iter().filter(|(_, head)| head.settings().is_some());
-        Ok((live.map(|(name, head)| SavedStream { name, head }).collect(), through))
+        Ok((heads, through))
+    }
+
+    /// The heads of all names that begin with `prefix`, in no order. They include those of deleted streams,
+    /// and may lack their fork references.
+    pub fn all_heads(&self, prefix: &str) -> BoxStream<'_, Result<SavedStream, BackupError>> {
+        let first = NameRange { prefix: prefix.to_owned(), after: None };
+        let of_shard = move |shard| {
+            let next_page = move |names: Option<NameRange>| async move {
+                let Some(names) = names else { return Ok::<_, BackupError>(None) };
+                let (heads, after) = self.heads(shard, &names).await?;
+                let page = heads.into_iter().map(|(name, head)| Ok(SavedStream { name, head }));
+                Ok(Some((
+                    stream::iter(page),
+                    after.is_some().then_some(NameRange { after, ..names }),
+                )))
+            };
+            stream::try_unfold(Some(first.clone()), next_page).try_flatten().boxed()
+        };
+        stream::iter(self.shards()).flat_map_unordered(PARALLEL_SHARDS, of_shard).boxed()
+    }
+
+    pub(super) async fn head(&self, name: &StreamName) -> Result<StreamHead, ReadError> {
+        let hash = self.seed.hash(name);
+        self.run_reader.head(Tenant::DEFAULT, self.manifest_of(hash), name, hash).await
     }
 
     /// The first of these records of a stream, of about `bytes`. Those that a fork inherits are read
@@ -94,8 +137,7 @@ impl BackupReader {
             name = ancestor;
             stream = oldest.stream;
             records = oldest.records;
-            let hash = self.seed.hash(&name);
-            let source = self.run_reader.head(tenant, self.manifest_of(hash), &name, hash).await?;
+            let source = self.head(&name).await?;
             // A salvage may have lost the source, or the reference that kept its records.
             let exists = source.id == stream && matches!(source.origin, Origin::Created { .. });
             let stored = records.start..records.end.min(source.next);

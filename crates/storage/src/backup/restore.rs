@@ -7,6 +7,7 @@ use futures::stream::FuturesUnordered;
 
 use super::copier::ObjectCopier;
 use super::error::BackupError;
+use super::left_out::LeftOut;
 use super::progress::BackupProgress;
 use super::shard::{EarlierCopies, ShardCopier};
 use super::store::{Backup, BackupStore, SourceIdentity, is_empty_but_for};
@@ -27,10 +28,11 @@ pub async fn verify(
 
 /// Makes an empty `bucket` look like that of a cluster whose one node held the backup's state, and whose
 /// database is lost. A rebuild does the rest. This only reads the backup, and goes on where an earlier
-/// call with the same backup was interrupted.
+/// call with the same backup was interrupted. The streams that are `left_out` are deleted in the new cluster.
 pub async fn fill_bucket(
     store: &BackupStore,
     backup: &Backup,
+    left_out: &LeftOut,
     bucket: &RetryingStore,
     progress: BackupProgress,
 ) -> Result<(), BackupError> {
@@ -52,8 +54,9 @@ pub async fn fill_bucket(
         return Err(BackupError::NotEmpty("--store"));
     }
     begun.save(bucket, &MarkerBody::default()).await;
-    let fill =
-        |bucket| async move { copy_and_mark(store, backup, &bucket, complete, progress).await };
+    let fill = |bucket| async move {
+        copy_and_mark(store, backup, left_out, &bucket, complete, progress).await
+    };
     bucket.with_landmark(begun.to_string(), fill).await.ok_or(BackupError::Swapped("--store"))?
 }
 
@@ -61,6 +64,7 @@ pub async fn fill_bucket(
 async fn copy_and_mark(
     store: &BackupStore,
     backup: &Backup,
+    left_out: &LeftOut,
     bucket: &RetryingStore,
     mut complete: ProgressMarker,
     progress: BackupProgress,
@@ -72,7 +76,8 @@ async fn copy_and_mark(
 
     let restored =
         |shard: &MarkedShard| MarkedShard { adopted_under: Generation(0), ..shard.clone() };
-    let shards = backup.shards.iter().map(restored).collect();
+    let mut shards = Vec::from_iter(backup.shards.iter().map(restored));
+    left_out.delete_in(backup, bucket, &mut shards).await;
     let body = MarkerBody {
         seed: backup.seed,
         window: 1,

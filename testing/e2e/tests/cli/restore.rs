@@ -27,7 +27,7 @@ async fn a_restore_from_a_later_backup_does_not_pass_over_an_unfinished_one() {
     assert!(cluster.back_up(backups).await.unwrap().status.success());
     shell.refuses("restore --prefix orders/", 1, &format!("--at {first}")).await;
 
-    shell.text("erase orders/1").await;
+    shell.text("erase shared/1").await;
     for line in
         [format!("restore --prefix orders/ --at {first}"), "restore --prefix orders/".into()]
     {
@@ -126,7 +126,7 @@ async fn keeps_an_erasure(first_fails: bool) -> bool {
     assert_eq!(shell.text("read orders/2").await, "1\n");
 
     shell.text("erase orders/2").await;
-    shell.text("erase orders/1").await;
+    shell.text("erase shared/1").await;
     assert!(shell.feed("restore --prefix orders/ --overwrite", "").await.status.success());
     assert_eq!(shell.text("read orders/1").await, "1\n");
     let is_erased = shell.text("ls orders/2").await.is_empty();
@@ -135,15 +135,37 @@ async fn keeps_an_erasure(first_fails: bool) -> bool {
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 225")]
 async fn the_run_after_a_failure_brings_back_no_stream_that_was_restored_and_then_erased() {
-    assert!(keeps_an_erasure(true).await, "bug 225");
+    assert!(keeps_an_erasure(true).await);
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 225")]
 async fn the_run_after_a_skip_brings_back_no_stream_that_was_restored_and_then_erased() {
-    assert!(keeps_an_erasure(false).await, "bug 225");
+    assert!(keeps_an_erasure(false).await);
+}
+
+#[tokio::test]
+async fn an_erased_user_comes_back_only_on_request_and_can_then_be_erased_with_the_forks() {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    for stream in ["users/4/chat", "users/4/old", "users/7/chat"] {
+        succeeded(shell.feed(&format!("append {stream} --create"), "1\n").await);
+    }
+    shell.text("create users/9/shared --fork-of users/4/chat").await;
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    shell.text("rm users/4/old users/7/chat").await;
+    shell.text("erase --prefix users/4/").await;
+
+    let restored = shell.feed("restore --prefix users/", "").await;
+    assert_eq!(String::from_utf8_lossy(&restored.stdout), "Streams: 3 erased, 1 restored\n");
+    assert_eq!(shell.text("ls").await, "users/7/chat\n");
+    assert!(shell.feed("restore --prefix users/ --include-erased", "").await.status.success());
+    assert_eq!(shell.text("read users/9/shared").await, "1\n");
+    shell.text("erase --prefix users/4/").await;
+    assert_eq!(shell.text("ls users/").await, "users/7/chat\n");
+    cluster.stop().await.unwrap();
 }
 
 #[tokio::test]
@@ -346,7 +368,7 @@ async fn a_prune_spares_the_backup_of_an_overwrite_until_that_has_finished() {
     shell.text("create shared/1 --fork-of orders/1").await;
     shell.text("rm orders/1").await;
     shell.refuses(&overwrite, 1, "some streams failed").await;
-    shell.text("erase orders/1").await;
+    shell.text("erase shared/1").await;
     // A narrower one goes on under the same ID, and its end is not that of the wider one.
     let narrower = format!("restore --prefix orders/2 --overwrite --at {first}");
     assert!(shell.feed(&narrower, "").await.status.success());

@@ -191,3 +191,14 @@ async fn replacing_a_stream_needs_the_rights_to_delete_it_and_to_create_it() {
         assert_eq!(scene.run("read orders/1", &scene.operator).unwrap(), records, "{rights}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_tenant_links_a_fork_to_a_name_or_keeps_anothers_prefix_from_being_restored() {
+    let scene = Scene::start().await;
+    let tenant = scene.node.vault.token("--read own/ --write own/");
+    let link = r#"POST /v1/forks [{"name":"own/1","id":"1.1","ancestor":"orders/1"}]"#;
+    for line in [link, "POST /v1/erase?planned=orders/ []"] {
+        scene.node.ask(line).bearer_auth(&tenant).expect(403).await;
+        scene.ask(line, 200).await;
+    }
+}

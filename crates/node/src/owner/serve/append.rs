@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use freshet_admission::MemoryPool;
 use freshet_core::cluster::ClusterMap;
+use freshet_core::erasure_log;
 use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::{
     self, Answer, Change, Context, Decision, Entry, Op, Outcome, Refusal, Shortage, SkippedTime,
@@ -131,8 +132,9 @@ impl Sequencer {
             return None;
         }
         match decision {
+            // An erasure must work on a full disk, and writes its log first.
             Decision::Log(_, Change::Write(_), _) | Decision::Replace(..)
-                if self.context.bucket.space().is_low =>
+                if self.context.bucket.space().is_low && name.as_str() != erasure_log::NAME =>
             {
                 responder.send(Err(Refusal::StoreFull));
             }

@@ -10,15 +10,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot};
+use freshet_core::erasure_log::{self, ErasureMark};
 use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT, NameRange};
-use freshet_core::stream::Refusal;
 use freshet_core::stream::fork::{ForkRefCheck, ForkStep, Relatives};
-use freshet_core::{StreamId, StreamName, stand_in};
+use freshet_core::stream::{Append, Expiry, Op, Refusal};
+use freshet_core::{Bodies, StreamId, StreamName, stand_in};
 use futures::future::{join_all, try_join_all};
 
 use super::ref_checks::drop_ref_unless_alive;
 use super::requests::{find_orphans, relatives};
 use crate::admission::Requester;
+use crate::peer::wire::CallKind;
 use crate::relay::calls::CallTable;
 use crate::relay::list::ListClient;
 use crate::timing::relay::ERASURE_RETRY_PAUSE;
@@ -68,7 +70,7 @@ impl Erasure<'_> {
     }
 
     /// The stream that is stored under this name now, and the stand-in for the name.
-    pub async fn find_roots(&self, name: &StreamName) -> Result<Vec<ErasureRoot>, Refusal> {
+    async fn find_roots(&self, name: &StreamName) -> Result<Vec<ErasureRoot>, Refusal> {
         // The name comes first: once its owner answers, any loss of its stream has been repaired.
         let stream = self.find_root(name, name).await?;
         let stand_in = self.find_root(name, &self.stand_in_for(name)).await?;
@@ -86,7 +88,7 @@ impl Erasure<'_> {
         let mut found =
             Vec::from_iter(streams.streams.into_iter().map(|it| (it.name.clone(), it.name)));
         let source_of = |listed: &ListedStream| match stand_in::needs_whole_names(&names.prefix) {
-            true => stand_in::whole_source_of(listed),
+            true => stand_in::whole_source_of(&listed.name, &listed.content_type),
             false => stand_in::source_of(&listed.name),
         };
         let stand_ins = stand_ins.streams.into_iter();
@@ -138,7 +140,62 @@ impl Erasure<'_> {
         stand_in::name_for(name, self.calls.context.identity.seed)
     }
 
-    pub async fn erase(&self, roots: Vec<ErasureRoot>) -> Result<ErasedPage, Refusal> {
+    /// Erases the `roots`, and logs their names and the `prefix` under which they were found.
+    ///
+    /// That is logged twice. The first record covers an erasure that is cut short. The second is later than
+    /// every change of the streams, which shows them to be erased even in a backup that has both.
+    pub async fn erase(
+        &self,
+        roots: Vec<ErasureRoot>,
+        prefix: Option<&str>,
+    ) -> Result<ErasedPage, Refusal> {
+        let seed = self.calls.context.identity.seed;
+        let names = roots.iter().map(|root| &root.name);
+        let others = names.filter(|name| prefix.is_none_or(|prefix| !name.is_within(prefix)));
+        let mut marks = Vec::from_iter(others.map(|name| ErasureMark::of_name(seed, name)));
+        marks.extend(prefix.into_iter().flat_map(|prefix| ErasureMark::of_prefix(seed, prefix)));
+        self.erase_between_records(roots, &marks).await
+    }
+
+    /// Erases the stream that has this name now. The name is logged even if there is none.
+    pub async fn erase_name(&self, name: &StreamName) -> Result<ErasedPage, Refusal> {
+        let mark = ErasureMark::of_name(self.calls.context.identity.seed, name);
+        self.erase_between_records(self.find_roots(name).await?, &[mark]).await
+    }
+
+    async fn erase_between_records(
+        &self,
+        roots: Vec<ErasureRoot>,
+        marks: &[ErasureMark],
+    ) -> Result<ErasedPage, Refusal> {
+        if !roots.is_empty() {
+            self.log(marks).await?;
+        }
+        let page = self.delete_with_forks(roots).await?;
+        self.log(marks).await?;
+        Ok(page)
+    }
+
+    async fn log(&self, marks: &[ErasureMark]) -> Result<(), Refusal> {
+        if marks.is_empty() {
+            return Ok(());
+        }
+        let body = Vec::from_iter(marks.iter().flat_map(|mark| mark.0));
+        let bodies = Bodies::one(&body).expect("a page has few marks");
+        let op = Op::Append(Append { bodies, or_create: Some(Expiry::Never), ..Append::default() });
+        loop {
+            let call = CallKind::Do(op.clone());
+            match self.calls.submit(self.requester, erasure_log::name(), call).await {
+                // A record that is stored twice does no harm.
+                Err(Refusal::Unknown | Refusal::Unavailable) => {
+                    self.calls.context.host.sleep(ERASURE_RETRY_PAUSE).await
+                }
+                logged => return logged.map(drop),
+            }
+        }
+    }
+
+    async fn delete_with_forks(&self, roots: Vec<ErasureRoot>) -> Result<ErasedPage, Refusal> {
         let root = |ErasureRoot { name, id }| Descendant { root: name.clone(), name, id };
         let mut roots = Vec::from_iter(roots.into_iter().map(root));
         let mut page = ErasedPage::default();

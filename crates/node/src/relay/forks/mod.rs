@@ -13,4 +13,5 @@ pub(crate) use erase::Erasure;
 pub(super) use inherited::InheritedReader;
 pub(super) use ref_checks::{ForkRefChecker, settle_ref};
 pub(crate) use requests::relatives;
+pub(crate) use restore::link_restored_fork;
 pub(super) use restore::restore_refs;

@@ -1,8 +1,9 @@
 //! Restoring the references that one fork needs, as a [repair](freshet_core::cluster::RefRepair) does for all.
 
+use freshet_core::erasure::RestoredFork;
 use freshet_core::stream::Refusal;
 use freshet_core::stream::fork::{Ancestor, ForkRef, ForkReply, ForkStep, Lineage};
-use freshet_core::{Seq, StreamId, StreamName, stand_in};
+use freshet_core::{LogPosition, LogicalTime, Seq, StreamId, StreamName, stand_in};
 
 use super::ref_checks::drop_ref_if_gone;
 use super::requests::{find, fork_step};
@@ -82,14 +83,37 @@ async fn restore_ref(
             break;
         }
         fork_ref.is_incomplete = true;
-        let stand_in = stand_in::name_for(&name, calls.context.identity.seed);
         let empty = fork_ref.narrowed_to(std::iter::empty());
-        let content_type = stand_in::content_type_for(&name);
-        let step =
-            ForkStep::RestoreRefInStandIn { source, content_type, id, fork_ref: empty, loss };
-        while fork_step(calls, requester, &stand_in, step.clone()).await? != ForkReply::RefIntact {}
+        add_to_stand_in(calls, requester, (&name, source), id, empty, loss).await?;
     }
     Ok(None)
+}
+
+/// Makes an erasure of the ancestor's name delete the restored fork too.
+pub(crate) async fn link_restored_fork(
+    calls: &CallTable,
+    requester: Requester,
+    RestoredFork { name, id, ancestor }: RestoredFork,
+) -> Result<(), Refusal> {
+    let empty = ForkRef::new(name, Seq(0)..Seq(0), LogicalTime::default());
+    // The ancestor may be alive, and an erasure tells it from its stand-in by their IDs.
+    add_to_stand_in(calls, requester, (&ancestor, calls.next_id()), id, empty, None).await
+}
+
+/// Gives the stand-in for `name` a reference to the fork with this `id`. A new stand-in gets the ID `source`.
+async fn add_to_stand_in(
+    calls: &CallTable,
+    requester: Requester,
+    (name, source): (&StreamName, StreamId),
+    id: StreamId,
+    fork_ref: ForkRef,
+    loss: Option<LogPosition>,
+) -> Result<(), Refusal> {
+    let stand_in = stand_in::name_for(name, calls.context.identity.seed);
+    let content_type = stand_in::content_type_for(name);
+    let step = ForkStep::RestoreRefInStandIn { source, content_type, id, fork_ref, loss };
+    while fork_step(calls, requester, &stand_in, step.clone()).await? != ForkReply::RefIntact {}
+    Ok(())
 }
 
 /// Adds the ancestors that an earlier release has left out of a lineage, as far as they can be found, so

@@ -327,13 +327,13 @@ async fn an_erasure_of_a_lost_sources_name_deletes_its_fork_even_if_the_name_is_
         let erased = if is_by_prefix {
             let plan = streams.plan_erasure(scene.names[0].as_str(), None).await.unwrap();
             let roots = plan.streams.into_iter().filter(|root| root.name == scene.names[0]);
-            streams.erase_roots(roots.collect(), &|_| true).await
+            streams.erase_roots(roots.collect(), None, &|_| true).await
         } else {
             scene.erase(0).await
         };
         assert_eq!(erased.unwrap().deleted, 1 + u64::from(is_reused));
         assert!(scene.is_erased(0).await && scene.is_erased(1).await);
-        assert_eq!(streams.plan_erasure("_freshet/", None).await.unwrap().streams, []);
+        assert_eq!(streams.plan_erasure("_freshet/lost/", None).await.unwrap().streams, []);
     }
 }
 
@@ -375,7 +375,7 @@ async fn an_erasure_of_a_long_prefix_deletes_the_fork_of_a_lost_source() {
         streams.plan_erasure(&scene.names[0].as_str()[..bytes], None).await.unwrap().streams
     };
     assert_eq!(plan(482).await.len(), 1);
-    streams.erase_roots(plan(483).await, &|_| true).await.unwrap();
+    streams.erase_roots(plan(483).await, None, &|_| true).await.unwrap();
     assert!(scene.is_erased(1).await, "bug 107");
 }
 

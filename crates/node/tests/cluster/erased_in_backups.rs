@@ -1,0 +1,231 @@
+//! No restore brings back what has been erased since its backup, and no restored fork escapes an erasure.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use freshet_admission::Tenant;
+use freshet_core::stream::fork::Fork;
+use freshet_core::stream::{Op, Refusal};
+use freshet_core::{Seq, StreamName, erasure_log};
+use freshet_node::{Node, StreamOutcome, StreamSelection};
+use freshet_storage::backup::{Backup, ErasedStreams};
+
+use crate::backups::Vault;
+use crate::erasure::purge;
+use crate::rebuild::lose_and_rebuild;
+use crate::restored_streams::{restore, restore_through, send};
+use crate::rig::{Rig, append, create, read_all};
+
+fn named(name: &str) -> StreamName {
+    StreamName::new(name).unwrap()
+}
+
+async fn write(node: &Node, names: &[&str]) {
+    for name in names {
+        create(node, &named(name)).await;
+        append(node, &named(name), 0, "private").await;
+    }
+}
+
+async fn fork(node: &Node, name: &str, source: &str) {
+    node.fork(named(name), Fork::of(named(source))).await.unwrap();
+}
+
+async fn delete(node: &Node, names: &[&str]) {
+    for name in names {
+        node.call(named(name), Op::Delete).await.unwrap();
+    }
+}
+
+async fn erase(node: &Node, prefix: &str) {
+    let erased = node.streams(Tenant::DEFAULT).erase_prefix(prefix, None, &|_| true).await;
+    assert_eq!(erased.unwrap().kept, []);
+}
+
+async fn live(node: &Node) -> Vec<String> {
+    let page = node.streams(Tenant::DEFAULT).list("", None, 1000).await.unwrap();
+    page.streams.into_iter().map(|listed| listed.name.to_string()).collect()
+}
+
+/// Restores every stream, and returns those that are reported as erased.
+async fn restore_all(node: &Node, from: (&Vault, &Backup)) -> Vec<String> {
+    let outcomes = restore(node, from, StreamSelection::default()).await.into_iter();
+    outcomes
+        .filter(|(_, it)| *it == StreamOutcome::Erased)
+        .map(|(name, _)| name.to_string())
+        .collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_keeps_its_streams_and_their_forks_out_of_a_restore_even_after_a_rebuild() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    write(
+        &node,
+        &["users/4", "users/4/chat", "users/4/old", "users/42/chat", "single", "single/other"],
+    )
+    .await;
+    fork(&node, "shared/1", "users/4/chat").await;
+    fork(&node, "shared/2", "shared/1").await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    // The erasures find none of these.
+    delete(&node, &["users/4/old", "shared/2", "users/42/chat", "single", "single/other"]).await;
+    erase(&node, "users/4").await;
+    node.streams(Tenant::DEFAULT).erase(named("single"), &|_| true).await.unwrap();
+    purge(&rig, &node).await;
+    drop(node);
+    lose_and_rebuild(&rig).await;
+
+    let node = &rig.start(1).await[0];
+    let erased = ["shared/1", "shared/2", "single", "users/4", "users/4/chat", "users/4/old"];
+    assert_eq!(restore_all(node, (&vault, &backup)).await, erased);
+    assert_eq!(live(node).await, ["single/other", "users/42/chat"]);
+    let beside = StreamSelection { new_prefix: "again/".into(), ..StreamSelection::default() };
+    restore(node, (&vault, &backup), beside).await;
+    assert_eq!(live(node).await.len(), 4);
+
+    let all = StreamSelection { erased: ErasedStreams::Include, ..StreamSelection::default() };
+    restore(node, (&vault, &backup), all).await;
+    for name in erased {
+        assert_eq!(read_all(node, &named(name)).await.unwrap(), ["private"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_has_used_an_erased_name_again_is_restored() {
+    for (pause_s, is_trimmed) in [(0, false), (60, false), (60, true)] {
+        let rig = Rig::new();
+        let node = &rig.start(1).await[0];
+        write(node, &["users/4/chat", "users/5/chat"]).await;
+        erase(node, "users/4/").await;
+        write(node, &["users/4/chat"]).await;
+        rig.host.sleep(Duration::from_secs(pause_s)).await;
+        let vault = Vault::of(&rig);
+        let backup = vault.take().await;
+        delete(node, &["users/4/chat"]).await;
+        erase(node, "users/5/").await;
+        if is_trimmed {
+            node.call(erasure_log::name(), Op::Trim { before: Seq(2) }).await.unwrap();
+        }
+        assert_eq!(restore_all(node, (&vault, &backup)).await, ["users/5/chat"]);
+        assert_eq!(live(node).await, ["users/4/chat"]);
+    }
+}
+
+/// The backup is as if the stream's shard had been cut before the erasure, and the log's after it.
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_has_both_a_stream_and_its_erasure_does_not_bring_it_back() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    write(node, &["users/4/chat"]).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let streams = node.streams(Tenant::DEFAULT);
+    for prefix in ["users/4/", "a/", "b/", "c/"] {
+        streams.erase_roots(Vec::new(), Some(prefix), &|_| true).await.unwrap();
+    }
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    delete(node, &["users/4/chat"]).await;
+    assert_eq!(restore_all(node, (&vault, &backup)).await, ["users/4/chat"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_fork_goes_with_an_erasure_of_any_ancestor_however_often_it_was_restored() {
+    for (restores, is_source_deleted) in [(1, false), (1, true), (2, false), (2, true)] {
+        let rig = Rig::new();
+        let node = &rig.start(2).await[0];
+        write(node, &["users/4/chat"]).await;
+        fork(node, "shared/1", "users/4/chat").await;
+        fork(node, "shared/2", "shared/1").await;
+        let vault = Vault::of(&rig);
+        for _ in 0..restores {
+            let backup = vault.take().await;
+            delete(node, &["shared/2", "shared/1"]).await;
+            purge(&rig, node).await;
+            restore_all(node, (&vault, &backup)).await;
+            assert_eq!(read_all(node, &named("shared/2")).await.unwrap(), ["private"]);
+        }
+        fork(node, "shared/3", "shared/2").await;
+        if is_source_deleted {
+            delete(node, &["users/4/chat"]).await;
+        }
+        purge(&rig, node).await;
+        let backup = vault.take().await;
+
+        erase(node, "users/4/").await;
+        assert_eq!(live(node).await, [""; 0]);
+        restore_all(node, (&vault, &backup)).await;
+        assert_eq!(live(node).await, [""; 0]);
+        purge(&rig, node).await;
+        let stand_ins = node.streams(Tenant::DEFAULT).plan_erasure("_freshet/lost/", None).await;
+        assert_eq!(stand_ins.unwrap().streams, []);
+        assert_eq!(rig.verify().await.problems, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_before_any_call_of_a_running_restore_holds() {
+    for overtaken_call in 0.. {
+        let rig = Rig::new();
+        let node = &rig.start(1).await[0];
+        create(node, &named("users/4/chat")).await;
+        for counter in 0..2 {
+            append(node, &named("users/4/chat"), counter, &"x".repeat(600_000)).await;
+        }
+        fork(node, "shared/1", "users/4/chat").await;
+        let vault = Vault::of(&rig);
+        let backup = vault.take().await;
+        delete(node, &["shared/1", "users/4/chat"]).await;
+        purge(&rig, node).await;
+
+        let calls = Cell::new(0);
+        let send_late = async |items| {
+            if calls.replace(calls.get() + 1) == overtaken_call {
+                erase(node, "users/4/").await;
+            }
+            Ok(send(node, items).await)
+        };
+        restore_through(send_late, node, (&vault, &backup), <_>::default()).await.unwrap();
+        if calls.get() <= overtaken_call {
+            assert_eq!(live(node).await, ["shared/1", "users/4/chat"]);
+            break;
+        }
+        assert_eq!(live(node).await, [""; 0], "call {overtaken_call}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_cluster_gets_nothing_that_a_later_backup_or_its_own_log_shows_to_be_erased() {
+    for is_restored_whole in [false, true] {
+        let rig = Rig::new();
+        let node = &rig.start(1).await[0];
+        erase(node, "earlier/").await;
+        write(node, &["users/4/chat", "users/5/chat", "users/6/chat"]).await;
+        fork(node, "shared/1", "users/4/chat").await;
+        let vault = Vault::of(&rig);
+        let first = vault.take().await;
+        erase(node, "users/4/").await;
+        rig.host.sleep(Duration::from_secs(60)).await;
+        let second = vault.take().await;
+
+        let other = rig.empty_beside();
+        if is_restored_whole {
+            vault.restore_into(&first, &other).await.unwrap();
+        }
+        let node = &other.start(1).await[0];
+        if !is_restored_whole {
+            restore_all(node, (&vault, &first)).await;
+        }
+        assert_eq!(live(node).await, ["users/5/chat", "users/6/chat"]);
+
+        // Its records get the numbers that the second backup has for the erasure of user 4.
+        erase(node, "users/5/").await;
+        assert_eq!(restore_all(node, (&vault, &second)).await, ["users/5/chat"]);
+        purge(&other, node).await;
+        assert_eq!(read_all(node, &named("users/4/chat")).await, Err(Refusal::NotFound));
+        assert_eq!(other.verify().await.problems, [""; 0]);
+        let own = Vault::of(&other);
+        assert_eq!(live(&own.restore(&own.take().await).await.1).await, ["users/6/chat"]);
+    }
+}

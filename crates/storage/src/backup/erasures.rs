@@ -1,0 +1,219 @@
+//! What has been erased since a backup, as later copies of the [erasure log](erasure_log) tell.
+//!
+//! The backup has the log too. A record that a later copy has, and the backup lacks, is of a later erasure, and
+//! covers every stream of the backup that has one of its marks. That needs no clock.
+//!
+//! A record that the backup has is of an earlier erasure, and a stream with its mark has used the name again.
+//! The exception is an erasure that ran while the backup was taken, since the stream's shard may have been cut
+//! before it and the log's after it. So a record of that time covers the streams that were last changed before it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_core::erasure_log::{self, ErasureMark};
+use freshet_core::{HashSeed, Seq, Span, StreamName, Timestamp};
+use parking_lot::Mutex;
+
+use super::error::BackupError;
+use super::reader::{BackupReader, SavedStream};
+use super::store::BackupStore;
+use crate::{ReadError, keys, timing};
+
+const READ_BYTES: usize = 1 << 20;
+const AFTER_THE_BACKUP: Timestamp = Timestamp(u64::MAX);
+
+/// What a restore does with the streams that have been erased since its backup.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ErasedStreams {
+    #[default]
+    LeaveOut,
+    Include,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct LoggedErasure {
+    seq: Seq,
+    at: Timestamp,
+    marks: Vec<ErasureMark>,
+}
+
+/// The erasures that cover streams of one backup.
+pub struct KnownErasures<'a> {
+    own_log: SavedLog<'a>,
+    /// The last record of the backup's own log. A copy that has it has the same records before it.
+    last: Option<LoggedErasure>,
+    /// For each cluster's seed and each mark, the time before which a covered stream was last changed.
+    marks: Mutex<BTreeMap<u64, BTreeMap<ErasureMark, Timestamp>>>,
+}
+
+impl<'a> KnownErasures<'a> {
+    /// Reads what the backup itself tells.
+    pub async fn read(reader: &'a BackupReader) -> Result<Self, BackupError> {
+        let own_log = SavedLog::open(reader).await?;
+        let mut this = Self { own_log, last: None, marks: Mutex::default() };
+        this.add_those_during_the_backup().await?;
+        Ok(this)
+    }
+
+    /// Adds what the latest backup in the `store` tells, for a cluster that has not seen those erasures. If
+    /// that one is damaged, which may be why an earlier one is restored, the one before it counts.
+    pub async fn add_later_backup(&self, store: &BackupStore) -> Result<(), BackupError> {
+        let own = keys::backup(self.own_log.reader.time);
+        let mut listed = store.keys_in(keys::BACKUPS).await;
+        while let Some(key) = listed.pop_if(|key| *key > own) {
+            match self.add_backup(store, &key).await {
+                added @ (Ok(()) | Err(BackupError::Unavailable(_))) => return added,
+                Err(error) => tracing::warn!(key, %error, "passing over the erasures in a backup"),
+            }
+        }
+        Ok(())
+    }
+
+    async fn add_backup(&self, store: &BackupStore, key: &str) -> Result<(), BackupError> {
+        let backup = store.read_listed(key).await?.ok_or(BackupError::NoBackup)?;
+        let reader = BackupReader::new(store, &backup);
+        let log = SavedLog::open(&reader).await?;
+        self.add_log(reader.seed, |from| log.read(from)).await.map(drop)
+    }
+
+    /// Adds the records that a cluster's log has, and the backup lacks. `read` gives the first of them from a
+    /// number on, and none only at the log's end. Returns that end.
+    pub async fn add_log<
+        Error: From<BackupError>,
+        Read: Future<Output = Result<Vec<Span>, Error>>,
+    >(
+        &self,
+        seed: HashSeed,
+        read: impl Fn(Seq) -> Read,
+    ) -> Result<Seq, Error> {
+        if let Some(last) = &self.last
+            && records(&read(last.seq).await?).first() == Some(last)
+        {
+            return self.add_log_from(seed, last.seq + 1, read).await;
+        }
+        // The two logs have parted somewhere, as that of a restored cluster does.
+        let mut own = BTreeSet::new();
+        visit_from(Seq(0), |from| self.own_log.read(from), |record| _ = own.insert(record)).await?;
+        let add = |record| {
+            if !own.contains(&record) {
+                self.add(seed, &record, AFTER_THE_BACKUP);
+            }
+        };
+        visit_from(Seq(0), read, add).await
+    }
+
+    /// Goes on from the end that [`Self::add_log`] or an earlier call has returned.
+    pub async fn add_log_from<Error, Read: Future<Output = Result<Vec<Span>, Error>>>(
+        &self,
+        seed: HashSeed,
+        from: Seq,
+        read: impl Fn(Seq) -> Read,
+    ) -> Result<Seq, Error> {
+        visit_from(from, read, |record| self.add(seed, &record, AFTER_THE_BACKUP)).await
+    }
+
+    /// Whether the stream's own name has been erased, or one of these `other_names`.
+    pub fn cover(&self, saved: &SavedStream, other_names: &BTreeSet<StreamName>) -> bool {
+        self.marks.lock().iter().any(|(&seed, times)| {
+            let names = other_names.iter().chain([&saved.name]);
+            let mut marks = names.flat_map(|name| ErasureMark::covering(HashSeed(seed), name));
+            marks.any(|mark| times.get(&mark).is_some_and(|&at| saved.head.changed < at))
+        })
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.marks.lock().is_empty()
+    }
+
+    fn add(&self, seed: HashSeed, record: &LoggedErasure, at: Timestamp) {
+        let mut marks = self.marks.lock();
+        for &mark in &record.marks {
+            let latest = marks.entry(seed.0).or_default().entry(mark).or_default();
+            *latest = at.max(*latest);
+        }
+    }
+
+    async fn add_those_during_the_backup(&mut self) -> Result<(), BackupError> {
+        let log = &self.own_log;
+        let began = log.reader.earliest_time().await;
+        let is_earlier = |at| at + timing::BACKUP_CLOCK_ERROR < began;
+        // It goes back twice as far each time, until it meets an earlier record.
+        let end = log.stream.head.next;
+        let mut from = end;
+        while from > log.stream.head.first {
+            from = Seq(from.0.saturating_sub(end - from + 1));
+            if log.read(from).await?.first().is_some_and(|span| is_earlier(span.timestamp)) {
+                break;
+            }
+        }
+        let mut last = None;
+        let add = |record: LoggedErasure| {
+            if !is_earlier(record.at) {
+                self.add(log.reader.seed, &record, record.at);
+            }
+            last = Some(record);
+        };
+        visit_from(from, |from| log.read(from), add).await?;
+        self.last = last;
+        Ok(())
+    }
+}
+
+/// The log as a backup has it.
+struct SavedLog<'a> {
+    reader: &'a BackupReader,
+    stream: SavedStream,
+}
+
+impl<'a> SavedLog<'a> {
+    async fn open(reader: &'a BackupReader) -> Result<Self, BackupError> {
+        let name = erasure_log::name();
+        let head = Some(reader.head(&name).await.map_err(unknown)?);
+        let head = head.filter(|head| head.settings().is_some()).unwrap_or_default();
+        Ok(Self { reader, stream: SavedStream { name, head } })
+    }
+
+    /// The first records from this number on. It steps over those that are trimmed, or whose loss an operator
+    /// has accepted.
+    async fn read(&self, from: Seq) -> Result<Vec<Span>, BackupError> {
+        let mut records = from.max(self.stream.head.first)..self.stream.head.next;
+        while !records.is_empty() {
+            match self.reader.read(&self.stream, records.clone(), READ_BYTES).await {
+                Err(ReadError::Lost(lost)) => records.start = lost.end,
+                read => return read.map_err(unknown),
+            }
+        }
+        Ok(Vec::new())
+    }
+}
+
+/// Goes through a log's records, and returns the number after the last.
+async fn visit_from<Error, Read: Future<Output = Result<Vec<Span>, Error>>>(
+    mut from: Seq,
+    read: impl Fn(Seq) -> Read,
+    mut visit: impl FnMut(LoggedErasure),
+) -> Result<Seq, Error> {
+    loop {
+        let spans = read(from).await?;
+        let Some(last) = spans.last() else { return Ok(from) };
+        from = last.end();
+        records(&spans).into_iter().for_each(&mut visit);
+    }
+}
+
+fn records(spans: &[Span]) -> Vec<LoggedErasure> {
+    let mut records = Vec::new();
+    for span in spans {
+        for (body, seq) in span.bodies.iter().zip(span.first.0..) {
+            let marks = ErasureMark::in_record(body).collect();
+            records.push(LoggedErasure { seq: Seq(seq), at: span.timestamp, marks });
+        }
+    }
+    records
+}
+
+fn unknown(error: ReadError) -> BackupError {
+    match error {
+        ReadError::Unavailable(_) => BackupError::Unavailable(error),
+        _ => BackupError::UnknownErasures(error.to_string()),
+    }
+}
