@@ -179,6 +179,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 219](bug-219-public-secret.md): only an admin restores streams, so notes have no signatures any more.
 - [Bug 232](bug-232-prefix-took-the-neighbours.md): an erasure or an overwrite refuses a prefix that ends inside a segment.
 - [Bug 237](bug-237-readers-fork.md): a fork needs the right to fork its source.
+- [Bug 239](bug-239-readable-by-all.md): data and backups in a directory are for their user alone.
+- [Bug 244](bug-244-prune-on-a-full-disk.md): a directory of backups has a ballast, so that a prune can write its note.
 - [Bug 245](bug-245-restarts-starved-an-erasure.md): a repair and a purge report each shard as it finishes.
 - [Bug 227](bug-227-note-with-another-key.md): an untrusted record of a note ends no restore, and hides none.
 - [Bug 228](bug-228-verify-missed-the-secret.md): `backup verify` reads the secret too.

@@ -95,6 +95,13 @@ impl BackupPlaceFlags {
         let store = store::open_for_backups(self.url()?).await.context("cannot use --backups")?;
         Ok(BackupStore::new(stall::watch(store), host.clone()))
     }
+
+    async fn keep_room_for_a_prune(&self) -> anyhow::Result<()> {
+        if let Some(directory) = store::as_directory(self.url()?)? {
+            directory.keep_room_for_a_prune().await;
+        }
+        Ok(())
+    }
 }
 
 impl BackupChoiceFlags {
@@ -117,7 +124,10 @@ pub async fn run(flags: BackupFlags) -> anyhow::Result<()> {
     let backups = flags.place.open(&host).await?;
     let output = flags.output;
     match &flags.command {
-        None => take(&flags, &backups, host).await,
+        None => {
+            flags.place.keep_room_for_a_prune().await?;
+            take(&flags, &backups, host).await
+        }
         Some(BackupCommand::List) => {
             backups.list().await?.iter().try_for_each(|backup| print(backup, output))
         }
@@ -136,8 +146,12 @@ pub async fn run(flags: BackupFlags) -> anyhow::Result<()> {
                 keep.is_some_and(|keep| later < keep)
                     || keep_within.is_some_and(|limit| age < limit)
             };
-            let Pruned { backups, bytes } = backup::prune(&backups, is_kept).await?;
-            store::delete_abandoned_uploads(flags.place.url()?).await?;
+            if let Some(directory) = store::as_directory(flags.place.url()?)? {
+                directory.free_room_for_a_prune().await?;
+            }
+            let pruned = backup::prune(&backups, is_kept).await;
+            flags.place.keep_room_for_a_prune().await?;
+            let Pruned { backups, bytes } = pruned?;
             let text = format!("Deleted {backups} backups, and {} of objects.", ByteSize(bytes));
             output.print(json!({"backups": backups, "bytes": bytes}), text)
         }

@@ -96,12 +96,12 @@ pub async fn open_for_backups(url: &str) -> anyhow::Result<Arc<dyn Store>> {
     }))
 }
 
-/// Deletes what interrupted backups were writing, if `url` is a directory. A bucket keeps nothing of a broken upload.
-pub async fn delete_abandoned_uploads(url: &str) -> anyhow::Result<()> {
-    if let StoreUrl::Directory(path) = StoreUrl::parse(url)? {
-        DirectoryStore::new(path)?.delete_abandoned_uploads().await?;
+/// The store at `url`, if that is a directory.
+pub fn as_directory(url: &str) -> anyhow::Result<Option<DirectoryStore>> {
+    match StoreUrl::parse(url)? {
+        StoreUrl::Directory(path) => Ok(Some(DirectoryStore::new(path)?)),
+        StoreUrl::Remote(..) => Ok(None),
     }
-    Ok(())
 }
 
 enum StoreUrl<'a> {

@@ -1,6 +1,8 @@
 //! One connection to the file, which runs one transaction at a time on a blocking thread.
 
 use std::error::Error;
+use std::fs::{DirBuilder, File};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
@@ -31,6 +33,8 @@ impl SqliteSession {
         if let Some(folder) = std::path::absolute(path)?.parent() {
             create_folder(folder)?;
         }
+        // The file holds the peers' secret. SQLite gives its other files the same mode, and reports any obstacle.
+        _ = File::options().write(true).create_new(true).mode(0o600).open(path);
         let mut connection = Connection::open(path)?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
         connection.set_prepared_statement_cache_capacity(32);
@@ -56,12 +60,12 @@ impl SqliteSession {
     }
 }
 
-/// Makes the folder and those above it, durably.
+/// Makes the folder and those above it, durably, and for this user alone.
 fn create_folder(folder: &Path) -> std::io::Result<()> {
     let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
     create_folder(parent)?;
-    std::fs::create_dir_all(folder)?;
-    std::fs::File::open(parent)?.sync_all()
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    File::open(parent)?.sync_all()
 }
 
 /// Puts the file in WAL mode. On a new file that upgrades a read lock, and if two connections do so

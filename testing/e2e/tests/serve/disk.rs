@@ -1,6 +1,7 @@
 //! A node on SQLite and a directory: after a crash, without its volume, and on a full disk.
 
 use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 use std::{env, io};
 
@@ -110,6 +111,53 @@ async fn a_node_restarts_reads_and_deletes_on_a_disk_that_another_program_has_fi
     fs::remove_file(hoard).unwrap();
     until("room for appends", async || takes_appends(&node).await).await;
     until("a new ballast", async || ballast.exists()).await;
+}
+
+#[tokio::test]
+async fn a_prune_and_an_erasure_work_on_a_disk_that_has_no_block_left() {
+    if !is_on_small_disk().await {
+        return;
+    }
+    let mut node = Solo::start().await;
+    node.stream("kept", Http1).put("1").expect(201).await;
+    node.stream("spare", Http1).put("1").expect(201).await;
+    let ballast = node.dir.path().join("freshet-data/bucket/.freshet/ballast");
+    until("the ballast", async || ballast.metadata().is_ok_and(|file| file.len() > 0)).await;
+    node.crash().await;
+    for _ in 0..2 {
+        assert!(node.run(&["backup", "--backups=backups"]).await.success());
+    }
+    let mut hoard = File::create(node.dir.path().join("hoard")).unwrap();
+    assert_eq!(
+        io::copy(&mut io::repeat(1), &mut hoard).unwrap_err().kind(),
+        io::ErrorKind::StorageFull
+    );
+
+    assert!(node.run(&["backup", "prune", "--backups=backups", "--keep=1"]).await.success());
+    assert_eq!(fs::read_dir(node.dir.path().join("backups/backups")).unwrap().count(), 1);
+
+    node.restart().await;
+    node.stream("kept", Http1).post("2").expect(507).await;
+    let erase = format!("http://{}/v1/erase?stream=spare", node.address());
+    reqwest::Client::new().post(erase).expect(200).await;
+    node.stream("spare", Http1).request(Method::HEAD, "").expect(404).await;
+}
+
+#[tokio::test]
+async fn no_other_user_may_read_the_data_or_the_backups() {
+    let mut node = Solo::start().await;
+    node.stream("s", Http1).put("1").expect(201).await;
+    node.crash().await;
+    assert!(node.run(&["backup", "--backups=backups"]).await.success());
+    // The folder of this database exists already.
+    let restore = ["restore", "--backups=backups", "--sql=sqlite:new.db", "--store=new"];
+    assert!(node.run(&restore).await.success());
+    let folders = ["freshet-data", "freshet-data/bucket", "backups", "new"];
+    let files = ["freshet-data/meta.db-wal", "backups/backup-source", "new.db"];
+    for path in folders.into_iter().chain(files) {
+        let mode = node.dir.path().join(path).metadata().unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{path}");
+    }
 }
 
 #[tokio::test]

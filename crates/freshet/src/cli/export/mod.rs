@@ -8,6 +8,7 @@ mod part;
 mod state;
 
 use std::fs::{self, File};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -51,7 +52,8 @@ fn local_directory(path: PathBuf) -> Result<PathBuf, &'static str> {
 
 pub async fn export(flags: ExportFlags) -> Result<()> {
     let client = flags.connection.open().await?;
-    let directory = fs::create_dir_all(&flags.to).and_then(|()| File::open(&flags.to));
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(&flags.to);
+    let directory = made.and_then(|()| File::open(&flags.to));
     let directory = directory.with_context(|| format!("cannot use {}", flags.to.display()))?;
     directory.try_lock().context("wait for the other export to this directory")?;
     let mut state = ExportState::load(&flags.to, &flags.prefix)?;

@@ -65,9 +65,18 @@ impl DirectoryStore {
         .await
     }
 
-    /// Only deletes the uploads of processes that have died, for a directory that no node maintains.
-    pub async fn delete_abandoned_uploads(&self) -> Result<(), StoreError> {
-        self.run(|files| files.staging.delete_abandoned()).await
+    /// Gives a directory of backups its ballast, as far as the disk has room, and if it has been written to.
+    pub async fn keep_room_for_a_prune(&self) {
+        _ = self.run(|files| files.space.keep_room_for_a_prune()).await;
+    }
+
+    /// Deletes that ballast, and what interrupted backups were writing.
+    pub async fn free_room_for_a_prune(&self) -> Result<(), StoreError> {
+        self.run(|files| {
+            files.staging.delete_abandoned()?;
+            files.space.free_room_for_a_prune()
+        })
+        .await
     }
 
     async fn run<T: Send + 'static>(

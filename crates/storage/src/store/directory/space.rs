@@ -2,10 +2,11 @@
 //!
 //! *Headroom* guards against the node's own appends, which are refused once free space falls below
 //! it. The *ballast* guards against other programs: it is a file of reserved blocks that is deleted
-//! when the disk fills up all the same, as in CockroachDB.
+//! when the disk fills up all the same, as in CockroachDB. A directory of backups has a small ballast of its
+//! own, since a prune must write before it deletes.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
@@ -18,6 +19,9 @@ use crate::Space;
 const HEADROOM_BYTES: u64 = 512 << 20;
 /// The size of the ballast: enough for a recovery's checkpoint and a small compaction.
 const BALLAST_BYTES: u64 = 64 << 20;
+/// The size of the backups' ballast: enough for a prune's note on any file system.
+const PRUNE_BALLAST_BYTES: usize = 1 << 20;
+const PRUNE_BALLAST: &str = "prune-ballast";
 
 pub(super) struct DiskSpace {
     /// The folder that holds the ballast. It exists once the store has been written to.
@@ -33,6 +37,18 @@ impl DiskSpace {
 
     pub fn latest(&self) -> Space {
         Space { free_bytes: self.free_bytes.load(Relaxed), is_low: self.low.load(Relaxed) }
+    }
+
+    pub fn keep_room_for_a_prune(&self) -> io::Result<()> {
+        // What is there stays, or another program could take its blocks meanwhile.
+        let path = self.folder.join(PRUNE_BALLAST);
+        let mut ballast = File::options().create(true).append(true).open(path)?;
+        let missing = PRUNE_BALLAST_BYTES.saturating_sub(ballast.metadata()?.len() as usize);
+        ballast.write_all(&vec![1; missing])
+    }
+
+    pub fn free_room_for_a_prune(&self) -> io::Result<()> {
+        unless_missing(fs::remove_file(self.folder.join(PRUNE_BALLAST))).map(drop)
     }
 
     /// Measures the free space, and makes or deletes the ballast. `run_bytes` is the size of all

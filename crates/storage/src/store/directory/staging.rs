@@ -15,8 +15,9 @@
 //! place already. So no rival's rename comes between steps 3 and 4 of a replacement that succeeds.
 //! Rivals can delete each other's files. Then both fail, and are retried.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -72,7 +73,8 @@ impl Staging {
             let _creating = self.creating.lock();
             create_folder(&self.folder)?;
             create_folder(path.parent().expect("an object lies below the root"))?;
-            let open = |path: &Path| File::create_new(path);
+            let open =
+                |path: &Path| File::options().write(true).create_new(true).mode(0o600).open(path);
             let file =
                 Builder::new().prefix(&own_kind).rand_bytes(16).make_in(&self.folder, open)?;
             file.as_file().lock()?;
@@ -155,11 +157,11 @@ fn allows(mode: &Put, path: &Path) -> io::Result<bool> {
     Ok(mode.allows(current.as_ref()))
 }
 
-/// Makes the folder and those above it, durably.
+/// Makes the folder and those above it, durably, and for this user alone.
 fn create_folder(folder: &Path) -> io::Result<()> {
     let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
     create_folder(parent)?;
-    fs::create_dir_all(folder)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     File::open(parent)?.sync_all()
 }
 
