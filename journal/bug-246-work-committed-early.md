@@ -15,4 +15,4 @@ A share that is due to change waits for a moment at which everything is committe
 
 **The tests** have "saves only what is committed", "keeps its share" and "batch" in their names, in all three clients.
 
-**The cost.** Every program that calls `work()` needs one more argument. A worker that always holds an uncommitted change gives no streams to a newcomer.
+**The cost.** Every program that calls `work()` needs one more argument. So did the scripts that show bugs 50 and 51, which pass once they are mended. A worker that always holds an uncommitted change gives no streams to a newcomer.

@@ -10,6 +10,7 @@ import {
 } from "./error.js";
 import { parseExactly } from "./json.js";
 import { Backoff, RetryBudget } from "./retry.js";
+import { endsWorkWithItsRequest } from "./runtime.js";
 import { DEFAULT_PATIENCE_MS, RESPONSE_TIMEOUT_MS, sleep, startTimer } from "./timing.js";
 
 export interface ClientOptions {
@@ -131,7 +132,7 @@ export class Cluster {
   /** Makes a request once, and returns its response's JSON, which is null if there is no body. */
   async call<Reply>(request: NodeRequest, backoff = this.backoff()): Promise<Reply> {
     if (request.urgentMs) return this.#receive(request);
-    const mustWait = this.#calls === MAX_CALLS;
+    const mustWait = this.#calls === MAX_CALLS && !endsWorkWithItsRequest();
     if (mustWait) await this.#waitForTurn(request.signal);
     else this.#calls++;
     try {
@@ -194,14 +195,19 @@ export class Cluster {
   }
 
   #currentToken(): Promise<string | undefined> {
+    if (this.#token) return this.#token;
     const { token } = this.#options;
     const get = async () =>
       checkToken(typeof token === "function" ? await callTokenFunction(token) : token);
-    return (this.#token ??= get().catch((cause) => {
+    const pending = get().catch((cause) => {
       this.#token = undefined;
       const message = `the token function failed: ${cause}`;
       throw new FreshetError({ code: "unavailable", message }, { cause });
-    }));
+    });
+    const share = () => void (this.#token = pending);
+    if (endsWorkWithItsRequest()) pending.then(share, () => {});
+    else share();
+    return pending;
   }
 
   async *#exchange(request: NodeRequest, token: string | undefined): AsyncGenerator<string> {

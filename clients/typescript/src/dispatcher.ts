@@ -8,6 +8,7 @@ import { type Attempts, type Item, sendBatch } from "./batch.js";
 import type { Cluster } from "./cluster.js";
 import { FreshetError, hasCode } from "./error.js";
 import { checkName, encodeSettings, type StreamSettings } from "./records.js";
+import { endsWorkWithItsRequest } from "./runtime.js";
 import { type Append, type Appended, type QueuedRecord, StreamQueue } from "./stream-queue.js";
 import { DEFAULT_LINGER_MS, DEFAULT_SLOW_CALL_MS } from "./timing.js";
 
@@ -63,14 +64,6 @@ export class Dispatchers {
     if (this.#kept.size > KEPT_DISPATCHERS) this.#kept.delete(this.#kept.keys().next().value!);
     return dispatcher;
   }
-}
-
-/**
- * Whether the runtime drops a request's timers and calls when that request ends. Another request's
- * records would then wait for ever in a call that they shared.
- */
-function endsWorkWithItsRequest(): boolean {
-  return globalThis.navigator?.userAgent === "Cloudflare-Workers" || "EdgeRuntime" in globalThis;
 }
 
 export class Dispatcher {

@@ -2,6 +2,7 @@
 
 mod erasure;
 mod export;
+mod feed;
 #[path = "../hold/mod.rs"]
 mod hold;
 mod orders;
