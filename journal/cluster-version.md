@@ -14,6 +14,9 @@ release's command exited with "the bytes are malformed".
 The first attempt kept checkpoints off throughout, to hold the last layer in the WAL. A purge waits for a periodic checkpoint, and so never
 ended. The node is now restarted before the last layer.
 
+A small cluster stores only some kinds of command and entry. So 359 single values were also found by mutating bytes, and encoded by `67822936`'s own code.
+Values written out in the tests would have had to change with every type in memory.
+
 ## The version
 
 | Question | Options | Choice |

@@ -37,8 +37,6 @@ pub struct NodeReport {
     pub failing: Vec<FailingRequest>,
     /// The cluster's time of day when the node made the report, as the node knew it.
     pub time: Timestamp,
-    /// Always empty, and never read.
-    pub unrenewed: Vec<(BatchNo, Timestamp)>,
     /// How long the database took to answer the quicker of the node's last two heartbeats.
     pub database_round_trip: Duration,
     /// The [last step](super::Moment::last_step) of the cluster's time that the node has made.
@@ -59,23 +57,21 @@ impl NodeReport {
 }
 
 impl Versioned for NodeReport {
-    /// No node starts beside one whose reports have another version. So raise this too for any
-    /// release that cannot run beside the last.
-    const VERSION: u8 = 10;
+    const VERSION: u8 = 11;
 
-    /// Versions 9 to 6 each lack one more of the last fields. After an upgrade, a killed node's last
-    /// report is still needed as the witness of where its WAL ends.
-    fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        let Self { time, unrenewed, database_round_trip, last_step, .. } = Self::default();
-        let mut extended = bytes.to_vec();
-        match version {
-            9 => codec::encode(&last_step, &mut extended),
-            8 => codec::encode(&(database_round_trip, last_step), &mut extended),
-            7 => codec::encode(&(unrenewed, database_round_trip, last_step), &mut extended),
-            6 => codec::encode(&(time, unrenewed, database_round_trip, last_step), &mut extended),
-            _ => return Err(DecodeError::Version(version)),
+    /// After an upgrade, a killed node's last report is still needed as the witness of where its WAL ends.
+    fn from_earlier_version(version: u8, mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (6 | 10) = version else { return Err(DecodeError::Version(version)) };
+        let mut report = Self::default();
+        (report.settled, report.unreachable, report.doubted) = codec::take(&mut bytes)?;
+        (report.stalled, report.log_lag, report.behind, report.durable) = codec::take(&mut bytes)?;
+        (report.loads, report.ready_for, report.failing) = codec::take(&mut bytes)?;
+        if version == 10 {
+            report.time = codec::take(&mut bytes)?;
+            let _unrenewed: Vec<(BatchNo, Timestamp)> = codec::take(&mut bytes)?;
+            (report.database_round_trip, report.last_step) = codec::take(&mut bytes)?;
         }
-        codec::decode(&extended)
+        codec::decode::<()>(bytes).map(|()| report)
     }
 }
 

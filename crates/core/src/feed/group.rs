@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::FeedPosition;
@@ -44,43 +43,33 @@ impl Versioned for GroupRecord {
     const VERSION: u8 = 131;
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        let member = |joined_generation, generation, share, lease_ends| GroupMember {
-            joined_generation,
+        let 129 = version else { return Err(DecodeError::Version(version)) };
+        codec::decode(bytes).map(EarlierGroupRecord::upgrade)
+    }
+}
+
+/// A [`GroupRecord`] of version 129, which has no counters.
+#[derive(Deserialize)]
+enum EarlierGroupRecord {
+    Commit(String, Option<u64>, Option<FeedPosition>, u32, bool, bool),
+    Snapshot {
+        end: Seq,
+        position: FeedPosition,
+        workers: BTreeMap<String, (u64, Option<HashRange>, Timestamp)>,
+        last_generation: u64,
+    },
+}
+
+impl EarlierGroupRecord {
+    fn upgrade(self) -> GroupRecord {
+        let upgrade_member = |(generation, share, lease_ends)| GroupMember {
+            joined_generation: 0,
             generation,
             counter: None,
             share,
             lease_ends,
         };
-        match version {
-            129 => EarlierGroupRecord::upgrade(bytes, |(generation, share, lease_ends)| {
-                member(0, generation, share, lease_ends)
-            }),
-            130 => EarlierGroupRecord::upgrade(bytes, |(joined, generation, share, lease_ends)| {
-                member(joined, generation, share, lease_ends)
-            }),
-            _ => Err(DecodeError::Version(version)),
-        }
-    }
-}
-
-/// A [`GroupRecord`] of a version without counters, whose members have the fields `Member`.
-#[derive(Deserialize)]
-enum EarlierGroupRecord<Member> {
-    Commit(String, Option<u64>, Option<FeedPosition>, u32, bool, bool),
-    Snapshot {
-        end: Seq,
-        position: FeedPosition,
-        workers: BTreeMap<String, Member>,
-        last_generation: u64,
-    },
-}
-
-impl<Member: DeserializeOwned> EarlierGroupRecord<Member> {
-    fn upgrade(
-        bytes: &[u8],
-        upgrade_member: impl Fn(Member) -> GroupMember,
-    ) -> Result<GroupRecord, DecodeError> {
-        Ok(match codec::decode::<Self>(bytes)? {
+        match self {
             Self::Commit(worker, generation, position, lease_s, is_busy, is_leaving) => {
                 let counter = None;
                 let commit = WorkerCommit {
@@ -100,7 +89,7 @@ impl<Member: DeserializeOwned> EarlierGroupRecord<Member> {
                     Group { workers: workers.collect(), ..Group::new(position, last_generation) };
                 GroupRecord::Snapshot { end, group }
             }
-        })
+        }
     }
 }
 
@@ -386,16 +375,11 @@ mod tests {
     }
 
     #[test]
-    fn records_of_versions_129_and_130_are_read() {
+    fn records_of_version_129_are_read() {
         let mut group = Group::new(FeedPosition::start(), 6);
         commit(&mut group, 1, false, Timestamp(0));
         let snapshot =
             |group: &Group| Ok(GroupRecord::Snapshot { end: Seq(3), group: group.clone() });
-        let mut bytes = vec![130, 1];
-        let workers = [("1", 7u64, 7u64, Some(HashRange::ALL), Timestamp(10_000))];
-        codec::encode(&(Seq(3), FeedPosition::start(), &workers[..], 7u64), &mut bytes);
-        assert_eq!(GroupRecord::from_bytes(&bytes), snapshot(&group));
-
         let mut bytes = vec![129, 1];
         let workers = [("1", 7u64, Some(HashRange::ALL), Timestamp(10_000))];
         codec::encode(&(Seq(3), FeedPosition::start(), &workers[..], 7u64), &mut bytes);
@@ -403,11 +387,9 @@ mod tests {
         assert_eq!(GroupRecord::from_bytes(&bytes), snapshot(&group));
 
         let commit = WorkerCommit { counter: None, ..next_commit(&group, "1") };
-        for version in [129, 130] {
-            let mut bytes = vec![version, 0];
-            codec::encode(&("1", Some(7u64), &commit.position, 10u32, false, false), &mut bytes);
-            assert_eq!(GroupRecord::from_bytes(&bytes), Ok(GroupRecord::Commit(commit.clone())));
-        }
+        let mut bytes = vec![129, 0];
+        codec::encode(&("1", Some(7u64), &commit.position, 10u32, false, false), &mut bytes);
+        assert_eq!(GroupRecord::from_bytes(&bytes), Ok(GroupRecord::Commit(commit)));
     }
 
     #[test]

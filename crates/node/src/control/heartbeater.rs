@@ -95,7 +95,6 @@ impl Heartbeater {
             ready_for: self.owner.adopter.ready_for(),
             failing,
             time,
-            unrenewed: Vec::new(),
             database_round_trip: round_trip.min(earlier_round_trip),
             last_step,
         }

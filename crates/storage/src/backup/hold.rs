@@ -22,7 +22,7 @@ const HOLD_ATTEMPTS: usize = 3;
 const CONFIRMED: &str = "-confirmed";
 
 /// One restore's hold on a backup, for the streams under one prefix.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct BackupHold {
     backup: Backup,
     restore_id: u64,

@@ -33,7 +33,7 @@ pub struct SpooledCopy {
     prefix: String,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct SpooledOp {
     pub name: StreamName,
     pub op: Op,

@@ -95,13 +95,9 @@ impl Versioned for MarkerBody {
     const VERSION: u8 = 5;
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        // Each version has added fields at the end. An empty list, like `None` and 0, is one zero.
-        let missing: &[u8] = match version {
-            3 => &[0; 4],
-            4 => &[0],
-            _ => return Err(DecodeError::Version(version)),
-        };
-        codec::decode(&[bytes, missing].concat())
+        let 3 = version else { return Err(DecodeError::Version(version)) };
+        // It lacks the last four fields. An empty list, like `None` and 0, is one zero.
+        codec::decode(&[bytes, &[0; 4]].concat())
     }
 }
 
@@ -230,12 +226,5 @@ mod tests {
     fn a_body_of_version_3_is_read() {
         let body = MarkerBody { seed: HashSeed(1), window: 2, floor: 4, ..MarkerBody::default() };
         assert_eq!(MarkerBody::from_bytes(&[3, 1, 2, 0, 0, 4, 0]), Ok(body));
-    }
-
-    #[test]
-    fn a_body_of_version_4_is_read() {
-        let bucket_name = Some("b".to_owned());
-        let body = MarkerBody { floor: 4, handed_over: 5, bucket_name, ..MarkerBody::default() };
-        assert_eq!(MarkerBody::from_bytes(&[4, 0, 0, 0, 0, 4, 0, 5, 1, 1, b'b', 0]), Ok(body));
     }
 }
