@@ -210,7 +210,6 @@ async fn a_store_that_throttles_gets_little_more_than_it_allows() {
         cluster.recovers().await;
         assert!(short.log_puts < 20 * 50 * 6 / 5, "{} attempts", short.log_puts);
         let median = short.latencies[short.latencies.len() / 2];
-        eprintln!("DBG {median:?} {} {:?}", short.log_puts, short.p99());
         // A second object waits for its turn, which takes about as long as a second request does.
         let limit = Duration::from_millis(if floor == Floor::OneObject { 150 } else { 283 }) * 2;
         assert!(median < limit, "{median:?}");

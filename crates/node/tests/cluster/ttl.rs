@@ -232,6 +232,8 @@ async fn a_stream_that_stays_tailed_costs_no_log_entries() {
     let (node, faults) = rig.start_faulty().await;
     let _tail = create_and_tail(&node, &name(0)).await;
     rig.until_trimmed().await;
+    // By then the idle batch has followed the creation.
+    rig.host.sleep(Duration::from_millis(300)).await;
     let before = faults.calls("put log/").len();
     rig.host.sleep(LONG).await;
     assert_eq!(faults.calls("put log/").len(), before);

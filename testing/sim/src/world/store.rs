@@ -9,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::Timestamp;
-use freshet_storage::{ListedObject, Put, Store, StoreError, Tag, Tagged, keys};
+use freshet_storage::{ListedObject, Put, Store, StoreError, Tag, Tagged};
 use parking_lot::Mutex;
 
 use super::audit::Audit;

@@ -95,7 +95,8 @@ impl RatePacer {
             let rate =
                 f64::from(accepted) / (now - since).max(timing::CONGESTION_ROUND).as_secs_f64();
             self.in_slow_start = accepted == 0 && self.was_cut_recently(now);
-            self.cut = Some(LimitCut { at: now, to: rate.max(self.policy.least_rate) });
+            let kept = rate * self.policy.kept_rate_share;
+            self.cut = Some(LimitCut { at: now, to: kept.max(self.policy.least_rate) });
         }
     }
 }

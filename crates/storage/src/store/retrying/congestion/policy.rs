@@ -27,6 +27,9 @@ pub(super) struct ClassPolicy {
     /// Whether another class sends as many requests under the same prefix. Each sees half of the
     /// throttling there, and so decides on half as many outcomes.
     pub shares_prefix: bool,
+    /// The part of its accepted rate that a cut leaves. The log keeps less, since its requests come in
+    /// bursts: a batch, its second object and their blanks.
+    pub kept_rate_share: f64,
     pub order: QueueOrder,
 }
 
@@ -52,6 +55,7 @@ impl ClassPolicy {
             least_rate,
             attempts_per_accept: if is_awaited { 1.5 } else { 1.1 },
             shares_prefix: matches!(priority, Log | Blank),
+            kept_rate_share: if priority == Log { 0.9 } else { 1.0 },
             order: if priority == Log { QueueOrder::NewestFirst } else { QueueOrder::OldestFirst },
         }
     }
