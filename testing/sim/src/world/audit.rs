@@ -127,7 +127,12 @@ impl Audit {
             return;
         }
         state.stale.removing(key, wal_slot, &self.objects.lock());
-        assert!(!state.final_fences.contains(full_key), "the fence {full_key} was removed");
+        // A fence that has gone with its bucket may have been followed by a late blank.
+        let is_fence = slot_of(WalObjectKind::Fence, old).is_some();
+        assert!(
+            !(is_fence && state.final_fences.contains(full_key)),
+            "the fence {full_key} was removed"
+        );
         if let Some((node, slot)) = wal_slot {
             let needed = self.epochs().epoch(node).is_some_and(|row| slot >= row.trim);
             assert!(!needed, "{key} was removed, and slot {slot} is not before its trim point");
