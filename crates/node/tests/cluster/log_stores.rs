@@ -8,8 +8,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_host::{Host, RealMachine};
-use freshet_storage::keys::COOKIES;
-use freshet_storage::wal::StoreOpener;
+use freshet_storage::keys::{COOKIES, WalKeys};
+use freshet_storage::wal::{StoreOpener, blank_body};
 use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError, Tag, Tagged};
 use parking_lot::Mutex;
 
@@ -65,6 +65,16 @@ impl LogStores {
         for object in &objects[objects.len() - count..] {
             assert!(object.has_new_entries());
             object.harm(folder, harm).await;
+        }
+    }
+
+    /// Empties the bucket. An attempt at each key's blank, which had been delayed, then lands.
+    pub async fn empty_before_late_blanks(&self, bucket: &str) {
+        self.lose_cookies(bucket).await;
+        let [folder] = &self.folders_of(bucket)[..] else { panic!("{bucket} is shared") };
+        for ListedObject { key, .. } in self.slots(bucket).await {
+            let blank = blank_body(WalKeys::parse_key(&key).unwrap().0.node, 0);
+            folder.put(&key, vec![blank], Put::Overwrite).await.unwrap();
         }
     }
 

@@ -373,6 +373,26 @@ async fn a_sealed_writer_with_two_buckets_acknowledges_nothing_though_its_only_f
 }
 
 #[tokio::test(start_paused = true)]
+async fn late_blanks_in_an_emptied_bucket_let_no_sealed_writer_acknowledge() {
+    let rig = rig_with(&ZONES);
+    let (old, faults) = rig.start_faulty().await;
+    let name = stream_at(&old).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let _cut = ["sql", "get seals/"].map(|calls| faults.hold(calls));
+    let _black_hole = rig.intercept(&old, "old");
+    rig.log_stores.take_down("b");
+    let new_owner = rig.start(1).await.remove(0);
+    append(&new_owner, &name, 1, "fresh").await;
+    drop(new_owner);
+
+    rig.log_stores.empty_before_late_blanks("a").await;
+    rig.log_stores.bring_up("b", FAST);
+    rig.log_stores.take_down("c");
+    let stale = old.call(name, stamped(1, "stale")).await;
+    assert!(stale.is_err(), "{stale:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_whose_buckets_were_emptied_joins_again_before_it_takes_shards() {
     for (buckets, lost) in [(&ZONES[..], &["a", "b"][..]), (&["a"], &["a"])] {
         let mut rig = rig_with(buckets);
