@@ -105,9 +105,10 @@ def a_producers_appends_are_stored_in_order(h):
 
 def only_the_latest_32_duplicates_have_numbers(h):
     """`behind` counts back from the producer's last append, so it is wrong if the client has given that up."""
-    acknowledged = {(a["stream"], a["producer"][2]) for a in h.acks if a["producer"] and "behind" not in a}
+    latest_first = sorted((a for a in h.acks if a["producer"] and "behind" not in a), key=lambda a: -a["t1"])
+    acknowledged_at = {(a["stream"], a["producer"][2]): a["t1"] for a in latest_first}
     for a in h.acks:
-        if "behind" in a and (a["stream"], a["producer"][2] + a["behind"]) in acknowledged:
+        if "behind" in a and acknowledged_at.get((a["stream"], a["producer"][2] + a["behind"]), a["t1"]) <= a["t0"]:
             yield unless(a["result"] == "duplicate" and (a["next"] is not None) == (a["behind"] < 32), a)
 
 
