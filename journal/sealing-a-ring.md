@@ -53,3 +53,11 @@ objects of a batch that is newer than its writer's last heartbeat, that batch an
 
 An audit, a rebuild and each round of a backup read the first 128 bytes of every written key: up to 1,382 GETs for each WAL and bucket, or $0.0006, in place of one listing.
 A backup or a rebuild does that once more, to find the last adoptions. A recovery downloads up to 2 MiB of each earlier lap in its window, since it cannot know beforehand which keys hold one.
+
+## What failed
+
+- A survey gave the last log bucket one second, as the listing had. But it takes four round trips, so a bucket that answered in 400 ms passed for down, and a backup missed the only copy of a batch.
+  Now only the listing must come within that second. `a_backup_hears_the_last_bucket_too` showed it.
+- An address that led to an empty bucket for one round of reads made every key a hole, and stopped the shards until the retry. A new gap is now looked for twice.
+
+Three nodes of `070fa5e`, and three of `67822936` with and without log buckets, were killed under load while 2% of the PUTs were torn. A new node served all 58,420 acknowledged records in order (one run each).
