@@ -538,19 +538,21 @@ async fn a_node_that_is_cut_from_the_store_answers_no_read_once_a_rebuild_has_wr
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_answer_of_the_store_that_was_long_on_its_way_renews_no_lease() {
-    let mut rig = Rig::new();
-    let (old, faults) = rig.start_faulty().await;
-    create(&old, &name(0)).await;
+async fn a_lease_counts_from_when_the_store_was_asked_and_not_from_its_answer() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    rig.host.sleep(Duration::from_secs(30)).await;
     let late = faults.hold_answers("get claims/");
     late.caught(1).await;
     let _cuts = ["get", "put", "list"].map(|calls| faults.hold(calls));
-    let copy = rig.copy().await;
-    rig.reach_database_at("successor");
-    rig.adopt(&copy, Adoption::Database).await.unwrap();
-
+    rig.host.sleep(Duration::from_secs(1)).await;
     drop(late);
-    assert_eq!(read_all(&old, &name(0)).await, Err(Refusal::Unavailable));
+
+    rig.host.sleep(Duration::from_millis(28_500)).await;
+    assert_eq!(read_all(&node, &name(0)).await, Ok(Vec::new()));
+    rig.host.sleep(Duration::from_secs(1)).await;
+    assert_eq!(read_all(&node, &name(0)).await, Err(Refusal::Unavailable));
 }
 
 #[tokio::test(start_paused = true)]
