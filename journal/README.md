@@ -79,6 +79,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Tenants](tenants.md): settings and usage are streams of the cluster's own, and nodes share a limit by reporting their use of it.
 - [Browsers](browsers.md): stored pages are sandboxed, caches vary by token, and a node without tokens admits only loopback origins.
 - [Offsets](offsets.md): a record's number is the first half of an offset, since a client does arithmetic on the second.
+- [Bug 231](bug-231-saved-offsets.md): an offset names its stream, so a later stream of the name refuses it.
 - [Event IDs](event-ids.md): each SSE data event has an ID, so that an `EventSource` resumes by itself.
 - [Stock producers](stock-producers.md): the protocol's own producers get a small `fetch` wrapper that retries.
 - [The Rust client's producer](client-producer.md): each outbox of unacknowledged records takes a new producer epoch.

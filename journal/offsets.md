@@ -17,6 +17,8 @@ One run each, with the tests' built-in server replaced by the URL of `freshet-la
 **Not tried.** An offset with no `_` would be left alone by this package. But the conformance suite
 sends `0000000000000000_0000000000000000` as the start of a stream, so that shape has to be read anyway.
 
+**Since [bug 231](bug-231-saved-offsets.md)** only the last four digits are ignored. The twelve before them name the stream.
+
 **Cost.** An offset has many spellings now. The second half must still be sixteen digits, so one that
 was cut short is refused. An offset in the old shape reads as the start of the stream; no release ever
 wrote one.

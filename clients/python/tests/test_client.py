@@ -38,6 +38,36 @@ class Plain(TestCase):
         self.network = FaultyTransport()
         self.client = self.enterContext(Freshet(URL, token=mint, transport=self.network))
 
+    def test_a_saved_offset_reads_tails_forks_and_trims_only_its_own_stream(self):
+        client, name = self.client, "saved/s"
+
+        def save():
+            client.producer(create=True).append_all(name, [0, 1])
+            return next(client.read(name)).next_offset
+
+        old = save()
+        client.delete(name)
+        own = save()
+        for call in (
+            lambda: next(client.read(name, from_offset=old)),
+            lambda: next(client.tail(name, from_offset=old)),
+            lambda: client.fork("saved/fork", source=name, before=old),
+            lambda: client.trim(name, before=old),
+        ):
+            with fails_with("not_found"):
+                call()
+
+        info = client.info(name)
+        changes = [it for it in client.feed(name, live=False) if it.id == info.id]
+        self.assertEqual(changes[-1].next_offset, info.next_offset)
+        offsets = [record.next_offset for change in changes for record in change.records]
+        self.assertEqual(offsets, [own, info.next_offset])
+        self.assertEqual(values(client.read(name, from_offset=own)), [1])
+        client.fork("saved/fork", source=name, before=own)
+        client.trim(name, before=own)
+        self.assertEqual(values(client.read("saved/fork")), [0])
+        self.assertEqual(values(client.read(name)), [1])
+
     def test_a_stream_goes_from_its_creation_to_its_deletion(self):
         client = self.client
         name = "life/a b%?é#+"

@@ -20,7 +20,7 @@ import { hasCode } from "./error.js";
 import { replaceLeaves } from "./json.js";
 import { messageChunks, withoutApproval } from "./message-chunks.js";
 import type { Producer } from "./producer.js";
-import type { StreamRecord } from "./records.js";
+import { offsetAt, type Position, type StreamRecord } from "./records.js";
 import { startTimer } from "./timing.js";
 
 /**
@@ -48,6 +48,13 @@ function continuedBy<Message extends UIMessage>(posted: PostedMessage<Message>) 
   const { amends, regenerates, continues, ...message } = posted;
   if (continues) return continues;
   return posted.role === "assistant" && !regenerates ? (message as Message) : undefined;
+}
+
+/** A turn's number and its offset, which a later chat of the same name refuses. */
+type TurnStart = { turn: number; offset: string };
+
+function startOf(turn: number, records: StreamRecord[]): TurnStart {
+  return { turn, offset: offsetAt(turn, records[0]!.nextOffset) };
 }
 
 /** How far a tool's call has got. All of its outcomes count alike. */
@@ -162,7 +169,7 @@ export class FreshetChatTransport<
   readonly #streamOf: (chatId: string) => string;
   readonly #stallMs: number;
   /** For each chat, the turn whose answer `loadMessages` left out. It may have finished since. */
-  readonly #turnsLeftOut = new Map<string, number>();
+  readonly #turnsLeftOut = new Map<string, TurnStart>();
   /** For each chat, how far its messages' calls are known to have got in the stream, by message ID. */
   readonly #storedProgress = new Map<string, Map<string, string>>();
 
@@ -179,7 +186,8 @@ export class FreshetChatTransport<
       number,
       { posted: PostedMessage<Message>; chunks: UIMessageChunk[]; done: boolean }
     >();
-    for (const { seq, value } of await this.#records(chatId)) {
+    const records = await this.#records(chatId);
+    for (const { seq, value } of records) {
       if ("message" in value) {
         turns.set(seq, { posted: value.message as Message, chunks: [], done: false });
         continue;
@@ -216,7 +224,7 @@ export class FreshetChatTransport<
         put(message, regenerates || message.role !== "assistant");
       }
       if (turn === lastTurn && !done) {
-        this.#turnsLeftOut.set(chatId, turn);
+        this.#turnsLeftOut.set(chatId, startOf(turn, records));
         continue;
       }
       const answer = await assemble(continuedBy(posted), chunks);
@@ -252,11 +260,11 @@ export class FreshetChatTransport<
   override async reconnectToStream({
     chatId,
   }: Parameters<ChatTransport<Message>["reconnectToStream"]>[0]) {
-    const turn = this.#turnsLeftOut.get(chatId) ?? (await this.#unfinishedTurn(chatId));
-    if (turn === undefined) return null;
+    const start = this.#turnsLeftOut.get(chatId) ?? (await this.#unfinishedTurn(chatId));
+    if (start === undefined) return null;
     const forget = () => this.#turnsLeftOut.delete(chatId);
     const stream = this.#streamOf(chatId);
-    return this.#tailAnswer(async () => ({ stream, turn, isReplay: true }), forget);
+    return this.#tailAnswer(async () => ({ stream, ...start, isReplay: true }), forget);
   }
 
   protected override processResponseStream(body: ReadableStream<Uint8Array>) {
@@ -264,12 +272,13 @@ export class FreshetChatTransport<
   }
 
   /** The last turn, unless it is done. The last records may be those of an earlier one. */
-  async #unfinishedTurn(chatId: string): Promise<number | undefined> {
+  async #unfinishedTurn(chatId: string): Promise<TurnStart | undefined> {
     for (let last = FIRST_SEARCH_RECORDS; ; last *= 8) {
       const records = await this.#records(chatId, last);
       const turn = records.filter(({ value }) => "message" in value).at(-1)?.seq;
       if (records.some(({ value }) => "done" in value && value.turn === turn)) return undefined;
-      if (turn !== undefined || records.length < last) return turn;
+      if (turn !== undefined) return startOf(turn, records);
+      if (records.length < last) return undefined;
     }
   }
 
@@ -287,11 +296,11 @@ export class FreshetChatTransport<
     return records;
   }
 
-  /** Yields a turn's records from the number `from` on, and throws once its writer has stopped. */
+  /** Yields a turn's records `from` a position on, and throws once its writer has stopped. */
   async *#followTurn(
     stream: string,
     turn: number,
-    from: number,
+    from: Position,
     stop: AbortSignal,
   ): AsyncGenerator<ChatRecord> {
     // A silent tail may be this page's fault, or its network's. Only a read that reaches the stream's
@@ -311,7 +320,7 @@ export class FreshetChatTransport<
           options,
         )) {
           const { seq, value } = withoutBigInts(record);
-          from = seq + 1;
+          from = record.nextOffset;
           if (("message" in value ? seq : value.turn) !== turn) continue;
           hasNews = true;
           stopWatching();
@@ -331,13 +340,13 @@ export class FreshetChatTransport<
 
   /** The SDK builds a replayed message afresh, so a replay begins with what the answer continues. */
   #tailAnswer(
-    locate: () => Promise<{ stream: string; turn: number; isReplay?: boolean }>,
+    locate: () => Promise<{ stream: string; turn: number; offset?: string; isReplay?: boolean }>,
     onDone?: () => void,
   ): ReadableStream<UIMessageChunk> {
     const stop = new AbortController();
     const follow = async (output: ReadableStreamDefaultController<UIMessageChunk>) => {
-      const { stream, turn, isReplay } = await locate();
-      const from = isReplay ? turn : turn + 1;
+      const { stream, turn, offset, isReplay } = await locate();
+      const from = offset ?? turn + 1;
       for await (const value of this.#followTurn(stream, turn, from, stop.signal)) {
         if ("done" in value) break;
         const continued = "message" in value && continuedBy(value.message);

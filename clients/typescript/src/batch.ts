@@ -10,6 +10,7 @@ import {
   isTransient,
   streamDeleted,
 } from "./error.js";
+import type { Position } from "./records.js";
 import type { Backoff } from "./retry.js";
 
 /**
@@ -104,7 +105,7 @@ export async function sendItem<Reply>(
 export async function sendDestructive(
   cluster: Cluster,
   kind: "close" | "trim" | "delete",
-  fields: { stream: string; before?: number },
+  fields: { stream: string; before?: Position },
 ): Promise<void> {
   try {
     const { last_deletion } = await sendItem<LookedUp>(

@@ -6,7 +6,14 @@ import { Dispatchers, type ProducerOptions } from "./dispatcher.js";
 import { hasCode } from "./error.js";
 import { type Change, feed, type FeedOptions } from "./feed.js";
 import { Producer } from "./producer.js";
-import { encodeSettings, streamPath, type StreamRecord, type StreamSettings } from "./records.js";
+import {
+  encodeSettings,
+  offsetAt,
+  type Position,
+  streamPath,
+  type StreamRecord,
+  type StreamSettings,
+} from "./records.js";
 import { read, type ReadOptions, tail, type TailOptions, type TailSource } from "./tail.js";
 import { type BatchOptions, type Work, work, workInBatches, type WorkOptions } from "./worker.js";
 
@@ -27,11 +34,14 @@ export interface ListedStream {
 export interface StreamInfo extends ListedStream, Omit<StreamSettings, "contentType"> {
   /** Differs between two streams that had the same name. */
   id: string;
+  /** The stream's end, as a position to save. */
+  nextOffset: string;
 }
 
 /** A stream as a node describes it. */
 interface Description extends Omit<ListedStream, "contentType" | "changedMs"> {
   id: string;
+  next_offset: string;
   content_type: string;
   changed_ms?: number;
   ttl?: number;
@@ -56,16 +66,16 @@ export class Freshet {
   }
 
   /**
-   * Creates a stream that begins with the records of `source`, or those numbered below `before`,
+   * Creates a stream that begins with the records of `source`, or those `before` a position,
    * and copies none of them. It is no error if the same fork exists.
    */
-  async fork(stream: string, { source, before }: { source: string; before?: number }) {
+  async fork(stream: string, { source, before }: { source: string; before?: Position }) {
     const headers: Record<string, string> = {
       "stream-forked-from": streamPath(source),
       [LAST_DELETION_HEADER]: NO_DELETION,
     };
     if (before !== undefined) {
-      headers["stream-fork-offset"] = `${`${before}`.padStart(16, "0")}_${"0".repeat(16)}`;
+      headers["stream-fork-offset"] = typeof before === "string" ? before : offsetAt(before);
     }
     await this.#cluster.callWithRetries({ method: "PUT", path: streamPath(stream), headers });
   }
@@ -148,8 +158,8 @@ export class Freshet {
     await sendDestructive(this.#cluster, "close", { stream });
   }
 
-  /** Drops the records that are numbered below `before`. */
-  async trim(stream: string, { before }: { before: number }): Promise<void> {
+  /** Drops the records `before` a position. */
+  async trim(stream: string, { before }: { before: Position }): Promise<void> {
     await sendDestructive(this.#cluster, "trim", { stream, before });
   }
 
@@ -168,6 +178,7 @@ function toInfo(name: string, description: Description): StreamInfo {
     id,
     first,
     next,
+    nextOffset: description.next_offset,
     closed,
     bytes: description.bytes,
     changedMs: description.changed_ms,

@@ -12,6 +12,8 @@ export interface Change<T = unknown> {
   id: string;
   /** The number that the stream's next record will get. */
   next: number;
+  /** `next` as an offset, with which a read or a trim reaches no later stream of the name. */
+  nextOffset: string;
   closed: boolean;
   deleted: boolean;
   records: StreamRecord<T>[];
@@ -38,7 +40,7 @@ export interface FeedOptions extends ChangeOptions {
 }
 
 interface FeedLine {
-  change?: Omit<Change, "records"> & Partial<PageRecords>;
+  change?: Omit<Change, "records" | "nextOffset"> & Partial<PageRecords>;
   position?: string;
   up_to_date?: boolean;
   warning?: { code: string; message: string };
@@ -140,5 +142,5 @@ export async function* feedEvents<T>(
 function decodeChange<T>(fields: NonNullable<FeedLine["change"]>): Change<T> {
   const { stream, id, next, closed, deleted } = fields;
   const records = fields.first === undefined ? [] : decodeRecords<T>(stream, fields as PageRecords);
-  return { stream, id, next, closed, deleted, records };
+  return { stream, id, next, nextOffset: fields.next_offset!, closed, deleted, records };
 }

@@ -6,6 +6,6 @@ export type { ProducerOptions } from "./dispatcher.js";
 export { type ErrorCode, FreshetError } from "./error.js";
 export type { Change, ChangeOptions, FeedOptions } from "./feed.js";
 export type { AppendOptions, Producer } from "./producer.js";
-export type { RecordHeaders, StreamRecord, StreamSettings } from "./records.js";
+export type { Position, RecordHeaders, StreamRecord, StreamSettings } from "./records.js";
 export type { ReadOptions, Start, TailOptions, TailSource } from "./tail.js";
 export type { BatchOptions, GroupOptions, Work, WorkOptions } from "./worker.js";

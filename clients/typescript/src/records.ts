@@ -18,6 +18,8 @@ export interface StreamRecord<T = unknown> {
   stream: string;
   /** The record's number in its stream, from 0. */
   seq: number;
+  /** The position after the record. Save this to go on `from` later: no other stream accepts it. */
+  nextOffset: string;
   /** When the record was stored, by its owner's clock, as `Date.now()` counts. */
   timestampMs: number;
   /** The parsed value in a JSON stream, and a `Uint8Array` in any other. */
@@ -25,12 +27,19 @@ export interface StreamRecord<T = unknown> {
   headers: RecordHeaders;
 }
 
+/**
+ * A `nextOffset`, for which another stream of the name answers `not_found`. Or a record's number,
+ * in whichever stream has the name now.
+ */
+export type Position = string | number;
+
 /** Text about a record, by name: up to 16 KiB, with no control characters. */
 export type RecordHeaders = Readonly<Record<string, string>>;
 
 /** Consecutive records, as a node writes them. */
 export interface PageRecords {
   first: number;
+  next_offset: string;
   records?: unknown[];
   base64?: string[];
   timestamps_ms: number[];
@@ -55,6 +64,9 @@ export interface EncodedRecord {
 const MAX_NAME_BYTES = 512;
 const MAX_RECORD_BYTES = 8 << 20;
 const MAX_HEADERS_BYTES = 16 << 10;
+/** An offset is a number of so many digits, and then a part that names its stream. */
+const OFFSET_DIGITS = 16;
+const ANY_STREAM = "_0000000000000000";
 const NO_HEADERS: RecordHeaders = Object.freeze({});
 /** A control character, or half of a surrogate pair. */
 const BAD_TEXT = /[\x00-\x1f\x7f\p{Cs}]/u;
@@ -158,11 +170,17 @@ function checkSize(bytes: number, maxBytes: number): number {
   return bytes;
 }
 
+/** The offset of a record's number in the stream of `known`, or else in whichever has the name. */
+export function offsetAt(seq: number, known?: string): string {
+  return `${seq}`.padStart(OFFSET_DIGITS, "0") + (known?.slice(OFFSET_DIGITS) ?? ANY_STREAM);
+}
+
 export function decodeRecords<T>(stream: string, page: PageRecords): StreamRecord<T>[] {
   const values = page.records ?? page.base64!.map(decodeBase64);
   return values.map((value, place) => ({
     stream,
     seq: page.first + place,
+    nextOffset: offsetAt(page.first + place + 1, page.next_offset),
     timestampMs: page.timestamps_ms[place]!,
     value: value as T,
     headers: page.headers?.[place] ?? NO_HEADERS,

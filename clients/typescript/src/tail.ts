@@ -3,13 +3,13 @@
 import { sendItem } from "./batch.js";
 import { type Cluster, type NodeRequest, parseJson } from "./cluster.js";
 import { type ErrorFields, FreshetError, isTransient, streamReplaced } from "./error.js";
-import { decodeRecords, type Page, type StreamRecord } from "./records.js";
+import { decodeRecords, type Page, type Position, type StreamRecord } from "./records.js";
 import type { Backoff } from "./retry.js";
 
 /** Where to begin: at most one of these. By default, at the oldest record. */
 export interface Start {
-  /** At the record with this number. */
-  from?: number;
+  /** At a saved `nextOffset`, or at the record with this number. */
+  from?: Position;
   /** This many records before the end. 0 gives only new records. */
   last?: number;
   /** At the first record that was stored then or later. */

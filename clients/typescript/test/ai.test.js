@@ -113,6 +113,19 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     return { finish: () => ((mayFinish = true), stored) };
   }
 
+  await t.test("a page resumes no answer of a later chat of the same name", async () => {
+    const client = new Freshet({ url: cluster.urls, token: cluster.token() });
+    const transport = new FreshetChatTransport({ client });
+    await producer.append("chats/reused", { message: { id: "q", role: "user", parts: [] } });
+    await transport.loadMessages("reused");
+    await client.delete("chats/reused");
+    answers.push(say("for the later chat"));
+    await (await open("reused")).sendMessage({ text: "Q" });
+
+    const resumed = await transport.reconnectToStream({ chatId: "reused" });
+    await assert.rejects(resumed.getReader().read(), { code: "not_found" });
+  });
+
   await t.test("a reload does not resume an answer that has been replaced", async () => {
     let step = 0;
     const more = (at) => () => until(() => step >= at && "old ");

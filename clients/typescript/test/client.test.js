@@ -62,6 +62,33 @@ const cases = {
     await assert.rejects(client.fork("life/late", { source: name }), { code: "gone" });
   },
 
+  async "a saved offset reads, tails, forks and trims only its own stream"({ client }) {
+    const name = "saved/s";
+    const save = async () => {
+      await client.producer({ create: true }).appendAll(name, [0, 1]);
+      return (await client.read(name).next()).value.nextOffset;
+    };
+    const old = await save();
+    await client.delete(name);
+    const own = await save();
+    const gone = { code: "not_found" };
+    await assert.rejects(client.read(name, { from: old }).next(), gone);
+    await assert.rejects(client.tail(name, { from: old }).next(), gone);
+    await assert.rejects(client.fork("saved/fork", { source: name, before: old }), gone);
+    await assert.rejects(client.trim(name, { before: old }), gone);
+
+    const changes = [];
+    for await (const change of client.feed(name, { live: false })) changes.push(change);
+    const { id, nextOffset } = await client.info(name);
+    assert.equal(changes.at(-1).nextOffset, nextOffset);
+    assert.equal(changes.flatMap((it) => (it.id === id ? it.records : []))[0].nextOffset, own);
+    assert.deepEqual(await values(client.read(name, { from: own })), [1]);
+    await client.fork("saved/fork", { source: name, before: own });
+    await client.trim(name, { before: own });
+    assert.deepEqual(await values(client.read("saved/fork")), [0]);
+    assert.deepEqual(await values(client.read(name)), [1]);
+  },
+
   async "bytes and large records come back as they went in"({ client }) {
     const producer = client.producer({ create: true, contentType: "application/octet-stream" });
     const large = new Uint8Array(8 << 20).map((_, at) => at % 251);

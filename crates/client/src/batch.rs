@@ -12,7 +12,7 @@ use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 
 use freshet_core::batch::{self, ConditionalItem, Item, MAX_ITEMS, MAX_READS, MAX_REQUEST_BYTES};
-use freshet_core::stream::{Answer, Append, Op, Outcome, ProducerId, Refusal};
+use freshet_core::stream::{Answer, Append, OffsetTerm, Op, Outcome, ProducerId, Refusal};
 use freshet_core::{LogicalTime, StreamName};
 use futures::future::join_all;
 use http::Method;
@@ -181,6 +181,7 @@ async fn exchange(
 struct BatchEntry<'a> {
     item: Cow<'a, Item>,
     last_deletion: Option<LogicalTime>,
+    offsets: Option<Box<OffsetTerm>>,
     /// Whether the item is meant for the stream that followed `last_deletion`, and for no later one.
     is_pinned: bool,
     result: Result<Answer, Error>,
@@ -193,10 +194,11 @@ struct BatchEntry<'a> {
 }
 
 impl<'a> BatchEntry<'a> {
-    fn new(ConditionalItem { item, last_deletion }: &'a ConditionalItem) -> Self {
+    fn new(ConditionalItem { item, last_deletion, offsets }: &'a ConditionalItem) -> Self {
         Self {
             item: Cow::Borrowed(item),
             last_deletion: *last_deletion,
+            offsets: offsets.clone(),
             is_pinned: last_deletion.is_some(),
             result: Err(Refusal::Unavailable.into()),
             in_doubt: false,
@@ -206,7 +208,11 @@ impl<'a> BatchEntry<'a> {
     }
 
     fn attempt(&self) -> ConditionalItem<&Item> {
-        ConditionalItem { item: &self.item, last_deletion: self.last_deletion }
+        ConditionalItem {
+            item: &self.item,
+            last_deletion: self.last_deletion,
+            offsets: self.offsets.clone(),
+        }
     }
 
     fn answer(&mut self, outcome: Outcome) {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use freshet_core::stream::{ContentType, Expiry, Info, Refusal, Retention, Settings};
-use freshet_core::{LogicalTime, NodeEpoch, Seq, StreamEpoch, StreamId, StreamName, Timestamp};
+use freshet_core::{LogicalTime, NodeEpoch, Offset, StreamEpoch, StreamId, StreamName, Timestamp};
 use http::{HeaderMap, Method};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
@@ -19,13 +19,13 @@ pub async fn create(
     cluster: &ClusterHandle,
     name: &StreamName,
     source: &StreamName,
-    before: Option<Seq>,
+    before: Option<Offset>,
 ) -> Result<Info, Error> {
     let path =
         |name: &StreamName| format!("/v1/stream/{}", utf8_percent_encode(name.as_str(), ESCAPED));
     let own = path(name);
     let source = path(source);
-    let offset = before.map(|Seq(number)| format!("{number:016}_{:016}", 0));
+    let offset = before.map(|offset| offset.to_string());
     let mut headers = vec![("stream-forked-from", source.as_str())];
     headers.extend(offset.as_deref().map(|offset| ("stream-fork-offset", offset)));
 
@@ -68,7 +68,7 @@ pub async fn create(
 fn described(answer: &HeaderMap) -> Option<Info> {
     let text = |name| answer.get(name)?.to_str().ok();
     let number = |name| text(name)?.parse().ok();
-    let offset = |name| text(name)?.split_once('_')?.0.parse().ok().map(Seq);
+    let offset = |name| text(name)?.parse().ok().map(|offset: Offset| offset.seq);
     let expiry = match (number("stream-ttl"), text("stream-expires-at")) {
         (Some(seconds), _) => Expiry::Idle { seconds },
         (_, Some(time)) => Expiry::At(Timestamp(

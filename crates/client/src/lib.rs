@@ -53,11 +53,12 @@ pub use freshet_core::erasure::{ErasedPage, ForksPage, Relative};
 pub use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest, FeedStart, StreamChange};
 pub use freshet_core::listing::{ListPage, ListedStream};
 pub use freshet_core::stream::{
-    Ack, Activity, Answer, Append, Chunk, ContentType, Create, Expiry, Info, Op, ProducerId, Read,
-    Refusal, Retention, Settings, Stamp, Start,
+    Ack, Activity, Answer, Append, Chunk, ContentType, Create, Expiry, Info, OffsetTerm, Op,
+    ProducerId, Read, Refusal, Retention, Settings, Stamp, Start,
 };
 pub use freshet_core::{
-    BadHeaders, Bodies, Headers, Record, Seq, Span, StreamId, StreamName, Timestamp,
+    BadHeaders, BadOffset, Bodies, Headers, Offset, Record, Seq, Span, StreamId, StreamName,
+    StreamTag, Timestamp,
 };
 
 pub use self::client::Client;

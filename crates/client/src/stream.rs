@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use freshet_core::batch::Item;
+use freshet_core::batch::{ConditionalItem, Item};
 use freshet_core::erasure::{ErasedPage, ForksPage};
 use freshet_core::stream::{Ack, Answer, Append, Chunk, ContentType, Create, Info, Op, Refusal};
 use freshet_core::stream::{Settings, Start};
-use freshet_core::{Bodies, Seq, StreamName};
+use freshet_core::{Bodies, Offset, Seq, StreamName};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
@@ -39,7 +39,12 @@ impl Stream {
     /// `before`: by default, all that it has. No record is copied. It is no error if the same fork
     /// exists already.
     pub async fn fork_from(&self, source: &StreamName, before: Option<Seq>) -> Result<Info, Error> {
-        fork::create(&self.cluster, &self.name, source, before).await
+        fork::create(&self.cluster, &self.name, source, before.map(Offset::from)).await
+    }
+
+    /// Like [`Self::fork_from`], at a saved offset. No later stream of the source's name is forked.
+    pub async fn fork_at(&self, source: &StreamName, before: Offset) -> Result<Info, Error> {
+        fork::create(&self.cluster, &self.name, source, Some(before)).await
     }
 
     pub async fn info(&self) -> Result<Info, Error> {
@@ -73,9 +78,14 @@ impl Stream {
         closed.closed_at.ok_or(Error::UNKNOWN)
     }
 
-    /// Drops the records numbered below `before`.
-    pub async fn trim(&self, before: Seq) -> Result<Info, Error> {
-        self.describe(Op::Trim { before }).await
+    /// Drops the records `before` a record's number, or an [`Offset`], which no later stream of the name accepts.
+    pub async fn trim(&self, before: impl Into<Offset>) -> Result<Info, Error> {
+        let before = before.into();
+        let item = Item { name: self.name.clone(), op: Op::Trim { before: before.seq } };
+        match batch::send(&self.cluster, [ConditionalItem::at(before, item)]).await.remove(0)? {
+            Answer::Found(info) => Ok(info),
+            _ => Err(Error::UNKNOWN),
+        }
     }
 
     /// The stream's source and all of its forks. The stream may be deleted, and stored only for those.

@@ -16,6 +16,7 @@ mod life;
 pub mod listing;
 mod name;
 mod numbers;
+mod offset;
 mod portion;
 mod producer_id;
 mod record;
@@ -30,5 +31,6 @@ pub use numbers::{
     BatchNo, Generation, LogPosition, LogicalTime, NodeEpoch, ObjectId, Seq, StreamEpoch, StreamId,
     Timestamp,
 };
+pub use offset::{BadOffset, Offset, StreamTag};
 pub use portion::portion;
 pub use record::{Bodies, Record, RecordTooLarge, Span};

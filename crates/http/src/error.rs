@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::response::IntoResponse;
 use freshet_admission::Patience;
+use freshet_core::StreamTag;
 use freshet_core::stream::{Refusal, Shortage};
 use http::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, Response, StatusCode};
@@ -20,8 +21,8 @@ pub enum ApiError {
     Status(StatusCode, String),
     /// The path does not take this method. `allowed` is the value of the `Allow` header.
     MethodNotAllowed { allowed: &'static str },
-    /// The node refused the operation.
-    Refused(Refusal),
+    /// The node refused the operation. The tag makes offsets of the refusal's numbers.
+    Refused(Refusal, StreamTag),
     /// The token's subject has reached its limit on this `unit`, and would have had to wait so long.
     OverLimit { unit: &'static str, wait: Duration },
 }
@@ -91,7 +92,7 @@ impl ApiError {
 
 impl From<Refusal> for ApiError {
     fn from(refusal: Refusal) -> Self {
-        Self::Refused(refusal)
+        Self::Refused(refusal, StreamTag::ANY)
     }
 }
 
@@ -114,9 +115,9 @@ impl From<ApiError> for ResponseBuilder {
                     .static_header(FRESHET_REFUSAL_REASON, "limit");
                 (response, format!("the token's subject is at its limit on {unit}"))
             }
-            ApiError::Refused(refusal) => {
+            ApiError::Refused(refusal, tag) => {
                 freshet_metrics::count_refusal(&refusal);
-                (response_for(&refusal), refusal.to_string())
+                (response_for(&refusal, tag), refusal.to_string())
             }
         };
         response
@@ -138,7 +139,7 @@ impl IntoResponse for ApiError {
 }
 
 /// The status and headers of a refusal.
-fn response_for(refusal: &Refusal) -> ResponseBuilder {
+fn response_for(refusal: &Refusal, tag: StreamTag) -> ResponseBuilder {
     let conflict = || ResponseBuilder::new(StatusCode::CONFLICT);
     // The header tells a stream's absence from a proxy's lack of a route.
     let absent = |status| ResponseBuilder::new(status).static_header(FRESHET_OUTCOME, "refused");
@@ -148,16 +149,15 @@ fn response_for(refusal: &Refusal) -> ResponseBuilder {
             .static_header(FRESHET_OUTCOME, outcome)
     };
     match *refusal {
-        Refusal::NotFound => absent(StatusCode::NOT_FOUND),
+        Refusal::NotFound | Refusal::OtherStream => absent(StatusCode::NOT_FOUND),
         Refusal::Exists | Refusal::WrongContentType { .. } | Refusal::WriterSeqRegressed => {
             conflict()
         }
         Refusal::Closed { next } => {
-            conflict().flag(STREAM_CLOSED, true).offset(STREAM_NEXT_OFFSET, next)
+            conflict().flag(STREAM_CLOSED, true).offset(STREAM_NEXT_OFFSET, tag.at(next))
         }
-        Refusal::NotNext { next } => {
-            ResponseBuilder::new(StatusCode::PRECONDITION_FAILED).offset(STREAM_NEXT_OFFSET, next)
-        }
+        Refusal::NotNext { next } => ResponseBuilder::new(StatusCode::PRECONDITION_FAILED)
+            .offset(STREAM_NEXT_OFFSET, tag.at(next)),
         Refusal::DeletedSince { last_deletion } => {
             ResponseBuilder::new(StatusCode::PRECONDITION_FAILED)
                 .text(FRESHET_LAST_DELETION, last_deletion.to_string())
@@ -174,10 +174,10 @@ fn response_for(refusal: &Refusal) -> ResponseBuilder {
             .number(PRODUCER_EXPECTED_SEQ, expected)
             .number(PRODUCER_RECEIVED_SEQ, received),
         Refusal::Trimmed { first } | Refusal::Lost { next: first, .. } => {
-            absent(StatusCode::GONE).offset(FRESHET_FIRST_OFFSET, first)
+            absent(StatusCode::GONE).offset(FRESHET_FIRST_OFFSET, tag.at(first))
         }
         Refusal::BeyondTail { next } => {
-            ResponseBuilder::new(StatusCode::BAD_REQUEST).offset(STREAM_NEXT_OFFSET, next)
+            ResponseBuilder::new(StatusCode::BAD_REQUEST).offset(STREAM_NEXT_OFFSET, tag.at(next))
         }
         Refusal::Overloaded(shortage) => retry(StatusCode::TOO_MANY_REQUESTS, "refused")
             .static_header(FRESHET_REFUSAL_REASON, shortage.name()),

@@ -20,7 +20,6 @@ mod error;
 mod header;
 mod json_text;
 mod notation;
-mod offset;
 mod openapi;
 mod port;
 mod records;

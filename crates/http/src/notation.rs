@@ -5,18 +5,14 @@ use std::borrow::Cow;
 
 use freshet_core::batch::MAX_NUMBER;
 use freshet_core::cluster::Moment;
-use freshet_core::{LogicalTime, Seq, Timestamp};
+use freshet_core::{LogicalTime, Offset, Timestamp};
 
 use crate::error::ApiError;
-use crate::offset::{Offset, decimal};
 
 /// Parses an offset. `what` names the header or parameter, for the error message.
-pub fn offset(what: &str, text: &[u8]) -> Result<Seq, ApiError> {
-    Offset::parse(text).ok_or_else(|| {
-        ApiError::bad_request(format_args!(
-            "give {what} an offset from this stream, such as 0000000000000042_0000000000000000"
-        ))
-    })
+pub fn offset(what: &str, text: &[u8]) -> Result<Offset, ApiError> {
+    let offset = String::from_utf8_lossy(text).parse();
+    offset.map_err(|error| ApiError::bad_request(format_args!("{what}: {error}")))
 }
 
 pub fn last_deletion(what: &str, text: &[u8]) -> Result<LogicalTime, ApiError> {
@@ -27,8 +23,9 @@ pub fn last_deletion(what: &str, text: &[u8]) -> Result<LogicalTime, ApiError> {
 
 /// Parses a whole number, which has only one accepted spelling.
 pub fn number(what: &str, text: &[u8]) -> Result<u64, ApiError> {
-    let plain = !matches!(text, [] | [b'0', _, ..]);
-    decimal(text).filter(|&number| plain && number <= MAX_NUMBER).ok_or_else(|| {
+    let plain = !matches!(text, [] | [b'0', _, ..] | [b'+', ..]);
+    let number = str::from_utf8(text).ok().and_then(|text| text.parse().ok());
+    number.filter(|&number| plain && number <= MAX_NUMBER).ok_or_else(|| {
         ApiError::bad_request(format_args!(
             "give {what} a whole number below 2^53, with no sign and no leading zeros"
         ))

@@ -1,14 +1,13 @@
 //! Responses: their bodies, and a builder for their headers.
 
 use bytes::Bytes;
-use freshet_core::Seq;
+use freshet_core::Offset;
 use freshet_core::stream::ContentType;
 use futures::stream::BoxStream;
 use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 
 use crate::header::X_ACCEL_BUFFERING;
-use crate::offset::Offset;
 use crate::vectored::VectoredBytes;
 
 /// The initial capacity of a response's header map. It fits the response to any append, which then
@@ -78,8 +77,8 @@ impl ResponseBuilder {
         }
     }
 
-    pub fn offset(self, name: HeaderName, seq: Seq) -> Self {
-        self.text(name, Offset::from(seq).as_bytes())
+    pub fn offset(self, name: HeaderName, offset: Offset) -> Self {
+        self.text(name, offset.to_ascii())
     }
 
     /// Adds a header. Panics if `text` has control characters.

@@ -5,13 +5,13 @@ use freshet_core::erasure_log;
 use freshet_core::feed::{Assignment, CommitRequest, FeedError, FeedQuery, FeedStart};
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::{Fork, ForkStep, Relatives};
-use freshet_core::stream::{Op, Outcome, Refusal, Start};
-use freshet_core::{StreamId, StreamName};
+use freshet_core::stream::{Op, Outcome, Refusal, Start, Terms};
+use freshet_core::{StreamId, StreamName, StreamTag};
 use futures::future::try_join_all;
 
 use crate::admission::Requester;
 use crate::peer::wire::CallKind;
-use crate::relay::{self, Erasure, Feed, OrderedCalls, Relay, Tail};
+use crate::relay::{self, CallFuture, Erasure, Feed, OrderedCalls, Relay, Tail};
 
 /// Makes calls that count against one tenant, here and at the streams' owners.
 #[derive(Clone, Copy)]
@@ -25,12 +25,13 @@ impl<'a> Streams<'a> {
     ///
     /// The call starts at once, without the future being polled. Dropping the future cancels it, unless
     /// it has been sent.
-    pub fn call(
-        self,
-        name: StreamName,
-        op: Op,
-    ) -> impl Future<Output = Outcome> + Send + Unpin + use<> {
+    pub fn call(self, name: StreamName, op: Op) -> CallFuture {
         self.relay.calls.submit(self.requester, name, CallKind::Do(op))
+    }
+
+    /// Like [`Self::call`], but refused unless the stream meets the `terms`.
+    pub fn call_conditional(self, name: StreamName, op: Op, terms: Terms) -> CallFuture {
+        self.relay.calls.submit_conditional(self.requester, name, CallKind::Do(op), terms)
     }
 
     /// A handle for calls that must keep their order, without each waiting for the one before.
@@ -40,7 +41,14 @@ impl<'a> Streams<'a> {
 
     /// Creates `name` as a fork, and answers as a create does.
     pub async fn fork(self, name: StreamName, fork: Fork) -> Outcome {
-        self.relay.forks.create(self.requester, &name, &fork).await
+        self.fork_tagged(name, fork).await.0
+    }
+
+    /// Like [`Self::fork`], and also gives the tag of the source, whose numbers are in a refusal.
+    pub async fn fork_tagged(self, name: StreamName, fork: Fork) -> (Outcome, StreamTag) {
+        let mut source_tag = StreamTag::ANY;
+        let outcome = self.relay.forks.create(self.requester, &name, &fork, &mut source_tag).await;
+        (outcome, source_tag)
     }
 
     /// Follows a stream's records, starting at `from`.

@@ -100,8 +100,11 @@ fn name(stream: u64) -> StreamName {
 fn entry(stream: u64, record: u64) -> Entry {
     let noise = |at| SEED.hash(&name((stream * 2 + record) << 16 | at as u64)).0.to_le_bytes();
     let bodies = Bodies::one(&Vec::from_iter((0..RECORD_BYTES / 8).flat_map(noise))).unwrap();
-    let birth =
-        Creation { settings: Settings::default(), cleared: LogicalTime::default(), lineage: None };
+    let birth = Creation {
+        settings: Settings::default(),
+        cleared: LogicalTime::default(),
+        ancestry: Default::default(),
+    };
     let write = Write {
         is_json: false,
         cohort: Default::default(),

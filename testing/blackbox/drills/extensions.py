@@ -110,7 +110,7 @@ async def a_body_beyond_the_record_size_is_split_or_refused(node):
     await node.expect("a larger one", [413], "POST", "j", [0, "x" * 1023])
     node.claim("also in a batch", await node.batch({"append": {"stream": "j", "records": [0, "x" * 1023]}}), 413)
     await node.send("POST", "j", [1])
-    await node.expect("an offset's second half is ignored", [200, "[1]"], "GET", "j", query=f"offset={1:016}_{7:016}", show=["body"])
+    await node.expect("an offset's last digits are ignored", [200, "[1]"], "GET", "j", query=f"offset={1:016}_{7:016}", show=["body"])
 
 
 async def compression_changes_no_byte(node):

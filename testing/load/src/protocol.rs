@@ -60,20 +60,23 @@ pub enum Mode {
     Sse,
 }
 
-/// The two halves of an offset. One is a record's number and the other is zero. Readers send back
-/// what they were given, so a load also runs against older servers, which had them the other way round.
+/// The two halves of an offset. The first is a record's number, and the second names the stream. Readers
+/// send back what they were given, so a load also runs against older servers, which had the number second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Offset(u64, u64);
 
 impl Offset {
+    /// A second half that names a stream has no leading zero.
+    const MIN_TAG: u64 = 10u64.pow(15);
+
     fn parse(text: &str) -> Option<Self> {
         let half = |digits: &str| digits.parse().ok().filter(|_| digits.len() == 16);
         let (first, second) = text.split_once('_')?;
-        Some(Self(half(first)?, half(second)?)).filter(|offset| offset.0 == 0 || offset.1 == 0)
+        Some(Self(half(first)?, half(second)?)).filter(|it| it.0 == 0 || it.record() == it.0)
     }
 
     fn record(self) -> u64 {
-        self.0 + self.1
+        if self.1 < Self::MIN_TAG { self.0 + self.1 } else { self.0 }
     }
 }
 

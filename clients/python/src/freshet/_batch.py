@@ -93,7 +93,7 @@ async def send_item(cluster: Cluster, item: dict[str, Any], effect: Effect) -> d
     return attempts.last
 
 
-async def send_destructive(cluster: Cluster, kind: str, stream: str, **fields: int) -> None:
+async def send_destructive(cluster: Cluster, kind: str, stream: str, **fields: int | str) -> None:
     """Closes, trims or deletes the stream that has the name now.
 
     That is looked up first, so that a copy of the request harms no later stream.

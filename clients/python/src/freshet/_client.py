@@ -27,6 +27,7 @@ from ._records import (
     decode_info,
     decode_listed,
     encode_settings,
+    offset_at,
     stream_path,
 )
 from ._stream_queue import Outcome, QueuedRecord, RecordSequence
@@ -145,14 +146,15 @@ class AsyncFreshet:
         item = {"create": {"stream": stream, **settings, **encode_settings(settings)}}
         return decode_info(stream, await send_item(self._cluster, item, "idempotent"))
 
-    async def fork(self, stream: str, *, source: str, before: int | None = None) -> None:
-        """Creates a stream that begins with the records of `source`, or those below `before`.
+    async def fork(self, stream: str, *, source: str, before: int | str | None = None) -> None:
+        """Creates a stream that begins with the records of `source`, or those `before` a position.
 
+        That is a `next_offset` or a record's number.
         No record is copied. It is no error if the same fork exists.
         """
         headers = {"stream-forked-from": stream_path(source), LAST_DELETION_HEADER: NO_DELETION}
         if before is not None:
-            headers["stream-fork-offset"] = f"{before:016}_{0:016}"
+            headers["stream-fork-offset"] = before if isinstance(before, str) else offset_at(before)
         await self._cluster.call_with_retries(Request("PUT", stream_path(stream), headers=headers))
 
     async def info(self, stream: str) -> StreamInfo:
@@ -251,8 +253,8 @@ class AsyncFreshet:
         """Ends a stream for good. Records that a producer has not yet stored are refused."""
         await send_destructive(self._cluster, "close", stream)
 
-    async def trim(self, stream: str, *, before: int) -> None:
-        """Drops the records that are numbered below `before`."""
+    async def trim(self, stream: str, *, before: int | str) -> None:
+        """Drops the records `before` a `next_offset`, or a record's number."""
         await send_destructive(self._cluster, "trim", stream, before=before)
 
     async def delete(self, stream: str) -> None:

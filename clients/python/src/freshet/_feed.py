@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, TypedDict
 
 from ._cluster import Cluster, Request
 from ._error import FreshetError, parse_error
-from ._records import Record, decode_records
+from ._records import Record, decode_next_offset, decode_records
 from ._tail import resuming_lines
 
 # The entries in one generation of a `RepeatFilter`, which has two. A stream takes one or two.
@@ -29,6 +29,8 @@ class Change:
     closed: bool
     deleted: bool
     records: list[Record]
+    next_offset: str
+    """`next` as an offset, with which a read or a trim reaches no later stream of the name."""
     _place: int = field(default=0, compare=False, repr=False)
     """Its place among a worker's changes."""
 
@@ -140,6 +142,5 @@ async def feed_events(
 def _decode_change(fields: dict[str, Any]) -> Change:
     stream = fields["stream"]
     records = decode_records(stream, fields) if "first" in fields else []
-    return Change(
-        stream, fields["id"], fields["next"], fields["closed"], fields["deleted"], records
-    )
+    state = fields["id"], fields["next"], fields["closed"], fields["deleted"]
+    return Change(stream, *state, records, decode_next_offset(fields))

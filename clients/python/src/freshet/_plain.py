@@ -152,7 +152,7 @@ class Freshet:
     def create(self, stream: str, **settings: Unpack[StreamSettings]) -> StreamInfo:
         return self._thread.run(self._client.create(stream, **settings))
 
-    def fork(self, stream: str, *, source: str, before: int | None = None) -> None:
+    def fork(self, stream: str, *, source: str, before: int | str | None = None) -> None:
         self._thread.run(self._client.fork(stream, source=source, before=before))
 
     def info(self, stream: str) -> StreamInfo:
@@ -222,7 +222,7 @@ class Freshet:
     def close_stream(self, stream: str) -> None:
         self._thread.run(self._client.close_stream(stream))
 
-    def trim(self, stream: str, *, before: int) -> None:
+    def trim(self, stream: str, *, before: int | str) -> None:
         self._thread.run(self._client.trim(stream, before=before))
 
     def delete(self, stream: str) -> None:

@@ -47,6 +47,8 @@ class Record:
     value: Any
     """The parsed value in a JSON stream, or else an `UnparsedJson`; and `bytes` in any other."""
     headers: Headers
+    next_offset: str
+    """The position after the record. Save this as a later `from_offset`: no other stream takes it."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,6 +73,8 @@ class StreamInfo(ListedStream):
     ttl: int | None
     expires_at: datetime | None
     retention: int | None
+    next_offset: str
+    """The stream's end, as a position to save."""
 
 
 def check_name(name: str) -> None:
@@ -127,10 +131,22 @@ def _check_headers(headers: Headers) -> int:
     return stored_bytes
 
 
+def offset_at(seq: int, tag: str = "0" * 16) -> str:
+    """The offset of a record's number. Its tag names a stream, or is zeros for any of the name."""
+    return f"{seq:016}_{tag}"
+
+
+def decode_next_offset(fields: dict[str, Any]) -> str:
+    """A node of 0.1.0 gives only a number."""
+    return str(fields.get("next_offset") or offset_at(fields["next"]))
+
+
 def decode_records(stream: str, page: dict[str, Any]) -> list[Record]:
     values = page["records"] if "records" in page else map(b64decode, page["base64"])
     headers = page.get("headers") or [{} for _ in page["timestamps_ms"]]
-    columns = zip(count(page["first"]), page["timestamps_ms"], values, headers)
+    tag = decode_next_offset(page).partition("_")[2]
+    next_offsets = (offset_at(seq, tag) for seq in count(page["first"] + 1))
+    columns = zip(count(page["first"]), page["timestamps_ms"], values, headers, next_offsets)
     return [Record(stream, *fields) for fields in columns]
 
 
@@ -160,4 +176,5 @@ def decode_info(name: str, fields: dict[str, Any]) -> StreamInfo:
         ttl=fields.get("ttl"),
         expires_at=datetime.fromisoformat(expires_at) if expires_at else None,
         retention=fields.get("retention"),
+        next_offset=decode_next_offset(fields),
     )

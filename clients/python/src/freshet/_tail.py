@@ -20,8 +20,10 @@ _AS_OF_HEADER = "freshet-as-of"
 class Start(TypedDict, total=False):
     """Where to begin: at most one of these. By default, at the oldest record."""
 
+    from_offset: str
+    """At a saved `next_offset`. Another stream of the name answers `not_found`."""
     from_seq: int
-    """At the record with this number."""
+    """At the record with this number, in whichever stream has the name now."""
     last: int
     """This many records before the end. 0 gives only new records."""
     since: datetime
@@ -56,7 +58,10 @@ class _Cursor:
 
     def __init__(self, stream: str, start: Start) -> None:
         if unknown := start.keys() - Start.__optional_keys__:
-            raise TypeError(f"give from_seq, last or since, not {unknown.pop()}")
+            raise TypeError(f"give from_offset, from_seq, last or since, not {unknown.pop()}")
+        offset, seq = start.get("from_offset"), start.get("from_seq")
+        if offset is not None and seq is not None:
+            raise TypeError("give from_offset or from_seq, not both")
         self._stream = stream
         self._stream_id: str | None = None
         # A request that resumes names only a number, which may be that of an earlier record.
@@ -64,7 +69,7 @@ class _Cursor:
         # The item that reads on from here.
         self.position: dict[str, Any] = {
             "stream": stream,
-            "from": start.get("from_seq"),
+            "from": seq if offset is None else offset,
             "last": start.get("last"),
             "since": encode_time(start.get("since")),
         }

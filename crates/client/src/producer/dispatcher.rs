@@ -222,7 +222,7 @@ impl Dispatcher {
             });
             bytes += op.bytes();
             let last_deletion = stream_queue.last_deletion;
-            items.push(ConditionalItem { item: Item { name, op }, last_deletion });
+            items.push(ConditionalItem { item: Item { name, op }, last_deletion, offsets: None });
         }
         items
     }

@@ -14,14 +14,16 @@ pub use self::check::{Invalid, MAX_NUMBER, MAX_WRITER_SEQ_BYTES, check, check_op
 pub use self::routes::{Routes, ShardRoute};
 use crate::codec::{self, DecodeError};
 use crate::feed::CommitRequest;
-use crate::stream::{Chunk, Op, Refusal, Start};
-use crate::{LogicalTime, StreamName};
+use crate::stream::{Chunk, OffsetTerm, Op, Refusal, Start, Terms};
+use crate::{LogicalTime, Offset, StreamName};
 
 /// The `Content-Type` of the binary encoding.
 pub const MEDIA_TYPE: &str = "application/vnd.freshet.batch";
 const VERSION: u8 = 2;
 /// The version of a list of [`ConditionalItem`]s. A list of plain items has [`VERSION`].
 const CONDITIONAL_VERSION: u8 = 3;
+/// The version of that list if any item has [`offsets`](ConditionalItem::offsets). A list of those follows it.
+const OFFSETS_VERSION: u8 = 4;
 /// The version of a [`CommitRequest`]. One without its last field, the counter, has [`VERSION`].
 const COMMIT_VERSION: u8 = 3;
 
@@ -44,11 +46,25 @@ pub struct ConditionalItem<I = Item> {
     pub item: I,
     /// If the name has had a later deletion, the result is [`Refusal::DeletedSince`].
     pub last_deletion: Option<LogicalTime>,
+    #[serde(skip)]
+    pub offsets: Option<Box<OffsetTerm>>,
+}
+
+impl ConditionalItem {
+    /// An item whose number, in `before` or `if_next`, is that of this offset. Another stream than the
+    /// offset's refuses the item.
+    pub fn at(offset: Offset, item: Item) -> Self {
+        Self { offsets: OffsetTerm::requiring(Some(offset)), ..item.into() }
+    }
+
+    pub fn into_parts(self) -> (Item, Terms) {
+        (self.item, Terms { last_deletion: self.last_deletion, offsets: self.offsets })
+    }
 }
 
 impl From<Item> for ConditionalItem {
     fn from(item: Item) -> Self {
-        Self { item, last_deletion: None }
+        Self { item, last_deletion: None, offsets: None }
     }
 }
 
@@ -110,13 +126,26 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
 
 /// Adds the request of a batch to the end of `bytes`.
 pub fn encode_items(items: &[ConditionalItem<&Item>], bytes: &mut Vec<u8>) {
-    codec::encode(&(CONDITIONAL_VERSION, items), bytes);
+    let offsets = || items.iter().map(|item| &item.offsets);
+    if offsets().all(Option::is_none) {
+        codec::encode(&(CONDITIONAL_VERSION, items), bytes);
+    } else {
+        codec::encode(&(OFFSETS_VERSION, items, Vec::from_iter(offsets())), bytes);
+    }
 }
 
 /// Decodes the request of a batch, also as clients send it that know no conditions.
 pub fn decode_items(bytes: &[u8]) -> Result<Vec<ConditionalItem>, DecodeError> {
     match bytes.split_first() {
         Some((&CONDITIONAL_VERSION, list)) => codec::decode(list).map(|Bounded(items)| items),
+        Some((&OFFSETS_VERSION, lists)) => {
+            let (Bounded::<ConditionalItem>(items), Bounded(offsets)) = codec::decode(lists)?;
+            if items.len() != offsets.len() {
+                return Err(DecodeError::Malformed);
+            }
+            let complete = |(item, offsets)| ConditionalItem { offsets, ..item };
+            Ok(items.into_iter().zip(offsets).map(complete).collect())
+        }
         _ => {
             decode::<Bounded<Item>>(bytes).map(|list| list.0.into_iter().map(Into::into).collect())
         }

@@ -13,7 +13,7 @@ pub use self::group::{Group, GroupRecord, WorkerCommit};
 pub use self::position::{CatchUpScan, FeedPosition, FeedProgress, ScanPoint, Segment, Watermark};
 pub use self::signing::FeedSigner;
 use crate::stream::{Change, Entry, Refusal};
-use crate::{Record, Seq, Span, StreamId, StreamName};
+use crate::{Offset, Record, Seq, Span, StreamId, StreamName, StreamTag};
 
 /// Which streams a feed follows, and what it shows of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +71,11 @@ pub struct StreamChange {
 }
 
 impl StreamChange {
+    /// [`Self::next`] as an offset, with which a read or a trim reaches no later stream of the name.
+    pub fn next_offset(&self) -> Offset {
+        StreamTag::of(self.id).at(self.next)
+    }
+
     /// About the size of a change without its name and its records, in memory or as JSON.
     pub const FIXED_BYTES: usize = 160;
     /// The most that its timestamp and punctuation add to a record in JSON.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fork::{Fork, ForkReply};
 use super::{ContentType, Info};
-use crate::{LogicalTime, Record, Seq, Span, StreamEpoch, Timestamp};
+use crate::{LogicalTime, Offset, Record, Seq, Span, StreamEpoch, Timestamp};
 
 /// The result of an [`Op`](super::Op).
 pub type Outcome = Result<Answer, Refusal>;
@@ -68,6 +68,11 @@ impl Chunk {
     /// Where the next read should begin.
     pub fn end(&self) -> Seq {
         self.spans.last().map_or(self.start, Span::end)
+    }
+
+    /// [`Self::end`], in the form to save: no later stream of the name accepts it.
+    pub fn next_offset(&self) -> Offset {
+        self.info.offset(self.end())
     }
 
     pub fn is_up_to_date(&self) -> bool {
@@ -146,6 +151,12 @@ pub enum Refusal {
     /// Only a tail whose start is counted late gets this.
     #[error("the cluster's time was corrected around the tail's beginning; begin a new tail")]
     TimeStepped,
+    /// Only a request with an offset that names its stream gets this.
+    #[error(
+        "the offset is from another stream, such as a deleted one of this name; forget it, and read \
+         this one from its start"
+    )]
+    OtherStream,
 }
 
 /// The resource that an overloaded node is short of.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::encoding::NamedFields;
-use super::fork::{ForkRef, Lineage};
+use super::fork::{Ancestry, ForkRef, Lineage};
 use super::{CohortChoice, ProducerId, ProducerState, Retention, Settings, Stamp, TailState};
 use crate::{LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
 
@@ -127,8 +127,7 @@ pub struct Creation {
     pub settings: Settings,
     /// A logical time after the deletion of every earlier stream of this name.
     pub cleared: LogicalTime,
-    /// The source, if the stream is a fork.
-    pub lineage: Option<Lineage>,
+    pub ancestry: Ancestry,
 }
 
 impl Write {
@@ -218,8 +217,7 @@ impl Entry {
         // The owner keeps the producer's row in memory for as long as the entry.
         let row = if write.overflow { 2 * size_of::<(ProducerId, ProducerState)>() } else { 0 };
         let writer_seq = write.writer_seq.as_ref().map_or(0, Bytes::len);
-        let lineage = write.creation.as_ref().and_then(|creation| creation.lineage.as_ref());
-        let ancestors = lineage.map_or(0, Lineage::distant_bytes);
+        let ancestors = write.creation.as_ref().map_or(0, |creation| creation.ancestry.bytes());
         fixed
             + producer
             + row

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use super::fork::{Ancestor, Fork, ForkRef, ForkReply, ForkStep, Lineage, Relatives, SourceRange};
+use super::fork::{
+    Ancestor, Ancestry, Fork, ForkRef, ForkReply, ForkStep, Lineage, Relatives, SourceRange,
+};
 use super::rules::{
     check_last_deletion, cleared, decide, deletion, may_have_been_deleted_since_sent, refuse,
 };
@@ -10,7 +12,9 @@ use super::{
     Answer, Change, CohortChoice, ContentType, Context, Create, Creation, Decision, Info, Op, Read,
     Refusal, Settings, Start, StreamHead, Write,
 };
-use crate::{BatchNo, LogPosition, LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
+use crate::{
+    BatchNo, LogPosition, LogicalTime, Offset, Seq, Span, StreamId, StreamName, Timestamp,
+};
 
 /// Decides one step of creating, reading or cleaning up after a fork, as [`decide`]
 /// does for a client's op.
@@ -33,8 +37,8 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
             refuse(Refusal::Unavailable)
         }
         ForkStep::AddRef { id, fork, since, point, .. } => add_ref(head, id, fork, since, point),
-        ForkStep::Create { id, lineage, create, at, seen } => {
-            create_fork(head, id, lineage, create, at, seen, context)
+        ForkStep::Create { id, lineage, originals, create, at, seen } => {
+            create_fork(head, id, (lineage, originals), create, at, seen, context)
         }
         ForkStep::Resolve { id, since, .. } => resolve(head, id, since, context),
         ForkStep::DropRef { id, .. } => drop_ref(head, id, context),
@@ -85,6 +89,9 @@ fn probe(head: &StreamHead, context: &Context) -> Decision {
     match (head.info(epoch), head.lineage()) {
         _ if head.is_soft_deleted() => refuse(Refusal::Gone),
         _ if let Err(refusal) = check_last_deletion(head, context) => refuse(refusal),
+        (Some(_), _) if context.required_offset().is_some_and(|it| !head.accepts(it)) => {
+            refuse(Refusal::Exists)
+        }
         (Some(info), Some(lineage)) => answer_with(ForkReply::Taken(info, lineage.clone())),
         (Some(_), None) => refuse(Refusal::Exists),
         // The time is from before the open batch, so that even a deletion in that batch counts as
@@ -104,9 +111,11 @@ fn add_ref(
     point: Option<Seq>,
 ) -> Decision {
     let depth = head.lineage().map_or(0, |lineage| lineage.depth).saturating_add(1);
-    let ref_added = |fork_ref| {
+    let ref_added = |fork_ref: ForkRef| {
         let distant = head.lineage().map(Lineage::ancestors_to_pass_on).unwrap_or_default();
-        ForkReply::RefAdded { fork_ref, depth, distant, at: head.touched }
+        let unnamed = head.shared_ends().skip(distant.len()).take(Ancestry::MAX_ORIGINALS);
+        let originals = unnamed.map(|end| end.at_most(fork_ref.records.end)).collect();
+        ForkReply::RefAdded { fork_ref, depth, distant, originals, at: head.touched }
     };
     let point = point.unwrap_or(head.next);
     let fork_refs = head.fork_links.as_ref().map(|links| &links.fork_refs);
@@ -134,7 +143,7 @@ fn add_ref(
 fn create_fork(
     head: &StreamHead,
     id: StreamId,
-    lineage: Lineage,
+    (lineage, originals): (Lineage, Vec<Offset>),
     Create { settings, bodies, closed }: Create,
     at: Timestamp,
     seen: LogPosition,
@@ -153,10 +162,11 @@ fn create_fork(
     } else if head.stored_settings().is_some() {
         refuse(Refusal::Exists)
     } else {
-        let (cleared, lineage) = (cleared(head, context), Some(lineage));
+        let cleared = cleared(head, context);
+        let ancestry = Ancestry { lineage: Some(lineage), originals };
         // Inherited records join the first cohort, so their age in the fork counts from now.
         let cohort = settings.retention.map_or(CohortChoice::None, CohortChoice::Begin);
-        let creation = Some(Box::new(Creation { settings, cleared, lineage }));
+        let creation = Some(Box::new(Creation { settings, cleared, ancestry }));
         let write =
             Write { creation, close: closed, cohort, ..Write::of(span, &info.settings, id) };
         Decision::Log(id, Change::Write(write), Answer::Created(info))

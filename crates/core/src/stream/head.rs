@@ -3,13 +3,13 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::fork::{ForkLinks, ForkRef, KeptRecords, Lineage};
+use super::fork::{Ancestry, ForkLinks, ForkRef, KeptRecords, Lineage};
 use super::producer::StampCheck;
 use super::{
     Activity, Change, CohortChoice, Cohorts, Entry, Expiry, Info, ProducerId, ProducerState,
     Producers, Settings, Stamp, TailState, Ttl,
 };
-use crate::{LogicalTime, Seq, StreamEpoch, StreamId, Timestamp};
+use crate::{LogicalTime, Offset, Seq, StreamEpoch, StreamId, StreamTag, Timestamp};
 
 /// How many sequence numbers a stream skips if its length is unknown. At a million records a
 /// second, what was lost would have to span twelve days to hold more.
@@ -88,9 +88,12 @@ impl StreamHead {
                     let (settings, cleared) = (creation.settings.clone(), creation.cleared);
                     self.origin = Origin::Created { settings, cleared };
                     self.first = write.span.first;
-                    if let Some(lineage) = &creation.lineage {
+                    if let Some(lineage) = &creation.ancestry.lineage {
                         self.first = lineage.fork_ref.records.start;
-                        self.fork_links.get_or_insert_default().lineage = Some(lineage.clone());
+                    }
+                    if creation.ancestry != Ancestry::default() {
+                        self.fork_links.get_or_insert_default().ancestry =
+                            creation.ancestry.clone();
                     }
                 }
                 self.next = write.span.end();
@@ -339,11 +342,39 @@ impl StreamHead {
     }
 }
 
+/// Offsets.
+impl StreamHead {
+    /// Whether a reader at this offset has had the same records as a reader of this stream at that number.
+    pub fn accepts(&self, offset: Offset) -> bool {
+        [StreamTag::ANY, StreamTag::of(self.id)].contains(&offset.tag)
+            || self.shared_ends().any(|end| end.reaches(offset))
+    }
+
+    /// The last offset that the stream shares with each stream of its ancestry, nearest first.
+    pub(super) fn shared_ends(&self) -> impl Iterator<Item = Offset> {
+        // A restored stream has its original's records only as far as the restore, its first producer,
+        // has got. That stops for good if another client appends meanwhile.
+        let copied = self.producers.end_of_first().filter(|_| self.lineage().is_none());
+        let ends = self.ancestry().into_iter().flat_map(Ancestry::shared_ends);
+        ends.map(move |end| copied.map_or(end, |copied| end.at_most(copied)))
+    }
+
+    /// The [originals](Ancestry::originals) of a copy of all of this stream's records.
+    pub fn originals_of_copy(&self) -> Vec<Offset> {
+        let own_end = StreamTag::of(self.id).at(self.next);
+        [own_end].into_iter().chain(self.shared_ends()).take(Ancestry::MAX_ORIGINALS).collect()
+    }
+}
+
 /// Forks.
 impl StreamHead {
+    pub fn ancestry(&self) -> Option<&Ancestry> {
+        self.fork_links.as_ref().map(|links| &links.ancestry)
+    }
+
     /// The stream's source, if it is a fork.
     pub fn lineage(&self) -> Option<&Lineage> {
-        self.fork_links.as_ref()?.lineage.as_ref()
+        self.ancestry()?.lineage.as_ref()
     }
 
     /// The least reference that the stream's source must hold, if it is a fork. One that is soft-deleted

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Settings;
-use crate::{Seq, StreamEpoch, StreamId, Timestamp};
+use crate::{Offset, Seq, StreamEpoch, StreamId, StreamTag, Timestamp};
 
 /// A stream's identity, settings and extent at one moment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,13 @@ pub struct Info {
     pub epoch: StreamEpoch,
     /// Only the answer to an inspection has this, so that reads need not carry it.
     pub activity: Option<Box<Activity>>,
+}
+
+impl Info {
+    /// The position before this stream's record `seq`.
+    pub fn offset(&self, seq: Seq) -> Offset {
+        StreamTag::of(self.id).at(seq)
+    }
 }
 
 /// How much has been written to a stream, and when.

@@ -24,6 +24,7 @@ mod retention;
 mod rules;
 mod settings;
 mod skipped_time;
+mod terms;
 mod ttl;
 
 pub use answer::{Ack, Answer, Chunk, Outcome, Refusal, Shortage};
@@ -39,6 +40,7 @@ pub use retention::{BadRetention, CohortChoice, Cohorts, Retention};
 pub use rules::{Context, Decision, decide, due_renewals, due_retention_trim, import};
 pub use settings::{BadContentType, ContentType, Expiry, Settings};
 pub use skipped_time::SkippedTime;
+pub use terms::{OffsetTerm, Terms};
 pub use ttl::{TailState, Ttl};
 
 pub use crate::producer_id::{BadProducerId, ProducerId};

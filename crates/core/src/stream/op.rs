@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{ContentType, Expiry, ProducerId, Retention, Settings, Stamp};
-use crate::{Bodies, Record, Seq, StreamId, Timestamp};
+use crate::{Bodies, Offset, Record, Seq, StreamId, StreamTag, Timestamp};
 
 /// One operation of a client on one stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,11 +79,20 @@ pub struct Read {
 pub enum Start {
     /// The oldest record that is kept.
     Oldest,
+    /// The record with this number, in whichever stream has the name.
     At(Seq),
     /// This many records before the tail; 0 is the tail itself.
     Last(u64),
     /// The first record with this timestamp or a later one.
     Time(Timestamp),
+    /// A saved position. A later stream of the name [refuses](super::Refusal::OtherStream) it.
+    Offset(Offset),
+}
+
+impl From<Offset> for Start {
+    fn from(offset: Offset) -> Self {
+        if offset.tag == StreamTag::ANY { Self::At(offset.seq) } else { Self::Offset(offset) }
+    }
 }
 
 impl Op {

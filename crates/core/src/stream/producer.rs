@@ -158,6 +158,12 @@ impl Producers {
         }
     }
 
+    /// The number after the first producer's latest append.
+    pub(super) fn end_of_first(&self) -> Option<Seq> {
+        let (_, producer) = self.first.as_ref()?;
+        producer.records_of(producer.counter).map(|records| records.end)
+    }
+
     pub(super) fn absorb(&mut self, newer: Self) {
         for (id, producer) in newer.first.into_iter().chain(newer.others) {
             self.update(&id, producer);

@@ -44,7 +44,7 @@ pub fn renew_replayed(entries: Vec<Entry>, now: Timestamp) -> Vec<Entry> {
 /// The change that makes the retention of the write's records count from `at`, if they have one.
 fn retain(write: &Write, at: Timestamp) -> Option<Change> {
     // What a fork inherits is as old as its creation.
-    let lineage = write.creation.as_ref().and_then(|creation| creation.lineage.as_ref());
+    let lineage = write.creation.as_ref().and_then(|creation| creation.ancestry.lineage.as_ref());
     let from = lineage.map_or(write.span.first, |lineage| lineage.fork_ref.records.start);
     let retention = write.cohort.retention().filter(|_| from < write.span.end())?;
     Some(Change::Retain { from, at, retention })

@@ -6,12 +6,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use super::fork::Ancestry;
 use super::producer::StampCheck;
 use super::{
-    Ack, Answer, Append, Change, CohortChoice, Create, Creation, Info, Op, Outcome, ProducerState,
-    Read, Refusal, Retention, Settings, SkippedTime, StreamHead, Write,
+    Ack, Answer, Append, Change, CohortChoice, Create, Creation, Info, OffsetTerm, Op, Outcome,
+    ProducerState, Read, Refusal, Retention, Settings, SkippedTime, Start, StreamHead, Write,
 };
-use crate::{LogPosition, LogicalTime, Seq, Span, StreamId, Timestamp};
+use crate::{LogPosition, LogicalTime, Offset, Seq, Span, StreamId, Timestamp};
 
 /// Everything that a decision depends on besides the head and the op.
 #[derive(Clone, Copy, Debug, Default)]
@@ -35,6 +36,7 @@ pub struct Context<'a> {
     /// The last deletion of the name that the client knows of, if the op is conditional on there being
     /// no later one.
     pub last_deletion: Option<LogicalTime>,
+    pub offsets: Option<&'a OffsetTerm>,
     /// The most producers that a head holds inline. Owners need not agree on it.
     pub inline_producers: usize,
     /// The row of the append's producer, if it has one. The caller must have looked for it wherever
@@ -46,6 +48,11 @@ impl Context<'_> {
     /// The time of a change that is decided now, under the name whose state is `head`.
     pub(super) fn timestamp(&self, head: &StreamHead) -> Timestamp {
         self.now.max(self.floor).max(head.touched).max(head.changed)
+    }
+
+    /// The offset that the stream must accept.
+    pub(super) fn required_offset(&self) -> Option<Offset> {
+        if let Some(&OffsetTerm::Requires(offset)) = self.offsets { Some(offset) } else { None }
     }
 }
 
@@ -63,6 +70,17 @@ pub enum Decision {
     /// The append has arrived before its producer's previous one. Hold it in the reorder buffer,
     /// and give this refusal if the previous one does not arrive in time.
     OutOfOrder(Append, Refusal),
+}
+
+impl Decision {
+    /// The stream that the answer is about, if the `call` was decided against `head`.
+    pub fn stream(&self, head: &StreamHead, call: StreamId) -> StreamId {
+        match self {
+            Self::Log(id, ..) => *id,
+            Self::Replace(..) => call,
+            Self::Answer(_) | Self::Read(..) | Self::OutOfOrder(..) => head.id,
+        }
+    }
 }
 
 /// The trim that the stream's retention calls for now, to be logged after
@@ -111,11 +129,18 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
     if let Err(refusal) = check_last_deletion(head, context) {
         return refuse(refusal);
     }
+    let offset = match op {
+        Op::Read(Read { from: Start::Offset(offset), .. }) => Some(offset),
+        _ => context.required_offset(),
+    };
     match (op, head.info(context.after.epoch)) {
         (Op::Read(read), _) if read.stream.is_some_and(|id| id != head.id) => {
             refuse(Refusal::NotFound)
         }
         (_, None) if head.is_soft_deleted() => refuse(Refusal::Gone),
+        // The offset's stream is gone, so the op must not create another.
+        (_, None) if offset.is_some() => refuse(Refusal::NotFound),
+        _ if offset.is_some_and(|it| !head.accepts(it)) => refuse(Refusal::OtherStream),
         (Op::LookUp, Some(_)) => {
             Decision::Answer(Ok(Answer::LookedUp { last_deletion: cleared(head, context) }))
         }
@@ -129,7 +154,9 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
             let same = same && head.lineage().is_none();
             Decision::Answer(if same { Ok(Answer::Found(info)) } else { Err(Refusal::Exists) })
         }
-        (Op::Append(append), None) => create_by_append(head, Seq(0), append, context),
+        (Op::Append(append), None) => {
+            create_by_append(head, Seq(0), Ancestry::default(), append, context)
+        }
         (Op::Append(append), Some(info)) => self::append(head, &info.settings, append, context),
         (Op::Import(append), None) => import(head, append, context),
         (Op::Import(append), Some(info)) => {
@@ -161,7 +188,11 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
 
 /// Creates an imported stream under a name that is free, or that an [`Op::Replace`] has just freed.
 pub fn import(head: &StreamHead, append: Append, context: &Context) -> Decision {
-    create_by_append(head, append.if_next.unwrap_or_default(), append, context)
+    let mut ancestry = Ancestry::default();
+    if let Some(OffsetTerm::CopyOf(originals)) = context.offsets {
+        ancestry.originals.clone_from(originals);
+    }
+    create_by_append(head, append.if_next.unwrap_or_default(), ancestry, append, context)
 }
 
 /// The change that deletes the stream: a soft deletion while forks refer to it.
@@ -208,8 +239,11 @@ fn create(head: &StreamHead, create: Create, context: &Context) -> Decision {
     let Create { settings, bodies, closed } = create;
     let span = Span { first: Seq(0), timestamp: context.timestamp(head), bodies };
     let cohort = settings.retention.map_or(CohortChoice::None, CohortChoice::Begin);
-    let creation =
-        Creation { settings: settings.clone(), cleared: cleared(head, context), lineage: None };
+    let creation = Creation {
+        settings: settings.clone(),
+        cleared: cleared(head, context),
+        ancestry: Ancestry::default(),
+    };
     let (id, epoch) = (context.call, context.after.epoch);
     let creation = Some(Box::new(creation));
     let write = Write { creation, close: closed, cohort, ..Write::of(span, &settings, id) };
@@ -219,7 +253,13 @@ fn create(head: &StreamHead, create: Create, context: &Context) -> Decision {
 }
 
 /// Creates the stream with an append, whose first record gets the number `first`.
-fn create_by_append(head: &StreamHead, first: Seq, append: Append, context: &Context) -> Decision {
+fn create_by_append(
+    head: &StreamHead,
+    first: Seq,
+    ancestry: Ancestry,
+    append: Append,
+    context: &Context,
+) -> Decision {
     let Some(expiry) = append.or_create else { return refuse(Refusal::NotFound) };
     let (content_type, retention) = (append.content_type.clone(), append.retention);
     let settings = Settings { content_type, expiry, retention };
@@ -229,7 +269,7 @@ fn create_by_append(head: &StreamHead, first: Seq, append: Append, context: &Con
     let mut decision = self::append(&created, &settings, append, context);
     if let Decision::Log(_, Change::Write(write), _) = &mut decision {
         write.creation =
-            Some(Box::new(Creation { settings, cleared: cleared(head, context), lineage: None }));
+            Some(Box::new(Creation { settings, cleared: cleared(head, context), ancestry }));
     }
     decision
 }

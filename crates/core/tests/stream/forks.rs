@@ -39,6 +39,7 @@ fn probe(owner: &mut Owner) -> (ForkStep, ForkStep) {
         distant: Vec::new(),
     };
     let creation = ForkStep::Create {
+        originals: Vec::new(),
         id: ID,
         lineage,
         create: Create::default(),

@@ -114,6 +114,7 @@ impl Owner {
             first_sent,
             last_deletion: self.last_deletion,
             last_loss: None,
+            offsets: None,
             inline_producers: INLINE_PRODUCERS,
             producer_row: None,
         }

@@ -85,8 +85,9 @@ pub async fn append(
     if close {
         let op = Op::Append(Append { close: true, ..Append::default() });
         let item = Item { name: name.clone(), op };
-        let mut closed =
-            client.batch_with_conditions([ConditionalItem { item, last_deletion }]).await;
+        let mut closed = client
+            .batch_with_conditions([ConditionalItem { item, last_deletion, offsets: None }])
+            .await;
         closed.remove(0).about(format_args!("{name}: stored all {records}, but cannot close"))?;
     }
 

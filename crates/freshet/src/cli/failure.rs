@@ -90,6 +90,7 @@ impl From<Refusal> for CommandFailure {
         match refusal {
             Refusal::NotFound => FailureCode::NotFound
                 .because("no such stream; `freshet ls` lists them, and `freshet create` makes one"),
+            Refusal::OtherStream => FailureCode::NotFound.because(refusal.to_string()),
             Refusal::Exists => FailureCode::Conflict.because(
                 "it exists with other settings; `freshet info` shows them, and `freshet rm` frees the name",
             ),

@@ -4,7 +4,7 @@ use std::io::{BufWriter, IsTerminal, Write, stdout};
 use std::time::SystemTime;
 
 use clap::Args;
-use freshet_client::{Chunk, Error, Seq, Start, Timestamp};
+use freshet_client::{Chunk, Error, Offset, Start, Timestamp};
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use indicatif::ProgressBar;
@@ -13,13 +13,13 @@ use rustix::fs::{FileType, fstat};
 use super::failure::About;
 use super::output::{progress, stdout_closed};
 use super::records::records;
-use super::streams::{StreamFlags, instant};
+use super::streams::{StreamFlags, instant, position};
 
 #[derive(Args)]
 pub struct ReadFlags {
-    /// Begin at the record with this number
-    #[arg(long, value_name = "NUMBER", group = "start")]
-    from: Option<u64>,
+    /// Begin at a `next_offset` that --json has printed, or at the record with this number
+    #[arg(long, value_name = "POSITION", group = "start", value_parser = position)]
+    from: Option<Offset>,
     /// Begin this many records before the end
     #[arg(short = 'n', long, value_name = "COUNT", group = "start")]
     last: Option<u64>,
@@ -62,7 +62,7 @@ pub async fn tail(flags: ReadFlags) -> anyhow::Result<()> {
 
 impl ReadFlags {
     fn start(&self) -> Option<Start> {
-        let at = self.from.map(|number| Start::At(Seq(number)));
+        let at = self.from.map(Start::from);
         at.or(self.last.map(Start::Last)).or(self.since.map(Start::Time))
     }
 
@@ -80,7 +80,7 @@ impl ReadFlags {
             let json = chunk.info.settings.content_type.is_json();
             for record in records(&chunk.spans).take(count as usize) {
                 match (self.stream.format.json, json) {
-                    (true, _) => record.write_described(&mut out, "", json)?,
+                    (true, _) => record.write_described(&mut out, "", chunk.info.id, json)?,
                     (false, true) => record.write_value(&mut out).and_then(|()| writeln!(out))?,
                     (false, false) => {
                         out.write_all(record.body)?;

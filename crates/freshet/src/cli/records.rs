@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use freshet_client::{Headers, Record, Span, StreamChange, Timestamp};
+use freshet_client::{Headers, Record, Seq, Span, StreamChange, StreamId, StreamTag, Timestamp};
 use serde_json::Value;
 
 pub struct PrintedRecord<'a> {
@@ -29,7 +29,7 @@ pub fn records(spans: &[Span]) -> impl Iterator<Item = PrintedRecord<'_>> {
 pub fn write_records(change: &StreamChange, out: &mut impl Write) -> io::Result<()> {
     let fields = format!(r#""stream":{},"id":"{}","#, Value::from(change.name.as_str()), change.id);
     records(&change.spans)
-        .try_for_each(|record| record.write_described(out, &fields, change.is_json))
+        .try_for_each(|record| record.write_described(out, &fields, change.id, change.is_json))
 }
 
 impl PrintedRecord<'_> {
@@ -39,11 +39,13 @@ impl PrintedRecord<'_> {
         lines.map(<[u8]>::trim_ascii).try_for_each(|line| out.write_all(line))
     }
 
-    /// Writes the record as a JSON object: `fields`, and then those of a read with `format=records`.
+    /// Writes the record as a JSON object: `fields`, those of a read with `format=records`, and the offset
+    /// after the record.
     pub fn write_described(
         &self,
         out: &mut impl Write,
         fields: &str,
+        stream: StreamId,
         json: bool,
     ) -> io::Result<()> {
         write!(out, r#"{{{fields}"seq":{},"timestamp_ms":{},"#, self.number, self.timestamp.0)?;
@@ -55,6 +57,6 @@ impl PrintedRecord<'_> {
             Ok(text) => write!(out, r#""text":{}"#, Value::from(text))?,
             Err(_) => write!(out, r#""base64":"{}""#, BASE64_STANDARD.encode(self.body))?,
         }
-        writeln!(out, "}}")
+        writeln!(out, r#","next_offset":"{}"}}"#, StreamTag::of(stream).at(Seq(self.number + 1)))
     }
 }

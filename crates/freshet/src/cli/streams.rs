@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use freshet_client::{
-    Answer, Client, ConditionalItem, ContentType, Error, Expiry, Info, Item, Op, Refusal,
+    Answer, Client, ConditionalItem, ContentType, Error, Expiry, Info, Item, Offset, Op, Refusal,
     Retention, Seq, Settings, Stream, StreamName, Timestamp,
 };
 use freshet_core::LogicalTime;
@@ -46,6 +46,12 @@ pub fn name(text: &str) -> anyhow::Result<StreamName> {
         "that is a prefix; `freshet ls {text}` lists the streams under it"
     );
     Ok(StreamName::new(text)?)
+}
+
+/// Parses an offset, or a record's number, which is meant for whichever stream has the name.
+pub fn position(text: &str) -> Result<Offset, &'static str> {
+    let number = text.parse().map(|number| Seq(number).into());
+    number.or_else(|_| text.parse()).map_err(|_| "give a `next_offset`, or a record's number")
 }
 
 /// The name's last deletion before its present stream. A change that carries it reaches no later stream.
@@ -124,9 +130,9 @@ pub struct CreateFlags {
     /// Begin with this stream's settings and records, and copy none of them
     #[arg(long, value_name = "SOURCE", value_parser = name, conflicts_with = "settings")]
     fork_of: Option<StreamName>,
-    /// Take only the source's records with lower numbers than this
-    #[arg(long, value_name = "NUMBER", requires = "fork_of")]
-    before: Option<u64>,
+    /// Take only the source's records before this `next_offset`, or this record's number
+    #[arg(long, value_name = "POSITION", value_parser = position, requires = "fork_of")]
+    before: Option<Offset>,
     #[command(flatten)]
     stream: StreamFlags,
 }
@@ -139,7 +145,10 @@ pub async fn create(
     let info = match fork_of {
         None => stream.create(settings.settings()).await.about(name)?,
         Some(source) => {
-            let forked = stream.fork_from(&source, before.map(Seq)).await;
+            let forked = match before {
+                Some(before) => stream.fork_at(&source, before).await,
+                None => stream.fork_from(&source, None).await,
+            };
             forked.about(format_args!("cannot fork {source} as {name}"))?
         }
     };
@@ -189,9 +198,9 @@ pub struct TrimFlags {
 #[derive(Args)]
 #[group(required = true, multiple = false)]
 struct TrimPoint {
-    /// Drop the records with lower numbers than this
-    #[arg(long, value_name = "NUMBER")]
-    before: Option<u64>,
+    /// Drop the records before this `next_offset`, or this record's number
+    #[arg(long, value_name = "POSITION", value_parser = position)]
+    before: Option<Offset>,
     /// Drop all but this many of the latest records
     #[arg(long, value_name = "COUNT")]
     keep: Option<u64>,
@@ -204,11 +213,12 @@ pub async fn trim(TrimFlags { cut, stream: flags }: TrimFlags) -> anyhow::Result
     // This comes before the count, which would be wrong for a later stream of the name.
     let last_deletion = Some(look_up(&client, name).await?);
     let before = match cut.keep {
-        Some(keep) => stream.info().await.about(name)?.next.0.saturating_sub(keep),
+        Some(keep) => Seq(stream.info().await.about(name)?.next.0.saturating_sub(keep)).into(),
         None => cut.before.context("give --before or --keep")?,
     };
-    let item = Item { name: name.clone(), op: Op::Trim { before: Seq(before) } };
-    let mut trimmed = client.batch_with_conditions([ConditionalItem { item, last_deletion }]).await;
+    let item = Item { name: name.clone(), op: Op::Trim { before: before.seq } };
+    let item = ConditionalItem { last_deletion, ..ConditionalItem::at(before, item) };
+    let mut trimmed = client.batch_with_conditions([item]).await;
     let Answer::Found(info) = trimmed.remove(0).about(name)? else {
         return Err(Error::UNKNOWN).about(name);
     };
@@ -308,6 +318,7 @@ fn describe(name: &StreamName, info: &Info) -> Value {
         "content_type": info.settings.content_type,
         "first": info.first,
         "next": info.next,
+        "next_offset": info.offset(info.next).to_string(),
         "closed": info.closed,
     });
     match info.settings.expiry {

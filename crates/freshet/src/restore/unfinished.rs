@@ -421,7 +421,11 @@ impl RestoreNote {
         op: Op,
         last_deletion: Option<LogicalTime>,
     ) -> Result<Answer, Error> {
-        let item = ConditionalItem { item: Item { name: self.name.clone(), op }, last_deletion };
+        let item = ConditionalItem {
+            item: Item { name: self.name.clone(), op },
+            last_deletion,
+            offsets: None,
+        };
         client.batch_with_conditions([item]).await.remove(0)
     }
 

@@ -1,10 +1,12 @@
 //! The two encodings of the batch calls: JSON, and the binary one that the Rust client uses.
 
-use freshet_core::batch::{self, Bounded, Delivery, Follow, Invalid, Item};
+use std::collections::BTreeMap;
+
+use freshet_core::batch::{self, Bounded, ConditionalItem, Delivery, Follow, Invalid, Item};
 use freshet_core::codec::DecodeError;
 use freshet_core::feed::{CommitRequest, FeedEvent};
-use freshet_core::stream::{Chunk, Outcome, Refusal};
-use freshet_core::{BadHeaders, LogicalTime, Record};
+use freshet_core::stream::{Chunk, Outcome, Refusal, Terms};
+use freshet_core::{BadHeaders, Record, StreamTag};
 use http::StatusCode;
 use http::header::CONTENT_TYPE;
 use http::request::Parts;
@@ -49,16 +51,16 @@ impl BatchEncoding {
         }
     }
 
-    /// The items, and for each the last deletion that it is conditional on.
-    pub fn items(self, body: &[u8]) -> Result<(Vec<Item>, Vec<Option<LogicalTime>>), ApiError> {
+    /// The items, and the terms of each.
+    pub fn items(self, body: &[u8]) -> Result<(Vec<Item>, Vec<Terms>), ApiError> {
         let items = match self {
             Self::Json => json::items(body)?,
             Self::Binary => batch::decode_items(body).map_err(bad_list)?,
         };
-        let (items, last_deletions): (Vec<_>, _) =
-            items.into_iter().map(|it| (it.item, it.last_deletion)).unzip();
+        let (items, terms): (Vec<_>, _) =
+            items.into_iter().map(ConditionalItem::into_parts).unzip();
         batch::check(&items).map_err(|(index, invalid)| ApiError::from(invalid).at_item(index))?;
-        Ok((items, last_deletions))
+        Ok((items, terms))
     }
 
     pub fn follows(self, body: &[u8]) -> Result<Vec<Follow>, ApiError> {
@@ -84,10 +86,10 @@ impl BatchEncoding {
         }
     }
 
-    pub fn results(self, outcomes: &[Outcome]) -> Vec<u8> {
+    pub fn results(self, outcomes: &[Outcome], tags: &BTreeMap<usize, StreamTag>) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(16 * outcomes.len());
         match self {
-            Self::Json => json::write_results(outcomes, &mut bytes),
+            Self::Json => json::write_results(outcomes, tags, &mut bytes),
             Self::Binary => batch::encode(outcomes, &mut bytes),
         }
         // Only the length is charged to the client, so the buffer must have no spare capacity.
@@ -164,7 +166,7 @@ mod tests {
         #[test]
         fn no_records_add_more_to_a_result_than_they_are_charged(mut chunk in awkward_chunk()) {
             for encoding in [BatchEncoding::Json, BatchEncoding::Binary] {
-                let size = |chunk| encoding.results(&[Ok(Answer::Read(chunk))]).len();
+                let size = |chunk| encoding.results(&[Ok(Answer::Read(chunk))], &BTreeMap::new()).len();
                 let (charged, bare) = (encoding.fit(&mut chunk), Chunk { spans: vec![], ..chunk.clone() });
                 prop_assert!(size(bare.clone()) <= RESULT_BYTES);
                 prop_assert!(size(chunk.clone()) <= size(bare) + charged);

@@ -1,13 +1,13 @@
 //! Runs the items of `POST /v1/batch`: submits them to the node in order, and collects the outcomes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_admission::cost;
 use freshet_core::batch::Item;
-use freshet_core::stream::{Answer, Op, Outcome, Refusal, Shortage};
-use freshet_core::{LogicalTime, StreamName};
-use freshet_node::Node;
+use freshet_core::stream::{Answer, Append, Op, Outcome, Refusal, Shortage, Terms};
+use freshet_core::{StreamName, StreamTag};
+use freshet_node::{CallFuture, Node};
 use futures::FutureExt;
 use futures::future::join_all;
 
@@ -20,20 +20,22 @@ use crate::transport::{EvictableMemory, RequestContext};
 const ITEMS_PER_YIELD: usize = 256;
 
 /// An item that has been submitted to the node, with the future of its outcome.
-pub enum SubmittedCall<F> {
-    Read(F),
-    Other(F),
+pub enum SubmittedCall {
+    Read(CallFuture),
+    /// An append with `if_next`. Its result has an offset, which would only be a burden to other appends.
+    ConditionalAppend(CallFuture),
+    Other(CallFuture),
 }
 
 /// Submits the items in order, as the scheduler allows. Fails, before submitting any, if the wait
 /// for CPU would be too long. If the token ends partway, the remaining items are left out.
 pub async fn submit(
     items: Vec<Item>,
-    last_deletions: Vec<Option<LogicalTime>>,
+    terms: Vec<Terms>,
     access: &Access,
     node: &Node,
     context: &RequestContext,
-) -> Result<Vec<SubmittedCall<impl Future<Output = Outcome> + use<>>>, ApiError> {
+) -> Result<Vec<SubmittedCall>, ApiError> {
     let cost_of = |items: &[Item]| -> u32 {
         items.iter().map(|item| cost::BATCH_ITEM + cost::of_storing(item.op.bytes())).sum()
     };
@@ -43,7 +45,7 @@ pub async fn submit(
     let only_read = streams_only_read(&items);
     let mut calls = Vec::with_capacity(items.len());
     let mut items = items.into_iter();
-    let mut last_deletions = last_deletions.into_iter();
+    let mut terms = terms.into_iter();
     while items.len() > 0 {
         let count = items.len().min(ITEMS_PER_YIELD);
         work.acquire_cpu(cost_of(&items.as_slice()[..count])).await;
@@ -53,13 +55,16 @@ pub async fn submit(
             Err(_) => break,
         }
         calls.extend(items.by_ref().take(count).map(|Item { name, op }| {
-            let is_read = matches!(op, Op::Read(_));
-            let last_deletion = last_deletions.next().flatten();
-            let call = match last_deletion.is_none() && only_read.contains(&name) {
-                true => streams.call(name, op).left_future(),
-                false => ordered.call_conditional(name, op, last_deletion).right_future(),
+            let kind = match op {
+                Op::Read(_) => SubmittedCall::Read,
+                Op::Append(Append { if_next: Some(_), .. }) => SubmittedCall::ConditionalAppend,
+                _ => SubmittedCall::Other,
             };
-            if is_read { SubmittedCall::Read(call) } else { SubmittedCall::Other(call) }
+            let terms = terms.next().unwrap_or_default();
+            kind(match only_read.contains(&name) {
+                true => streams.call_conditional(name, op, terms),
+                false => ordered.call_conditional(name, op, terms),
+            })
         }));
     }
     Ok(calls)
@@ -76,13 +81,13 @@ fn streams_only_read(items: &[Item]) -> BTreeSet<StreamName> {
     names
 }
 
-/// Waits for the calls. Returns their outcomes in order, and the memory that accounts for the
-/// records in them.
+/// Waits for the calls. Returns their outcomes in order, the tags of the conditional appends by their
+/// places, and the memory that accounts for the records in the outcomes.
 pub async fn collect(
-    mut calls: Vec<SubmittedCall<impl Future<Output = Outcome> + Unpin>>,
+    mut calls: Vec<SubmittedCall>,
     encoding: BatchEncoding,
     context: &RequestContext,
-) -> (Vec<Outcome>, Vec<Option<Arc<EvictableMemory>>>) {
+) -> (Vec<Outcome>, BTreeMap<usize, StreamTag>, Vec<Option<Arc<EvictableMemory>>>) {
     // Only a read can still be refused for lack of memory: a change has happened by the time that
     // it is answered.
     let charge = |mut read: Outcome| match &mut read {
@@ -96,19 +101,25 @@ pub async fn collect(
     // behind an item that waits.
     let reads = calls.iter_mut().filter_map(|call| match call {
         SubmittedCall::Read(read) => Some(read.map(charge)),
-        SubmittedCall::Other(_) => None,
+        SubmittedCall::ConditionalAppend(_) | SubmittedCall::Other(_) => None,
     });
     let (reads, memory): (Vec<_>, _) =
         join_all(reads.collect::<Vec<_>>()).await.into_iter().unzip();
     let mut reads = reads.into_iter();
     let mut outcomes = Vec::with_capacity(calls.len());
-    for call in calls {
+    let mut tags = BTreeMap::new();
+    for (index, call) in calls.into_iter().enumerate() {
         outcomes.extend(match call {
             SubmittedCall::Read(_) => reads.next(),
+            SubmittedCall::ConditionalAppend(mut call) => {
+                let (outcome, tag) = call.tagged().await;
+                tags.insert(index, tag);
+                Some(outcome)
+            }
             SubmittedCall::Other(call) => Some(call.await),
         });
     }
-    (outcomes, memory)
+    (outcomes, tags, memory)
 }
 
 /// Refuses the reads of a batch whose token has ended while they waited, since their records may be

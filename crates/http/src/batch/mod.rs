@@ -111,11 +111,9 @@ impl BatchCall {
         };
         Ok(match self {
             Self::Batch(encoding, coding) => {
-                let (mut items, last_deletions) = encoding.items(&body)?;
+                let (mut items, terms) = encoding.items(&body)?;
                 if let Some(memory) = &mut memory {
-                    memory.resize(
-                        body.len() + size_of_val(&items[..]) + size_of_val(&last_deletions[..]),
-                    );
+                    memory.resize(body.len() + size_of_val(&items[..]) + size_of_val(&terms[..]));
                 }
                 drop(body);
                 check_each(&items, |item| access.may_perform(&item.name, &item.op))?;
@@ -127,16 +125,16 @@ impl BatchCall {
                 let count = items.len();
                 access.while_valid(context.pay_for_items(count, has_reads, &mut memory)).await?;
                 let _for_results = context.reserve_response(count * RESULT_BYTES).await?;
-                let calls = submit(items, last_deletions, access, node, context).await?;
+                let calls = submit(items, terms, access, node, context).await?;
                 drop(memory);
-                let (mut outcomes, _for_records) = collect(calls, encoding, context).await;
+                let (mut outcomes, tags, _for_records) = collect(calls, encoding, context).await;
                 if access.check_unexpired().is_err() {
                     withhold_records(&mut outcomes);
                 }
                 // The token ended before the last items were submitted.
                 outcomes.resize(count, Err(Refusal::Unavailable));
                 freshet_metrics::count_batch(&outcomes);
-                let results = encoding.results(&outcomes).into();
+                let results = encoding.results(&outcomes, &tags).into();
                 drop(outcomes);
                 coding
                     .fill(response(encoding.media_type(json::MEDIA_TYPE)), results, node.host())

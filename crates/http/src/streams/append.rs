@@ -1,7 +1,7 @@
 //! `POST /v1/stream/{name}`: appends records to a stream, or closes it.
 
-use freshet_core::StreamName;
-use freshet_core::stream::{Ack, Answer, Append, Op};
+use freshet_core::stream::{Ack, Answer, Append, Op, Terms};
+use freshet_core::{Offset, StreamName, StreamTag};
 use freshet_node::Node;
 use http::StatusCode;
 
@@ -20,6 +20,7 @@ pub struct AppendRequest {
     /// Whether the request has a valid `Content-Type`. A request that only closes the stream needs
     /// none.
     has_content_type: bool,
+    if_next: Option<Offset>,
 }
 
 impl AppendRequest {
@@ -37,18 +38,19 @@ impl AppendRequest {
             content_type => content_type.and_then(Result::ok),
         };
         let has_content_type = content_type.is_some();
+        let if_next = fields.if_next()?;
         let append = Append {
             content_type: content_type.unwrap_or_default(),
             bodies: Default::default(),
             stamp: fields.stamp()?,
             writer_seq: fields.writer_seq()?,
-            if_next: fields.if_next()?,
+            if_next: if_next.map(|offset| offset.seq),
             or_create,
             retention: fields.retention()?,
             close: fields.closes(),
         };
         access.may_create_by(name, &append)?;
-        Ok(Self { append, has_content_type })
+        Ok(Self { append, has_content_type, if_next })
     }
 
     /// Reads the body, appends its records, and responds once they are durable.
@@ -60,23 +62,25 @@ impl AppendRequest {
         node: &Node,
         context: &RequestContext,
     ) -> Result<ResponseBuilder, ApiError> {
+        let terms = Terms::requiring(self.if_next);
         let append = self
             .with_body(&receive(upload, access, context).await?, node.config().max_record_bytes)?;
         let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
-        let call = {
+        let mut call = {
             let mut op = Op::Append(append);
             access.confine_producer(&name, &mut op);
-            node.streams(context.requester()).call(name, op)
+            node.streams(context.requester()).call_conditional(name, op, terms)
         };
-        match call.await? {
-            Answer::Appended(ack) => Ok(acknowledge(ack, producer_epoch)),
+        let (outcome, tag) = call.tagged().await;
+        match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {
+            Answer::Appended(ack) => Ok(acknowledge(ack, tag, producer_epoch)),
             _ => Err(ApiError::unexpected_answer()),
         }
     }
 
     /// Splits the body into records of at most `record_bytes`, and adds them to the operation.
     fn with_body(self, body: &[u8], record_bytes: usize) -> Result<Append, ApiError> {
-        let Self { append, has_content_type } = self;
+        let Self { append, has_content_type, .. } = self;
         match body {
             [] if append.close => Ok(append),
             [] => {
@@ -96,7 +100,7 @@ impl AppendRequest {
 }
 
 /// The response to an append that has succeeded.
-fn acknowledge(ack: Ack, producer_epoch: Option<u64>) -> ResponseBuilder {
+fn acknowledge(ack: Ack, tag: StreamTag, producer_epoch: Option<u64>) -> ResponseBuilder {
     // An idempotent producer gets 200 for new records and 204 for a duplicate. Every other client
     // gets 204.
     let stored = !ack.duplicate && ack.records.as_ref().is_some_and(|records| !records.is_empty());
@@ -107,7 +111,7 @@ fn acknowledge(ack: Ack, producer_epoch: Option<u64>) -> ResponseBuilder {
         .flag(STREAM_CLOSED, ack.closed_at.is_some());
     if let Some(records) = ack.records {
         response = response
-            .offset(STREAM_NEXT_OFFSET, records.end)
+            .offset(STREAM_NEXT_OFFSET, tag.at(records.end))
             .number(FRESHET_FIRST_SEQ, records.start.0)
             .number(FRESHET_RECORD_COUNT, records.end - records.start);
     }

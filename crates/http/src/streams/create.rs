@@ -58,14 +58,14 @@ impl CreateRequest {
         let is_fork = fork.is_some();
         let streams = node.streams(context.requester());
         let body = receive(upload, access, context).await?;
-        let outcome = match fork {
+        let (outcome, tag) = match fork {
             // Boxed, so that no other request's future has to make room for it.
             Some(fork) => Box::pin(fork::create(name, fork, body, access, streams, node)).await?,
             None => {
                 let bodies =
                     records::split(&body, &settings.content_type, node.config().max_record_bytes)?;
                 drop(body);
-                streams.call(name, Op::Create(Create { settings, bodies, closed })).await
+                streams.call(name, Op::Create(Create { settings, bodies, closed })).tagged().await
             }
         };
         match outcome {
@@ -81,7 +81,7 @@ impl CreateRequest {
             // The protocol wants a 409, as for a stream that exists.
             Err(gone @ Refusal::Gone) => Ok(ResponseBuilder::from(ApiError::conflict(gone))
                 .static_header(FRESHET_REFUSAL_REASON, "gone")),
-            Err(refusal) => Err(refusal.into()),
+            Err(refusal) => Err(ApiError::Refused(refusal, tag)),
         }
     }
 }

@@ -12,8 +12,8 @@ pub fn describe(status: StatusCode, info: &Info) -> ResponseBuilder {
     let response = ResponseBuilder::new(status)
         .static_header(CACHE_CONTROL, "no-store")
         .content_type(&info.settings.content_type)
-        .offset(STREAM_NEXT_OFFSET, info.next)
-        .offset(FRESHET_FIRST_OFFSET, info.first)
+        .offset(STREAM_NEXT_OFFSET, info.offset(info.next))
+        .offset(FRESHET_FIRST_OFFSET, info.offset(info.first))
         .number(FRESHET_STREAM_EPOCH, info.epoch.0)
         .text(FRESHET_STREAM_ID, info.id.to_string())
         .flag(STREAM_CLOSED, info.closed);

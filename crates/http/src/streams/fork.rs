@@ -1,8 +1,8 @@
 //! A PUT that forks another stream.
 
-use freshet_core::StreamName;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Expiry, Op, Outcome, Refusal};
+use freshet_core::{StreamName, StreamTag};
 use freshet_node::{Node, Streams};
 
 use super::path::name_in;
@@ -27,8 +27,10 @@ pub fn parse(fields: &WriteHeaders, access: &Access) -> Result<Option<Box<Fork>>
     let sub_offset = sub_offset.map(|text| notation::number("Stream-Fork-Sub-Offset", text));
     let last_deletion =
         last_deletion.map(|it| notation::last_deletion("Freshet-Last-Deletion", it));
+    let offset = offset.map(|text| notation::offset("Stream-Fork-Offset", text)).transpose()?;
     Ok(Some(Box::new(Fork {
-        offset: offset.map(|text| notation::offset("Stream-Fork-Offset", text)).transpose()?,
+        offset: offset.map(|offset| offset.seq),
+        tag: offset.map_or(StreamTag::ANY, |offset| offset.tag),
         sub_offset: sub_offset.transpose()?.unwrap_or(0),
         content_type: fields.content_type().transpose()?,
         expiry: Some(fields.expiry()?).filter(|expiry| *expiry != Expiry::Never),
@@ -46,7 +48,7 @@ fn source_name(path: &[u8]) -> Result<StreamName, ApiError> {
     StreamName::new(&notation::unescape(name)?).map_err(ApiError::bad_request)
 }
 
-/// Creates the fork, with the body's records after those that it inherits.
+/// Creates the fork, with the body's records after those that it inherits. Also gives the source's tag.
 pub async fn create(
     name: StreamName,
     mut fork: Box<Fork>,
@@ -54,7 +56,7 @@ pub async fn create(
     access: &Access,
     streams: Streams<'_>,
     node: &Node,
-) -> Result<Outcome, ApiError> {
+) -> Result<(Outcome, StreamTag), ApiError> {
     let may_inherit_anything =
         [Right::Delete, Right::Trim].into_iter().all(|right| access.may(right, &name).is_ok());
     // A body without a `Content-Type` is split into records by the source's type.
@@ -63,7 +65,7 @@ pub async fn create(
         let source = match inspect_source(&name, &fork.source, streams).await {
             Ok(Answer::Found(info)) => info.settings,
             Ok(_) => return Err(ApiError::unexpected_answer()),
-            Err(refusal) => return Ok(Err(refusal)),
+            Err(refusal) => return Ok((Err(refusal), StreamTag::ANY)),
         };
         access.may_create_with(&name, &source)?;
         if needs_type {
@@ -75,7 +77,7 @@ pub async fn create(
         fork.bodies = records::split(&body, content_type, node.config().max_record_bytes)?;
     }
     drop(body);
-    Ok(streams.fork(name, *fork).await)
+    Ok(streams.fork_tagged(name, *fork).await)
 }
 
 /// Inspects the source, to learn its settings. A retried request may find the source deleted

@@ -20,8 +20,8 @@ mod write;
 use std::sync::Arc;
 
 use freshet_admission::cost;
-use freshet_core::stream::{Answer, Op};
-use freshet_core::{Seq, StreamName};
+use freshet_core::stream::{Answer, Op, Terms};
+use freshet_core::{Offset, StreamName};
 use freshet_node::Node;
 use http::request::Parts;
 use http::{Method, StatusCode};
@@ -51,7 +51,7 @@ enum StreamOperation {
     Append(append::AppendRequest),
     Read(read::ReadRequest),
     Inspect,
-    Trim { before: Seq },
+    Trim { before: Offset },
     Delete,
 }
 
@@ -94,7 +94,7 @@ impl StreamRequest {
         node: &Node,
         context: &Arc<RequestContext>,
     ) -> Result<ResponseBuilder, ApiError> {
-        let op = match self.operation {
+        let (op, offset) = match self.operation {
             StreamOperation::Create(create) => {
                 return create.respond(self.name, upload, access, node, context).await;
             }
@@ -105,14 +105,15 @@ impl StreamRequest {
                 upload.ignore(cost::REQUEST, context).await;
                 return read.respond(self.name, access, node, context).await;
             }
-            StreamOperation::Inspect => Op::Inspect,
-            StreamOperation::Trim { before } => Op::Trim { before },
-            StreamOperation::Delete => Op::Delete,
+            StreamOperation::Inspect => (Op::Inspect, None),
+            StreamOperation::Trim { before } => (Op::Trim { before: before.seq }, Some(before)),
+            StreamOperation::Delete => (Op::Delete, None),
         };
         let status = if op.is_change() { StatusCode::NO_CONTENT } else { StatusCode::OK };
         upload.ignore(cost::REQUEST, context).await;
         access.check_unexpired()?;
-        match node.streams(context.requester()).call(self.name, op).await? {
+        let streams = node.streams(context.requester());
+        match streams.call_conditional(self.name, op, Terms::requiring(offset)).await? {
             Answer::Found(info) => Ok(describe::describe(status, &info)),
             Answer::Deleted => Ok(ResponseBuilder::new(status)),
             _ => Err(ApiError::unexpected_answer()),

@@ -1,6 +1,6 @@
 //! The query strings of a read and of a trim.
 
-use freshet_core::Seq;
+use freshet_core::Offset;
 use freshet_core::stream::Start;
 
 use super::format::ReadFormat;
@@ -71,7 +71,9 @@ fn start(key: &str, value: &str) -> Result<Start, ApiError> {
         ("since", time) => notation::time(key, time).map(Start::Time),
         (_, b"-1") => Ok(Start::Oldest),
         (_, b"now") => Ok(NOW),
-        (_, offset) => notation::offset("`offset` -1, now, or", offset).map(Start::At),
+        (_, offset) => {
+            notation::offset("`offset`, unless it is -1 or now", offset).map(Start::from)
+        }
     }
 }
 
@@ -85,7 +87,7 @@ fn mode(value: &str) -> Result<LiveMode, ApiError> {
 
 /// Parses the offset of a trim. A DELETE with any other query is an error, so a misspelt trim does
 /// not delete the stream.
-pub fn trim_point(query: &str) -> Result<Seq, ApiError> {
+pub fn trim_point(query: &str) -> Result<Offset, ApiError> {
     let advice = "use ?before=<offset> to trim the stream, or no query at all to delete it";
     let offset = query.strip_prefix("before=").ok_or_else(|| ApiError::bad_request(advice))?;
     notation::offset("`before`", notation::unescape(offset)?.as_bytes())

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use freshet_core::StreamName;
 use freshet_core::stream::{Answer, Chunk, Op, Refusal, Start};
+use freshet_core::{Offset, StreamName};
 use freshet_host::Host;
 use freshet_node::{Node, Tail};
 use http::StatusCode;
@@ -13,7 +13,6 @@ use tokio::time::Instant;
 
 use super::format::ReadFormat;
 use super::query::{LiveMode, NOW, ReadQuery};
-use super::sse::EventId;
 use super::{cursor, sse};
 use crate::auth::Access;
 use crate::compression::{ContentCoding, MIN_COMPRESSED_BYTES, vary};
@@ -35,14 +34,14 @@ pub struct ReadRequest {
     cached: Option<Box<[u8]>>,
     coding: ContentCoding,
     /// Where an `EventSource` was before it reconnected.
-    resumes: Option<EventId>,
+    resumes: Option<Offset>,
 }
 
 impl ReadRequest {
     pub fn parse(head: &Parts) -> Result<Self, ApiError> {
         let query = ReadQuery::parse(head.uri.query().unwrap_or_default())?;
         let is_sse = query.live == Some(LiveMode::Sse);
-        let resumes = if is_sse { EventId::of(&head.headers)? } else { None };
+        let resumes = if is_sse { sse::last_event_id(&head.headers)? } else { None };
         let cached = head.headers.get(IF_NONE_MATCH).map(|tags| tags.as_bytes().into());
         Ok(Self { query, cached, coding: ContentCoding::accepted(&head.headers), resumes })
     }
@@ -65,7 +64,9 @@ impl ReadRequest {
         let streams = node.streams(context.requester());
         let Some(mode) = self.query.live else {
             loop {
-                let response = match streams.call(name.clone(), Op::read(self.query.from)).await? {
+                let (outcome, tag) =
+                    streams.call(name.clone(), Op::read(self.query.from)).tagged().await;
+                let response = match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {
                     Answer::Read(chunk) => self.render(chunk, node.host(), context).await,
                     _ => Err(ApiError::unexpected_answer()),
                 };
@@ -76,16 +77,13 @@ impl ReadRequest {
         };
         // A live read has one tail throughout, so that a start such as `now` is resolved only once.
         let mut tail = streams.tail(name, self.query.from).skipping_early_records();
-        if let Some(id) = self.resumes {
-            tail.continue_at(id.next);
+        if let Some(offset) = self.resumes {
+            tail.resume_at(offset);
         }
         let ReadQuery { format, cursor, .. } = self.query;
         match mode {
             LiveMode::LongPoll => self.respond_to_poll(tail, access, node.host(), context).await,
-            LiveMode::Sse => {
-                let stream = self.resumes.and_then(|id| id.stream);
-                sse::respond(tail, stream, format, cursor, access, node, context).await
-            }
+            LiveMode::Sse => sse::respond(tail, format, cursor, access, node, context).await,
         }
     }
 
@@ -100,8 +98,9 @@ impl ReadRequest {
             let chunk = tokio::select! {
                 biased;
                 error = access.invalidated() => return Err(error),
-                chunk = long_poll(&mut tail, context) => chunk?,
+                chunk = long_poll(&mut tail, context) => chunk,
             };
+            let chunk = chunk.map_err(|refusal| ApiError::Refused(refusal, tail.tag()))?;
             if chunk.spans.is_empty() {
                 break position_headers(StatusCode::NO_CONTENT, &chunk)
                     .static_header(CACHE_CONTROL, "no-store");
@@ -194,7 +193,7 @@ async fn long_poll(tail: &mut Tail, context: &RequestContext) -> Result<Chunk, R
 /// A response with the headers that give the reader's position after this chunk.
 fn position_headers(status: StatusCode, chunk: &Chunk) -> ResponseBuilder {
     ResponseBuilder::for_read(status)
-        .offset(STREAM_NEXT_OFFSET, chunk.end())
+        .offset(STREAM_NEXT_OFFSET, chunk.next_offset())
         .flag(STREAM_UP_TO_DATE, chunk.is_up_to_date())
         .flag(STREAM_CLOSED, chunk.is_final())
 }

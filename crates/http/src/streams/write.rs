@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use freshet_core::batch::MAX_WRITER_SEQ_BYTES;
 use freshet_core::stream::{ContentType, Expiry, ProducerId, Retention, Stamp};
-use freshet_core::{Bodies, Seq};
+use freshet_core::{Bodies, Offset};
 use http::HeaderMap;
 
 use crate::auth::Access;
@@ -128,7 +128,7 @@ impl<'a> WriteHeaders<'a> {
         }
     }
 
-    pub fn if_next(&self) -> Result<Option<Seq>, ApiError> {
+    pub fn if_next(&self) -> Result<Option<Offset>, ApiError> {
         self.if_next.map(|text| notation::offset("Freshet-If-Next", text)).transpose()
     }
 }

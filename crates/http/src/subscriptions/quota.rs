@@ -49,7 +49,7 @@ pub async fn admit(
 ) -> Result<(), ApiError> {
     let store = StateStream { streams: service.node.streams(state.tenant), name };
     let room = check_room(store, state.creator.as_ref().map(|_| state.tenant)).await;
-    if let Err(ApiError::Refused(_)) = room {
+    if let Err(ApiError::Refused(..)) = room {
         // The count has failed. A retry admits the subscription, or else the next takeover.
         return room;
     }

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_admission::Tenant;
-use freshet_core::{NodeEpoch, Seq, StreamId, StreamName, Timestamp};
+use freshet_core::{NodeEpoch, Offset, Seq, StreamId, StreamName, StreamTag, Timestamp};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::config::SubscriptionConfig;
-use crate::offset::Offset;
 use crate::tenancy::Principal;
 use crate::timing::{
     MAX_WAKE_RETRY_PAUSE, MIN_WAKE_RETRY_PAUSE, UNCLAIMED_WAKE_LASTS, WAKE_LEASE_GRACE,
@@ -116,8 +115,12 @@ impl StreamLink {
         self.tail > self.acked
     }
 
+    fn tag(&self) -> StreamTag {
+        self.stream.map_or(StreamTag::ANY, StreamTag::of)
+    }
+
     pub fn to_json(&self, name: &StreamName, tail: Seq) -> Value {
-        let text = |seq| String::from_utf8_lossy(Offset::from(seq).as_bytes()).into_owned();
+        let text = |seq| self.tag().at(seq).to_string();
         json!({
             "path": name,
             "link_type": if self.is_explicit { "explicit" } else { "glob" },
@@ -240,11 +243,15 @@ impl SubscriptionState {
     }
 
     /// A worker may have read beyond the offered tail. That counts only if the link has a stream, since it
-    /// could not tell that stream's successor otherwise.
-    pub fn acknowledge(&mut self, name: &StreamName, offset: Seq) {
+    /// could not tell that stream's successor otherwise. An offset of another stream acknowledges none of this one's records.
+    pub fn acknowledge(&mut self, name: &StreamName, Offset { seq, tag }: Offset) {
         let Some(link) = self.links.get_mut(name) else { return };
         let Some(offered) = link.offered else { return };
-        let known = if link.stream.is_some() { offset } else { offset.min(offered) };
+        let known = match link.stream {
+            None => seq.min(offered),
+            Some(_) if [StreamTag::ANY, link.tag()].contains(&tag) => seq,
+            Some(_) => return,
+        };
         link.acked = link.acked.max(known);
     }
 
@@ -338,10 +345,27 @@ mod tests {
         let seen = |stream, tail| TailObservation { name: name.clone(), stream, first: tail, tail };
         state.link_explicitly(&seen(None, Seq(0)));
         state.begin_wake();
-        state.acknowledge(&name, Seq(3));
+        state.acknowledge(&name, Seq(3).into());
         state.observe_inspection(&seen(None, Seq(0)));
         state.observe_inspection(&seen(Some(StreamId::default()), Seq(2)));
         assert_eq!(state.links[&name].acked..state.links[&name].tail, Seq(0)..Seq(2));
+    }
+
+    #[test]
+    fn a_deleted_streams_offset_acknowledges_nothing_in_a_later_wake() {
+        let mut state = new_state();
+        let name = StreamName::new("s/1").unwrap();
+        let offered = |state: &mut SubscriptionState, serial, tail| {
+            let stream = Some(StreamId { serial, ..StreamId::default() });
+            state.observe(&TailObservation { name: name.clone(), stream, first: Seq(0), tail });
+            state.begin_wake();
+            state.offered_streams()[0]["tail_offset"].as_str().unwrap().parse().unwrap()
+        };
+        let (old, new) = (offered(&mut state, 1, Seq(3)), offered(&mut state, 2, Seq(5)));
+        state.acknowledge(&name, old);
+        assert_eq!(state.links[&name].acked, Seq(0));
+        state.acknowledge(&name, new);
+        assert_eq!(state.links[&name].acked, Seq(5));
     }
 
     #[test]

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, MemoryPool};
-use freshet_core::Span;
 use freshet_core::stream::fork::{Ancestor, ForkReply, Lineage, SourceRange};
 use freshet_core::stream::{Answer, Outcome, Refusal, Shortage};
+use freshet_core::{Span, StreamTag};
 use freshet_host::{Event, Host};
 
 use crate::admission::TrafficClass;
@@ -16,6 +16,8 @@ use crate::peer::wire::{CallKey, PeerResponse};
 pub(crate) struct Responder {
     pub caller: Caller,
     pub key: CallKey,
+    /// The tag of the stream against which the call was decided.
+    pub tag: StreamTag,
     pub class: TrafficClass,
     /// Whether the call is a tail's. Its records go ahead of other reads', in chunks that suit the
     /// link.
@@ -42,16 +44,16 @@ impl Responder {
     /// Sends the answer. If the link has become congested, a tenant that holds much memory gets a
     /// refusal in place of its records.
     pub fn send(self, outcome: Outcome) {
-        let Self { caller, key, is_tail, memory, .. } = self;
+        let Self { caller, key, tag, is_tail, memory, .. } = self;
         if !outcome.as_ref().is_ok_and(|answer| bulk_bytes(answer) > 0) {
-            return caller.send(PeerResponse::Answer(key, outcome));
+            return caller.send(PeerResponse::Answer(key, outcome, tag));
         }
         let memory = memory.expect("a large answer is sent only with its memory reserved");
         if matches!(outcome, Ok(Answer::Read(_))) && !caller.has_room_for(&memory) {
             let refusal = Refusal::Overloaded(Shortage::Memory);
-            return caller.send(PeerResponse::Answer(key, Err(refusal)));
+            return caller.send(PeerResponse::Answer(key, Err(refusal), tag));
         }
-        let answer = PeerResponse::Answer(key, outcome);
+        let answer = PeerResponse::Answer(key, outcome, tag);
         let unsent = if is_tail { caller.try_send(answer, memory.bytes()) } else { Some(answer) };
         if let Some(answer) = unsent {
             caller.send_bulk(answer, memory);
@@ -89,7 +91,9 @@ fn fork_reply_bytes(reply: &ForkReply) -> usize {
             fork_refs.chain(page.lineage.as_ref().map(Lineage::distant_bytes)).sum()
         }
         ForkReply::Taken(_, lineage) => lineage.distant_bytes(),
-        ForkReply::RefAdded { distant, .. } => distant.iter().map(Ancestor::bytes).sum(),
+        ForkReply::RefAdded { distant, originals, .. } => {
+            distant.iter().map(Ancestor::bytes).sum::<usize>() + size_of_val(&originals[..])
+        }
         ForkReply::Inherited { sources, .. } => {
             let distant = sources.iter().skip(1);
             distant.map(|(name, _)| size_of::<SourceRange>() + name.as_str().len()).sum()

@@ -4,10 +4,10 @@ use freshet_admission::Tenant;
 use freshet_core::cluster::{ClusterMap, Moment};
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::ForkStep;
-use freshet_core::stream::{Op, Outcome, Read, Refusal, Stamp};
+use freshet_core::stream::{Op, Outcome, Read, Refusal, Stamp, Terms};
 use freshet_core::{
     BatchNo, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, Span, StreamEpoch, StreamId,
-    StreamName,
+    StreamName, StreamTag,
 };
 use serde::{Deserialize, Serialize};
 
@@ -91,8 +91,7 @@ pub struct Call {
     pub epoch: StreamEpoch,
     /// When the call was first sent, if that attempt may have taken effect.
     pub first_sent: Option<LogicalTime>,
-    /// The client's condition: the call is refused if the name has had a later deletion than this.
-    pub last_deletion: Option<LogicalTime>,
+    pub terms: Terms,
     pub class: TrafficClass,
     pub kind: CallKind,
 }
@@ -106,7 +105,7 @@ impl Call {
             name,
             epoch,
             first_sent: None,
-            last_deletion: None,
+            terms: Terms::default(),
             class,
             kind,
         }
@@ -183,7 +182,8 @@ pub struct CallKey {
 /// A message from an owner to a relay.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PeerResponse {
-    Answer(CallKey, Outcome),
+    /// A call's outcome, and the tag of the stream whose numbers are in it.
+    Answer(CallKey, Outcome, StreamTag),
     /// The call has had no effect, because the shard's epoch that it named is over or ending.
     NotOwner(CallKey),
     Update(StreamName, Update),

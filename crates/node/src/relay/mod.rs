@@ -31,7 +31,7 @@ use freshet_core::{NodeEpoch, StreamId};
 use freshet_host::{Network, Task, ThreadPool};
 use futures::future::BoxFuture;
 
-pub use self::calls::OrderedCalls;
+pub use self::calls::{CallFuture, OrderedCalls};
 use self::calls::{CallTable, DeferredCalls};
 use self::feed::FeedClient;
 pub(crate) use self::feed::commit;
@@ -134,8 +134,8 @@ impl Relay {
 impl LinkObserver for Relay {
     fn on_response(&self, link: &Arc<PeerLink>, response: PeerResponse) {
         match response {
-            PeerResponse::Answer(key, outcome) => {
-                self.calls.receive_answer(link, key, outcome, |read, referral| {
+            PeerResponse::Answer(key, outcome, tag) => {
+                self.calls.receive_answer(link, key, outcome, tag, |read, referral| {
                     self.inherited_reader.complete(read, referral);
                 });
             }

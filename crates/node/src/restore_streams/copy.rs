@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use freshet_core::batch::{self, ConditionalItem, Invalid, Item};
-use freshet_core::stream::{Answer, Append, Op, Outcome, ProducerId, Refusal, Stamp};
+use freshet_core::stream::{Answer, Append, OffsetTerm, Op, Outcome, ProducerId, Refusal, Stamp};
 use freshet_core::{Bodies, Headers, LogicalTime, Record, Seq, StreamName};
 use freshet_storage::ReadError;
 use freshet_storage::backup::{
@@ -219,7 +219,9 @@ impl StreamCopy {
             (CopyStep::Replace, LiveStream::Found { last_deletion }) => Some(last_deletion),
             _ => None,
         };
-        Ok(ConditionalItem { item: Item { name: self.name.clone(), op }, last_deletion })
+        let offsets = matches!(op, Op::Import(_) | Op::Replace(_))
+            .then(|| Box::new(OffsetTerm::CopyOf(self.saved.head.originals_of_copy())));
+        Ok(ConditionalItem { item: Item { name: self.name.clone(), op }, last_deletion, offsets })
     }
 
     /// Takes in the answer to the last item. Returns the stream's outcome, unless items remain.

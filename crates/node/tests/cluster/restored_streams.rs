@@ -13,7 +13,7 @@ use freshet_core::stream::{
     Answer, Append, ContentType, Create, Expiry, Info, Op, ProducerId, Refusal, Retention,
     Settings, Stamp, Start,
 };
-use freshet_core::{Bodies, Headers, Record, Seq, StreamName};
+use freshet_core::{Bodies, Headers, Offset, Record, Seq, StreamName};
 use freshet_host::{Host, RealMachine};
 use freshet_node::{
     ItemOutcome, Node, StreamOutcome, StreamRestore, StreamSelection, finish_spooled,
@@ -43,9 +43,9 @@ pub fn select(new_prefix: &str, overwrite: bool) -> StreamSelection {
 /// Makes a batch call.
 pub async fn send(node: &Node, items: Vec<ConditionalItem>) -> Vec<ItemOutcome> {
     let calls =
-        items.into_iter().map(|ConditionalItem { item: Item { name, op }, last_deletion }| {
+        items.into_iter().map(ConditionalItem::into_parts).map(|(Item { name, op }, terms)| {
             check_op(&op).unwrap();
-            node.ordered_calls().call_conditional(name, op, last_deletion)
+            node.ordered_calls().call_conditional(name, op, terms)
         });
     join_all(calls).await.into_iter().map(Ok).collect()
 }
@@ -601,4 +601,69 @@ async fn a_spooled_copy_goes_to_no_stream_but_the_one_that_it_has_begun() {
     create(&node, &name(0)).await;
     assert_eq!(finish(&node, &spool).await, []);
     assert_eq!(read_all(&node, &name(0)).await.unwrap(), [""; 0]);
+}
+
+async fn end_of(node: &Node, name: StreamName) -> Offset {
+    let Ok(Answer::Found(info)) = node.call(name, Op::Inspect).await else { panic!() };
+    info.offset(info.next)
+}
+
+/// The highest number up to `end` at which the stream accepts an offset with that one's tag.
+async fn accepted_up_to(node: &Node, name: StreamName, end: Offset) -> Option<u64> {
+    let read = |seq| node.call(name.clone(), Op::read(end.at_most(Seq(seq)).into()));
+    let outcomes = join_all((0..=end.seq.0).map(read)).await;
+    let accepted = outcomes.iter().take_while(|it| it.is_ok()).count();
+    assert!(outcomes[accepted..].iter().all(|it| *it == Err(Refusal::OtherStream)), "{outcomes:?}");
+    (accepted as u64).checked_sub(1)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_stream_accepts_its_originals_offsets_up_to_the_backups_end() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let grow = async |name: StreamName, counters: std::ops::Range<u64>| {
+        for counter in counters {
+            append(node, &name, counter, "record").await;
+        }
+    };
+    create(node, &name(0)).await;
+    grow(name(0), 0..3).await;
+    node.fork(name(1), Fork { offset: Some(Seq(2)), ..Fork::of(name(0)) }).await.unwrap();
+    grow(name(1), 0..2).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    grow(name(1), 2..4).await;
+    let (source, original) = (end_of(node, name(0)).await, end_of(node, name(1)).await);
+
+    let only_the_fork = StreamSelection { prefix: "streams/1".into(), ..select("streams/1", true) };
+    assert_eq!(
+        restore(node, (&vault, &backup), only_the_fork).await[&name(1)],
+        StreamOutcome::Restored
+    );
+    grow(name(1), 0..3).await;
+    node.fork(name(2), Fork { offset: Some(Seq(3)), ..Fork::of(name(1)) }).await.unwrap();
+    grow(name(2), 0..3).await;
+    // The second backup has only what was stored, so its copies show that the originals are.
+    restore(node, (&vault, &vault.take().await), select("again/", false)).await;
+    for (stream, shared) in [(name(1), 4), (name(2), 3), (renamed(1), 4), (renamed(2), 3)] {
+        assert_eq!(accepted_up_to(node, stream.clone(), original).await, Some(shared), "{stream}");
+        assert_eq!(accepted_up_to(node, stream, source).await, Some(2));
+    }
+    assert_eq!(accepted_up_to(node, renamed(0), original).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_another_client_has_cut_short_accepts_no_offset_among_that_ones_records() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    // Each record fills one of the restore's appends.
+    for counter in 0..2 {
+        append(node, &name(0), counter, &"x".repeat(600 << 10)).await;
+    }
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    restore_until(node, (&vault, &backup), select("again/", false), 1).await.unwrap_err();
+    append(node, &renamed(0), 0, "another client's").await;
+    assert_eq!(accepted_up_to(node, renamed(0), end_of(node, name(0)).await).await, Some(1));
 }

@@ -186,3 +186,25 @@ async fn json_with_a_byte_order_mark_is_stored_without_it() {
     assert_eq!(shell.text("read s").await, "\"é\"\n".repeat(3));
     cluster.stop().await.unwrap();
 }
+
+#[tokio::test]
+async fn a_printed_offset_reads_forks_and_trims_only_its_own_stream() {
+    let (cluster, shell) = start(1).await;
+    let save = async || {
+        succeeded(shell.feed("append s --create", "1 2").await);
+        shell.json("read s --limit 1").await["next_offset"].as_str().unwrap().to_owned()
+    };
+    let old = save().await;
+    shell.text("rm s").await;
+    let own = save().await;
+    for command in
+        ["read s --from", "tail s --from", "trim s --before", "create f --fork-of s --before"]
+    {
+        shell.refuses(&format!("{command} {old}"), 3, "stream").await;
+    }
+    assert_eq!(shell.text("read s").await, "1\n2\n");
+    assert_eq!(shell.text(&format!("read s --from {own}")).await, "2\n");
+    assert_eq!(shell.json(&format!("create f --fork-of s --before {own}")).await["next"], 1);
+    assert_eq!(shell.json(&format!("trim s --before {own}")).await["first"], 1);
+    cluster.stop().await.unwrap();
+}

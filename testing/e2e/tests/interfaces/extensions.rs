@@ -4,13 +4,14 @@ use std::io::Read;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use freshet_client::{Client, Item, Op, StreamName};
+use freshet_client::{Client, Item, Op, Seq, StreamName};
 use freshet_harness::Cluster;
 use futures::TryStreamExt;
 use reqwest::{Method, RequestBuilder, Response};
 use serde_json::{Value, json};
 
 use crate::balanced_cluster;
+use crate::offsets::offset_in;
 
 /// The stream `s`, through a node that does not own it.
 struct Api {
@@ -130,7 +131,7 @@ async fn the_next_owner_trims_what_has_grown_old() -> Result<()> {
     };
     tokio::time::timeout(Duration::from_secs(60), trimmed).await??;
     let gone = expect(410, api.get(&format!("offset={}", offset(0)))).await?;
-    assert_eq!(gone.headers()["freshet-first-offset"], offset(1));
+    assert_eq!(offset_in(&gone, "freshet-first-offset").seq, Seq(1));
     api.cluster.stop().await
 }
 
@@ -213,10 +214,10 @@ async fn numbered_records_come_in_bounded_parts_and_none_is_skipped() -> Result<
     expect(201, api.write(Method::PUT, json!(vec![0; 70_000]))).await?;
     expect(204, api.write(Method::POST, json!(1))).await?;
     let part = expect(200, api.get("format=records")).await?;
-    assert_eq!(part.headers()["stream-next-offset"], offset(65_536));
+    assert_eq!(offset_in(&part, "stream-next-offset").seq, Seq(65_536));
     assert_eq!(part.headers().get("stream-up-to-date"), None);
     let rest = expect(200, api.get(&format!("format=records&offset={}", offset(65_536)))).await?;
-    assert_eq!(rest.headers()["stream-next-offset"], offset(70_001));
+    assert_eq!(offset_in(&rest, "stream-next-offset").seq, Seq(70_001));
     api.cluster.stop().await
 }
 

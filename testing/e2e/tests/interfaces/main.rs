@@ -7,6 +7,7 @@ mod feed;
 mod forks;
 mod headers;
 mod late_copies;
+mod offsets;
 
 use anyhow::Result;
 use freshet_harness::{Cluster, ClusterOptions};

@@ -99,14 +99,8 @@ async fn answer_to(node: &Node, request: &Value) -> Value {
         sent = sent.header(name, text(value));
     }
     let response = sent.body(text(&request["body"]).to_owned()).send().await.unwrap();
-    let headers = response.headers().iter().map(|(name, value)| {
-        let value = value.to_str().unwrap();
-        // Only an offset's first half is a record's number.
-        match value.split_once('_').filter(|_| name.as_str().ends_with("-offset")) {
-            Some((number, _)) => (name.as_str(), format!("{number}_{:016}", 0)),
-            None => (name.as_str(), value.to_owned()),
-        }
-    });
+    let headers =
+        response.headers().iter().map(|(name, value)| (name.as_str(), value.to_str().unwrap()));
     json!({"status": response.status().as_u16(), "headers": Value::from_iter(headers)})
 }
 
@@ -122,6 +116,10 @@ fn assert_has(actual: &Value, expected: &Value, place: &str) {
             for (index, item) in items.iter().enumerate() {
                 assert_has(&found[index], item, &format!("{place}[{index}]"));
             }
+        }
+        // Those releases wrote zeros in an offset's second half, which now names the stream.
+        (Value::String(found), Value::String(offset)) if place.ends_with("offset") => {
+            assert_eq!(found.split('_').next(), offset.split('_').next(), "{place}");
         }
         _ => assert_eq!(actual, expected, "{place}"),
     }

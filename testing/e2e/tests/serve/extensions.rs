@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::expect::{Expect, header};
 use crate::solo::Solo;
-use crate::stream::{Version, numbers, offset};
+use crate::stream::{Version, numbers, offset, seq_of};
 
 #[tokio::test]
 async fn an_append_creates_its_stream_only_when_asked_to() {
@@ -32,7 +32,7 @@ async fn of_two_appends_that_expect_the_same_offset_one_is_stored() {
     let post = |json| stream.post(json).header("freshet-if-next", offset(1));
     post("1").expect(204).await;
     let lost = post("2").expect(412).await;
-    assert_eq!(header(&lost, "stream-next-offset"), Some(&*offset(2)));
+    assert_eq!(header(&lost, "stream-next-offset").map(seq_of), Some(2));
     assert_eq!(stream.read("").await, json!([0, 1]));
 }
 
@@ -63,7 +63,7 @@ async fn trimmed_records_are_gone_and_the_others_keep_their_numbers() {
     stream.request(Method::DELETE, &format!("?before={}", offset(2))).expect(204).await;
 
     let gone = stream.get(&format!("?offset={}", offset(1))).expect(410).await;
-    assert_eq!(header(&gone, "freshet-first-offset"), Some(&*offset(2)));
+    assert_eq!(header(&gone, "freshet-first-offset").map(seq_of), Some(2));
     assert_eq!(numbers(&stream.post("3").expect(204).await), Some((3, 1)));
     assert_eq!(stream.read("?offset=-1").await, json!([2, 3]));
     assert_eq!(stream.read("?last=99").await, json!([2, 3]));
@@ -77,7 +77,7 @@ async fn an_events_id_resumes_its_own_stream_and_no_later_one_of_that_name() {
     stream.put("[0, 1]").expect(201).await;
     let first = tail().expect(200).await.chunk().await.unwrap().unwrap();
     let id = str::from_utf8(&first).unwrap().lines().next().unwrap().strip_prefix("id:").unwrap();
-    assert_eq!(id.split(':').next(), Some(&*offset(2)));
+    assert_eq!(id.split(':').next().map(seq_of), Some(2));
 
     stream.post("2").header("stream-closed", "true").expect(204).await;
     for id in [id, &offset(2)] {

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use crate::expect::{Expect, header};
 use crate::solo::{PATIENCE, Solo};
-use crate::stream::{Stream, VERSIONS, Version, numbers, offset};
+use crate::stream::{Stream, VERSIONS, Version, numbers, seq_of};
 
 #[tokio::test]
 async fn a_node_with_no_set_up_keeps_records_and_producers_through_kill_9() {
@@ -95,7 +95,7 @@ async fn sigterm_ends_live_reads_without_an_error() {
 
     cluster.terminate(0).await.unwrap();
     for (poll, events) in reads {
-        assert_eq!(header(&poll.await.unwrap(), "stream-next-offset"), Some(&*offset(1)));
+        assert_eq!(header(&poll.await.unwrap(), "stream-next-offset").map(seq_of), Some(1));
         assert!(events.text().await.unwrap().ends_with("\"upToDate\":true}\n\n"));
     }
     assert_eq!(Stream::new(&nodes[1].url, "s", Version::Http1).read("").await, json!([1]));

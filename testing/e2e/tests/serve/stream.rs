@@ -1,5 +1,6 @@
 //! One stream as a stock HTTP client sees it.
 
+use freshet_client::{Offset, StreamTag};
 use reqwest::{Client, Method, RequestBuilder, Response};
 use serde_json::Value;
 
@@ -66,7 +67,14 @@ impl Stream {
 pub fn numbers(response: &Response) -> Option<(u64, u64)> {
     let number = |name| header(response, name).map(|text| text.parse::<u64>().unwrap());
     let numbers = number("freshet-first-seq").zip(number("freshet-record-count"));
-    let next = numbers.map(|(first, count)| offset(first + count));
-    assert_eq!(header(response, "stream-next-offset"), next.as_deref());
+    let next = numbers.map(|(first, count)| first + count);
+    assert_eq!(header(response, "stream-next-offset").map(seq_of), next);
     numbers
+}
+
+/// The record's number in an offset, which must name its stream too.
+pub fn seq_of(offset: &str) -> u64 {
+    let Offset { seq, tag } = offset.parse().unwrap();
+    assert_ne!(tag, StreamTag::ANY);
+    seq.0
 }

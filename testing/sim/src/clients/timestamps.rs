@@ -14,7 +14,7 @@ pub struct Timestamps(BTreeMap<(StreamId, Seq), Timestamp>);
 impl Timestamps {
     pub fn check_start(&self, from: Start, Chunk { info, start, spans }: &Chunk) {
         let is_right = match from {
-            Start::At(seq) => *start == seq,
+            Start::At(seq) | Start::Offset(freshet_core::Offset { seq, .. }) => *start == seq,
             Start::Oldest => *start == info.first,
             Start::Last(count) => *start == Seq(info.next.0.saturating_sub(count)).max(info.first),
             Start::Time(since) => {

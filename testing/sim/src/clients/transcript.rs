@@ -31,6 +31,7 @@ pub fn micros(time: Duration) -> Micros {
 pub fn start_of(from: Start) -> Option<u64> {
     match from {
         Start::At(seq) => Some(seq.0),
+        Start::Offset(offset) => Some(offset.seq.0),
         Start::Oldest | Start::Last(_) | Start::Time(_) => None,
     }
 }
@@ -221,7 +222,7 @@ impl Transcript {
             Ok(word @ (Answer::Fork(_) | Answer::LookedUp { .. })) => {
                 panic!("a client was told {word:?}")
             }
-            Err(Refusal::DeletedSince { .. } | Refusal::TimeStepped) => {
+            Err(Refusal::DeletedSince { .. } | Refusal::TimeStepped | Refusal::OtherStream) => {
                 panic!("a call without a condition has failed it")
             }
             Err(Refusal::Gone) => Reply::Gone,

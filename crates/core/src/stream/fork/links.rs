@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{ForkRef, Lineage};
+use super::{Ancestry, ForkRef, Lineage};
 use crate::{LogicalTime, StreamId};
 
-/// The part of a stream head that only forks and their sources have.
+/// The part of a stream head that only forks, their sources and restored streams have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForkLinks {
-    pub(in crate::stream) lineage: Option<Lineage>,
+    pub(in crate::stream) ancestry: Ancestry,
     /// The fork references that this delta added and did not drop, by their forks' IDs.
     pub(in crate::stream) fork_refs: BTreeMap<StreamId, ForkRef>,
     /// The forks whose references from earlier deltas this one dropped. A reference that is added
@@ -24,8 +24,9 @@ pub struct ForkLinks {
 impl ForkLinks {
     /// Takes in a copy of the lineage. The one that names the most ancestors counts.
     pub(in crate::stream) fn note_lineage(&mut self, newer: Lineage) {
-        if self.lineage.as_ref().is_none_or(|known| known.distant.len() <= newer.distant.len()) {
-            self.lineage = Some(newer);
+        let lineage = &mut self.ancestry.lineage;
+        if lineage.as_ref().is_none_or(|known| known.distant.len() <= newer.distant.len()) {
+            *lineage = Some(newer);
         }
     }
 
@@ -40,7 +41,8 @@ impl ForkLinks {
     }
 
     pub(in crate::stream) fn absorb(&mut self, newer: Self) {
-        newer.lineage.into_iter().for_each(|lineage| self.note_lineage(lineage));
+        // Only the delta with the creation has originals, and that one replaces all earlier ones.
+        newer.ancestry.lineage.into_iter().for_each(|lineage| self.note_lineage(lineage));
         self.soft_deleted = self.soft_deleted.or(newer.soft_deleted);
         newer.dropped.into_iter().for_each(|fork| self.drop_fork_ref(fork));
         self.fork_refs.extend(newer.fork_refs);
@@ -61,7 +63,7 @@ impl ForkLinks {
             .chunks(per_page)
             .map(|refs| Self { fork_refs: refs.iter().cloned().collect(), ..Self::default() });
         let bare = Self {
-            lineage: self.lineage.clone(),
+            ancestry: self.ancestry.clone(),
             soft_deleted: self.soft_deleted,
             ..Self::default()
         };

@@ -17,6 +17,7 @@
 //! Only the loss of data can leave a fork without its reference. A [repair](crate::cluster::RefRepair)
 //! then adds the reference again, to a [stand-in](crate::stand_in) if the source is gone.
 
+mod ancestry;
 mod fork_ref;
 mod kept;
 mod lineage;
@@ -25,6 +26,7 @@ mod relatives;
 mod request;
 mod step;
 
+pub use ancestry::Ancestry;
 pub use fork_ref::{ForkRef, ForkRefCheck};
 pub use kept::KeptRecords;
 pub use lineage::{Ancestor, Lineage, SourceRange};

@@ -2,7 +2,7 @@
 
 use super::Lineage;
 use crate::stream::{ContentType, Expiry, Info, Retention, Settings};
-use crate::{Bodies, LogicalTime, Seq, StreamName};
+use crate::{Bodies, LogicalTime, Offset, Seq, StreamName, StreamTag};
 
 /// A request to create a fork. Settings that it leaves out are inherited from the source.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -11,6 +11,8 @@ pub struct Fork {
     /// The fork point: the first record that is not inherited whole. `None` means the source's
     /// tail.
     pub offset: Option<Seq>,
+    /// The tag with which the client has given the fork point.
+    pub tag: StreamTag,
     /// How much more to inherit past the offset: records of JSON, or bytes of any other record.
     pub sub_offset: u64,
     pub content_type: Option<ContentType>,
@@ -37,6 +39,7 @@ impl Fork {
         Self {
             source,
             offset: None,
+            tag: StreamTag::ANY,
             sub_offset: 0,
             content_type: None,
             expiry: None,
@@ -46,6 +49,11 @@ impl Fork {
             source_settings: None,
             last_deletion: None,
         }
+    }
+
+    /// The offset that the source must accept, and so must a fork that exists already.
+    pub fn required_offset(&self) -> Option<Offset> {
+        self.offset.map(|seq| self.tag.at(seq))
     }
 
     /// Whether an existing fork matches this request, which makes the request a repeat. The source

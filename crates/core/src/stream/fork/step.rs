@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ancestor, ForkRef, Lineage, Relatives, SourceRange};
 use crate::stream::{ContentType, Create, Info};
-use crate::{LogPosition, LogicalTime, Seq, StreamId, StreamName, Timestamp};
+use crate::{LogPosition, LogicalTime, Offset, Seq, StreamId, StreamName, Timestamp};
 
 /// A request to the owner of a fork's name, or to the owner of its source.
 ///
@@ -28,7 +28,14 @@ pub enum ForkStep {
     },
     /// Asks the fork's owner to create the fork, once the source's reference is durable. The fork's
     /// timestamps start no earlier than `at`.
-    Create { id: StreamId, lineage: Lineage, create: Create, at: Timestamp, seen: LogPosition },
+    Create {
+        id: StreamId,
+        lineage: Lineage,
+        originals: Vec<Offset>,
+        create: Create,
+        at: Timestamp,
+        seen: LogPosition,
+    },
     /// Asks the fork's owner to confirm that the fork exists, or else to make sure that it never
     /// will.
     Resolve { id: StreamId, since: LogicalTime, seen: LogPosition },
@@ -74,6 +81,8 @@ pub enum ForkReply {
         fork_ref: ForkRef,
         depth: u8,
         distant: Vec<Ancestor>,
+        /// The fork's [originals](super::Ancestry::originals).
+        originals: Vec<Offset>,
         at: Timestamp,
     },
     /// The fork exists.

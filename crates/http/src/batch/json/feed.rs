@@ -7,6 +7,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use super::position::JsonPosition;
 use super::response::{JsonRecordList, error, write};
 
 /// One line of a feed.
@@ -39,6 +40,9 @@ pub struct JsonChange<'a> {
     stream: &'a StreamName,
     id: String,
     next: Seq,
+    /// `next` in the form to save, since no later stream of the name accepts it.
+    #[schemars(with = "String")]
+    next_offset: JsonPosition,
     closed: bool,
     deleted: bool,
     #[serde(flatten)]
@@ -79,6 +83,7 @@ fn change(change: &StreamChange) -> JsonChange<'_> {
         stream: name,
         id: id.to_string(),
         next: *next,
+        next_offset: JsonPosition(change.next_offset()),
         closed: *closed,
         deleted: *deleted,
         added,

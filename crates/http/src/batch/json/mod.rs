@@ -1,6 +1,7 @@
 //! The batch calls in JSON, as docs/batch.md describes them.
 
 mod feed;
+mod position;
 mod request;
 mod response;
 

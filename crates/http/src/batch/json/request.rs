@@ -4,12 +4,14 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use freshet_core::batch::{Bounded, ConditionalItem, Follow, Item};
 use freshet_core::stream::{
-    Append, ContentType, Create, Expiry, Op, ProducerId, Retention, Settings, Stamp, Start,
+    Append, ContentType, Create, Expiry, OffsetTerm, Op, ProducerId, Retention, Settings, Stamp,
+    Start,
 };
-use freshet_core::{Bodies, Seq, StreamName};
+use freshet_core::{Bodies, StreamName};
 use schemars::JsonSchema;
 use serde::Deserialize;
 
+use super::position::JsonPosition;
 use crate::error::ApiError;
 use crate::json_text::JsonText;
 use crate::{notation, records};
@@ -25,7 +27,7 @@ pub enum JsonItem<'a> {
     Read(JsonRead),
     Inspect { stream: StreamName },
     LookUp { stream: StreamName },
-    Trim { stream: StreamName, before: Seq, last_deletion: Option<String> },
+    Trim { stream: StreamName, before: JsonPosition, last_deletion: Option<String> },
     Delete { stream: StreamName, last_deletion: Option<String> },
 }
 
@@ -60,7 +62,7 @@ pub struct JsonWrite<'a> {
     create: bool,
     producer: Option<JsonProducer>,
     stream_seq: Option<String>,
-    if_next: Option<Seq>,
+    if_next: Option<JsonPosition>,
     /// Do this only if the name has had no later deletion than this one, which is `0.0` at first.
     last_deletion: Option<String>,
 }
@@ -81,7 +83,7 @@ struct JsonProducer {
 #[schemars(rename = "Reading")]
 pub struct JsonRead {
     stream: StreamName,
-    from: Option<Seq>,
+    from: Option<JsonPosition>,
     last: Option<u64>,
     since: Option<String>,
 }
@@ -115,6 +117,12 @@ impl JsonItem<'_> {
         };
         let parse = |text: &String| notation::last_deletion("last_deletion", text.as_bytes());
         let last_deletion = last_deletion.map(parse).transpose()?;
+        let position = match &self {
+            Self::Append(write) => write.if_next,
+            Self::Trim { before, .. } => Some(*before),
+            _ => None,
+        };
+        let offsets = OffsetTerm::requiring(position.map(|it| it.0));
         let (op, name) = match self {
             Self::Create(write) => (Op::Create(write.create()?), write.stream),
             Self::Append(write) => (Op::Append(write.append()?), write.stream),
@@ -124,10 +132,10 @@ impl JsonItem<'_> {
             Self::Read(read) => read.follow().map(|it| (Op::read(it.from), it.name))?,
             Self::Inspect { stream } => (Op::Inspect, stream),
             Self::LookUp { stream } => (Op::LookUp, stream),
-            Self::Trim { stream, before, .. } => (Op::Trim { before }, stream),
+            Self::Trim { stream, before, .. } => (Op::Trim { before: before.0.seq }, stream),
             Self::Delete { stream, .. } => (Op::Delete, stream),
         };
-        Ok(ConditionalItem { item: Item { name, op }, last_deletion })
+        Ok(ConditionalItem { item: Item { name, op }, last_deletion, offsets })
     }
 }
 
@@ -160,7 +168,7 @@ impl JsonWrite<'_> {
             content_type,
             stamp: self.producer.as_ref().map(JsonProducer::stamp).transpose()?,
             writer_seq: self.stream_seq.clone().map(Into::into),
-            if_next: self.if_next,
+            if_next: self.if_next.map(|it| it.0.seq),
             or_create: self.create.then_some(expiry),
             retention: self.retention()?,
             close: self.close,
@@ -227,7 +235,7 @@ impl JsonRead {
     fn follow(self) -> Result<Follow, ApiError> {
         let from = match (self.from, self.last, self.since) {
             (None, None, None) => Start::Oldest,
-            (Some(seq), None, None) => Start::At(seq),
+            (Some(JsonPosition(offset)), None, None) => offset.into(),
             (None, Some(count), None) => Start::Last(count),
             (None, None, Some(time)) => Start::Time(notation::time("since", time.as_bytes())?),
             _ => return Err(ApiError::bad_request("give only one of from, last and since")),

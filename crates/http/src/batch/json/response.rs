@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use freshet_core::stream::{Ack, Answer, Chunk, ContentType, Expiry, Info, Outcome, Refusal};
-use freshet_core::{Headers, Seq, Span, StreamEpoch, StreamName, Timestamp};
+use freshet_core::{Headers, Seq, Span, StreamEpoch, StreamName, StreamTag, Timestamp};
 use schemars::JsonSchema;
 use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
 
+use super::position::JsonPosition;
 use crate::json_text::JsonText;
 use crate::notation;
 
@@ -44,6 +45,9 @@ pub struct JsonStreamState<'a> {
     retention: Option<u64>,
     first: Seq,
     next: Seq,
+    /// `next` in the form to save, since no later stream of the name accepts it.
+    #[schemars(with = "String")]
+    next_offset: JsonPosition,
     closed: bool,
     /// Only for `inspect`: the size of all records that have been appended, even if they are trimmed.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -60,6 +64,10 @@ pub struct JsonStreamState<'a> {
 pub struct JsonReceipt {
     first: Option<Seq>,
     next: Option<Seq>,
+    /// Only for an append with `if_next`: the `if_next` of the one that is to follow it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<String>")]
+    next_offset: Option<JsonPosition>,
     duplicate: bool,
     closed: bool,
     stream_epoch: StreamEpoch,
@@ -72,6 +80,9 @@ pub struct JsonPage<'a> {
     id: String,
     first: Seq,
     next: Seq,
+    /// `next` in the form to save, since no later stream of the name accepts it.
+    #[schemars(with = "String")]
+    next_offset: JsonPosition,
     #[serde(flatten)]
     records: JsonRecordList<'a>,
     up_to_date: bool,
@@ -115,11 +126,12 @@ impl<'a> JsonRecordList<'a> {
     }
 }
 
-pub fn write_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
-    let results = outcomes.iter().map(|outcome| match outcome {
+/// `tags` has those of the appends with `if_next`, by their places.
+pub fn write_results(outcomes: &[Outcome], tags: &BTreeMap<usize, StreamTag>, bytes: &mut Vec<u8>) {
+    let results = outcomes.iter().enumerate().map(|(index, outcome)| match outcome {
         Ok(Answer::Created(info)) => JsonResult::Created(state(info)),
         Ok(Answer::Found(info)) => JsonResult::Found(state(info)),
-        Ok(Answer::Appended(ack)) => JsonResult::Appended(receipt(ack)),
+        Ok(Answer::Appended(ack)) => JsonResult::Appended(receipt(ack, tags.get(&index).copied())),
         Ok(Answer::Read(chunk)) => JsonResult::Read(page(chunk)),
         Ok(Answer::Deleted) => JsonResult::Deleted {},
         Ok(Answer::LookedUp { last_deletion }) => {
@@ -177,6 +189,7 @@ fn state(info: &Info) -> JsonStreamState<'_> {
         retention: info.settings.retention.map(|retention| retention.as_secs()),
         first: info.first,
         next: info.next,
+        next_offset: JsonPosition(info.offset(info.next)),
         closed: info.closed,
         bytes: info.activity.as_ref().map(|activity| activity.bytes),
         changed_ms: info.activity.as_ref().map(|activity| activity.changed),
@@ -184,10 +197,12 @@ fn state(info: &Info) -> JsonStreamState<'_> {
     }
 }
 
-fn receipt(ack: &Ack) -> JsonReceipt {
+fn receipt(ack: &Ack, tag: Option<StreamTag>) -> JsonReceipt {
+    let next = ack.records.as_ref().map(|records| records.end);
     JsonReceipt {
         first: ack.records.as_ref().map(|records| records.start),
-        next: ack.records.as_ref().map(|records| records.end),
+        next,
+        next_offset: tag.zip(next).map(|(tag, next)| JsonPosition(tag.at(next))),
         duplicate: ack.duplicate,
         closed: ack.closed_at.is_some(),
         stream_epoch: ack.epoch,
@@ -199,6 +214,7 @@ fn page(chunk: &Chunk) -> JsonPage<'_> {
         id: chunk.info.id.to_string(),
         first: chunk.start,
         next: chunk.end(),
+        next_offset: JsonPosition(chunk.next_offset()),
         records: JsonRecordList::of(&chunk.spans, chunk.info.settings.content_type.is_json()),
         up_to_date: chunk.is_up_to_date(),
         closed: chunk.is_final(),
@@ -207,7 +223,7 @@ fn page(chunk: &Chunk) -> JsonPage<'_> {
 
 pub(super) fn error(refusal: &Refusal) -> Value {
     let mut error = match refusal {
-        Refusal::NotFound => json!({"code": "not_found"}),
+        Refusal::NotFound | Refusal::OtherStream => json!({"code": "not_found"}),
         Refusal::Gone => json!({"code": "gone"}),
         Refusal::BeyondRecord | Refusal::ForkTooDeep | Refusal::TooManyForks => {
             json!({"code": "bad_fork"})

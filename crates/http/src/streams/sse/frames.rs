@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Buf, Bytes};
+use freshet_core::Offset;
 use freshet_core::stream::{Chunk, Refusal};
 
-use super::event_id::EventId;
-use crate::offset::Offset;
+use super::event_id::write_event_id;
 use crate::streams::format::ReadFormat;
 use crate::transport::{EvictableMemory, RequestContext};
 
@@ -56,7 +56,7 @@ impl EventFrames {
         let _memory = is_large.then(|| context.keep_for_response(size)).transpose()?;
         let has_data = !chunk.spans.is_empty();
         let control = ControlEvent {
-            next: Offset::from(chunk.end()),
+            next: chunk.next_offset(),
             cursor: (!chunk.is_final()).then_some(cursor),
             is_up_to_date: chunk.is_up_to_date(),
         };
@@ -65,7 +65,7 @@ impl EventFrames {
         let mut frames = Self { first: None, payload, is_textual, control: Some(control), _memory };
         let mut frame = frames.empty_frame();
         frame.extend_from_slice(b"id:");
-        EventId::write(chunk, &mut frame);
+        write_event_id(chunk, &mut frame);
         frame.push(b'\n');
         if has_data {
             frame.extend_from_slice(b"event: data\n");
@@ -119,7 +119,7 @@ impl Iterator for EventFrames {
 impl ControlEvent {
     fn write(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(b"event: control\ndata:{\"streamNextOffset\":\"");
-        out.extend_from_slice(self.next.as_bytes());
+        out.extend_from_slice(&self.next.to_ascii());
         if let Some(cursor) = self.cursor {
             out.extend_from_slice(b"\",\"streamCursor\":\"");
             out.extend_from_slice(itoa::Buffer::new().format(cursor).as_bytes());

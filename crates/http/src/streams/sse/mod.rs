@@ -8,7 +8,6 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_core::StreamId;
 use freshet_core::stream::{Expiry, Refusal};
 use freshet_node::{Node, Tail};
 use futures::{Stream, StreamExt, stream};
@@ -16,7 +15,7 @@ use http::StatusCode;
 use http::header::{CONNECTION, CONTENT_TYPE};
 use tokio::time::Instant;
 
-pub use self::event_id::EventId;
+pub use self::event_id::last_event_id;
 use self::frames::{EventFrames, is_textual};
 use super::cursor;
 use super::format::ReadFormat;
@@ -28,10 +27,9 @@ use crate::timing::{SSE_COMMENT_INTERVAL, SSE_LIFETIME_JITTER_MS, SSE_MIN_LIFETI
 use crate::transport::RequestContext;
 
 /// Responds with the events of `tail`, until the stream ends, the token expires or the response's
-/// lifetime is over. `resumes` is the stream that the client was reading before it reconnected.
+/// lifetime is over.
 pub async fn respond(
     mut tail: Tail,
-    resumes: Option<StreamId>,
     format: ReadFormat,
     echoed_cursor: Option<u64>,
     access: &Access,
@@ -41,14 +39,12 @@ pub async fn respond(
     let host = node.host();
     let cursor = cursor::after(echoed_cursor, host);
     let (opening, is_text, has_ttl, ended) = loop {
-        let mut first = tokio::select! {
+        let first = tokio::select! {
             biased;
             error = access.invalidated() => return Err(error),
-            chunk = tail.next() => chunk?,
+            chunk = tail.next() => chunk,
         };
-        if resumes.is_some_and(|stream| stream != first.info.id) {
-            return Err(Refusal::NotFound.into());
-        }
+        let mut first = first.map_err(|refusal| ApiError::Refused(refusal, tail.tag()))?;
         if format.shorten(&mut first) {
             tail.continue_at(first.end());
         }

@@ -11,10 +11,10 @@ use freshet_core::cluster::ClusterMap;
 use freshet_core::erasure_log;
 use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::{
-    self, Answer, Change, Context, Decision, Entry, Op, Outcome, Refusal, Shortage, SkippedTime,
-    Stamp, StreamHead, TailState,
+    self, Answer, Change, Context, Decision, Entry, Op, Outcome, Read, Refusal, Shortage,
+    SkippedTime, Stamp, StreamHead, TailState,
 };
-use freshet_core::{LogicalTime, StreamId};
+use freshet_core::{LogicalTime, StreamId, StreamTag};
 use freshet_host::Event;
 
 use super::fork_ref_memory::ForkRefMemory;
@@ -62,7 +62,7 @@ impl Sequencer {
         }
         let PendingCall { call, deadline, mut responder, reorder_waits_left, has_prefetched } =
             pending;
-        let Call { id, name, epoch, first_sent, last_deletion, class, kind } = call;
+        let Call { id, name, epoch, first_sent, terms, class, kind } = call;
         if matches!(kind, CallKind::Unsubscribe) {
             stream.unsubscribe(&responder.caller, host.wall());
             return None;
@@ -91,7 +91,8 @@ impl Sequencer {
             last_loss: None,
             call: id,
             first_sent,
-            last_deletion,
+            last_deletion: terms.last_deletion,
+            offsets: terms.offsets.as_deref(),
             inline_producers: self.context.config.tuning.inline_producers,
             producer_row: None,
         };
@@ -127,6 +128,7 @@ impl Sequencer {
             }
             CallKind::Unsubscribe => unreachable!("it needs no decision"),
         };
+        responder.tag = StreamTag::of(decision.stream(&stream.head, id));
         if !self.reserve_memory(stream, &mut responder, &decision) {
             responder.send_overloaded(Shortage::Memory, host);
             return None;
@@ -182,6 +184,8 @@ impl Sequencer {
                 if is_subscribe {
                     stream.subscribe(&responder.caller);
                 }
+                // The read is decided again without its terms, so it must stay with the stream that met them.
+                let read = Read { stream: terms.offsets.map(|_| info.id).or(read.stream), ..read };
                 let retry = read_source_step.map_or(CallKind::Do(Op::Read(read)), CallKind::Fork);
                 return self.reader.read(shard, stream, read.from, info, retry, responder);
             }
@@ -197,7 +201,7 @@ impl Sequencer {
                 drop(batch);
                 let stamp = append.stamp.clone().expect("only a stamp puts an append in order");
                 let kind = CallKind::Do(Op::Append(append));
-                let call = Call { id, name, epoch, first_sent, last_deletion, class, kind };
+                let call = Call { id, name, epoch, first_sent, terms, class, kind };
                 let pending = PendingCall {
                     call,
                     deadline,

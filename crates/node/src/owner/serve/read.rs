@@ -252,6 +252,7 @@ fn resolve_start(start: Start, info: &Info) -> Result<(Seq, Timestamp), Refusal>
         Start::At(from) if from < info.first => return Err(Refusal::Trimmed { first: info.first }),
         Start::At(from) if from > info.next => return Err(Refusal::BeyondTail { next: info.next }),
         Start::At(from) => from,
+        Start::Offset(accepted) => return resolve_start(Start::At(accepted.seq), info),
     };
     Ok((from, Timestamp(0)))
 }

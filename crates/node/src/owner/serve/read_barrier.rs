@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use freshet_core::NodeEpoch;
+use freshet_core::StreamTag;
 use freshet_core::stream::{Answer, Outcome, Refusal, Shortage};
 use freshet_host::Event;
 use parking_lot::Mutex;
@@ -71,6 +72,7 @@ impl ReadBarrier {
         let responder = Responder {
             caller: Caller::Local(sender),
             key: CallKey::default(),
+            tag: StreamTag::ANY,
             class: TrafficClass::default(),
             is_tail: false,
             memory: None,
@@ -78,7 +80,7 @@ impl ReadBarrier {
         // The barrier passes answers, so it is sent one that has no content.
         self.send_after_check(responder, Ok(Answer::Deleted));
         match responses.recv().await {
-            Some(PeerResponse::Answer(_, Ok(_))) => Ok(()),
+            Some(PeerResponse::Answer(_, Ok(_), _)) => Ok(()),
             _ => Err(Refusal::Unavailable),
         }
     }

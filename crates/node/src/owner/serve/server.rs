@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, MemoryPool, Tenant};
 use freshet_core::stream::{Op, ProducerId, Refusal, Shortage};
-use freshet_core::{NameHash, NodeEpoch, StreamEpoch, StreamName};
+use freshet_core::{NameHash, NodeEpoch, StreamEpoch, StreamName, StreamTag};
 use freshet_host::Event;
 use freshet_storage::lsm::StreamRef;
 use hashbrown::hash_table::Entry::{Occupied, Vacant};
@@ -106,6 +106,7 @@ impl StreamServer {
         let responder = Responder {
             caller: caller.clone(),
             key: CallKey { hash, serial: call.id.serial },
+            tag: StreamTag::ANY,
             class: call.class,
             is_tail: matches!(call.kind, CallKind::Subscribe(..)),
             memory,
@@ -124,7 +125,8 @@ impl StreamServer {
     pub fn refuse_withdrawn(&self, name: &StreamName, serial: u64, caller: &Caller) {
         self.context.host.note(Event::Overloaded);
         let key = CallKey { hash: self.context.hash(name), serial };
-        caller.send(PeerResponse::Answer(key, Err(Refusal::Overloaded(Shortage::Memory))));
+        let refusal = Refusal::Overloaded(Shortage::Memory);
+        caller.send(PeerResponse::Answer(key, Err(refusal), StreamTag::ANY));
     }
 
     /// Deletes or trims the stream if its TTL or its retention says so. Any call does that first,

@@ -7,6 +7,7 @@
 
 mod catch_up;
 mod deferred;
+mod future;
 mod held;
 mod hold_signal;
 mod in_doubt;
@@ -18,8 +19,9 @@ mod route;
 mod table;
 
 pub(super) use deferred::DeferredCalls;
+pub use future::CallFuture;
 pub(super) use held::HeldCalls;
 pub(super) use hold_signal::HoldReason;
 pub use ordered::OrderedCalls;
 pub(super) use pending::RelayedCall;
-pub(super) use table::{CallFuture, CallTable};
+pub(super) use table::CallTable;

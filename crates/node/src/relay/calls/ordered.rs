@@ -7,9 +7,10 @@
 
 use std::sync::Arc;
 
-use freshet_core::stream::{Op, Outcome};
-use freshet_core::{LogicalTime, StreamName};
+use freshet_core::StreamName;
+use freshet_core::stream::{Op, Terms};
 
+use super::future::CallFuture;
 use super::pending::OrderGroup;
 use super::table::CallTable;
 use crate::admission::Requester;
@@ -29,22 +30,18 @@ impl OrderedCalls {
     }
 
     /// Like [`Streams::call`](crate::Streams::call), but ordered after the earlier calls made here.
-    pub fn call(
-        &self,
-        name: StreamName,
-        op: Op,
-    ) -> impl Future<Output = Outcome> + Send + Unpin + use<> {
-        self.call_conditional(name, op, None)
+    pub fn call(&self, name: StreamName, op: Op) -> CallFuture {
+        self.call_conditional(name, op, Terms::default())
     }
 
-    /// Like [`Self::call`], but refused if the name has had a later deletion than `last_deletion`.
+    /// Like [`Self::call`], but refused unless the stream meets the `terms`.
     pub fn call_conditional(
         &self,
         name: StreamName,
         op: Op,
-        last_deletion: Option<LogicalTime>,
-    ) -> impl Future<Output = Outcome> + Send + Unpin + use<> {
+        terms: impl Into<Terms>,
+    ) -> CallFuture {
         let kind = CallKind::Do(op);
-        self.calls.submit_in_group(self.requester, name, kind, last_deletion, Some(self.group))
+        self.calls.submit_in_group(self.requester, name, kind, terms.into(), Some(self.group))
     }
 }

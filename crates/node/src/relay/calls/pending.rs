@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, Patience};
 use freshet_core::stream::{Outcome, Refusal, Shortage};
-use freshet_core::{LogicalTime, StreamEpoch};
+use freshet_core::{LogicalTime, StreamEpoch, StreamTag};
 use freshet_host::{Event, Host, Instant};
-use tokio::sync::oneshot;
 
+use super::future::OutcomeSender;
 use super::route::CallRoute;
 use crate::peer::wire::{Call, CallKind};
 use crate::relay::peers::{PeerLink, PeerPool};
@@ -34,7 +34,9 @@ pub(crate) struct RelayedCall {
     pub deadline: Instant,
     /// From when no owner decides any sending so far of this change. It is never after the deadline.
     pub(super) lease_end: Instant,
-    pub(super) outcome: oneshot::Sender<Outcome>,
+    /// The tag that came with the owner's answer.
+    pub(super) tag: StreamTag,
+    pub(super) outcome: OutcomeSender,
     pub(super) _memory: MemoryPermit,
 }
 
@@ -88,7 +90,7 @@ impl RelayedCall {
         if outcome == Err(Unknown) {
             host.note(Event::OutcomeUnknown);
         }
-        let _ = self.outcome.send(outcome);
+        let _ = self.outcome.send((outcome, self.tag));
     }
 
     pub(super) fn is_change(&self) -> bool {

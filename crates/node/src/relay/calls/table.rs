@@ -6,13 +6,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_admission::{MemoryPool, Patience};
 use freshet_core::stream::fork::ForkReply;
-use freshet_core::stream::{Answer, Op, Outcome, Read, Refusal, Shortage};
-use freshet_core::{LogicalTime, NameHash, StreamEpoch, StreamId, StreamName};
+use freshet_core::stream::{Answer, Op, Outcome, Read, Refusal, Shortage, Terms};
+use freshet_core::{NameHash, StreamEpoch, StreamId, StreamName, StreamTag};
 use freshet_host::{Event, Instant};
-use futures::FutureExt;
 use hashbrown::HashTable;
-use tokio::sync::oneshot::{self, error::RecvError};
 
+use super::future::CallFuture;
 use super::hold_signal::HoldSignal;
 use super::pacer::CallPacer;
 use super::pending::{OrderGroup, RelayedCall, Successors};
@@ -23,10 +22,6 @@ use crate::context::NodeContext;
 use crate::peer::wire::{Call, CallKey, CallKind};
 use crate::relay::peers::{PeerLink, PeerPool};
 use crate::stripes::Stripes;
-
-/// Resolves to a call's outcome. Dropping it cancels the call, unless that has been sent.
-pub(crate) type CallFuture =
-    futures::future::Map<oneshot::Receiver<Outcome>, fn(Result<Outcome, RecvError>) -> Outcome>;
 
 pub(crate) struct CallTable {
     pub context: Arc<NodeContext>,
@@ -47,11 +42,13 @@ impl CallTable {
     pub fn new(context: Arc<NodeContext>, pool: Arc<PeerPool>) -> Self {
         Self {
             pacer: CallPacer::new(context.admission.clone()),
+            // A cluster that is made anew, or restored, uses the same node epochs again. Its streams must
+            // not get the IDs, and so the offsets, of the earlier cluster's.
+            next_serial: AtomicU64::new(context.host.random() >> 32),
             context,
             pool,
             hold_signal: Arc::default(),
             stripes: Stripes::default(),
-            next_serial: AtomicU64::new(0),
         }
     }
 
@@ -62,18 +59,18 @@ impl CallTable {
         name: StreamName,
         kind: CallKind,
     ) -> CallFuture {
-        self.submit_in_group(requester.into(), name, kind, None, None)
+        self.submit_in_group(requester.into(), name, kind, Terms::default(), None)
     }
 
-    /// Starts a call that is refused if its name has had a later deletion than `last_deletion`.
+    /// Starts a call that is refused unless its stream meets the `terms`.
     pub fn submit_conditional(
         &self,
         requester: Requester,
         name: StreamName,
         kind: CallKind,
-        last_deletion: Option<LogicalTime>,
+        terms: Terms,
     ) -> CallFuture {
-        self.submit_in_group(requester, name, kind, last_deletion, None)
+        self.submit_in_group(requester, name, kind, terms, None)
     }
 
     pub(super) fn submit_in_group(
@@ -81,16 +78,15 @@ impl CallTable {
         requester: Requester,
         name: StreamName,
         kind: CallKind,
-        last_deletion: Option<LogicalTime>,
+        terms: Terms,
         group: Option<OrderGroup>,
     ) -> CallFuture {
         let Requester { tenant, patience, arrived, .. } = requester;
-        let (outcome, receiver) = oneshot::channel();
-        let future: CallFuture = receiver.map(|sent| sent.unwrap_or(Err(Refusal::Unknown)));
+        let (outcome, future) = CallFuture::channel();
         let hash = self.context.hash(&name);
         let mut stripe = self.stripes.lock(hash);
         if stripe.is_shut_down {
-            let _ = outcome.send(Err(Refusal::Unavailable));
+            let _ = outcome.send((Err(Refusal::Unavailable), StreamTag::ANY));
             return future;
         }
         // A read that names its stream's ID comes from a tail that has fallen behind.
@@ -99,15 +95,7 @@ impl CallTable {
         let id = self.next_id();
         let pending = RelayedCall {
             _memory: self.memory().charge(tenant, kind.bytes()),
-            call: Call {
-                id,
-                name,
-                epoch: StreamEpoch(0),
-                first_sent: None,
-                last_deletion,
-                class,
-                kind,
-            },
+            call: Call { id, name, epoch: StreamEpoch(0), first_sent: None, terms, class, kind },
             sent: None,
             group,
             successors: Successors::None,
@@ -117,6 +105,7 @@ impl CallTable {
             first_epoch: None,
             deadline: requester.deadline(self.context.host.now()),
             lease_end: Instant::default(),
+            tag: StreamTag::ANY,
             outcome,
         };
         let route = self.route_of(&pending, hash);
@@ -177,6 +166,7 @@ impl CallTable {
         link: &Arc<PeerLink>,
         key: CallKey,
         outcome: Outcome,
+        tag: StreamTag,
         on_referral: impl FnOnce(RelayedCall, ForkReply),
     ) {
         self.with_call_in_flight(link, key, |queue, index| {
@@ -189,7 +179,8 @@ impl CallTable {
             {
                 return queue.update(index, |it| self.pacer.defer(it, key.hash, link, shortage));
             }
-            let pending = queue.remove_answered(index);
+            let mut pending = queue.remove_answered(index);
+            pending.tag = tag;
             let is_read =
                 matches!(pending.call.kind, CallKind::Do(Op::Read(_)) | CallKind::Subscribe(..));
             match outcome {

@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use freshet_admission::Patience;
 use freshet_core::stream::fork::{Fork, ForkRefCheck, ForkReply, ForkStep, Lineage};
-use freshet_core::stream::{Answer, Create, Info, Op, Outcome, Read, Refusal, Start};
-use freshet_core::{Bodies, LogicalTime, Record, Seq, StreamName};
+use freshet_core::stream::{Answer, Create, Info, Op, Outcome, Read, Refusal, Start, Terms};
+use freshet_core::{Bodies, LogicalTime, Record, Seq, StreamName, StreamTag};
 
-use super::requests::{fork_step, inspect};
+use super::requests::fork_step;
 use super::restore::{add_unnamed_ancestors, restore_refs_of};
 use crate::admission::Requester;
 use crate::context::NodeContext;
@@ -51,14 +51,21 @@ impl ForkCreator {
         Self { calls }
     }
 
-    pub async fn create(&self, requester: Requester, name: &StreamName, fork: &Fork) -> Outcome {
+    /// Sets `source_tag` once it has found the source.
+    pub async fn create(
+        &self,
+        requester: Requester,
+        name: &StreamName,
+        fork: &Fork,
+        source_tag: &mut StreamTag,
+    ) -> Outcome {
         let _memory = self.calls.memory().charge(requester.tenant, fork.bodies.packed().len());
         let host = &self.calls.context.host;
         let now = host.now();
         let requester = requester.for_steps(now);
         let attempts = async {
             for _ in 0..ATTEMPTS {
-                if let Some(answer) = self.attempt(requester, name, fork).await? {
+                if let Some(answer) = self.attempt(requester, name, fork, source_tag).await? {
                     return Ok(answer);
                 }
             }
@@ -76,17 +83,24 @@ impl ForkCreator {
         requester: Requester,
         name: &StreamName,
         fork: &Fork,
+        source_tag: &mut StreamTag,
     ) -> Result<Option<Answer>, Refusal> {
-        // Only the probe needs the client's condition, since any later deletion fails the attempt.
+        // Only these calls need the client's terms. Any later deletion of the fork's name fails the
+        // attempt, and the later steps name the source by its ID.
+        let source_terms = Terms::requiring(fork.required_offset());
+        let own_terms = Terms { last_deletion: fork.last_deletion, ..source_terms.clone() };
+        let inspect = CallKind::Do(Op::Inspect);
         let probe = ForkStep::Probe.into();
         let (probed, source) = futures::join!(
-            self.calls.submit_conditional(requester, name.clone(), probe, fork.last_deletion),
-            inspect(&self.calls, requester, &fork.source)
+            self.calls.submit_conditional(requester, name.clone(), probe, own_terms),
+            self.calls.submit_conditional(requester, fork.source.clone(), inspect, source_terms)
         );
         let Answer::Fork(probed) = probed? else { return Err(Refusal::Unavailable) };
         match *probed {
             ForkReply::Vacant(since) => {
-                self.add_ref_and_create(requester, name, fork, source?, since).await
+                let Answer::Found(source) = source? else { return Err(Refusal::Unavailable) };
+                *source_tag = StreamTag::of(source.id);
+                self.add_ref_and_create(requester, name, fork, source, since).await
             }
             ForkReply::Taken(info, lineage) if fork.describes(&info, &lineage) => {
                 Ok(Some(Answer::Found(info)))
@@ -121,9 +135,9 @@ impl ForkCreator {
         let seen = self.calls.context.map().position;
         let add_ref = ForkStep::AddRef { source: source.id, id, fork: name.clone(), since, point };
         let added = fork_step(&self.calls, requester, &fork.source, add_ref).await;
-        let (fork_ref, depth, distant, at) = match added {
-            Ok(ForkReply::RefAdded { fork_ref, depth, distant, at }) => {
-                (fork_ref, depth, distant, at)
+        let (fork_ref, depth, distant, originals, at) = match added {
+            Ok(ForkReply::RefAdded { fork_ref, depth, distant, originals, at }) => {
+                (fork_ref, depth, distant, originals, at)
             }
             // The reference may exist, but the fork does not, so the client can safely retry.
             Ok(_) | Err(Refusal::Unknown) => return Err(Refusal::Unavailable),
@@ -152,7 +166,7 @@ impl ForkCreator {
         add_unnamed_ancestors(&self.calls, requester, &mut lineage).await?;
         let bodies = fork.bodies_after(partial_record.as_ref());
         let create = Create { settings, bodies, closed: fork.closed };
-        let step = ForkStep::Create { id, lineage, create, at, seen };
+        let step = ForkStep::Create { id, lineage, originals, create, at, seen };
         let patient = Requester { patience: Patience::Waits, ..requester };
         match self.calls.submit(patient, name.clone(), step.into()).await {
             Ok(created) => {

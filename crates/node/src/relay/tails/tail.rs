@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use freshet_admission::{Patience, Tenant};
 use freshet_core::cluster::Moment;
-use freshet_core::stream::{Answer, Chunk, Expiry, Info, Outcome, Read, Refusal, Start};
-use freshet_core::{NameHash, Seq, StreamName, Timestamp};
+use freshet_core::stream::{Answer, Chunk, Expiry, Info, Outcome, Read, Refusal, Start, Terms};
+use freshet_core::{NameHash, Offset, Seq, StreamName, StreamTag, Timestamp};
 
 use super::buffer::{BufferedUpdates, UpdateBuffer};
 use super::subscriptions::Subscriptions;
@@ -35,6 +35,10 @@ pub struct Tail {
     index: usize,
     /// Where the next chunk begins.
     from: Start,
+    /// The offset at which the reader asked to begin, until a stream has accepted it.
+    offset: Option<Box<Offset>>,
+    /// The tag that came with the answer to the last read.
+    tag: StreamTag,
     /// The time before which records are skipped, or 0.
     since: Timestamp,
     /// While `from` is the time of this moment: how many records before it the tail begins.
@@ -59,6 +63,10 @@ impl Tail {
     ) -> Self {
         let hash = subscriptions.context.hash(&name);
         let buffer = Arc::<UpdateBuffer>::default();
+        let (from, offset) = match from {
+            Start::Offset(offset) => (Start::At(offset.seq), Some(Box::new(offset))),
+            from => (from, None),
+        };
         Self {
             index: subscriptions.add_reader(&name, hash, buffer.clone()),
             subscriptions,
@@ -68,6 +76,8 @@ impl Tail {
             hash,
             buffer,
             from,
+            offset,
+            tag: StreamTag::ANY,
             since: Timestamp(0),
             records_before: None,
             backlog: Seq(0)..Seq(0),
@@ -94,6 +104,11 @@ impl Tail {
 
     pub fn name(&self) -> &StreamName {
         &self.name
+    }
+
+    /// The tag that makes offsets of the numbers in a refusal from [`Self::next`].
+    pub fn tag(&self) -> StreamTag {
+        self.tag
     }
 
     /// This reader's [stand-in](crate::Node::stand_in_for_reader).
@@ -213,10 +228,16 @@ impl Tail {
         self.is_caught_up = false;
     }
 
-    /// Makes the next chunk begin at `to`: a record of the last chunk, or any before the first chunk.
+    /// Makes the next chunk begin at `to`: a record of the last chunk.
     pub fn continue_at(&mut self, to: Seq) {
         self.from = Start::At(to);
         self.is_caught_up = false;
+    }
+
+    /// Makes the first chunk begin at the offset that the reader had got to before it reconnected.
+    pub fn resume_at(&mut self, offset: Offset) {
+        self.from = Start::At(offset.seq);
+        self.offset = Some(Box::new(offset));
     }
 
     /// Moves past the chunk, and returns it unless it would tell the reader nothing new.
@@ -246,7 +267,8 @@ impl Tail {
         if self.pending_read.is_none() {
             self.pending_read = Some(self.subscribe(self.from));
         }
-        let outcome = self.pending_read.as_mut().expect("it was just set").await;
+        let (outcome, tag) = self.pending_read.as_mut().expect("it was just set").tagged().await;
+        self.tag = tag;
         self.pending_read = None;
         if let Err(Refusal::Trimmed { first }) = outcome
             && self.from == Start::At(self.backlog.start)
@@ -282,7 +304,9 @@ impl Tail {
         let as_of = self.records_before.as_deref().filter(|_| matches!(from, Start::Time(_)));
         let kind = CallKind::Subscribe(read, as_of.map(|&(_, moment)| moment));
         let requester = Requester { arrived: self.requester.arrived.take(), ..self.requester };
-        self.subscriptions.calls.submit(requester, self.name.clone(), kind)
+        self.offset.take_if(|_| read.stream.is_some());
+        let terms = Terms::requiring(self.offset.as_deref().copied());
+        self.subscriptions.calls.submit_conditional(requester, self.name.clone(), kind, terms)
     }
 
     /// The chunk in a read's outcome. Gives `None`, after a pause, if the read should be repeated.

@@ -105,7 +105,11 @@ async fn forget_newer_links_in_wal(rig: &Rig, distant: usize) {
         entries.retain(|entry| !matches!(entry.change, Change::ExtendLineage(_)));
         for Entry { change, .. } in &mut entries {
             if let Change::Write(Write { creation: Some(creation), .. }) = change {
-                creation.lineage.iter_mut().for_each(|lineage| lineage.distant.truncate(distant));
+                creation
+                    .ancestry
+                    .lineage
+                    .iter_mut()
+                    .for_each(|lineage| lineage.distant.truncate(distant));
             }
         }
         let mut window = WalWindow::new(log, 0);

@@ -65,12 +65,13 @@ pub struct Table {
 }
 
 impl Versioned for Table {
-    const VERSION: u8 = 9;
+    const VERSION: u8 = 10;
 
-    /// Version 8 differs only in having no head that is `Continued`. Version 7 also lacks the later fields of
+    /// Version 9 differs only in having no head with originals, and version 8 also none that is `Continued`.
+    /// Version 7 also lacks the later fields of
     /// forks' links, and version 6 also has no [`Part::LaterExtents`].
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        if matches!(version, 6..=8) {
+        if matches!(version, 6..=9) {
             codec::decode(bytes)
         } else {
             Err(DecodeError::Version(version))

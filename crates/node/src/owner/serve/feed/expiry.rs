@@ -112,7 +112,7 @@ impl ExpiryFilter<'_> {
             memory,
         );
         match responses.recv().await {
-            Some(PeerResponse::Answer(_, outcome)) => match outcome {
+            Some(PeerResponse::Answer(_, outcome, _)) => match outcome {
                 Ok(Answer::Found(info)) if info.id == id => Ok(info.first),
                 Ok(_) | Err(Refusal::NotFound | Refusal::Gone) => Ok(Seq(u64::MAX)),
                 Err(refusal) => Err(refusal),

@@ -1,0 +1,149 @@
+//! Offsets: positions that name their stream, so that they are safe to save.
+//!
+//! A name can be used again, as after a TTL, and the later stream numbers its records from 0 too. A saved
+//! number would put a reader into the middle of that stream. An offset is refused there.
+
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Seq, StreamId};
+
+/// Digits in each half of an offset's text.
+const DIGITS: usize = 16;
+/// The second half is the tag times this. Offsets are meant to be opaque, but `y-durable-streams` adds 1 to
+/// that half and expects to skip nothing. So its last four digits are ignored.
+const TAG_UNIT: u64 = 10_000;
+/// A stream's tag has twelve digits. That package adds in floating point, so the half must stay below 2^53.
+const TAGS: Range<u64> = 100_000_000_000..900_000_000_000;
+
+/// A hash of a stream's ID that fits in an offset.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamTag(u64);
+
+impl StreamTag {
+    /// The tag of a plain number, which is meant for whichever stream has the name.
+    pub const ANY: Self = Self(0);
+
+    /// Clients have saved the results, so this function must never change.
+    pub fn of(StreamId { node, serial }: StreamId) -> Self {
+        let id = u128::from(node.0) << 64 | u128::from(serial);
+        Self(TAGS.start + xxhash_rust::xxh3::xxh3_64(&id.to_le_bytes()) % (TAGS.end - TAGS.start))
+    }
+
+    pub fn at(self, seq: Seq) -> Offset {
+        Offset { seq, tag: self }
+    }
+}
+
+/// The position before the record `seq`, in the stream with this `tag`. As text it is two numbers of sixteen
+/// digits with `_` between them, and one stream's offsets sort as their numbers do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offset {
+    pub seq: Seq,
+    pub tag: StreamTag,
+}
+
+/// The error for a text that is no offset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("give an offset as the stream has returned it, such as 0000000000000042_3141592653580000")]
+pub struct BadOffset;
+
+impl Offset {
+    /// The text, without the cost of `Display`.
+    pub fn to_ascii(self) -> [u8; 2 * DIGITS + 1] {
+        let mut text = [b'_'; _];
+        let numbers = [self.seq.0, self.tag.0.saturating_mul(TAG_UNIT)];
+        for (half, mut rest) in text.chunks_mut(DIGITS + 1).zip(numbers) {
+            for digit in half[..DIGITS].iter_mut().rev() {
+                *digit = b'0' + (rest % 10) as u8;
+                rest /= 10;
+            }
+        }
+        text
+    }
+
+    /// Whether `other` is a position in the same stream, and no later one.
+    pub fn reaches(self, other: Self) -> bool {
+        self.tag == other.tag && other.seq <= self.seq
+    }
+
+    pub fn at_most(self, end: Seq) -> Self {
+        self.tag.at(self.seq.min(end))
+    }
+}
+
+impl From<Seq> for Offset {
+    fn from(seq: Seq) -> Self {
+        StreamTag::ANY.at(seq)
+    }
+}
+
+impl FromStr for Offset {
+    type Err = BadOffset;
+
+    fn from_str(text: &str) -> Result<Self, BadOffset> {
+        let number = |half: &str| {
+            let is_plain = half.len() == DIGITS && half.bytes().all(|it| it.is_ascii_digit());
+            half.parse::<u64>().ok().filter(|_| is_plain).ok_or(BadOffset)
+        };
+        let (seq, tag) = text.split_once('_').ok_or(BadOffset)?;
+        let offset = StreamTag(number(tag)? / TAG_UNIT).at(Seq(number(seq)?));
+        let is_possible = offset.tag == StreamTag::ANY || TAGS.contains(&offset.tag.0);
+        is_possible.then_some(offset).ok_or(BadOffset)
+    }
+}
+
+impl fmt::Display for Offset {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(str::from_utf8(&self.to_ascii()).expect("it is ASCII"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::NodeEpoch;
+
+    fn tag(node: u64, serial: u64) -> StreamTag {
+        StreamTag::of(StreamId { node: NodeEpoch(node), serial })
+    }
+
+    proptest! {
+        #[test]
+        fn offsets_sort_as_their_numbers_and_parse_back(a in 0..1u64 << 53, b in 0..1u64 << 53, node: u64, serial: u64) {
+            let (left, right) = (tag(node, serial).at(Seq(a)), tag(node, serial).at(Seq(b)));
+            prop_assert_eq!(left.to_ascii().cmp(&right.to_ascii()), a.cmp(&b));
+            prop_assert_eq!(left.to_string().parse(), Ok(left));
+        }
+
+        #[test]
+        fn adding_one_to_the_second_half_in_floating_point_changes_nothing(node: u64, serial: u64) {
+            let offset = tag(node, serial).at(Seq(42));
+            let text = offset.to_string();
+            let (first, second) = text.split_once('_').unwrap();
+            let moved = format!("{first}_{:016}", second.parse::<f64>()? + 1.0);
+            prop_assert!(moved > text);
+            prop_assert_eq!(moved.parse(), Ok(offset));
+        }
+    }
+
+    #[test]
+    fn the_second_half_is_sixteen_digits_and_zeros_name_no_stream() {
+        let parse = |rest: &str| format!("0000000000000042{rest}").parse::<Offset>();
+        assert_eq!(parse("_0000000000000001"), Ok(Seq(42).into()));
+        assert_eq!(parse("_9999999999999999"), Err(BadOffset));
+        for rest in ["", "_", "_1", "-0000000000000000", "_000000000000000x", "_+000000000000000"] {
+            assert_eq!(parse(rest), Err(BadOffset), "{rest}");
+        }
+    }
+
+    #[test]
+    fn an_offset_that_a_client_has_saved_keeps_its_meaning() {
+        assert_eq!(tag(3, 7).at(Seq(42)).to_string(), "0000000000000042_8038315626430000");
+    }
+}

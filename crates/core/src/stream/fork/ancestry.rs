@@ -1,0 +1,66 @@
+//! The other streams with whose records a stream begins. It accepts their offsets as far as it has their records.
+
+use serde::{Deserialize, Serialize};
+
+use super::lineage::Lineage;
+use crate::{Offset, Seq, StreamTag};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedAncestry", into = "EncodedAncestry")]
+pub struct Ancestry {
+    /// The source, if the stream is a fork.
+    pub lineage: Option<Lineage>,
+    /// The streams that the lineage does not name, nearest first, each as the last offset that it shares
+    /// with this one: a restored stream's original, and whatever that or a fork's source began with.
+    pub originals: Vec<Offset>,
+}
+
+impl Ancestry {
+    /// The deepest fork can be restored as often again as it has ancestors before it forgets one.
+    pub const MAX_ORIGINALS: usize = 128;
+
+    /// The last offset that the stream shares with each of the others, nearest first.
+    pub fn shared_ends(&self) -> impl Iterator<Item = Offset> {
+        // A fork point may lie among the records that the source has itself inherited.
+        let ancestors = self.lineage.iter().flat_map(Lineage::ancestors);
+        let named = ancestors.scan(Seq(u64::MAX), |end, ancestor| {
+            *end = ancestor.fork_point.min(*end);
+            Some(StreamTag::of(ancestor.id).at(*end))
+        });
+        named.chain(self.originals.iter().copied())
+    }
+
+    /// About the memory that it points to, beyond the source's name.
+    pub fn bytes(&self) -> usize {
+        self.lineage.as_ref().map_or(0, Lineage::distant_bytes) + size_of_val(&self.originals[..])
+    }
+}
+
+/// The first two alternatives have the bytes of an `Option<Lineage>`, as versions up to 9 store it.
+#[derive(Serialize, Deserialize)]
+enum EncodedAncestry {
+    None,
+    Fork(Lineage),
+    WithOriginals(Option<Lineage>, Vec<Offset>),
+}
+
+impl From<Ancestry> for EncodedAncestry {
+    fn from(Ancestry { lineage, originals }: Ancestry) -> Self {
+        if originals.is_empty() {
+            lineage.map_or(Self::None, Self::Fork)
+        } else {
+            Self::WithOriginals(lineage, originals)
+        }
+    }
+}
+
+impl From<EncodedAncestry> for Ancestry {
+    fn from(encoded: EncodedAncestry) -> Self {
+        let (lineage, originals) = match encoded {
+            EncodedAncestry::None => (None, Vec::new()),
+            EncodedAncestry::Fork(lineage) => (Some(lineage), Vec::new()),
+            EncodedAncestry::WithOriginals(lineage, originals) => (lineage, originals),
+        };
+        Self { lineage, originals }
+    }
+}

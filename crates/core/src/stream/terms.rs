@@ -1,0 +1,77 @@
+//! What a client adds to an op to say which stream of the name it means.
+
+use arrayvec::ArrayVec;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use super::fork::Ancestry;
+use crate::{LogicalTime, Offset, StreamTag};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedTerms", into = "EncodedTerms")]
+pub struct Terms {
+    /// The op is refused if the name has had a later deletion than this.
+    pub last_deletion: Option<LogicalTime>,
+    /// Boxed, since an ordinary append has none.
+    pub offsets: Option<Box<OffsetTerm>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OffsetTerm {
+    /// The op's number was given as this offset. The op is refused unless the stream accepts it.
+    Requires(Offset),
+    /// The op is an import. The stream that it creates has these [originals](Ancestry::originals).
+    CopyOf(#[serde(deserialize_with = "originals")] Vec<Offset>),
+}
+
+/// Refuses more originals than a head may hold.
+fn originals<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Offset>, D::Error> {
+    let originals = ArrayVec::<Offset, { Ancestry::MAX_ORIGINALS }>::deserialize(deserializer)?;
+    Ok(originals.to_vec())
+}
+
+impl OffsetTerm {
+    /// The term for an op at this offset. A plain number needs none.
+    pub fn requiring(offset: Option<Offset>) -> Option<Box<Self>> {
+        offset.filter(|it| it.tag != StreamTag::ANY).map(|it| Box::new(Self::Requires(it)))
+    }
+}
+
+impl Terms {
+    pub fn requiring(offset: Option<Offset>) -> Self {
+        Self { last_deletion: None, offsets: OffsetTerm::requiring(offset) }
+    }
+}
+
+impl From<Option<LogicalTime>> for Terms {
+    fn from(last_deletion: Option<LogicalTime>) -> Self {
+        Self { last_deletion, offsets: None }
+    }
+}
+
+/// One byte says which terms there are, since nearly every call has at most one.
+#[derive(Serialize, Deserialize)]
+enum EncodedTerms {
+    None,
+    LastDeletion(LogicalTime),
+    WithOffsets(Option<LogicalTime>, Box<OffsetTerm>),
+}
+
+impl From<Terms> for EncodedTerms {
+    fn from(Terms { last_deletion, offsets }: Terms) -> Self {
+        match offsets {
+            None => last_deletion.map_or(Self::None, Self::LastDeletion),
+            Some(offsets) => Self::WithOffsets(last_deletion, offsets),
+        }
+    }
+}
+
+impl From<EncodedTerms> for Terms {
+    fn from(encoded: EncodedTerms) -> Self {
+        let (last_deletion, offsets) = match encoded {
+            EncodedTerms::None => (None, None),
+            EncodedTerms::LastDeletion(time) => (Some(time), None),
+            EncodedTerms::WithOffsets(time, offsets) => (time, Some(offsets)),
+        };
+        Self { last_deletion, offsets }
+    }
+}
