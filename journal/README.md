@@ -80,6 +80,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Browsers](browsers.md): stored pages are sandboxed, caches vary by token, and a node without tokens admits only loopback origins.
 - [Offsets](offsets.md): a record's number is the first half of an offset, since a client does arithmetic on the second.
 - [Bug 231](bug-231-saved-offsets.md): an offset names its stream, so a later stream of the name refuses it.
+- [Bug 248](bug-248-ignored-inputs.md): the server refuses the parts of a request that it would not carry out.
 - [Event IDs](event-ids.md): each SSE data event has an ID, so that an `EventSource` resumes by itself.
 - [Stock producers](stock-producers.md): the protocol's own producers get a small `fetch` wrapper that retries.
 - [The Rust client's producer](client-producer.md): each outbox of unacknowledged records takes a new producer epoch.

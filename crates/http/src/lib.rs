@@ -4,7 +4,7 @@
 //!
 //! 1. `transport` accepts the connection, and applies admission control.
 //! 2. `auth` checks the request's token, host and origin.
-//! 3. `router` picks the module for the path.
+//! 3. `router` picks the module for the path, and `inputs` refuses what that module would ignore.
 //! 4. `streams` (the Durable Streams protocol) or `batch` (the batch calls) calls the node. For an
 //!    append, start at `streams/append.rs`.
 //!
@@ -18,6 +18,7 @@ mod cluster_id;
 mod compression;
 mod error;
 mod header;
+mod inputs;
 mod json_text;
 mod notation;
 mod openapi;

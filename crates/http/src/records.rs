@@ -162,7 +162,12 @@ pub fn shorten(chunk: &mut Chunk) -> bool {
         });
         count = fitting.count().max(1);
     }
-    let end = chunk.start + count as u64;
+    truncate(chunk, count as u64)
+}
+
+/// Drops all but the chunk's first `count` records, and returns whether it had more.
+pub fn truncate(chunk: &mut Chunk, count: u64) -> bool {
+    let end = chunk.start + count;
     let is_long = chunk.end() > end;
     if is_long {
         chunk.spans = chunk.spans.drain(..).map_while(|span| span.ending_at(end)).collect();

@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::auth::{Access, AuthResult, Authentication, Authenticator, ConnectionAuthCache};
 use crate::error::ApiError;
+use crate::inputs::RouteInputs;
 use crate::response::{ResponseBody, ResponseBuilder, forbid_buffering};
 use crate::subscriptions::{
     SubscriptionRequest, SubscriptionService, WebhookTargets, take_over_forever,
@@ -95,6 +96,26 @@ enum ParsedRequest {
     Subscription(SubscriptionRequest),
     OpenApi,
     Preflight,
+}
+
+impl ParsedRequest {
+    /// Refuses the parts of the request that would have no effect.
+    fn check_inputs(&self, head: &Parts) -> Result<(), ApiError> {
+        use streams::ErasureRequest::{EraseRoots, LinkForks};
+        let inputs = match self {
+            Self::Stream(_) => RouteInputs::of_stream(&head.method),
+            Self::Batch(batch::BatchCall::Tail(..)) => RouteInputs::TAIL,
+            Self::List(_) => RouteInputs::LIST,
+            Self::Erasure(EraseRoots { .. } | LinkForks) => RouteInputs::BODY,
+            Self::Erasure(_) => RouteInputs::ERASURE,
+            Self::Batch(_) | Self::Subscription(_) => match head.method {
+                Method::POST | Method::PUT => RouteInputs::BODY,
+                _ => RouteInputs::NONE,
+            },
+            Self::OpenApi | Self::Preflight => return Ok(()),
+        };
+        inputs.check(head)
+    }
 }
 
 impl ClientRouter {
@@ -230,7 +251,7 @@ impl RequestHandler for ClientRouter {
     ) -> impl Future<Output = Response<ResponseBody>> + Send + 'static {
         let stopwatch = Stopwatch::start(call_kind(&head));
         let (mut route, access) = match router.get().admit(&head, auth) {
-            Ok((route, access)) => (Ok(route), access),
+            Ok((route, access)) => (route.check_inputs(&head).map(|()| route), access),
             Err(error) => (Err(error), Access::EVERYTHING),
         };
         let cors = router.get().origins.cors(&head);

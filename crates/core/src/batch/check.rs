@@ -44,6 +44,8 @@ pub enum Invalid {
     WriterSeq,
     #[error("use an expiry before the year 10000")]
     Expiry,
+    #[error("give an append a retention only if it may create its stream")]
+    UnusedRetention,
     #[error("split the batch: at most {MAX_READS} reads fit in one")]
     TooManyReads,
     #[error(
@@ -98,6 +100,7 @@ fn check_append(append: &Append) -> Result<(), Invalid> {
     if let Some(writer_seq) = &append.writer_seq {
         require((1..=MAX_WRITER_SEQ_BYTES).contains(&writer_seq.len()), Invalid::WriterSeq)?;
     }
+    require(append.or_create.is_some() || append.retention.is_none(), Invalid::UnusedRetention)?;
     append.or_create.map_or(Ok(()), check_expiry)?;
     check_bodies(&append.bodies, &append.content_type)
 }

@@ -9,7 +9,7 @@ use freshet_admission::{Admission, ClientMemory, TenantKey};
 use freshet_host::{Host, RealMachine};
 use http::header::{ORIGIN, X_CONTENT_TYPE_OPTIONS};
 use http::request::Parts;
-use http::{HeaderValue, Request, Response, StatusCode};
+use http::{HeaderValue, Method, Request, Response, StatusCode};
 use tower_service::Service;
 
 use super::console;
@@ -19,6 +19,7 @@ use crate::auth::{
     same_origin,
 };
 use crate::error::ApiError;
+use crate::inputs::RouteInputs;
 use crate::response::{ResponseBody, ResponseBuilder, sandbox};
 use crate::transport::{self, ConnectionHandler, RequestContext, RequestHandler, Upload};
 use crate::{AllowedHosts, AllowedOrigins, Port};
@@ -121,6 +122,15 @@ impl AdminHandler {
         let access = auth?;
         if path == "/metrics" { access.may_scrape() } else { access.may_administer() }?;
         self.state.check_revocations_known(path)?;
+        // An order that was meant to be narrower, or only a trial, must not be carried out whole. Those
+        // about tenants check their own queries.
+        if !head.method.is_safe() {
+            if head.uri.query().is_some() && !path.starts_with("/tenant") {
+                return Err(ApiError::bad_request("this order takes no query"));
+            }
+            if head.method == Method::PUT { RouteInputs::BODY } else { RouteInputs::NONE }
+                .check(head)?;
+        }
         Ok(access)
     }
 

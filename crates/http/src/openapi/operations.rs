@@ -100,7 +100,7 @@ fn append() -> Operation {
 fn read(schemas: &mut Schemas) -> Operation {
     let numbered = schemas.response::<Vec<NumberedRecord>>();
     let either = json!({"anyOf": [numbered["schema"], {"type": "array"}]});
-    let parameters = "offset last since live cursor format If-None-Match Last-Event-ID \
+    let parameters = "offset last since live cursor format limit If-None-Match Last-Event-ID \
         Accept-Encoding";
     let meaning = "Records: as a JSON array, end to end, numbered, or in server-sent events.";
     Operation::new("read", "Read records, or wait for them", &[parameters])

@@ -1,6 +1,5 @@
 //! The parameters and headers that operations refer to by name.
 
-use freshet_core::listing::MAX_LIMIT;
 use serde_json::{Value, json};
 
 #[derive(Clone, Copy)]
@@ -31,7 +30,7 @@ const QUERY: &[Definition] = &[
     ("prefix", Text, "What the names begin with. A token must cover all such names."),
     ("planned", Text, "The prefix in whose plan the streams of the body were."),
     ("after", Text, "The `next_after` of the page before."),
-    ("limit", Limit, "The most streams in the page."),
+    ("limit", Limit, "The most records in a read, or streams in a page, which has at most 1,000."),
 ];
 
 const REQUEST_HEADERS: &[Definition] = &[
@@ -102,7 +101,7 @@ impl ValueKind {
             Time => json!({"type": "string", "format": "date-time"}),
             Offset => json!({"type": "string", "pattern": "^[0-9]{16}_[0-9]{16}$"}),
             Limit => {
-                json!({"type": "integer", "minimum": 1, "maximum": MAX_LIMIT, "default": MAX_LIMIT})
+                json!({"type": "integer", "minimum": 1})
             }
             OneOf(words) => json!({"type": "string", "enum": words}),
         }

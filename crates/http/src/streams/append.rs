@@ -1,6 +1,6 @@
 //! `POST /v1/stream/{name}`: appends records to a stream, or closes it.
 
-use freshet_core::stream::{Ack, Answer, Append, Op, Terms};
+use freshet_core::stream::{Ack, Answer, Append, Expiry, Op, Terms};
 use freshet_core::{Offset, StreamName, StreamTag};
 use freshet_node::Node;
 use http::StatusCode;
@@ -32,7 +32,13 @@ impl AppendRequest {
         if fields.fork != [None; 4] {
             return Err(ApiError::bad_request("fork a stream with PUT"));
         }
-        let or_create = if fields.creates()? { Some(fields.expiry()?) } else { None };
+        let (expiry, retention) = (fields.expiry()?, fields.retention()?);
+        let or_create = (fields.creates()? == Some(true)).then_some(expiry);
+        if or_create.is_none() && (expiry != Expiry::Never || retention.is_some()) {
+            return Err(ApiError::bad_request(
+                "an append changes no expiry or retention, and takes one only with Freshet-Create",
+            ));
+        }
         let content_type = match fields.content_type() {
             Some(Err(error)) if or_create.is_some() || !fields.closes() => return Err(error),
             content_type => content_type.and_then(Result::ok),
@@ -46,7 +52,7 @@ impl AppendRequest {
             writer_seq: fields.writer_seq()?,
             if_next: if_next.map(|offset| offset.seq),
             or_create,
-            retention: fields.retention()?,
+            retention,
             close: fields.closes(),
         };
         access.may_create_by(name, &append)?;

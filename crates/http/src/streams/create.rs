@@ -34,6 +34,9 @@ impl CreateRequest {
         is_encrypted: bool,
     ) -> Result<Self, ApiError> {
         let fields = WriteHeaders::of(&head.headers)?;
+        if fields.creates()? == Some(false) {
+            return Err(ApiError::bad_request("a PUT creates its stream, despite Freshet-Create"));
+        }
         let content_type = fields.content_type().transpose()?.unwrap_or_default();
         let settings =
             Settings { content_type, expiry: fields.expiry()?, retention: fields.retention()? };

@@ -110,7 +110,8 @@ impl StreamRequest {
             StreamOperation::Delete => (Op::Delete, None),
         };
         let status = if op.is_change() { StatusCode::NO_CONTENT } else { StatusCode::OK };
-        upload.ignore(cost::REQUEST, context).await;
+        // A body of undeclared length may say what to trim, and then the stream must not be deleted.
+        upload.read(0, context).await?;
         access.check_unexpired()?;
         let streams = node.streams(context.requester());
         match streams.call_conditional(self.name, op, Terms::requiring(offset)).await? {

@@ -15,6 +15,8 @@ pub struct ReadQuery {
     pub from: Start,
     pub live: Option<LiveMode>,
     pub format: ReadFormat,
+    /// The most records in the response.
+    pub limit: Option<u64>,
     /// The `Stream-Cursor` that the client was given last.
     pub cursor: Option<u64>,
 }
@@ -30,12 +32,14 @@ impl ReadQuery {
         let mut from = None;
         let mut live = None;
         let mut cursor = None;
+        let mut limit = None;
         let mut format = ReadFormat::Plain;
         for pair in query.split('&') {
             let (key, value) = pair.split_once('=').unwrap_or((pair, ""));
             let repeated = match key {
                 "offset" | "last" | "since" => from.replace(start(key, value)?).is_some(),
                 "live" => live.replace(mode(value)?).is_some(),
+                "limit" => limit.replace(notation::number(key, value.as_bytes())?).is_some(),
                 "cursor" => {
                     // Cursors are opaque to clients, and another server's may look different.
                     cursor = value.parse().ok();
@@ -52,7 +56,7 @@ impl ReadQuery {
             };
             if repeated {
                 return Err(ApiError::bad_request(
-                    "give one of offset, last and since, and live only once",
+                    "give one of offset, last and since, and live and limit only once",
                 ));
             }
         }
@@ -61,7 +65,12 @@ impl ReadQuery {
                 "give a live read an offset: -1 for the start, or now",
             ));
         }
-        Ok(Self { from: from.unwrap_or(Start::Oldest), live, format, cursor })
+        if limit.is_some_and(|limit| limit == 0 || live == Some(LiveMode::Sse)) {
+            return Err(ApiError::bad_request(
+                "give a limit of at least 1, and none with live=sse",
+            ));
+        }
+        Ok(Self { from: from.unwrap_or(Start::Oldest), live, format, limit, cursor })
     }
 }
 

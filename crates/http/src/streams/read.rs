@@ -40,8 +40,10 @@ pub struct ReadRequest {
 impl ReadRequest {
     pub fn parse(head: &Parts) -> Result<Self, ApiError> {
         let query = ReadQuery::parse(head.uri.query().unwrap_or_default())?;
-        let is_sse = query.live == Some(LiveMode::Sse);
-        let resumes = if is_sse { sse::last_event_id(&head.headers)? } else { None };
+        let resumes = sse::last_event_id(&head.headers)?;
+        if resumes.is_some() && query.live != Some(LiveMode::Sse) {
+            return Err(ApiError::bad_request("send Last-Event-ID only with live=sse"));
+        }
         let cached = head.headers.get(IF_NONE_MATCH).map(|tags| tags.as_bytes().into());
         Ok(Self { query, cached, coding: ContentCoding::accepted(&head.headers), resumes })
     }
@@ -125,7 +127,8 @@ impl ReadRequest {
         host: &Host,
         context: &RequestContext,
     ) -> Result<ResponseBuilder, ApiError> {
-        let ReadQuery { from, live, format, .. } = self.query;
+        let ReadQuery { from, live, format, limit, .. } = self.query;
+        records::truncate(&mut chunk, limit.unwrap_or(u64::MAX));
         format.shorten(&mut chunk);
         let size = format.size(&chunk);
         let varies =

@@ -72,11 +72,11 @@ impl<'a> WriteHeaders<'a> {
         self.closed.is_some_and(|value| value.eq_ignore_ascii_case(b"true"))
     }
 
-    pub fn creates(&self) -> Result<bool, ApiError> {
+    pub fn creates(&self) -> Result<Option<bool>, ApiError> {
         match self.create {
-            None => Ok(false),
-            Some(value) if value.eq_ignore_ascii_case(b"true") => Ok(true),
-            Some(value) if value.eq_ignore_ascii_case(b"false") => Ok(false),
+            None => Ok(None),
+            Some(value) if value.eq_ignore_ascii_case(b"true") => Ok(Some(true)),
+            Some(value) if value.eq_ignore_ascii_case(b"false") => Ok(Some(false)),
             Some(_) => Err(ApiError::bad_request("set Freshet-Create to true or false")),
         }
     }

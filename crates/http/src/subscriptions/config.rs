@@ -18,6 +18,7 @@ pub const MAX_TEXT_BYTES: usize = 2048;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SubscriptionConfig {
+    /// It gets all fields that the others leave, and refuses those that it does not know.
     #[serde(flatten)]
     pub delivery: WakeDelivery,
     pub pattern: Option<NamePattern>,
@@ -29,13 +30,14 @@ pub struct SubscriptionConfig {
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(tag = "type", rename_all = "kebab-case")]
+#[serde(tag = "type", rename_all = "kebab-case", deny_unknown_fields)]
 pub enum WakeDelivery {
     Webhook { webhook: WebhookConfig },
     PullWake { wake_stream: StreamName },
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct WebhookConfig {
     pub url: String,
 }

@@ -11,6 +11,7 @@ use freshet_core::stream::{Op, Refusal};
 use http::StatusCode;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
 use super::config::{
@@ -41,17 +42,20 @@ pub struct SubscriptionHandler<'a> {
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct LinkBody {
     streams: BTreeSet<StreamName>,
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ClaimBody {
     worker: String,
 }
 
 /// The body of a callback, an ack or a release.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct WakeReport {
     wake_id: String,
     generation: u64,
@@ -59,9 +63,23 @@ pub struct WakeReport {
     acks: Vec<AckedOffset>,
     #[serde(default)]
     done: bool,
+    // A worker may send back the other fields of its webhook or claim, which ask for nothing.
+    #[serde(default, rename = "subscription_id")]
+    _subscription_id: IgnoredAny,
+    #[serde(default, rename = "streams")]
+    _streams: IgnoredAny,
+    #[serde(default, rename = "callback_url")]
+    _callback_url: IgnoredAny,
+    #[serde(default, rename = "callback_token")]
+    _callback_token: IgnoredAny,
+    #[serde(default, rename = "token")]
+    _token: IgnoredAny,
+    #[serde(default, rename = "lease_ttl_ms")]
+    _lease_ttl_ms: IgnoredAny,
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct AckedOffset {
     stream: StreamName,
     offset: String,

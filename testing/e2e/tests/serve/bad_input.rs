@@ -62,6 +62,81 @@ async fn a_bad_request_is_told_what_to_change_and_changes_nothing() {
 }
 
 #[tokio::test]
+async fn no_part_of_a_request_is_dropped_in_silence() {
+    let node = Solo::start().await;
+    for version in VERSIONS {
+        let stream = node.stream(&format!("{version:?}"), version);
+        stream.put("1").expect(201).await;
+        let post = |name: &str, value: &str| stream.post("2").header(name, value);
+        let delete = || stream.request(Method::DELETE, "");
+        let trim = r#"{"before": 0}"#;
+        let unannounced = Body::wrap_stream(futures::stream::iter([io::Result::Ok(trim)]));
+        let cases = [
+            (post("if-match", "\"stale\""), 400, "Freshet-If-Next"),
+            (post("idempotency-key", "k"), 400, "producer"),
+            (post("x-http-method-override", "GET"), 400, "method"),
+            (post("stream-ttl", "60"), 400, "Freshet-Create"),
+            (post("freshet-retention", "60"), 400, "Freshet-Create"),
+            (post("stream-if-next", &offset(0)), 400, "stream-if-next"),
+            (stream.post("2").header("freshet-ifnext", offset(0)), 400, "freshet-ifnext"),
+            (stream.request(Method::POST, "?if_next=0").json(&2), 400, "if_next"),
+            (stream.put("").header("if-none-match", "*"), 400, "201"),
+            (stream.put("").header("stream-seq", "1"), 400, "stream-seq"),
+            (stream.put("").header("freshet-create", "false"), 400, "Freshet-Create"),
+            (stream.request(Method::PUT, "?ttl=60"), 400, "ttl"),
+            (delete().header("if-match", "\"stale\""), 400, "if-match"),
+            (delete().header("freshet-if-next", offset(0)), 400, "freshet-if-next"),
+            (delete().body(trim), 400, "no body"),
+            (delete().body(unannounced), 413, "at most 0"),
+            (stream.get("?from=1"), 400, "only offset"),
+            (stream.get("?ofset=now"), 400, "only offset"),
+            (stream.get("?Offset=now"), 400, "only offset"),
+            (stream.get("?until=2020-01-01T00:00:00Z"), 400, "until"),
+            (stream.get("?limit=0"), 400, "at least 1"),
+            (stream.get("?offset=-1&live=sse&limit=1"), 400, "none with live=sse"),
+            (stream.get("").header("last-event-id", offset(1)), 400, "live=sse"),
+        ];
+        for (request, status, advice) in cases {
+            let said = request.expect(status).await.text().await.unwrap();
+            assert!(said.contains(advice), "{said:?} does not mention {advice:?}");
+        }
+        for buster in ["?_=1799059200000", "?t=1&v=2&cb=x&nonce=n&timestamp=3", "?0.5", "?"] {
+            assert_eq!(stream.read(buster).await, json!([1]));
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_other_routes_refuse_what_they_would_not_do() {
+    let node = Solo::start().await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let url = |path: &str| format!("http://{}/v1/{path}", node.address());
+    let subscribe = |more: &str, value| {
+        let config =
+            json!({"type": "pull-wake", "wake_stream": "w", "pattern": "s/*", more: value});
+        http.put(url("stream/__ds/subscriptions/s")).json(&config)
+    };
+    let batch = |query: &str| http.post(url(&format!("batch{query}"))).json(&json!([]));
+    let cases = [
+        (http.get(url("streams?prefx=a")), "only prefix"),
+        (http.get(url("streams?prefix=a&prefix=b")), "only once"),
+        (http.get(url("streams?order=desc")), "order"),
+        (batch("?dry_run=true"), "dry_run"),
+        (batch("").header("producer-id", "p"), "producer-id"),
+        (http.post(url("feed?from=now")).json(&json!({"live": false})), "from"),
+        (http.post(url("erase?prefix=a/")).json(&json!([{"name": "a/1"}])), "no body"),
+        (subscribe("lease_ms", json!(1000)), "lease_ms"),
+        (subscribe("webhook", json!({"url": "https://example.com"})), "webhook"),
+        (http.post(format!("{}/purge?prefix=a/", node.admin_url())), "no query"),
+    ];
+    for (request, advice) in cases {
+        let said = request.expect(400).await.text().await.unwrap();
+        assert!(said.contains(advice), "{said:?} does not mention {advice:?}");
+    }
+    http.get(url("streams?prefix=a&_=1")).expect(200).await;
+}
+
+#[tokio::test]
 async fn a_body_may_be_eight_mebibytes_even_if_its_length_is_not_announced() {
     let node = Solo::start().await;
     for version in VERSIONS {

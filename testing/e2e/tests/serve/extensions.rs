@@ -90,3 +90,23 @@ async fn an_events_id_resumes_its_own_stream_and_no_later_one_of_that_name() {
     stream.put("[0, 1, 2]").expect(201).await;
     tail().header("last-event-id", id).expect(404).await;
 }
+
+#[tokio::test]
+async fn a_read_with_a_limit_gives_so_many_records_and_says_where_to_go_on() {
+    let node = Solo::start().await;
+    let stream = node.stream("s", Version::Http1);
+    stream.put("[0, 1, 2]").header("stream-closed", "true").expect(201).await;
+    for live in ["", "&live=long-poll"] {
+        let mut from = "-1".to_owned();
+        for (records, end) in [("[0,1]", None), ("[2]", Some("true"))] {
+            let page = stream.get(&format!("?offset={from}&limit=2{live}")).expect(200).await;
+            assert_eq!(
+                ["stream-up-to-date", "stream-closed"].map(|it| header(&page, it)),
+                [end; 2]
+            );
+            from = header(&page, "stream-next-offset").unwrap().to_owned();
+            assert_eq!(page.text().await.unwrap(), records);
+        }
+    }
+    assert_eq!(stream.read("?last=2&limit=1").await, json!([1]));
+}

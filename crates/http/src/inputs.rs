@@ -1,0 +1,188 @@
+//! Refuses a request that asks for something which its route would not do.
+//!
+//! The protocol demands that unknown parameters are ignored, and cache busters and proxies rely on that. So
+//! only those parameters and headers are refused whose names show that their sender expects an effect.
+
+use http::header::{CONTENT_LENGTH, IF_NONE_MATCH};
+use http::request::Parts;
+use http::{HeaderName, HeaderValue, Method};
+
+use crate::error::ApiError;
+
+/// The parameters that some route takes, and the fields of the batch calls.
+const OWN_PARAMETERS: &[&str] = &[
+    "offset",
+    "last",
+    "since",
+    "live",
+    "cursor",
+    "format",
+    "limit",
+    "before",
+    "prefix",
+    "after",
+    "from",
+    "ttl",
+    "expires_at",
+    "retention",
+    "if_next",
+    "last_deletion",
+    "stream_seq",
+];
+/// What similar services call their bounds, orders, waits and conditions.
+const FAMILIAR_PARAMETERS: &[&str] = &[
+    "start",
+    "end",
+    "to",
+    "until",
+    "seq",
+    "count",
+    "max",
+    "max_bytes",
+    "skip",
+    "page",
+    "page_size",
+    "order",
+    "sort",
+    "reverse",
+    "filter",
+    "follow",
+    "tail",
+    "wait",
+    "timeout",
+    "create",
+    "close",
+    "dry_run",
+];
+/// Bounds the work of looking for misspellings.
+const MAX_PARAMETERS: usize = 64;
+/// A shorter name is one letter away from too many of the names that cache busters use.
+const MIN_MISSPELT_BYTES: usize = 5;
+
+/// The headers of the protocol and of Freshet begin with these.
+const OWN_HEADER_PREFIXES: &[&str] = &["stream-", "producer-", "freshet-"];
+/// They say how a stream would be created, so a client may send them with all of its requests for streams.
+const CREATION_HEADERS: &[&str] =
+    &["freshet-create", "stream-ttl", "stream-expires-at", "freshet-retention"];
+const APPEND_HEADERS: &[&str] = &[
+    "producer-id",
+    "producer-epoch",
+    "producer-seq",
+    "stream-seq",
+    "stream-closed",
+    "freshet-if-next",
+];
+const PUT_HEADERS: &[&str] = &[
+    "stream-closed",
+    "stream-forked-from",
+    "stream-fork-offset",
+    "stream-fork-sub-offset",
+    "freshet-last-deletion",
+];
+
+/// What a route takes.
+pub struct RouteInputs {
+    parameters: &'static [&'static str],
+    headers: &'static [&'static [&'static str]],
+    has_body: bool,
+}
+
+impl RouteInputs {
+    pub const NONE: Self = Self { parameters: &[], headers: &[], has_body: false };
+    pub const BODY: Self = Self { has_body: true, ..Self::NONE };
+    pub const TAIL: Self = Self { headers: &[&["freshet-as-of"]], ..Self::BODY };
+    pub const LIST: Self = Self { parameters: &["prefix", "after", "limit"], ..Self::NONE };
+    pub const ERASURE: Self = Self { parameters: &["stream", "prefix", "after"], ..Self::NONE };
+
+    pub fn of_stream(method: &Method) -> Self {
+        // What an append's headers ask for does not concern a read.
+        let read = Self { headers: &[APPEND_HEADERS, CREATION_HEADERS], ..Self::NONE };
+        match *method {
+            Method::POST => Self { headers: &[APPEND_HEADERS, CREATION_HEADERS], ..Self::BODY },
+            Method::PUT => Self { headers: &[PUT_HEADERS, CREATION_HEADERS], ..Self::BODY },
+            Method::GET => Self {
+                parameters: &["offset", "live", "cursor", "last", "since", "format", "limit"],
+                ..read
+            },
+            Method::DELETE => {
+                Self { parameters: &["before"], headers: &[CREATION_HEADERS], ..Self::NONE }
+            }
+            _ => read,
+        }
+    }
+
+    pub fn check(&self, head: &Parts) -> Result<(), ApiError> {
+        if !self.has_body && head.headers.get(CONTENT_LENGTH).is_some_and(|length| length != "0") {
+            return Err(ApiError::bad_request("this request takes no body; use its query"));
+        }
+        head.uri.query().map_or(Ok(()), |query| self.check_query(query))?;
+        let mut headers =
+            head.headers.iter().filter(|(name, value)| !is_met_by_a_read(name, value, head));
+        headers.try_for_each(|(name, _)| self.check_header(name.as_str(), &head.method))
+    }
+
+    fn check_query(&self, query: &str) -> Result<(), ApiError> {
+        let mut given = 0u32;
+        if query.split('&').nth(MAX_PARAMETERS).is_some() {
+            return Err(ApiError::bad_request(format_args!(
+                "give at most {MAX_PARAMETERS} parameters"
+            )));
+        }
+        for pair in query.split('&') {
+            let key = pair.split_once('=').map_or(pair, |(key, _)| key);
+            let advice = match self.parameters.iter().position(|own| *own == key) {
+                Some(index) if given & 1 << index == 0 => {
+                    given |= 1 << index;
+                    continue;
+                }
+                Some(_) => format!("give `{key}` only once"),
+                None if !expects_an_effect(key) => continue,
+                None if self.parameters.is_empty() => {
+                    format!("this request takes no parameter, such as `{key}`")
+                }
+                None => {
+                    format!("this request takes no `{key}`, only {}", self.parameters.join(", "))
+                }
+            };
+            return Err(ApiError::bad_request(advice));
+        }
+        Ok(())
+    }
+
+    fn check_header(&self, name: &str, method: &Method) -> Result<(), ApiError> {
+        let advice = match name {
+            "if-match" | "if-none-match" | "if-unmodified-since" => {
+                "make an append conditional with Freshet-If-Next; a PUT answers 201 only if it creates"
+            }
+            "idempotency-key" if method == Method::POST => {
+                "keep a retry from being stored twice with a producer's ID, epoch and counter"
+            }
+            "content-range" => "send each append whole",
+            "x-http-method-override" => "use that method itself",
+            "freshet-cluster" => return Ok(()),
+            _ if !OWN_HEADER_PREFIXES.iter().any(|it| name.starts_with(it)) => return Ok(()),
+            _ if self.headers.iter().any(|taken| taken.contains(&name)) => return Ok(()),
+            _ => "/openapi.json lists those that it takes",
+        };
+        Err(ApiError::bad_request(format_args!("this request takes no header {name}; {advice}")))
+    }
+}
+
+/// Whether this is a header with which a read gets what it asks for.
+fn is_met_by_a_read(name: &HeaderName, value: &HeaderValue, head: &Parts) -> bool {
+    // `y-durable-streams` names the start in this way, and that is where a read without a query begins.
+    let names_the_start = name == "stream-offset" && value == "-1" && head.uri.query().is_none();
+    head.method.is_safe() && (name == IF_NONE_MATCH || names_the_start)
+}
+
+fn expects_an_effect(key: &str) -> bool {
+    let key = percent_encoding::percent_decode_str(key).decode_utf8_lossy();
+    let key = key.to_ascii_lowercase().replace('-', "_");
+    let is_meant = |own: &&str| {
+        *own == key
+            || own.len() >= MIN_MISSPELT_BYTES
+                && own.len().abs_diff(key.len()) <= 1
+                && strsim::osa_distance(own, &key) == 1
+    };
+    OWN_PARAMETERS.iter().any(is_meant) || FAMILIAR_PARAMETERS.contains(&&*key)
+}
