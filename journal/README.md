@@ -347,7 +347,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 193](bug-193-waiting-in-a-callback.md): a call that waited in a callback deadlocked the Python client.
 - [Bug 195](bug-195-reserved-key.md): one valid JSON record turned its neighbours into bytes.
 - [Bug 196](bug-196-empty-token.md): a token function that gave nothing for a moment ended tails and producers.
-- [Bug 199](bug-199-slow-follower.md), partly open: a slow follower of a feed got no position for minutes.
+- [Bug 199](bug-199-slow-follower.md): a slow follower of a feed got no position for minutes.
 - [Bug 200](bug-200-one-record-fails-its-call.md): one refused record failed the other streams of its call.
 - [Bug 201](bug-201-subscription-starved-its-feed.md): a subscription whose wakes followed each other never read its feed again.
 - [Bug 175](bug-175-result-for-an-earlier-answer.md): a reload lost a tool's result that was given to an earlier answer.

@@ -11,7 +11,28 @@ And a worker that left in good order after 1,073 changes of a backlog had all of
 
 **The cost.** A busy feed has up to one more position for every 32 KiB.
 
-## What is left
+## A position lost most owners' progress
 
-A position cannot point into a page, which has up to 4 MiB, or a thousand small changes and more. So a successor still repeats all that was done of a page: with the fix, 1,132 of 1,132 changes in one run of the tester's case, and 95 of 1,111 in another.
-Nothing is missed. Pages that fit the follower's pace would need a new field in the request, and were not tried. `test_the_successor_of_a_worker_with_a_backlog_repeats_about_a_second_of_its_work` is expected to fail.
+With eight writers, a feed that was resumed in its backlog repeated up to 36,000 of 200,000 changes. Each owner scans four shards at once, but a position had room for 16 segments, and claimed nothing for the rest.
+It may now have 2,048, and 64 KiB of scans' keys. A position that long would outweigh 32 KiB of changes, so the next one waits for four times its size.
+The test is `a_feed_that_is_resumed_while_it_catches_up_at_many_owners_repeats_nothing`.
+
+## A position could not point into a page
+
+So a successor repeated all that was done of a page: 1,132 of 1,132 changes in one run. A worker that was restarted within each page never advanced.
+
+| Design | Verdict |
+|---|---|
+| Smaller polls | Each costs GETs, so a limit that suits a slow worker would starve a fast one. Nor does it help within one WAL batch, since a watermark moves only between batches. |
+| A place in the WAL as part of the position | It means nothing once that batch is in a run, 5 s later. |
+| **The relay divides the page** | Chosen. Polls and the position's format stay as they are. |
+
+With `limit` in the request, the relay [sorts a page](../crates/node/src/relay/feed/page.rs) by shard and name. A beginning of that order is a scan that has got as far as some name, which a position can already say.
+Such a scan may claim changes that are still only in the WAL, while a scan reads only runs. Finishing it as it stands would skip the WAL's later names. So the owner cuts the claim back to its runs, and keeps the whole one as a filter on its WAL.
+
+The stride begins at one change, and grows by one for every four that are sent, so even the shortest session advances. The clients' workers ask for 32, and TypeScript and Python feeds that save positions for 256.
+
+**The tests** are `a_position_within_a_page_neither_repeats_nor_misses_a_stream`, and `test_the_successor_of_a_worker_with_a_backlog_repeats_about_a_second_of_its_work`, which was expected to fail. The simulation's readers now leave in the middle of pages too.
+
+**The cost** is a sort of each divided page, and a position for every 32 changes. That has about 40 bytes for each stretch of shards whose progress differs. Neither has been timed.
+One stream's changes in a page are not divided, so a busy stream can still be repeated by a page.

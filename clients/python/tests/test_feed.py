@@ -12,7 +12,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing, closing, suppress
-from unittest import IsolatedAsyncioTestCase, TestCase, expectedFailure
+from unittest import IsolatedAsyncioTestCase, TestCase
 
 import httpx
 from rig import NODES, URL, FaultyTransport, mint
@@ -283,7 +283,6 @@ class Plain(TestCase):
         until(lambda: "leave" in network.commits[-1])
         self.assertEqual(network.commits[-1]["position"], batches[0][-1])
 
-    @expectedFailure
     def test_the_successor_of_a_worker_with_a_backlog_repeats_about_a_second_of_its_work(self):
         network = FaultyTransport()
         client = self.enterContext(Freshet(URL, token=mint(), transport=network))
@@ -299,7 +298,7 @@ class Plain(TestCase):
             json.loads(body)["position"] for body in network.requests if b'"leave"' in body
         )
         later = {it.stream for it in client.feed("behind/", live=False, from_position=saved)}
-        self.assertLess(len(done & later), 10, "bug 199")
+        self.assertLess(len(done & later), 10)
 
     def test_a_renewal_that_is_not_answered_is_followed_by_another_within_the_lease(self):
         silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))

@@ -52,6 +52,8 @@ interface SeenChange extends Pick<Change, "id" | "next" | "closed"> {
   lastMs: number;
 }
 
+/** The most changes between two calls of `onPosition`, each of which may be a write. */
+const CHANGES_PER_SAVED_POSITION = 256;
 /** The entries in one generation of a `RepeatFilter`, which has two. A stream takes one or two. */
 const FILTER_ENTRIES = 200_000;
 
@@ -101,7 +103,8 @@ export async function* feed<T>(
   prefix: string,
   options: FeedOptions,
 ): AsyncGenerator<Change<T>> {
-  for await (const event of feedEvents<T>(cluster, prefix, options, new RepeatFilter())) {
+  const limit = options.onPosition && CHANGES_PER_SAVED_POSITION;
+  for await (const event of feedEvents<T>(cluster, prefix, options, new RepeatFilter(), limit)) {
     if (typeof event === "string") await options.onPosition?.(event);
     else yield event;
   }
@@ -113,11 +116,12 @@ export async function* feedEvents<T>(
   prefix: string,
   options: FeedOptions,
   filter: RepeatFilter,
+  limit: number | undefined,
 ): AsyncGenerator<Change<T> | string> {
   const { records = true, live = true, signal } = options;
   let from = options.from;
   const request = (): NodeRequest => {
-    const body = JSON.stringify({ prefix, from, records, live });
+    const body = JSON.stringify({ prefix, from, records, live, limit });
     return { method: "POST", path: "/v1/feed", body, signal };
   };
   const isProgress = ({ position }: FeedLine) => position !== undefined && position !== from;

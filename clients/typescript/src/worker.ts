@@ -43,6 +43,8 @@ export interface Work<T = unknown> extends AsyncGenerator<Change<T>> {
 const DEFAULT_BATCH_RECORDS = 10_000;
 /** The most positions that wait for a commit. Beyond that, the newest replaces the one before. */
 const MAX_HELD_POSITIONS = 1024;
+/** The most changes between two positions. A successor may repeat that many. */
+const CHANGES_PER_POSITION = 32;
 
 /** A worker's share of the streams. It has no position while others still hold all of it. */
 interface Share {
@@ -173,7 +175,14 @@ class GroupMember<T> {
     // Nothing from an earlier share counts as seen: another worker may have gone back in it since.
     const filter = new RepeatFilter();
     const options = { ...this.#options, from };
-    for await (const event of feedEvents<T>(this.#cluster, this.#prefix, options, filter)) {
+    const events = feedEvents<T>(
+      this.#cluster,
+      this.#prefix,
+      options,
+      filter,
+      CHANGES_PER_POSITION,
+    );
+    for await (const event of events) {
       if (typeof event === "string") {
         const given = this.#given;
         if (this.#held.at(-1)?.given === given || this.#held.length === MAX_HELD_POSITIONS)

@@ -1,6 +1,7 @@
 //! One of the workers that share a change feed, with the cluster keeping their position.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU32;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -23,6 +24,8 @@ use crate::{Error, feed};
 const COMMIT_PATH: &str = "/v1/feed/commit";
 /// The most positions that wait for a commit. Beyond that, the newest replaces the one before.
 const MAX_HELD_POSITIONS: usize = 1024;
+/// The most changes between two positions. A successor may repeat that many.
+const CHANGES_PER_POSITION: u32 = 32;
 
 /// A member of a group, which gets the changes to its share of the streams.
 ///
@@ -275,6 +278,7 @@ impl FeedWorker {
             from: FeedStart::Position(position),
             records: self.with_records,
             live: None,
+            limit: NonZeroU32::new(CHANGES_PER_POSITION),
         };
         self.events = match position.map(follow) {
             Some(request) => feed::start(&self.cluster, request, self.with_warnings),

@@ -15,7 +15,7 @@ from ._batch import send_destructive, send_item
 from ._cluster import LAST_DELETION_HEADER, NO_DELETION, Cluster, Request, Token
 from ._dispatcher import ProducerOptions
 from ._error import FreshetError
-from ._feed import Change, ChangeOptions, RepeatFilter, feed_events
+from ._feed import CHANGES_PER_SAVED_POSITION, Change, ChangeOptions, RepeatFilter, feed_events
 from ._handle import ProducerHandle, SharedProducerState
 from ._process import ProcessLocal
 from ._records import (
@@ -195,7 +195,8 @@ class AsyncFreshet:
         has caught up. `on_position` is called about once a second, between changes, with a position
         that may be saved.
         """
-        events = feed_events(self._cluster, prefix, options, RepeatFilter(), live)
+        limit = CHANGES_PER_SAVED_POSITION if on_position else None
+        events = feed_events(self._cluster, prefix, options, RepeatFilter(), limit, live)
         async with aclosing(events):
             async for event in events:
                 if isinstance(event, Change):

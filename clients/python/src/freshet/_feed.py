@@ -13,6 +13,10 @@ from ._error import FreshetError, parse_error
 from ._records import Record, decode_next_offset, decode_records
 from ._tail import resuming_lines
 
+# The most changes between two calls of `on_position`, each of which may be a write.
+CHANGES_PER_SAVED_POSITION = 256
+# The most changes between two of a worker's positions. Its successor may repeat that many.
+CHANGES_PER_WORKER_POSITION = 32
 # The entries in one generation of a `RepeatFilter`, which has two. A stream takes one or two.
 _FILTER_ENTRIES = 200_000
 
@@ -100,7 +104,12 @@ def _deletion_key(change: Change) -> str:
 
 
 async def feed_events(
-    cluster: Cluster, prefix: str, options: ChangeOptions, repeats: RepeatFilter, live: bool = True
+    cluster: Cluster,
+    prefix: str,
+    options: ChangeOptions,
+    repeats: RepeatFilter,
+    limit: int | None,
+    live: bool = True,
 ) -> AsyncGenerator[Change | str, None]:
     """Yields a feed's changes and positions. After a failure it resumes at the last position."""
     if unknown := options.keys() - ChangeOptions.__optional_keys__:
@@ -110,7 +119,7 @@ async def feed_events(
         "from": options.get("from_position", "start"),
         "records": options.get("records", True),
         "live": live,
-    }
+    } | ({"limit": limit} if limit else {})
 
     def request() -> Request:
         return Request("POST", "/v1/feed", json.dumps(body))

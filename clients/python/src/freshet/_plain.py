@@ -21,7 +21,7 @@ from ._cluster import Token
 from ._dispatcher import ProducerOptions
 from ._error import FreshetError
 from ._exit import flush_at_exit
-from ._feed import Change, ChangeOptions, RepeatFilter, feed_events
+from ._feed import CHANGES_PER_SAVED_POSITION, Change, ChangeOptions, RepeatFilter, feed_events
 from ._handle import ProducerHandle
 from ._loop_thread import LoopThread
 from ._process import ProcessLocal
@@ -180,8 +180,9 @@ class Freshet:
         on_position: Callable[[str], object] | None = None,
         **options: Unpack[ChangeOptions],
     ) -> Generator[Change, None, None]:
+        limit = CHANGES_PER_SAVED_POSITION if on_position else None
         events = feed_events(
-            self._client._cluster, prefix, _off_the_loop(options), RepeatFilter(), live
+            self._client._cluster, prefix, _off_the_loop(options), RepeatFilter(), limit, live
         )
         for event in self._thread.iterate(events):
             if isinstance(event, Change):

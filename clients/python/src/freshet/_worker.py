@@ -14,7 +14,7 @@ from typing import Literal
 from . import _timing
 from ._cluster import Cluster, Request
 from ._error import FreshetError
-from ._feed import Change, ChangeOptions, RepeatFilter, feed_events
+from ._feed import CHANGES_PER_WORKER_POSITION, Change, ChangeOptions, RepeatFilter, feed_events
 
 BatchHandler = Callable[[list[Change]], object]
 
@@ -132,7 +132,13 @@ class GroupWorker:
                     continue
                 options: ChangeOptions = {**self._options, "from_position": self._position}
                 # Nothing from an earlier share counts as seen: another worker may have gone back in it.
-                events = feed_events(self._cluster, self._prefix, options, RepeatFilter())
+                events = feed_events(
+                    self._cluster,
+                    self._prefix,
+                    options,
+                    RepeatFilter(),
+                    CHANGES_PER_WORKER_POSITION,
+                )
                 async with aclosing(events):
                     async for event in events:
                         if self._left.is_set():

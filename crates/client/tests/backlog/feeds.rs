@@ -100,8 +100,13 @@ async fn a_batch_whose_handler_fails_is_not_committed() {
 #[tokio::test]
 async fn forgotten_deletions_fail_a_feed_or_a_worker_unless_it_asks_for_warnings() {
     let client = async || serve(vec![FeedEvent::DeletionsForgotten, change(1)]).await.0;
-    let request =
-        FeedRequest { prefix: String::new(), from: FeedStart::Start, records: false, live: None };
+    let request = FeedRequest {
+        limit: None,
+        prefix: String::new(),
+        from: FeedStart::Start,
+        records: false,
+        live: None,
+    };
     let events: Vec<_> = client().await.feed(request.clone()).take(2).collect().await;
     assert_eq!(events, [Err(Error::DeletionsForgotten)]);
     let events: Vec<_> = client().await.feed_with_warnings(request).take(2).collect().await;

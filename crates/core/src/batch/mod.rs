@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 pub use self::check::{Invalid, MAX_NUMBER, MAX_WRITER_SEQ_BYTES, check, check_op, check_record};
 pub use self::routes::{Routes, ShardRoute};
 use crate::codec::{self, DecodeError};
-use crate::feed::CommitRequest;
+use crate::feed::{CommitRequest, FeedRequest};
 use crate::stream::{Chunk, OffsetTerm, Op, Refusal, Start, Terms};
 use crate::{LogicalTime, Offset, StreamName};
 
@@ -165,6 +165,11 @@ pub fn decode_commit(bytes: &[u8]) -> Result<CommitRequest, DecodeError> {
     let mut completed = bytes.to_vec();
     codec::encode(&None::<u64>, &mut completed);
     decode(&completed)
+}
+
+/// Decodes the request for a feed. Its last field, the limit, is left out if there is none.
+pub fn decode_feed(bytes: &[u8]) -> Result<FeedRequest, DecodeError> {
+    decode(bytes).or_else(|_| decode(&[bytes, &[0]].concat()))
 }
 
 /// A frame with nothing in it, which shows that a quiet tail is alive.

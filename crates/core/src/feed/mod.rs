@@ -7,6 +7,8 @@ mod group;
 mod position;
 mod signing;
 
+use std::num::NonZeroU32;
+
 use serde::{Deserialize, Serialize};
 
 pub use self::group::{Group, GroupRecord, WorkerCommit};
@@ -133,6 +135,9 @@ pub struct FeedRequest {
     pub records: bool,
     /// With `false`, the answer ends once it is up to date.
     pub live: Option<bool>,
+    /// The most changes between two positions, unless they are of one stream. It bounds what a slow reader repeats.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<NonZeroU32>,
 }
 
 /// One message of the answer to a [`FeedRequest`]. In the binary encoding each is a frame that holds a

@@ -9,11 +9,14 @@ use crate::codec::Versioned;
 use crate::timing::FEED_JOIN_WITHIN;
 use crate::{HashRange, Seq, StreamEpoch, StreamId, StreamName, Timestamp};
 
-/// The most segments in the position of one feed.
-const MAX_SEGMENTS: usize = 16;
-/// The most segments in the position of a group, which is twice what 256 workers can save at once. Each
+/// The most segments in the position of one feed. A feed catches up at all owners at once, so it may need
+/// one for each shard. This is enough for a hundred writers.
+const MAX_SEGMENTS: usize = 2048;
+/// The size of scans' keys at which the position of one feed is full too.
+const MAX_KEY_BYTES: usize = 64 << 10;
+/// The most segments in the position of a group. Each
 /// commit works on them, so their number must not be the choice of whoever forges a group's record.
-const MAX_GROUP_SEGMENTS: usize = 2 * 256 * MAX_SEGMENTS;
+const MAX_GROUP_SEGMENTS: usize = 4 * MAX_SEGMENTS;
 /// The longest key at which a scan goes on. A row's key is a name, and at most two IDs after it.
 const MAX_SCAN_KEY_BYTES: usize = 2 * StreamName::MAX_BYTES;
 
@@ -74,6 +77,20 @@ impl FeedProgress {
         until.chain(&mut self.seen).chain([&mut self.since])
     }
 
+    /// The progress of a reader that has had, of the page which leads from this to `after`, only the
+    /// streams whose names sort before `name`. That is a scan, even if the page has come from the WAL.
+    pub fn partway(&self, after: &Self, name: &StreamName) -> Self {
+        let has_passed = |scan: &CatchUpScan| scan.next.key.as_str() >= name.as_str();
+        let next = ScanPoint { key: name.as_str().to_owned(), record: None };
+        let (base, scan) = match after.scan.as_deref() {
+            _ if self.scan.as_deref().is_some_and(has_passed) => return self.clone(),
+            Some(scan) if has_passed(scan) => (after, CatchUpScan { next, ..*scan }),
+            Some(_) => return after.clone(),
+            None => (self, CatchUpScan { until: after.since, stops_at_until: false, next }),
+        };
+        Self { scan: Some(Box::new(scan)), ..*base }
+    }
+
     fn meet(&self, other: &Self) -> Self {
         let since = self.since.meet(other.since);
         let seen = [self, other].into_iter().filter_map(Self::needs_deletions_since);
@@ -108,6 +125,12 @@ pub struct Segment {
     pub progress: FeedProgress,
 }
 
+impl Segment {
+    fn key_bytes(&self) -> usize {
+        self.progress.scan.as_ref().map_or(0, |scan| scan.next.key.len())
+    }
+}
+
 /// The progress in one range of hashes: all of them, unless it is a worker's share. It has at least one
 /// segment, and each begins where the one before ends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,8 +151,9 @@ impl FeedPosition {
     pub fn summarize(mut segments: Vec<Segment>) -> Self {
         segments.sort_by_key(|segment| segment.hashes.start);
         let mut kept = Vec::<Segment>::new();
+        let mut key_bytes = 0;
         for segment in segments {
-            let is_full = kept.len() == MAX_SEGMENTS;
+            let is_full = kept.len() == MAX_SEGMENTS || key_bytes >= MAX_KEY_BYTES;
             match kept.last_mut() {
                 Some(last) if last.progress == segment.progress => {
                     last.hashes.last = segment.hashes.last;
@@ -138,7 +162,10 @@ impl FeedPosition {
                     last.progress = last.progress.meet(&segment.progress);
                     last.hashes.last = segment.hashes.last;
                 }
-                _ => kept.push(segment),
+                _ => {
+                    key_bytes += segment.key_bytes();
+                    kept.push(segment);
+                }
             }
         }
         Self(kept)
@@ -191,13 +218,18 @@ impl FeedPosition {
 
     /// The position, or a summary of it if it has too many segments to be given to a client.
     pub(super) fn shortened(self) -> Self {
-        if self.0.len() <= MAX_SEGMENTS { self } else { Self::summarize(self.0) }
+        if self.is_short() { self } else { Self::summarize(self.0) }
     }
 
     /// Whether a node could have given this to a client. Each poll copies the position's parts, so its
     /// size must not be the client's choice.
     pub(super) fn is_valid_from_client(&self) -> bool {
-        self.0.len() <= MAX_SEGMENTS && self.is_valid()
+        self.is_short() && self.is_valid()
+    }
+
+    fn is_short(&self) -> bool {
+        let key_bytes: usize = self.0.iter().map(Segment::key_bytes).sum();
+        self.0.len() <= MAX_SEGMENTS && key_bytes <= MAX_KEY_BYTES + MAX_SCAN_KEY_BYTES
     }
 
     pub(super) fn is_valid(&self) -> bool {
@@ -277,7 +309,13 @@ mod tests {
             parts
         };
         assert!(is_read(with_key(StreamName::MAX_BYTES)) && !is_read(with_key(700_000)));
-        assert!(is_read(segments(&[(0, 0); 16])) && !is_read(segments(&[(0, 0); 17])));
+        assert!(is_read(segments(&[(0, 0); MAX_SEGMENTS])));
+        assert!(!is_read(segments(&[(0, 0); MAX_SEGMENTS + 1])));
+        let mut long_keys = segments(&[(0, 0); 200]);
+        for (index, segment) in long_keys.iter_mut().enumerate() {
+            segment.progress = with_key(StreamName::MAX_BYTES - index % 2).remove(0).progress;
+        }
+        assert!(!is_read(long_keys.clone()) && is_read(FeedPosition::summarize(long_keys).0));
     }
 
     #[test]
@@ -294,13 +332,14 @@ mod tests {
     proptest! {
         #[test]
         fn a_summary_is_short_and_claims_no_more_than_its_parts(
-            watermarks in vec((0u64..3, 0u64..10_000), 1..60),
+            watermarks in vec((0u64..3, 0u64..10_000), 1..2 * MAX_SEGMENTS),
         ) {
             let parts = segments(&watermarks);
             let summary = FeedPosition::summarize(parts.clone());
             prop_assert!(summary.is_valid() && summary.0.len() <= MAX_SEGMENTS);
             for Segment { hashes, progress } in parts {
-                let claimed = summary.part(hashes).0[0].progress.since;
+                let index = summary.0.partition_point(|it| it.hashes.last < hashes.start);
+                let claimed = summary.0[index].progress.since;
                 prop_assert_eq!(claimed.meet(progress.since), claimed);
             }
         }

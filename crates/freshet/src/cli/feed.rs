@@ -94,6 +94,7 @@ pub async fn feed(flags: FeedFlags) -> anyhow::Result<()> {
             from,
             records: flags.records,
             live: Some(!flags.once),
+            limit: None,
         })),
         Some((group, worker)) => {
             let join = CommitRequest { from, ..CommitRequest::join(group, prefix, worker) };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use freshet_core::batch::{self, Bounded, ConditionalItem, Delivery, Follow, Invalid, Item};
 use freshet_core::codec::DecodeError;
-use freshet_core::feed::{CommitRequest, FeedEvent};
+use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest};
 use freshet_core::stream::{Chunk, Outcome, Refusal, Terms};
 use freshet_core::{BadHeaders, Record, StreamTag};
 use http::StatusCode;
@@ -72,17 +72,15 @@ impl BatchEncoding {
 
     pub fn commit(self, body: &[u8]) -> Result<CommitRequest, ApiError> {
         match self {
-            Self::Json => self.request(body),
+            Self::Json => json_request(body),
             Self::Binary => batch::decode_commit(body).map_err(ApiError::bad_request),
         }
     }
 
-    /// Decodes a request that has no list in it.
-    pub fn request<T: DeserializeOwned>(self, body: &[u8]) -> Result<T, ApiError> {
+    pub fn feed(self, body: &[u8]) -> Result<FeedRequest, ApiError> {
         match self {
-            Self::Json => serde_json::from_slice(crate::json_text::unmarked(body)?)
-                .map_err(ApiError::bad_request),
-            Self::Binary => batch::decode(body).map_err(ApiError::bad_request),
+            Self::Json => json_request(body),
+            Self::Binary => batch::decode_feed(body).map_err(ApiError::bad_request),
         }
     }
 
@@ -134,6 +132,11 @@ impl BatchEncoding {
             Self::Binary => &batch::KEEP_ALIVE,
         }
     }
+}
+
+/// Decodes a request that has no list in it.
+fn json_request<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
+    serde_json::from_slice(crate::json_text::unmarked(body)?).map_err(ApiError::bad_request)
 }
 
 fn bad_list(error: DecodeError) -> ApiError {

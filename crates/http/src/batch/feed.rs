@@ -5,9 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_admission::cost;
 use freshet_core::StreamName;
-use freshet_core::feed::{FeedError, FeedEvent, FeedQuery, FeedRequest};
+use freshet_core::feed::{FeedError, FeedEvent, FeedQuery, FeedRequest, StreamChange};
 use freshet_core::stream::Refusal;
-use freshet_node::{Feed, FeedPage, Node};
+use freshet_node::{Feed, FeedPage, Node, PageRest};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use tokio::time::{Instant, sleep_until};
@@ -23,6 +23,11 @@ const SHARDS_PER_TAIL: usize = 8;
 /// The bytes of changes after which a position follows, however soon. A slow client may need minutes for what
 /// a node sends in a moment, and could neither save nor resume meanwhile.
 const BYTES_PER_POSITION: usize = 32 << 10;
+/// The position of a large cluster can be long while it catches up. It waits for this many times its size in changes.
+const BYTES_PER_POSITION_BYTE: usize = 4;
+/// A feed with a limit begins with a position after every change, and allows one more change between
+/// two positions for each so many that it has sent. So a reader that is restarted often still advances.
+const CHANGES_PER_LONGER_STRIDE: usize = 4;
 
 /// Opens the feed, and returns the response's body.
 pub async fn frames(
@@ -46,7 +51,11 @@ pub async fn frames(
         node: node.clone(),
         context: context.clone(),
         position_due: Instant::now(),
-        bytes_since_position: 0,
+        bytes_until_position: BYTES_PER_POSITION,
+        limit: request.limit.map(|limit| limit.get() as usize),
+        changes_sent: 0,
+        changes_until_position: 0,
+        rest: None,
         last_page: Instant::now(),
         was_up_to_date: false,
         has_warned: false,
@@ -69,7 +78,13 @@ struct FeedFrames {
     node: Node,
     context: Arc<RequestContext>,
     position_due: Instant,
-    bytes_since_position: usize,
+    bytes_until_position: usize,
+    /// The most changes between two positions.
+    limit: Option<usize>,
+    changes_sent: usize,
+    changes_until_position: usize,
+    /// What is left of a page that the limit has divided.
+    rest: Option<PageRest>,
     last_page: Instant,
     /// Whether the client has had a position that is up to date.
     was_up_to_date: bool,
@@ -94,6 +109,9 @@ impl FeedFrames {
 
     /// Waits for changes, or until a position is due.
     async fn fill(&mut self, frame: &mut Vec<u8>) -> Result<(), Refusal> {
+        if let Some(rest) = self.rest.take() {
+            self.add_part(rest, frame).await;
+        }
         while frame.is_empty() && !self.is_position_due() {
             let page = tokio::select! {
                 biased;
@@ -103,39 +121,71 @@ impl FeedFrames {
             };
             self.last_page = Instant::now();
             self.add(page, frame).await;
-            self.bytes_since_position += frame.len();
         }
         // A node that is cut off from the owners would otherwise repeat one position for ever.
         if self.last_page.elapsed() > TAIL_KEEP_ALIVE_INTERVAL && !self.node.is_ready() {
             return Err(Refusal::Unavailable);
         }
         if self.is_position_due() {
-            self.position_due = Instant::now() + FEED_POSITION_INTERVAL;
-            self.bytes_since_position = 0;
-            self.was_up_to_date = self.feed.is_up_to_date();
-            let position = self.feed.position();
-            let event = FeedEvent::Position { position, up_to_date: self.was_up_to_date };
-            self.encoding.feed_frame(&Ok(event), frame);
+            self.add_position(frame);
         }
         self.context.room_for(frame.len())
     }
 
     fn is_position_due(&self) -> bool {
         Instant::now() >= self.position_due
-            || self.bytes_since_position >= BYTES_PER_POSITION
+            || self.bytes_until_position == 0
+            || self.changes_until_position == 0
             || !self.was_up_to_date && self.feed.is_up_to_date()
     }
 
-    async fn add(&mut self, mut page: FeedPage, frame: &mut Vec<u8>) {
+    async fn add(&mut self, page: FeedPage, frame: &mut Vec<u8>) {
         self.context
             .acquire_cpu(cost::FEED_POLL + cost::FEED_CHANGE * page.changes.len() as u32)
             .await;
         if page.has_forgotten_deletions && !std::mem::replace(&mut self.has_warned, true) {
             self.encoding.feed_frame(&Ok(FeedEvent::DeletionsForgotten), frame);
         }
-        for change in page.changes.drain(..) {
+        if page.changes.len() <= self.changes_until_position {
+            self.add_changes(page.changes, frame);
+        } else {
+            self.add_part(page.into(), frame).await;
+        }
+    }
+
+    /// Adds a page's changes until a position is due, and keeps any others.
+    async fn add_part(&mut self, mut rest: PageRest, frame: &mut Vec<u8>) {
+        // The position is worked out from a cursor for each shard.
+        self.context.acquire_cpu(cost::FEED_CHANGE * self.node.map().shards().len() as u32).await;
+        self.add_changes(rest.take(self.changes_until_position), frame);
+        self.rest = Some(rest).filter(|rest| !rest.is_empty());
+    }
+
+    fn add_changes(&mut self, changes: Vec<StreamChange>, frame: &mut Vec<u8>) {
+        self.changes_sent += changes.len();
+        self.changes_until_position = self.changes_until_position.saturating_sub(changes.len());
+        let start = frame.len();
+        for change in changes {
             self.encoding.feed_frame(&Ok(FeedEvent::Change(change)), frame);
         }
+        self.bytes_until_position = self.bytes_until_position.saturating_sub(frame.len() - start);
+    }
+
+    fn add_position(&mut self, frame: &mut Vec<u8>) {
+        let position = match &self.rest {
+            Some(rest) => self.feed.position_before(rest),
+            None => {
+                self.was_up_to_date = self.feed.is_up_to_date();
+                self.feed.position()
+            }
+        };
+        self.position_due = Instant::now() + FEED_POSITION_INTERVAL;
+        self.bytes_until_position =
+            BYTES_PER_POSITION.max(BYTES_PER_POSITION_BYTE * position.len());
+        let stride = 1 + self.changes_sent / CHANGES_PER_LONGER_STRIDE;
+        self.changes_until_position = self.limit.map_or(usize::MAX, |limit| limit.min(stride));
+        let event = FeedEvent::Position { position, up_to_date: self.was_up_to_date };
+        self.encoding.feed_frame(&Ok(event), frame);
     }
 }
 

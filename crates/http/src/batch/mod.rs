@@ -157,8 +157,7 @@ impl BatchCall {
                     .content(ResponseBody::Streaming(frames))
             }
             Self::Feed(encoding) => {
-                let frames =
-                    feed::frames(encoding.request(&body)?, encoding, access, node, context);
+                let frames = feed::frames(encoding.feed(&body)?, encoding, access, node, context);
                 response(encoding.media_type(json::LINES_MEDIA_TYPE))
                     .content(ResponseBody::Streaming(frames.await?))
             }

@@ -2,7 +2,7 @@
 //! so a poll can be abandoned, or sent again to any owner.
 
 use freshet_admission::Tenant;
-use freshet_core::feed::{FeedProgress, FeedQuery, StreamChange};
+use freshet_core::feed::{CatchUpScan, FeedProgress, FeedQuery, StreamChange};
 use freshet_core::{BatchNo, HashRange, NameHash, StreamEpoch};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ pub struct FeedCursor {
     /// `None` for a feed that is to begin now, until an owner has said when that is.
     pub progress: Option<FeedProgress>,
     pub wal: Option<WalProgress>,
+    /// What the reader has had already of the WAL, if the feed began within a page that came from there.
+    pub delivered: Option<Box<CatchUpScan>>,
     /// Whether the cursor has passed every change that was acknowledged before the feed began.
     pub is_up_to_date: bool,
 }

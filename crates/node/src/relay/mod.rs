@@ -35,7 +35,7 @@ pub use self::calls::{CallFuture, OrderedCalls};
 use self::calls::{CallTable, DeferredCalls};
 use self::feed::FeedClient;
 pub(crate) use self::feed::commit;
-pub use self::feed::{Feed, FeedPage};
+pub use self::feed::{Feed, FeedPage, PageRest};
 pub(crate) use self::forks::{Erasure, link_restored_fork, relatives};
 use self::forks::{ForkCreator, ForkRefChecker, InheritedReader};
 use self::list::ListClient;

@@ -16,7 +16,7 @@ use freshet_core::stream::{
 };
 use freshet_core::{Bodies, Seq, StreamName, codec};
 use freshet_host::Event;
-use freshet_node::{Adoption, Feed, Node, adopt};
+use freshet_node::{Adoption, Feed, Node, PageRest, adopt};
 use futures::FutureExt;
 use futures::future::join_all;
 
@@ -655,4 +655,55 @@ async fn a_feed_that_is_paused_after_each_page_gives_every_owner_its_turn() {
         rig.host.sleep(Duration::from_millis(200)).await;
     }
     assert_eq!(unseen, []);
+}
+
+/// Reads `count` streams' changes, and leaves. The position may be within a page.
+async fn read_some(node: &Node, from: impl Into<FeedStart>, count: usize) -> CatchUp {
+    let mut feed = open(node, from).await;
+    let mut got = CatchUp::default();
+    while let wanted @ 1.. = count.saturating_sub(got.summary().len()) {
+        let mut rest = PageRest::from(soon(feed.next()).await.unwrap());
+        (0..wanted).for_each(|_| got.changes.extend(rest.take(1)));
+        got.position = feed.position_before(&rest);
+    }
+    got
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_position_within_a_page_neither_repeats_nor_misses_a_stream() {
+    // The changes move from the WAL to the runs before the first reader, between two, or never.
+    for crash_before in 0..4 {
+        let mut rig = Rig::new();
+        rig.config.checkpoint_every = Duration::from_secs(3600);
+        let mut node = rig.start(1).await.remove(0);
+        let names = Vec::from_iter((0..300).map(name));
+        join_all(names.iter().map(|name| create(&node, name))).await;
+        join_all(names.iter().map(|name| append(&node, name, 0, "a"))).await;
+        let mut got = CatchUp { position: "start".to_owned(), ..CatchUp::default() };
+        for (reader, count) in [101, 2, 197].into_iter().enumerate() {
+            if reader == crash_before {
+                drop(node);
+                node = rig.start(1).await.remove(0);
+            }
+            let more = read_some(&node, got.position, count).await;
+            got.changes.extend(more.changes);
+            got.position = more.position;
+        }
+        let expected = BTreeMap::from_iter(names.into_iter().map(|name| (name, "a".to_owned())));
+        assert_eq!(got.summary(), expected, "{crash_before}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_that_is_resumed_while_it_catches_up_at_many_owners_repeats_nothing() {
+    let mut rig = Rig::new();
+    rig.config.tuning.chunk_bytes = 2048;
+    let nodes = rig.start(8).await;
+    let names = Vec::from_iter((0..1000).map(name));
+    join_all(names.iter().map(|name| create(&nodes[0], name))).await;
+    rig.until_trimmed().await;
+    let first = read_some(&nodes[0], FeedStart::Start, 400).await;
+    let rest = catch_up(&nodes[1], first.position.clone()).await.summary();
+    assert_eq!(rest.len(), 600);
+    assert!(first.summary().keys().all(|name| !rest.contains_key(name)));
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use freshet_checker::{FeedChange, FeedHistory};
 use freshet_core::StreamName;
 use freshet_core::feed::{Assignment, CommitRequest, FeedError, FeedQuery, FeedStart};
-use freshet_node::Feed;
+use freshet_node::{Feed, PageRest};
 use futures::future::join_all;
 
 use super::calls::serve;
@@ -150,9 +150,20 @@ impl Workload {
             feed = rest;
             let mut transcript = self.clients.transcript.lock();
             let page = page.map_err(|refusal| transcript.note_feed_failure(refusal)).ok()?;
-            unsaved.extend(page.changes.iter().map(|change| transcript.note_change(change)));
             transcript.feeds[reader.history].has_forgotten_deletions |=
                 page.has_forgotten_deletions;
+            // The reader saves a position in the middle of the page, and loses its connection.
+            if page.changes.len() > 1 && !self.over.load(Relaxed) && dice::percent(10) {
+                let half = page.changes.len() / 2;
+                let mut rest = PageRest::from(page);
+                unsaved.extend(rest.take(half).iter().map(|change| transcript.note_change(change)));
+                reader.from = FeedStart::Position(feed.position_before(&rest));
+                let history = &mut transcript.feeds[reader.history];
+                history.changes.append(&mut unsaved);
+                history.changes.sort_by_key(|change| change.arrived);
+                return None;
+            }
+            unsaved.extend(page.changes.iter().map(|change| transcript.note_change(change)));
         }
     }
 

@@ -66,7 +66,8 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
     state.progress.files = publish_parts(&flags.to, state.progress.files)?;
 
     let from = state.progress.position.clone();
-    let request = FeedRequest { prefix: flags.prefix, from, records: true, live: Some(false) };
+    let request =
+        FeedRequest { prefix: flags.prefix, from, records: true, live: Some(false), limit: None };
     let mut events = client.feed_with_warnings(request);
     let bar = progress("{spinner} {human_pos} records", None);
     let files_before = state.progress.files;

@@ -3,9 +3,11 @@
 
 mod client;
 mod group;
+mod page;
 mod reader;
 mod turns;
 
 pub(crate) use self::client::FeedClient;
 pub(crate) use self::group::commit;
-pub use self::reader::{Feed, FeedPage};
+pub use self::page::{FeedPage, PageRest};
+pub use self::reader::Feed;

@@ -6,15 +6,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use freshet_admission::{MemoryPermit, Tenant};
+use freshet_admission::Tenant;
 use freshet_core::cluster::ClusterMap;
-use freshet_core::feed::{FeedError, FeedPosition, FeedQuery, FeedStart, Segment, StreamChange};
+use freshet_core::feed::{FeedError, FeedPosition, FeedQuery, FeedStart, Segment};
 use freshet_core::stream::Refusal;
 use freshet_core::{HashRange, LogPosition, NodeEpoch, StreamEpoch};
 use freshet_host::Instant;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use super::client::{FeedClient, PollOutcome, PollWaiter};
+use super::page::{FeedPage, PageRest};
 use super::turns::OwnerTurns;
 use crate::admission::Requester;
 use crate::context::NodeContext;
@@ -54,14 +55,6 @@ struct OpenPoll {
     deadline: Instant,
 }
 
-/// Some changes of a feed, or none if only its position has moved.
-pub struct FeedPage {
-    pub changes: Vec<StreamChange>,
-    /// Whether the feed is so far behind that some deletions are no longer known.
-    pub has_forgotten_deletions: bool,
-    _memory: MemoryPermit,
-}
-
 impl Feed {
     pub(crate) async fn open(
         client: Arc<FeedClient>,
@@ -82,6 +75,7 @@ impl Feed {
             hashes: segment.hashes,
             progress: (!is_finding_start).then(|| segment.progress.clone()),
             wal: None,
+            delivered: None,
             is_up_to_date: false,
         };
         let newest_epoch =
@@ -158,16 +152,27 @@ impl Feed {
         self.client.signer(&self.query.prefix).write_position(&self.summary())
     }
 
+    /// The position after all pages so far, but for the `rest` of the last.
+    pub fn position_before(&self, rest: &PageRest) -> String {
+        self.client.signer(&self.query.prefix).write_position(&self.summary_before(Some(rest)))
+    }
+
     /// Whether the pages so far hold every change that was acknowledged before the feed was opened.
     pub fn is_up_to_date(&self) -> bool {
         self.cursors().all(|cursor| cursor.is_up_to_date)
     }
 
+    pub(super) fn summary(&self) -> FeedPosition {
+        self.summary_before(None)
+    }
+
     /// A position outlives the database. One that is restored from a backup may use the positions after
     /// the last progress marker again, so a watermark names none beyond an epoch that has been in use.
-    pub(super) fn summary(&self) -> FeedPosition {
+    fn summary_before(&self, rest: Option<&PageRest>) -> FeedPosition {
         let segment = |cursor: &FeedCursor| {
-            let mut progress = cursor.progress.clone().expect("an open feed has found its start");
+            let after = cursor.progress.as_ref().expect("an open feed has found its start");
+            let earlier = rest.and_then(|rest| rest.take_back(cursor.hashes.start, after));
+            let mut progress = earlier.unwrap_or_else(|| after.clone());
             for watermark in progress.watermarks_mut() {
                 watermark.epoch = watermark.epoch.min(self.newest_epoch);
             }
@@ -185,9 +190,10 @@ impl Feed {
         let Some(poll) = self.polls.get_mut(&owner).filter(|poll| poll.serial == serial) else {
             return Ok(None);
         };
-        let NodeContext { host, map_watcher, .. } = &*self.client.context;
+        let NodeContext { host, map_watcher, identity, .. } = &*self.client.context;
         match result {
             Ok((response, memory)) => {
+                let before = std::mem::take(&mut poll.cursors);
                 self.polls.remove(&owner);
                 self.turns.note_answer(owner, !response.changes.is_empty());
                 self.idle.extend(response.cursors);
@@ -195,7 +201,9 @@ impl Feed {
                 Ok(Some(FeedPage {
                     changes: response.changes,
                     has_forgotten_deletions: response.has_forgotten_deletions,
-                    _memory: memory,
+                    before,
+                    seed: identity.seed,
+                    memory,
                 }))
             }
             Err(refusal) => {

@@ -120,8 +120,13 @@ async fn catch_up(
     mut from: FeedStart,
     records: bool,
 ) -> Result<(FeedStart, Vec<StreamName>)> {
-    let request =
-        FeedRequest { prefix: String::new(), from: from.clone(), records, live: Some(false) };
+    let request = FeedRequest {
+        prefix: String::new(),
+        from: from.clone(),
+        records,
+        live: Some(false),
+        limit: None,
+    };
     let mut events = rig.client.feed(request);
     let mut names = Vec::new();
     while let Some(event) = events.try_next().await? {

@@ -41,6 +41,22 @@ pub(super) fn begin(
         response.has_forgotten_deletions |= progress
             .needs_deletions_since()
             .is_some_and(|it| shard.manifest.has_forgotten_since(it));
+        // The scan of a position within a page may reach into this owner's WAL, but it can only vouch for the runs.
+        if let Some(scan) = &mut progress.scan
+            && cursor.wal.is_none()
+            && scan.until.epoch >= shard.epoch
+        {
+            let Some(floor) = floor else { continue };
+            let in_runs = progress.since.advance(shard.epoch, view.watermark(shard.epoch, floor));
+            if in_runs.time < scan.until.time {
+                cursor.delivered = Some(scan.clone());
+                scan.until.time = in_runs.time;
+                scan.stops_at_until = !shard.manifest.has_changed_since(scan.until);
+                let goal = view.wal.durable();
+                let wal = WalProgress { epoch: shard.epoch, next: after_runs, goal };
+                cursor.wal = scan.stops_at_until.then_some(wal);
+            }
+        }
         if progress.scan.is_none() {
             let Some(floor) = floor else { continue };
             let until = progress.since.advance(shard.epoch, view.watermark(shard.epoch, floor));

@@ -1,7 +1,7 @@
 //! Reads a feed's changes from the durable batches that are still in memory.
 
-use freshet_core::feed::{FeedProgress, StreamChange, Watermark};
-use freshet_core::{HashRange, StreamEpoch};
+use freshet_core::feed::{CatchUpScan, FeedProgress, StreamChange, Watermark};
+use freshet_core::{HashRange, StreamEpoch, StreamName, Timestamp};
 
 use super::view::FeedView;
 use crate::context::NodeContext;
@@ -16,6 +16,16 @@ struct WalCursor {
     epoch: StreamEpoch,
     point: WalPoint,
     since: Watermark,
+    delivered: Option<Box<CatchUpScan>>,
+}
+
+impl WalCursor {
+    fn has_had(&self, name: &StreamName, time: Timestamp) -> bool {
+        let is_delivered = |part: &CatchUpScan| {
+            part.until.covers(self.epoch, time) && name.as_str() < part.next.key.as_str()
+        };
+        self.since.covers(self.epoch, time) || self.delivered.as_deref().is_some_and(is_delivered)
+    }
 }
 
 /// Adds to `changes` until the poll is full, and moves the cursors past them.
@@ -40,6 +50,7 @@ pub(super) fn read_wal(
             epoch,
             point,
             since,
+            delivered: cursor.delivered.clone(),
         })
     };
     let cursors = Vec::from_iter(poll.cursors.iter().enumerate().filter_map(wal_cursor));
@@ -58,7 +69,7 @@ pub(super) fn read_wal(
             let hash = context.hash(&entry.name);
             let cursor = cursors.get(cursors.partition_point(|cursor| cursor.hashes.last < hash));
             if !cursor.is_some_and(|it| {
-                it.hashes.contains(hash) && it.point <= point && !it.since.covers(it.epoch, time)
+                it.hashes.contains(hash) && it.point <= point && !it.has_had(&entry.name, time)
             }) {
                 continue;
             }
@@ -81,6 +92,7 @@ pub(super) fn read_wal(
             None => continue,
         };
         cursor.progress = Some(FeedProgress::at(since));
+        cursor.delivered.take_if(|part| part.until.time <= since.time);
         let goal = cursor.wal.map_or(end.batch, |wal| wal.goal);
         cursor.wal = Some(WalProgress { epoch, next: stop, goal });
     }
