@@ -364,7 +364,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 192](bug-192-expired-bytes-reclaimed-late.md): an expired stream's bytes outlasted `--reclaim-within`.
 - [Bug 197](bug-197-long-append-unreadable.md): one append of a million values could not be read with its numbers.
 - [Bug 198](bug-198-plain-reads-of-small-appends.md): plain reads of many small appends aborted a node.
-- [Bug 205](bug-205-changed-time-and-retention.md): a retention's trim does not move `changed_ms` (open).
+- [Bug 205](bug-205-changed-time-and-retention.md): `changed_ms` is a client's last change, which a retention's trim does not move.
 - [Bug 211](bug-211-records-outlast-their-retention.md): records outlast their retention after a recovery, or under a slow clock (open).
 - [Bug 212](bug-212-fork-reads-of-small-appends.md): reads of a fork of small appends took a node past its memory.
 - [Bug 213](bug-213-idle-feeds-starve-another.md): idle feeds can keep another from catching up (open).

@@ -27,7 +27,7 @@ export interface ListedStream {
   closed: boolean;
   /** The size of all records that have been appended, even if they are trimmed. Not from `create`. */
   bytes?: number;
-  /** The time of the latest write or trim, in milliseconds since 1970. Not from `create`. */
+  /** The time of a client's latest write or trim, in ms since 1970. Not from `create`. */
   changedMs?: number;
 }
 

@@ -45,7 +45,7 @@ pub struct ListedStream {
     pub closed: bool,
     /// The size of all records that have been appended to the stream, even if they are trimmed.
     pub bytes: u64,
-    /// The time of the latest write or trim.
+    /// The time of a client's latest write or trim.
     pub changed_ms: Timestamp,
 }
 

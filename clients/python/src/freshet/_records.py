@@ -63,7 +63,7 @@ class ListedStream:
     bytes: int | None
     """The size of all records that have been appended, even if trimmed. `None` from `create`."""
     changed_ms: int | None
-    """The time of the latest write or trim, in milliseconds since 1970. `None` from `create`."""
+    """The time of a client's latest write or trim, in ms since 1970. `None` from `create`."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -33,6 +33,6 @@ pub struct Activity {
     /// The size of all records that have been appended, before compression. It includes those that have
     /// been trimmed since, and not those that a fork has inherited.
     pub bytes: u64,
-    /// The time of the latest write or trim.
+    /// The time of a client's latest write or trim.
     pub changed: Timestamp,
 }

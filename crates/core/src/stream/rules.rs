@@ -86,7 +86,7 @@ impl Decision {
 /// The trim that the stream's retention calls for now, to be logged after
 /// [`due_expiry_change`](super::due_expiry_change).
 ///
-/// The trim carries the time of the last use, so that it does not count as a use and extend a TTL.
+/// The trim carries the time of the last change, so that it neither extends a TTL nor shows in a feed.
 ///
 /// It spares the records from `acknowledged` on, whose retention has not begun.
 pub fn due_retention_trim(
@@ -100,7 +100,7 @@ pub fn due_retention_trim(
     head.trim_due().filter(|&due| due <= now)?;
     let before = head.cohorts.kept_at(now).unwrap_or(head.next).min(acknowledged);
     (before > head.first || acknowledged == head.next)
-        .then_some(Change::Trim { before, at: head.touched })
+        .then_some(Change::Trim { before, at: head.changed })
 }
 
 /// The changes that make a TTL and a retention count from `now`, when `write` has become

@@ -77,7 +77,7 @@ const RESPONSE_HEADERS: &[Definition] = &[
     ("Freshet-First-Offset", Offset, "The oldest record that is kept."),
     ("Freshet-Last-Deletion", Text, "The name has had no later deletion than this."),
     ("Freshet-Bytes", Number, "The size of all records that were appended, even if trimmed."),
-    ("Freshet-Changed-At", Time, "When the stream was last written or trimmed."),
+    ("Freshet-Changed-At", Time, "When a client last wrote or trimmed the stream."),
     ("Freshet-Retention", Number, "As the stream was created."),
     ("Freshet-Stream-Epoch", Number, "Rises whenever the stream gets a new owner."),
     ("Freshet-Stream-Id", Text, "The stream's ID, which differs if its name is used again."),

@@ -162,16 +162,26 @@ async fn a_source_that_has_expired_unseen_is_left_out_and_its_fork_is_not() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 205")]
-async fn the_time_of_the_last_change_follows_a_retentions_trim() {
+async fn neither_a_read_nor_a_retentions_trim_moves_the_time_of_the_last_change() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
-    let settings = Settings { retention: Retention::from_secs(3).ok(), ..Settings::default() };
-    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
-    append(node, &name(0), 0, "old").await;
-    let due = rig.host.wall() + Duration::from_secs(2);
-    rig.host.sleep(Duration::from_secs(5)).await;
-    let Ok(Answer::Found(info)) = node.call(name(0), Op::Inspect).await else { panic!() };
-    assert_eq!(info.first, Seq(1));
-    assert!(info.activity.unwrap().changed > due, "bug 205: the time is still the append's");
+    for (stream, expiry) in [Expiry::Never, Expiry::Idle { seconds: 16 }].into_iter().enumerate() {
+        let inspect = async || {
+            let Ok(Answer::Found(info)) = node.call(name(stream), Op::Inspect).await else {
+                panic!()
+            };
+            (info.first, info.activity.unwrap().changed)
+        };
+        let settings =
+            Settings { expiry, retention: Retention::from_secs(3).ok(), ..Settings::default() };
+        node.call(name(stream), Op::Create(Create { settings, ..Create::default() }))
+            .await
+            .unwrap();
+        append(node, &name(stream), 0, "old").await;
+        rig.host.sleep(Duration::from_secs(2)).await;
+        let read = node.call(name(stream), Op::read(Start::Oldest)).await;
+        let Ok(Answer::Read(chunk)) = read else { panic!() };
+        rig.host.sleep(Duration::from_secs(3)).await;
+        assert_eq!(inspect().await, (Seq(1), chunk.spans[0].timestamp));
+    }
 }

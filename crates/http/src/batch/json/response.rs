@@ -52,7 +52,7 @@ pub struct JsonStreamState<'a> {
     /// Only for `inspect`: the size of all records that have been appended, even if they are trimmed.
     #[serde(skip_serializing_if = "Option::is_none")]
     bytes: Option<u64>,
-    /// Only for `inspect`: the time of the latest write or trim.
+    /// Only for `inspect`: the time of a client's latest write or trim.
     #[serde(skip_serializing_if = "Option::is_none")]
     changed_ms: Option<Timestamp>,
     stream_epoch: StreamEpoch,
