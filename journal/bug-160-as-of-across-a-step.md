@@ -35,10 +35,10 @@ A recoverer that is late itself leaves that to its own step, and a late owner's 
 A node now remembers the time that it has stepped back from. It refuses if the tail began before that time, and the stream's last change is no earlier than that beginning.
 `a_resumed_tail_gives_no_old_records_once_the_time_has_made_up_for_a_step_back` failed before. The cost is that such a start is refused even if all of the stream's records are from after the step.
 
-## What is left
+## An owner that had started since the step
 
-An owner whose process has started since the step does not know that time, and still gives the old records. It skips none.
-`a_resumed_tail_gets_no_old_records_from_an_owner_that_has_started_since_a_step_back` is expected to fail.
+Such an owner did not know that time, and still gave the old records. The time is now part of the `TimeSetting`, so every owner has it, after a rebuild or a restore too. A node that makes the step late extends it, and so does the recovery of one that never made it.
+`a_resumed_tail_gets_no_old_records_from_an_owner_that_has_started_since_a_step_back` was expected to fail, and passes. The setting has version 2, and backups have version 6.
 
-The setting could record that time, with new versions of the map, the commands and backups. That was not built. Such an owner gives new records the timestamps that old ones may have, so it would have to refuse for both.
-`a_resumed_tail_skips_nothing_though_the_clusters_time_has_stepped_back` demands that it serves the new ones. To tell them apart, each record would have to name its step.
+The cost is that a new owner refuses such a start as the old one did, even if the records in question are new. `a_resumed_tail_skips_nothing_though_the_clusters_time_has_stepped_back` demanded that it serve them.
+It now demands `time_stepped` there, and the right start for a tail that begins once the time has made up for the step. To tell old records from new ones, each would have to name its step, which was not built.

@@ -100,10 +100,13 @@ impl Versioned for Command {
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
         const JOIN: u8 = 0;
+        const SET_TIME: u8 = 23;
         match (version, bytes) {
             (9, [JOIN, member @ ..]) => {
                 Ok(Self::Join(codec::decode::<UnversionedMember>(member)?.into()))
             }
+            // The setting is its last field, and lacks the time before a step back.
+            (9, [SET_TIME, ..]) => codec::decode(&[bytes, &[0]].concat()),
             (9, _) => codec::decode(bytes),
             _ => Err(DecodeError::Version(version)),
         }
@@ -120,4 +123,20 @@ pub enum RecoveryOutcome {
     /// The WAL is fenced, but not checkpointed: each shard's next owner replays the batches from
     /// `trim` up to `end` for that shard alone.
     Deferred { trim: BatchNo, end: BatchNo },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_setting_of_the_last_release_is_read_alone_and_in_its_command() {
+        let stored = [3, 1, 1, 4, 0, 0, 0, 9];
+        let (other_leads, reached) = (vec![2], Timestamp(9));
+        let setting =
+            TimeSetting { version: 3, database_lead: -1, other_leads, reached, ..<_>::default() };
+        assert_eq!(TimeSetting::from_bytes(&[&[1], &stored[..]].concat()), Ok(setting.clone()));
+        let command = Command::from_bytes(&[&[9, 23, 0], &stored[..]].concat());
+        assert_eq!(command, Ok(Command::SetTime { node: None, setting }));
+    }
 }

@@ -57,24 +57,24 @@ impl Versioned for ClusterMap {
     const VERSION: u8 = 14;
 
     fn from_earlier_version(version: u8, mut bytes: &[u8]) -> Result<Self, DecodeError> {
-        // Later versions have added fields at the end. An empty list, like `None`, `false` and 0, is one zero.
-        let mut time = Vec::new();
-        codec::encode(&TimeSetting::default(), &mut time);
-        let missing = match version {
-            8 => [&[0; 2][..], &time, &[0; 4]].concat(),
-            13 => vec![0],
-            _ => return Err(DecodeError::Version(version)),
-        };
+        if !matches!(version, 8 | 13) {
+            return Err(DecodeError::Version(version));
+        }
         let (position, members): (LogPosition, BTreeMap<NodeEpoch, UnversionedMember>) =
             codec::take(&mut bytes)?;
         let members = members.into_iter().map(|(node, member)| (node, Arc::new(member.into())));
-        let mut start = Vec::new();
-        codec::encode(&(position, Members::from_iter(members)), &mut start);
-        let mut map: Self = codec::decode(&[&start, bytes, &missing].concat())?;
+        let mut map = Self { position, members: Members::from_iter(members), ..Self::default() };
+        (map.shards, map.fingerprints, map.finished, map.jobs) = codec::take(&mut bytes)?;
+        (map.audits, map.keeps_tombstones_until, map.purges) = codec::take(&mut bytes)?;
         if version == 8 {
+            codec::decode::<()>(bytes)?;
             map.retire_log_buckets(&Vec::from_iter(map.log_buckets().map(|it| it.url.clone())));
             // Its release repaired no references, and kept no record of its losses.
             map.require_ref_repair(HashRange::ALL);
+        } else {
+            (map.retired_log_buckets, map.unskipped) = codec::take(&mut bytes)?;
+            map.time = TimeSetting::take_version_1(&mut bytes)?;
+            (map.ref_repair, map.last_loss, map.has_repaired_all_refs) = codec::decode(bytes)?;
         }
         Ok(map)
     }
@@ -576,10 +576,10 @@ mod tests {
         let mut map = after(&[1, 2]);
         let bytes = map.to_bytes();
         let without = |version, missing| [&[version], &bytes[1..bytes.len() - missing]].concat();
-        assert_eq!(ClusterMap::from_bytes(&without(13, 1)).as_ref(), Ok(&map));
+        assert_eq!(ClusterMap::from_bytes(&without(13, 2)).as_ref(), Ok(&map));
         map.require_ref_repair(HashRange::ALL);
-        // The time takes seven bytes, and each other field one.
-        assert_eq!(ClusterMap::from_bytes(&without(8, 13)), Ok(map));
+        // The time takes eight bytes, and each other field one.
+        assert_eq!(ClusterMap::from_bytes(&without(8, 14)), Ok(map));
     }
 
     #[test]

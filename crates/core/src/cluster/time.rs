@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
-use crate::codec::Versioned;
+use crate::codec::{self, DecodeError, Versioned};
 use crate::stream::SkippedTime;
 
 /// How the cluster's time was last set.
@@ -23,9 +23,18 @@ pub struct TimeSetting {
     pub skipped: SkippedTime,
     /// A time that the cluster has reached, or zero if none is known. Heartbeats tell of later ones.
     pub reached: Timestamp,
+    /// The latest time that any node can have had before a step back. Up to there, a timestamp may be
+    /// from before the step or from after it.
+    pub stepped_back_from: Timestamp,
 }
 
 impl TimeSetting {
+    /// Decodes the setting at the front of `bytes`, which lacks `stepped_back_from`.
+    pub(super) fn take_version_1(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
+        let (version, database_lead, other_leads, skipped, reached) = codec::take(bytes)?;
+        Ok(Self { version, database_lead, other_leads, skipped, reached, ..Self::default() })
+    }
+
     /// The most by which any clock was ahead of the cluster's time.
     pub fn largest_lead(&self) -> Duration {
         let largest = self.other_leads.iter().copied().fold(self.database_lead, i64::max);
@@ -34,7 +43,15 @@ impl TimeSetting {
 }
 
 impl Versioned for TimeSetting {
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
+
+    fn from_earlier_version(version: u8, mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        if version == 1 {
+            Self::take_version_1(&mut bytes)
+        } else {
+            Err(DecodeError::Version(version))
+        }
+    }
 }
 
 /// One node's reading of the cluster's time, for comparing with timestamps that other nodes give.

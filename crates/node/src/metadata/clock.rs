@@ -23,7 +23,6 @@ use freshet_host::{Host, watch};
 use freshet_meta::Wanted;
 use freshet_storage::{RetryingStore, time_setting};
 use futures::future::join3;
-use parking_lot::Mutex;
 
 use super::client::MetadataClient;
 use super::clock_readings::{ClockOrigin, ClockReadings, millis};
@@ -43,8 +42,6 @@ pub(crate) struct ClusterClock {
     map_watcher: Arc<MapWatcher>,
     /// The setting by which the host's time runs. The time steps only under this value's lock.
     followed: watch::Sender<TimeSetting>,
-    /// The latest time that any node can have had before the steps back that this one has made.
-    stepped_back_from: Mutex<Timestamp>,
 }
 
 /// The cluster's time, as one node knows it.
@@ -68,13 +65,7 @@ impl ClusterClock {
         metadata: Arc<MetadataClient>,
         map_watcher: Arc<MapWatcher>,
     ) -> Self {
-        Self {
-            store,
-            metadata,
-            map_watcher,
-            followed: watch::Sender::default(),
-            stepped_back_from: Mutex::default(),
-        }
+        Self { store, metadata, map_watcher, followed: watch::Sender::default() }
     }
 
     fn host(&self) -> &Host {
@@ -97,7 +88,7 @@ impl ClusterClock {
     /// the time has passed again since.
     pub fn can_count_from(&self, moment: Moment, changed: Timestamp) -> bool {
         let now = self.moment();
-        let is_ambiguous = moment.time <= changed.min(*self.stepped_back_from.lock());
+        let is_ambiguous = moment.time <= changed.min(self.followed.borrow().stepped_back_from);
         moment.is_comparable_with(now) && changed <= now.time + CLOCK_TOLERANCE && !is_ambiguous
     }
 
@@ -112,7 +103,12 @@ impl ClusterClock {
                 return;
             }
             next.version += 1;
-            next.skipped.until = now + CLOCK_STEP_SPREAD;
+            let until = now + CLOCK_STEP_SPREAD;
+            // If the step was back, that node's time has run on beyond the others'.
+            if next.stepped_back_from > skipped.until {
+                next.stepped_back_from = next.stepped_back_from + until.since(skipped.until);
+            }
+            next.skipped.until = until;
             next.reached = now;
             if self.propose(None, &next).await {
                 return;
@@ -288,6 +284,10 @@ impl ClusterClock {
                 next.skipped = SkippedTime { total, until: now + CLOCK_STEP_SPREAD };
             }
         }
+        let left = time.wall_origin() + self.host().uptime();
+        if time.origin - origin > millis(SMALLEST_CLOCK_STEP) && left > setting.stepped_back_from {
+            next.stepped_back_from = left + CLOCK_STEP_SPREAD;
+        }
         if next != *setting || must_report {
             next.version += 1;
             next.other_leads = other_leads.clone();
@@ -300,11 +300,6 @@ impl ClusterClock {
             time_setting::save_if_later(&self.store, &next).await;
         }
 
-        if time.origin - origin > millis(SMALLEST_CLOCK_STEP) {
-            let left = time.wall_origin() + self.host().uptime() + CLOCK_STEP_SPREAD;
-            let mut latest = self.stepped_back_from.lock();
-            *latest = left.max(*latest);
-        }
         let own_lead = readings.own.lead(bounds);
         *time = LocalTime { bounds, origin, own_lead, other_leads, ..*time };
         self.followed.send_modify(|followed| {

@@ -371,7 +371,13 @@ async fn a_resumed_tail_skips_nothing_though_the_clusters_time_has_stepped_back(
     // By now the time has passed the first beginning again.
     rig.host.sleep(SECOND * 30).await;
     assert_eq!(resumed_start(&node, &names[0], &before_step).await, "time_stepped");
-    assert_eq!(resumed_start(&node, &names[0], &after_step).await, 1);
+    // A record from before the step could have the same timestamp as these two.
+    assert_eq!(resumed_start(&node, &names[0], &after_step).await, "time_stepped");
+
+    let made_up = beginning(&node, &names[0]).await;
+    rig.host.sleep(SECOND).await;
+    for_each(&node, &names, "append", json!({ "records": [4, 5] })).await;
+    assert_eq!(resumed_start(&node, &names[0], &made_up).await, 3);
 }
 
 #[tokio::test(start_paused = true)]
@@ -450,10 +456,9 @@ async fn a_resumed_tail_gives_no_old_records_once_the_time_has_made_up_for_a_ste
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 160")]
 async fn a_resumed_tail_gets_no_old_records_from_an_owner_that_has_started_since_a_step_back() {
     let start = resumed_start_after_a_step_back(SECOND * 60, true).await;
-    assert!(start == "time_stepped" || start == 9, "bug 160: it starts at {start}");
+    assert!(start == "time_stepped" || start == 9, "it starts at {start}");
 }
 
 /// The node that tails hears of the failover later than the one that appends.

@@ -48,13 +48,15 @@ impl Backup {
 }
 
 impl Versioned for Backup {
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
         // Version 4 lacks the setting, and version 3 the store's time too. `None` is one zero.
         let mut missing = match version {
             3 => vec![0],
             4 => Vec::new(),
+            // Its setting lacks the time before a step back.
+            5 => return codec::decode(&[bytes, &[0]].concat()),
             _ => return Err(DecodeError::Version(version)),
         };
         codec::encode(&TimeSetting::default(), &mut missing);
