@@ -53,16 +53,24 @@ A later node of that boot counts the uptime as one more pair of clocks, so the j
 **An owner that died without making a step** had gone on stamping with the old time, and only its own step would have recorded that. So the step aged what it wrote after the 10 s that nodes have.
 Now [its recovery records it](bug-160-as-of-across-a-step.md#attempts-to-break-it): `a_step_ages_nothing_that_was_written_by_an_owner_that_died_without_making_it`.
 
+## A cluster that began ahead
+
+A new cluster takes the database's time, unless both other clocks contradict it. If that was ahead, fixed expiries came early. The node sees what it would with one slow clock, and then its timestamps should be right.
+Beginning with the earliest clock failed the two tests of that. Beginning no later than the store's clock was built, and undone: a store that was an hour slow then put the cluster behind, and a tail with `since` got none of 5 new records.
+`a_new_cluster_does_not_take_the_time_of_a_store_that_is_behind` and the test after it guard against that.
+
+So the time is left alone, and only a fixed expiry is judged by the earliest clock that its owner sees. That needs no new field in the setting, since only the owner logs an expiry.
+The three tests named `no_fixed_expiry_is_early_in_…` were expected to fail, and pass.
+
+The cost is that one slow clock delays fixed expiries by its lag, and that its nodes make a PUT and a HEAD each minute to notice a correction: `a_slow_clock_delays_a_fixed_expiry_by_its_lag_or_until_it_is_corrected`.
+
 ## What is left
 
 - **All clocks jump ahead while no node runs, and the next node's machine has had none since it booted,** or is not Linux. With SQLite and a directory, that is one clock. In one history the clocks jump by a day, and in the other the cluster is
   stopped for a day. The node reads the same rows, objects, clocks and uptime in both. It must keep a stream with a TTL of an hour in the first, and expire it in the second. So no fix is possible, and
   `a_jump_of_every_clock_across_a_reboot_expires_nothing` is expected to fail. The same goes for clocks that were all behind, and are corrected during such a stop.
 - **All of a node's clocks jump ahead while it runs,** or between two nodes of one boot. That looks like a machine that was frozen and has its clock set right. TTLs and retentions can wait, but a fixed expiry is due in one case and not in the other. It expires.
-- **A new cluster** takes the database's time, unless both other clocks contradict it. If that is ahead, fixed expiries are early, and the three tests named `no_fixed_expiry_is_early_in_…` are expected to fail.
-  The node sees what it would with one slow clock, and then its timestamps should be right. Beginning with the earliest clock failed the two tests of that. Beginning no later than the store's clock was built, and undone:
-  a tester showed that a store that was an hour slow then put the cluster behind, and a tail with `since` got none of 5 new records. `a_new_cluster_does_not_take_the_time_of_a_store_that_is_behind` and the test after it guard against that.
-  Judging only fixed expiries by the earliest clock would serve both. It needs a new field in the setting, and was not built.
+- **`restore --prefix`** judges a fixed expiry by the cluster's time alone. If that is ahead, it reports a stream as expired that much too soon, and leaves it in the backup.
 - **An earlier release** recorded no setting, in its cluster or its backups. Its deadlines count as if the clock that set them was right.
 
 ## What failed

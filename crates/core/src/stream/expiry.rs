@@ -5,7 +5,7 @@
 //! finds the first entry without the second gives the readers a fixed time to reconnect.
 
 use super::rules::deletion;
-use super::{Change, Context, StreamHead, TailState};
+use super::{Change, Context, Expiry, StreamHead, TailState};
 
 /// What the owner knows of a stream's use, beyond what it has logged.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,6 +37,11 @@ pub fn due_expiry_change(
 ) -> Option<Change> {
     let now = context.now;
     let is_overdue = head.deadline()? <= now;
+    // The cluster's time may have begun ahead, with most of its clocks. A TTL counts within that time, but a
+    // fixed expiry comes from outside. So it waits for the earliest clock, which may be the only right one.
+    if let Expiry::At(deadline) = head.settings()?.expiry {
+        return (deadline + context.clock_lag <= now).then(|| deletion(head, context));
+    }
     let Some(ttl) = head.ttl() else { return is_overdue.then(|| deletion(head, context)) };
 
     let has_lapsed = |used| ttl.deadline(used) <= context.skipped.discount(now, ttl.lifetime());

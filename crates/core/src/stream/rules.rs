@@ -20,6 +20,8 @@ pub struct Context<'a> {
     pub now: Timestamp,
     /// What steps of the clock have skipped. It matters only to a head with a deadline that has passed.
     pub skipped: SkippedTime,
+    /// By how much the owner's earliest clock is behind `now`. It too matters only once a deadline has passed.
+    pub clock_lag: Duration,
     /// The earliest time that a change may be given, which the owner may have promised to a change feed.
     pub floor: Timestamp,
     /// The first logical time after any change that is decided now.

@@ -115,6 +115,7 @@ impl Owner {
             last_deletion: self.last_deletion,
             last_loss: None,
             offsets: None,
+            clock_lag: Default::default(),
             inline_producers: INLINE_PRODUCERS,
             producer_row: None,
         }

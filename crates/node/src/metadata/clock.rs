@@ -23,13 +23,15 @@ use freshet_host::{Host, watch};
 use freshet_meta::Wanted;
 use freshet_storage::{RetryingStore, time_setting};
 use futures::future::join3;
+use parking_lot::Mutex;
 
 use super::client::MetadataClient;
 use super::clock_readings::{ClockOrigin, ClockReadings, millis};
 use super::map_watcher::MapWatcher;
 use super::retry::retry_until_answered;
 use crate::timing::control::{
-    CLOCK_READ_INTERVAL, CLOCK_STEP_SPREAD, CLOCK_TOLERANCE, SMALLEST_CLOCK_STEP,
+    CLOCK_READ_INTERVAL, CLOCK_STEP_SPREAD, CLOCK_TOLERANCE, SLOW_CLOCK_READ_INTERVAL,
+    SMALLEST_CLOCK_STEP,
 };
 use crate::wait::until;
 
@@ -42,6 +44,7 @@ pub(crate) struct ClusterClock {
     map_watcher: Arc<MapWatcher>,
     /// The setting by which the host's time runs. The time steps only under this value's lock.
     followed: watch::Sender<TimeSetting>,
+    largest_lag: Mutex<Duration>,
 }
 
 /// The cluster's time, as one node knows it.
@@ -65,7 +68,13 @@ impl ClusterClock {
         metadata: Arc<MetadataClient>,
         map_watcher: Arc<MapWatcher>,
     ) -> Self {
-        Self { store, metadata, map_watcher, followed: watch::Sender::default() }
+        Self {
+            store,
+            metadata,
+            map_watcher,
+            largest_lag: Mutex::default(),
+            followed: watch::Sender::default(),
+        }
     }
 
     fn host(&self) -> &Host {
@@ -76,6 +85,11 @@ impl ClusterClock {
     pub fn now_and_skipped(&self) -> (Timestamp, SkippedTime) {
         let followed = self.followed.borrow();
         (self.host().wall(), followed.skipped)
+    }
+
+    /// By how much the earliest of this node's clocks was behind the cluster's time, when they were last read.
+    pub fn largest_lag(&self) -> Duration {
+        *self.largest_lag.lock()
     }
 
     pub fn moment(&self) -> Moment {
@@ -198,6 +212,7 @@ impl ClusterClock {
     /// Corrects the time for drift, and reads all clocks whenever one of them or the setting has moved.
     pub async fn run_forever(self: Arc<Self>, node: NodeEpoch, mut time: LocalTime) -> ! {
         let host = self.host();
+        let mut checked_at = host.now();
         loop {
             let followed = self.followed.borrow().clone();
             let is_set_anew = |map: &ClusterMap| map.time.version != followed.version;
@@ -214,7 +229,10 @@ impl ClusterClock {
             // Then a correction of the store's clock would bring a step.
             let is_held_by_store =
                 followed.database_lead.signum() * time.own_lead > millis(SMALLEST_CLOCK_STEP);
-            if has_moved || is_held_by_store || self.map_watcher.peek(is_set_anew) {
+            let is_lag_stale = !self.largest_lag().is_zero()
+                && host.now() - checked_at >= SLOW_CLOCK_READ_INTERVAL;
+            if has_moved || is_held_by_store || is_lag_stale || self.map_watcher.peek(is_set_anew) {
+                checked_at = host.now();
                 self.check(node, &mut time, &followed).await;
             }
             self.save_boot_time(&mut time).await;
@@ -300,6 +318,7 @@ impl ClusterClock {
             time_setting::save_if_later(&self.store, &next).await;
         }
 
+        *self.largest_lag.lock() = readings.largest_lag(bounds);
         let own_lead = readings.own.lead(bounds);
         *time = LocalTime { bounds, origin, own_lead, other_leads, ..*time };
         self.followed.send_modify(|followed| {

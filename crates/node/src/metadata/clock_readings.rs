@@ -172,6 +172,12 @@ impl ClockReadings {
         Some(if is_databases { self.database } else { target })
     }
 
+    /// By how much the earliest clock is behind `time`, unless that is too little for a step.
+    pub fn largest_lag(&self, time: ClockOrigin) -> Duration {
+        let lag = self.all().map(|clock| time.lead(clock)).max().unwrap_or_default();
+        Duration::from_millis(if lag > millis(SMALLEST_CLOCK_STEP) { lag as u64 } else { 0 })
+    }
+
     /// The leads over `time` of those clocks besides the database's that disagree with it.
     ///
     /// A lead stays as `recorded` while it is only a little less, since the time may have gained that.

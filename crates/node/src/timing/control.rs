@@ -47,6 +47,8 @@ pub const fn idle_map_query_interval(query_interval: Duration) -> Duration {
 
 /// How often a node reads the database's clock.
 pub const CLOCK_READ_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a node reads all clocks while one is behind. Nothing else shows that the store's has been corrected.
+pub const SLOW_CLOCK_READ_INTERVAL: Duration = Duration::from_secs(60);
 /// Clocks that differ by no more than this agree. A node that is frozen for longer, clocks and all,
 /// is sealed, and sets its time afresh when it joins again.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_core::cluster::{Command, TimeSetting};
 use freshet_core::codec::Versioned;
-use freshet_core::stream::{Create, Expiry, Op, Retention, Settings};
+use freshet_core::stream::{Create, Expiry, Op, Refusal, Retention, Settings};
 use freshet_core::{LogPosition, StreamName, Timestamp};
 use freshet_host::{Host, Instant, Machine, ThreadPool};
 use freshet_meta::{Database, MemoryDatabase};
@@ -844,7 +844,6 @@ async fn a_jump_of_every_clock_across_a_reboot_expires_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 1:")]
 async fn no_fixed_expiry_is_early_in_a_cluster_that_began_with_two_clocks_ahead() {
     let (mut rig, database_clock) = rig_with_database_clock();
     database_clock.set(20_000);
@@ -859,7 +858,6 @@ async fn no_fixed_expiry_is_early_in_a_cluster_that_began_with_two_clocks_ahead(
 
 /// The node sees what it would if only its own clock were wrong, and slow.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 1:")]
 async fn no_fixed_expiry_is_early_in_a_cluster_that_began_with_the_store_and_the_database_ahead() {
     let (mut rig, database_clock) = rig_with_database_clock();
     database_clock.set(20_000);
@@ -869,13 +867,26 @@ async fn no_fixed_expiry_is_early_in_a_cluster_that_began_with_the_store_and_the
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 1:")]
 async fn no_fixed_expiry_is_early_in_a_directory_whose_cluster_began_with_its_database_ahead() {
     let (mut rig, database_clock) = rig_with_database_clock();
     database_clock.set(20_000);
     rig.store = Faults::new(rig.store.clone(), rig.database.clone());
     let node = Skewed::by(0, &rig).start(&mut rig).await;
     assert_keeps_a_stream_until_its_fixed_expiry(&rig, &node).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_clock_delays_a_fixed_expiry_by_its_lag_or_until_it_is_corrected() {
+    for (lag_ms, lag_ms_later) in [(20_000, 20_000), (DAY_MS, 0)] {
+        let mut rig = Rig::new();
+        let store = ClockedStore::install(&mut rig);
+        store.skew.set(-lag_ms);
+        let node = Skewed::by(0, &rig).start(&mut rig).await;
+        assert_keeps_a_stream_until_its_fixed_expiry(&rig, &node).await;
+        store.skew.set(-lag_ms_later);
+        rig.host.sleep(Duration::from_secs(30)).await;
+        assert_eq!(read_all(&node, &name(0)).await, Err(Refusal::NotFound));
+    }
 }
 
 async fn assert_keeps_a_stream_until_its_fixed_expiry(rig: &Rig, node: &Node) {

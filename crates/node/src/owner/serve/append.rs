@@ -5,6 +5,7 @@
 //! stream's lock is held throughout and nothing here waits, so a stream's calls have one order.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_admission::MemoryPool;
 use freshet_core::cluster::ClusterMap;
@@ -74,8 +75,10 @@ impl Sequencer {
         }
         let mut now = host.wall();
         let mut skipped = SkippedTime::default();
+        let mut clock_lag = Duration::ZERO;
         if stream.head.next_deadline().is_some_and(|deadline| deadline <= now) {
             (now, skipped) = self.context.clock.now_and_skipped();
+            clock_lag = self.context.clock.largest_lag();
         }
         let mut batch = self.wal.open_batch();
         if kind.is_change() && batch.refuses(class.tenant, kind.record_bytes()) {
@@ -85,6 +88,7 @@ impl Sequencer {
         let context = Context {
             now,
             skipped,
+            clock_lag,
             floor: batch.floor(now),
             after: LogicalTime { epoch, batch: batch.number() + 1 },
             forgotten: shard.manifest.forgotten(),
