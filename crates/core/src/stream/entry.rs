@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::encoding::NamedFields;
-use super::fork::{Ancestry, ForkRef, Lineage};
+use super::fork::{ForkRef, Lineage, StreamAncestry};
 use super::{CohortChoice, ProducerId, ProducerState, Retention, Settings, Stamp, TailState};
 use crate::{LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
 
@@ -127,7 +127,7 @@ pub struct Creation {
     pub settings: Settings,
     /// A logical time after the deletion of every earlier stream of this name.
     pub cleared: LogicalTime,
-    pub ancestry: Ancestry,
+    pub ancestry: StreamAncestry,
 }
 
 impl Write {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::fork::{
-    Ancestor, Ancestry, Fork, ForkRef, ForkReply, ForkStep, Lineage, Relatives, SourceRange,
+    Ancestor, Fork, ForkRef, ForkReply, ForkStep, Lineage, Relatives, SourceRange, StreamAncestry,
 };
 use super::rules::{
     check_last_deletion, cleared, decide, deletion, may_have_been_deleted_since_sent, refuse,
@@ -113,7 +113,7 @@ fn add_ref(
     let depth = head.lineage().map_or(0, |lineage| lineage.depth).saturating_add(1);
     let ref_added = |fork_ref: ForkRef| {
         let distant = head.lineage().map(Lineage::ancestors_to_pass_on).unwrap_or_default();
-        let unnamed = head.shared_ends().skip(distant.len()).take(Ancestry::MAX_ORIGINALS);
+        let unnamed = head.shared_ends().skip(distant.len()).take(StreamAncestry::MAX_ORIGINALS);
         let originals = unnamed.map(|end| end.at_most(fork_ref.records.end)).collect();
         ForkReply::RefAdded { fork_ref, depth, distant, originals, at: head.touched }
     };
@@ -163,7 +163,7 @@ fn create_fork(
         refuse(Refusal::Exists)
     } else {
         let cleared = cleared(head, context);
-        let ancestry = Ancestry { lineage: Some(lineage), originals };
+        let ancestry = StreamAncestry { lineage: Some(lineage), originals };
         // Inherited records join the first cohort, so their age in the fork counts from now.
         let cohort = settings.retention.map_or(CohortChoice::None, CohortChoice::Begin);
         let creation = Some(Box::new(Creation { settings, cleared, ancestry }));

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::fork::{Ancestry, ForkLinks, ForkRef, KeptRecords, Lineage};
+use super::fork::{ForkLinks, ForkRef, KeptRecords, Lineage, StreamAncestry};
 use super::producer::StampCheck;
 use super::{
     Activity, Change, CohortChoice, Cohorts, Entry, Expiry, Info, ProducerId, ProducerState,
@@ -91,7 +91,7 @@ impl StreamHead {
                     if let Some(lineage) = &creation.ancestry.lineage {
                         self.first = lineage.fork_ref.records.start;
                     }
-                    if creation.ancestry != Ancestry::default() {
+                    if creation.ancestry != StreamAncestry::default() {
                         self.fork_links.get_or_insert_default().ancestry =
                             creation.ancestry.clone();
                     }
@@ -355,20 +355,24 @@ impl StreamHead {
         // A restored stream has its original's records only as far as the restore, its first producer,
         // has got. That stops for good if another client appends meanwhile.
         let copied = self.producers.end_of_first().filter(|_| self.lineage().is_none());
-        let ends = self.ancestry().into_iter().flat_map(Ancestry::shared_ends);
+        let ends = self.ancestry().into_iter().flat_map(StreamAncestry::shared_ends);
         ends.map(move |end| copied.map_or(end, |copied| end.at_most(copied)))
     }
 
-    /// The [originals](Ancestry::originals) of a copy of all of this stream's records.
+    /// The [originals](StreamAncestry::originals) of a copy of all of this stream's records.
     pub fn originals_of_copy(&self) -> Vec<Offset> {
         let own_end = StreamTag::of(self.id).at(self.next);
-        [own_end].into_iter().chain(self.shared_ends()).take(Ancestry::MAX_ORIGINALS).collect()
+        [own_end]
+            .into_iter()
+            .chain(self.shared_ends())
+            .take(StreamAncestry::MAX_ORIGINALS)
+            .collect()
     }
 }
 
 /// Forks.
 impl StreamHead {
-    pub fn ancestry(&self) -> Option<&Ancestry> {
+    pub fn ancestry(&self) -> Option<&StreamAncestry> {
         self.fork_links.as_ref().map(|links| &links.ancestry)
     }
 

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::fork::Ancestry;
+use super::fork::StreamAncestry;
 use super::producer::StampCheck;
 use super::{
     Ack, Answer, Append, Change, CohortChoice, Create, Creation, Info, OffsetTerm, Op, Outcome,
@@ -157,7 +157,7 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
             Decision::Answer(if same { Ok(Answer::Found(info)) } else { Err(Refusal::Exists) })
         }
         (Op::Append(append), None) => {
-            create_by_append(head, Seq(0), Ancestry::default(), append, context)
+            create_by_append(head, Seq(0), StreamAncestry::default(), append, context)
         }
         (Op::Append(append), Some(info)) => self::append(head, &info.settings, append, context),
         (Op::Import(append), None) => import(head, append, context),
@@ -190,7 +190,7 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
 
 /// Creates an imported stream under a name that is free, or that an [`Op::Replace`] has just freed.
 pub fn import(head: &StreamHead, append: Append, context: &Context) -> Decision {
-    let mut ancestry = Ancestry::default();
+    let mut ancestry = StreamAncestry::default();
     if let Some(OffsetTerm::CopyOf(originals)) = context.offsets {
         ancestry.originals.clone_from(originals);
     }
@@ -244,7 +244,7 @@ fn create(head: &StreamHead, create: Create, context: &Context) -> Decision {
     let creation = Creation {
         settings: settings.clone(),
         cleared: cleared(head, context),
-        ancestry: Ancestry::default(),
+        ancestry: StreamAncestry::default(),
     };
     let (id, epoch) = (context.call, context.after.epoch);
     let creation = Some(Box::new(creation));
@@ -258,7 +258,7 @@ fn create(head: &StreamHead, create: Create, context: &Context) -> Decision {
 fn create_by_append(
     head: &StreamHead,
     first: Seq,
-    ancestry: Ancestry,
+    ancestry: StreamAncestry,
     append: Append,
     context: &Context,
 ) -> Decision {

@@ -3,7 +3,7 @@
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::fork::Ancestry;
+use super::fork::StreamAncestry;
 use crate::{LogicalTime, Offset, StreamTag};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,13 +19,14 @@ pub struct Terms {
 pub enum OffsetTerm {
     /// The op's number was given as this offset. The op is refused unless the stream accepts it.
     Requires(Offset),
-    /// The op is an import. The stream that it creates has these [originals](Ancestry::originals).
+    /// The op is an import. The stream that it creates has these [originals](StreamAncestry::originals).
     CopyOf(#[serde(deserialize_with = "originals")] Vec<Offset>),
 }
 
 /// Refuses more originals than a head may hold.
 fn originals<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Offset>, D::Error> {
-    let originals = ArrayVec::<Offset, { Ancestry::MAX_ORIGINALS }>::deserialize(deserializer)?;
+    let originals =
+        ArrayVec::<Offset, { StreamAncestry::MAX_ORIGINALS }>::deserialize(deserializer)?;
     Ok(originals.to_vec())
 }
 

@@ -663,7 +663,15 @@ async fn a_copy_that_another_client_has_cut_short_accepts_no_offset_among_that_o
     }
     let vault = Vault::of(&rig);
     let backup = vault.take().await;
-    restore_until(node, (&vault, &backup), select("again/", false), 1).await.unwrap_err();
+    let until_second_append = async |items: Vec<ConditionalItem>| {
+        let is_second = |it: &Item| it.name == renamed(0) && matches!(it.op, Op::Append(_));
+        if items.iter().any(|it| is_second(&it.item)) {
+            return Err(BackupError::NoCluster);
+        }
+        Ok(send(node, items).await)
+    };
+    let selection = select("again/", false);
+    restore_through(until_second_append, node, (&vault, &backup), selection).await.unwrap_err();
     append(node, &renamed(0), 0, "another client's").await;
     assert_eq!(accepted_up_to(node, renamed(0), end_of(node, name(0)).await).await, Some(1));
 }

@@ -51,15 +51,14 @@ impl Versioned for Backup {
     const VERSION: u8 = 6;
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        // Version 4 lacks the setting, and version 3 the store's time too. `None` is one zero.
-        let mut missing = match version {
-            3 => vec![0],
-            4 => Vec::new(),
-            // Its setting lacks the time before a step back.
-            5 => return codec::decode(&[bytes, &[0]].concat()),
+        // Version 5's setting lacks the time before a step back. Version 3 lacks the store's time and all of
+        // the setting. That time's `None`, like 0, is one zero.
+        let mut missing = vec![0];
+        match version {
+            3 => codec::encode(&TimeSetting::default(), &mut missing),
+            5 => {}
             _ => return Err(DecodeError::Version(version)),
-        };
-        codec::encode(&TimeSetting::default(), &mut missing);
+        }
         codec::decode(&[bytes, &missing].concat())
     }
 }

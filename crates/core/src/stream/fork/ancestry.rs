@@ -7,7 +7,7 @@ use crate::{Offset, Seq, StreamTag};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "EncodedAncestry", into = "EncodedAncestry")]
-pub struct Ancestry {
+pub struct StreamAncestry {
     /// The source, if the stream is a fork.
     pub lineage: Option<Lineage>,
     /// The streams that the lineage does not name, nearest first, each as the last offset that it shares
@@ -15,7 +15,7 @@ pub struct Ancestry {
     pub originals: Vec<Offset>,
 }
 
-impl Ancestry {
+impl StreamAncestry {
     /// The deepest fork can be restored as often again as it has ancestors before it forgets one.
     pub const MAX_ORIGINALS: usize = 128;
 
@@ -44,8 +44,8 @@ enum EncodedAncestry {
     WithOriginals(Option<Lineage>, Vec<Offset>),
 }
 
-impl From<Ancestry> for EncodedAncestry {
-    fn from(Ancestry { lineage, originals }: Ancestry) -> Self {
+impl From<StreamAncestry> for EncodedAncestry {
+    fn from(StreamAncestry { lineage, originals }: StreamAncestry) -> Self {
         if originals.is_empty() {
             lineage.map_or(Self::None, Self::Fork)
         } else {
@@ -54,7 +54,7 @@ impl From<Ancestry> for EncodedAncestry {
     }
 }
 
-impl From<EncodedAncestry> for Ancestry {
+impl From<EncodedAncestry> for StreamAncestry {
     fn from(encoded: EncodedAncestry) -> Self {
         let (lineage, originals) = match encoded {
             EncodedAncestry::None => (None, Vec::new()),

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ancestry, ForkRef, Lineage};
+use super::{ForkRef, Lineage, StreamAncestry};
 use crate::{LogicalTime, StreamId};
 
 /// The part of a stream head that only forks, their sources and restored streams have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForkLinks {
-    pub(in crate::stream) ancestry: Ancestry,
+    pub(in crate::stream) ancestry: StreamAncestry,
     /// The fork references that this delta added and did not drop, by their forks' IDs.
     pub(in crate::stream) fork_refs: BTreeMap<StreamId, ForkRef>,
     /// The forks whose references from earlier deltas this one dropped. A reference that is added

@@ -26,7 +26,7 @@ mod relatives;
 mod request;
 mod step;
 
-pub use ancestry::Ancestry;
+pub use ancestry::StreamAncestry;
 pub use fork_ref::{ForkRef, ForkRefCheck};
 pub use kept::KeptRecords;
 pub use lineage::{Ancestor, Lineage, SourceRange};

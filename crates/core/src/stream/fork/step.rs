@@ -81,7 +81,7 @@ pub enum ForkReply {
         fork_ref: ForkRef,
         depth: u8,
         distant: Vec<Ancestor>,
-        /// The fork's [originals](super::Ancestry::originals).
+        /// The fork's [originals](super::StreamAncestry::originals).
         originals: Vec<Offset>,
         at: Timestamp,
     },

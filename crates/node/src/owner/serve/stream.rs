@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use freshet_admission::Tenant;
-use freshet_core::stream::fork::{Ancestry, ForkLinks};
+use freshet_core::stream::fork::{ForkLinks, StreamAncestry};
 use freshet_core::stream::{
     Activity, Change, Entry, Op, ProducerId, ProducerState, StreamHead, TailState, Write,
 };
@@ -100,7 +100,7 @@ impl ResidentStream {
         fixed
             + 512 * usize::from(has_retention)
             + fork_links
-            + self.head.ancestry().map_or(0, Ancestry::bytes)
+            + self.head.ancestry().map_or(0, StreamAncestry::bytes)
             + fork_refs
             + self.name.as_str().len()
             + 160 * self.head.producers.count().saturating_sub(1)

@@ -67,11 +67,10 @@ pub struct Table {
 impl Versioned for Table {
     const VERSION: u8 = 10;
 
-    /// Version 9 differs only in having no head with originals, and version 8 also none that is `Continued`.
-    /// Version 7 also lacks the later fields of
-    /// forks' links, and version 6 also has no [`Part::LaterExtents`].
+    /// Version 9 differs only in having no head with originals. Version 6 also has no head that is `Continued`,
+    /// none of the later fields of forks' links, and no [`Part::LaterExtents`].
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        if matches!(version, 6..=9) {
+        if matches!(version, 6 | 9) {
             codec::decode(bytes)
         } else {
             Err(DecodeError::Version(version))
