@@ -30,7 +30,7 @@ pub struct TimeSetting {
 
 impl TimeSetting {
     /// Decodes the setting at the front of `bytes`, which lacks `stepped_back_from`.
-    pub(super) fn take_version_1(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
+    pub fn take_version_1(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
         let (version, database_lead, other_leads, skipped, reached) = codec::take(bytes)?;
         Ok(Self { version, database_lead, other_leads, skipped, reached, ..Self::default() })
     }

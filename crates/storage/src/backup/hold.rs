@@ -7,7 +7,7 @@
 //! *confirmed* with a second object, by which later runs find the backup.
 
 use freshet_core::Timestamp;
-use freshet_core::codec::Versioned;
+use freshet_core::codec::{self, DecodeError, Versioned};
 use serde::{Deserialize, Serialize};
 
 use super::error::BackupError;
@@ -32,7 +32,16 @@ pub struct BackupHold {
 
 impl Versioned for BackupHold {
     /// Raise it with that of [`Backup`].
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
+
+    fn from_earlier_version(version: u8, mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        if version != 3 {
+            return Err(DecodeError::Version(version));
+        }
+        let backup = Backup::take_earlier_version(5, &mut bytes)?;
+        let (restore_id, prefix, since) = codec::decode(bytes)?;
+        Ok(Self { backup, restore_id, prefix, since })
+    }
 }
 
 impl BackupHold {

@@ -41,6 +41,32 @@ pub struct Backup {
 }
 
 impl Backup {
+    /// Decodes the backup at the front of `bytes`. Version 3 lacks the store's time and the setting.
+    pub(super) fn take_earlier_version(
+        version: u8,
+        bytes: &mut &[u8],
+    ) -> Result<Self, DecodeError> {
+        if !matches!(version, 3 | 5) {
+            return Err(DecodeError::Version(version));
+        }
+        let (time, until, streams, size, seed, position, shards) = codec::take(bytes)?;
+        let (store_time, time_setting) = match version {
+            3 => Default::default(),
+            _ => (codec::take(bytes)?, TimeSetting::take_version_1(bytes)?),
+        };
+        Ok(Self {
+            time,
+            until,
+            streams,
+            bytes: size,
+            seed,
+            position,
+            shards,
+            store_time,
+            time_setting,
+        })
+    }
+
     /// When it was taken, by its machine's clock or the store's, whichever says earlier.
     pub(super) fn earliest_time(&self) -> Timestamp {
         self.store_time.map_or(self.time, |it| self.time.min(it + timing::STORE_CLOCK_RESOLUTION))
@@ -50,16 +76,9 @@ impl Backup {
 impl Versioned for Backup {
     const VERSION: u8 = 6;
 
-    fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        // Version 5's setting lacks the time before a step back. Version 3 lacks the store's time and all of
-        // the setting. That time's `None`, like 0, is one zero.
-        let mut missing = vec![0];
-        match version {
-            3 => codec::encode(&TimeSetting::default(), &mut missing),
-            5 => {}
-            _ => return Err(DecodeError::Version(version)),
-        }
-        codec::decode(&[bytes, &missing].concat())
+    fn from_earlier_version(version: u8, mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        let backup = Self::take_earlier_version(version, &mut bytes)?;
+        codec::decode(bytes).map(|()| backup)
     }
 }
 
