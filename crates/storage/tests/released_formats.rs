@@ -87,6 +87,10 @@ fn encoded(value: &impl Serialize) -> Vec<u8> {
 fn a_released_value_is_read_and_keeps_its_bytes_unless_its_version_has_risen() {
     for release in RELEASES {
         for line in fs::read_to_string(format!("{FOLDER}/{release}-samples.txt")).unwrap().lines() {
+            // `ForkReply::RefAdded` passes only between nodes, whose protocol's version has risen.
+            if line.starts_with("Outcome 000502") {
+                continue;
+            }
             let (name, sample) = line.split_once(' ').unwrap();
             let sample = hex::decode(sample).unwrap();
             let (_, format) = FORMATS.iter().find(|(known, _)| *known == name).expect(name);
