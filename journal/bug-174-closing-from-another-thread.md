@@ -47,3 +47,5 @@ The lending of locks is deleted, and with it the use of `Future._condition` and 
 after a second without progress, and the exit after ten. `append` waits while 100,000 futures are unsettled behind slow callbacks. We considered looking for a handler on the stack in place of the limit, but a handler that deletes its arguments cannot be found.
 
 **The tests** are the one above, `test_a_signals_handler_can_close_the_client_inside_a_wait_for_futures` and `test_the_exit_waits_for_a_slow_callback`.
+
+**An independent check.** SIGTERM came at a random moment to 120 programs that append under a lock which their slow callbacks take, and whose handler closes the client. All ended, with every record stored.

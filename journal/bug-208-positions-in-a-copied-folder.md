@@ -22,3 +22,6 @@ It would have to name a batch of each owner's WAL and its history, and the clust
 
 **In the clients.** The TypeScript and Python feeds dropped a new record under an old number as a repeat. Their filters now keep the last timestamp, and fail with `rolled_back` on a repeat that is newer. The Rust client drops nothing.
 The tests are named "a feed fails if a new record has the number of one that it has given". A feed without records, or a new one from a saved position, has no timestamp to compare.
+
+**An independent check.** No feed or export took kills, pauses, partitions, skewed clocks, forks, a retention or `restore --overwrite` for a rollback, and all three noticed a real one.
+One case goes unnoticed: if the rollback revives a stream whose deletion a running TypeScript or Python feed has given, that feed drops the stream's new records. A deletion has no timestamp to compare them with.

@@ -24,3 +24,6 @@ The same rows fix the export's part of [bug 208](bug-208-positions-in-a-copied-f
 stream's last exported record is no repeat, so the export fails instead of dropping it: `a_newer_record_under_an_exported_number_fails_the_export`.
 
 **The cost.** A row for each stream that was ever exported, and up to 256 MiB of page cache. Rows of deleted streams stay, since a feed may still repeat their records.
+
+**An independent check.** Two folders that 0.1.0 had begun, one in each format, went on through 1,300 kills under load, and held each of 64,100 records once.
+A folder that had lost `_export.db` got every record a second time, as it would from a job that keeps only `_export.json` between runs. An export now refuses a folder that has files and no state. 0.1.0 still does that to a migrated folder.

@@ -31,3 +31,5 @@ In TypeScript a record that cannot be encoded halts its stream too, since its ca
 | asyncio | 0.66, 0.65, 0.82, 0.91 | 0.85, 0.80, 0.82, 0.91 |
 
 A Rust record takes a second semaphore and an uncontended lock. That was not measured.
+
+**An independent check.** Four producers at a time wrote to one stream, in TypeScript and in Python, through a proxy that lost a quarter of the calls and had outages longer than their patience. Each producer's stored records were a beginning of its own, and every number and every certain failure was true.

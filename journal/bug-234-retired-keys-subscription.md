@@ -9,3 +9,5 @@ may give a new key the old one's `kid`. A `PUT` by the same subject moves a runn
 ends those. A subscription of an earlier release has no key until its `PUT` is repeated.
 
 **The test** is `a_retired_key_pauses_its_subscriptions_unless_their_creator_has_moved_them`. The fix costs no request.
+
+**An independent check.** 0.1.0 made three subscriptions. After the upgrade and the key's retirement, the one whose `PUT` had been repeated with the old key paused, and the one that had moved to a new key went on. So did the untouched one, which has no recorded key: hence the changelog's upgrade step.

@@ -10,3 +10,5 @@ So revocations left the account: subjects are hashed into 4,096 counters of chan
 **The cost.** A starting node with tokens needs the shard of `_freshet/tenants` before it serves, as one with the flag always did.
 
 **The test** is `a_node_without_accounts_refuses_a_suspended_subject_and_takes_revocations`.
+
+**An independent check.** In a cluster upgraded from 0.1.0, in which one node of three had `--tenants`, a revocation ended the tails on all at once. A suspended subject got nothing but 401 while all nodes were killed and others started.

@@ -6,3 +6,5 @@
 A client's `http://` URL, and a store's, say outright what they are.
 
 **The tests** are `a_node_listens_beyond_loopback_only_with_keys_or_when_told_outright` and `peers_go_beyond_loopback_only_with_tls_or_when_told_outright`.
+
+**An independent check.** Reading the change found no port that escapes the rule. The changed test keeps its earlier cases, and is stricter.

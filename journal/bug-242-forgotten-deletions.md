@@ -8,3 +8,5 @@
 **The tests** have "forgotten deletions fail a feed" in their names.
 
 **The cost.** A follower that has been away for over a week now stops until it is given a handler.
+
+**An independent check.** The Rust test fails without the fix.

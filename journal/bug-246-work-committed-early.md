@@ -16,3 +16,5 @@ A share that is due to change waits for a moment at which everything is committe
 **The tests** have "saves only what is committed", "keeps its share" and "batch" in their names, in all three clients.
 
 **The cost.** Every program that calls `work()` needs one more argument. So did the scripts that show bugs 50 and 51, which pass once they are mended. A worker that always holds an uncommitted change gives no streams to a newcomer.
+
+**An independent check.** TypeScript and Python workers took batches, or committed parts of what they held, while they were killed, joined by others, and paused for twice their lease. None of the four groups missed any of 19,020 records. The Rust and Python tests of commits fail if a worker commits early.

@@ -27,3 +27,12 @@
 **The cost** is one pass over a request's header names, with no allocation, and has not been timed. The owner still reads a whole chunk for a read with a `limit`.
 
 **What is left.** A parameter whose name is in neither list is still ignored, as the protocol demands.
+
+**An independent check** found four more, which are now refused:
+
+- TypeScript dropped an unknown option, such as `ttl` or `limit`, and sent `NaN` and invalid dates as `null`. So a stream that was to expire never did. Python refused unknown options already.
+- `s3:/bucket`, which is what tidying a path makes of a URL, was a local folder to `--store`, `--backups` and `export --to`.
+- `restore --prefix` dropped `--sql` and `--store`, and went to the default server. Without `--prefix` it dropped `--server`. A line that names both destinations still works.
+- `feed --once` dropped `--worker`.
+
+The tests are in `testing/e2e/tests/cli/inputs.rs` and `clients/typescript/test/options.test.js`.

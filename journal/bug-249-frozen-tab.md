@@ -10,3 +10,5 @@ Excusing any attempt that outlasts its timeouts would need no ticks. But a call 
 **The tests** are "a page whose tail has been silent reads once more…", and one in each client whose name ends in "takes none of a call's patience".
 
 **The cost.** Two timers a second for each open request, or in Rust for each client. Where a browser runs a hidden tab's timers once a minute, its timeouts take up to 40 times as long.
+
+**An independent check.** `freshet append --patience 3s` was stopped three times for 12 s, over HTTP/2 and over HTTP/1.1, and stored each record once.

@@ -8,3 +8,5 @@ Server-sent events could also be silent for 70 s, where proxies give up after 30
 **The cost.** Two more wakes and writes a minute for each reader of events.
 
 **The test** is in `testing/clients/proxies.test.js`, with a real nginx.
+
+**An independent check.** The protocol's stock TypeScript and Python clients skipped the comments, directly and through nginx with gzip and a read timeout of 30 s. The Python one does not reconnect when a response ends, after about a minute.

@@ -11,3 +11,5 @@ It does so only if an address has never answered, and answers HTTP/2's preface w
 **The tests** are "in a serverless runtime a producer draws nothing at start-up…" and "the command line works through nginx without HTTP/2", with and without TLS.
 
 **The cost.** Two more connections at the start behind such a proxy, and one for each open request. A frozen node is noticed there after 15 s, not 2.25.
+
+**An independent check.** `freshet append` stored each record once through nginx with a keep-alive of 30 ms, and through an HTTP/1.1 proxy that lost a quarter of the requests or answers. `tail`, `export` and `create --fork-of` worked through that nginx too.

@@ -32,3 +32,5 @@ flush succeeded. That is fixed: "a flush rejects for a record that was refused b
 **A check of the argument.** A tester found the argument sound, given that a flush after a reported failure must succeed.
 
 **The fix.** That premise was our own choice, and [bug 233](bug-233-producer-left-a-hole.md) dropped it. A producer is now cheap, so a caller has its own, and every flush after a failure fails. The tracking of callers is deleted, and the test passes.
+
+**An independent check.** In [the check of bug 233](bug-233-producer-left-a-hole.md), each of 192 flushes failed if and only if a record of its own producer had.

@@ -5,6 +5,7 @@ import { type ClientOptions, Cluster, LAST_DELETION_HEADER, NO_DELETION } from "
 import { Dispatchers, type ProducerOptions } from "./dispatcher.js";
 import { hasCode } from "./error.js";
 import { type Change, feed, type FeedOptions } from "./feed.js";
+import { checkOptions } from "./options.js";
 import { Producer } from "./producer.js";
 import {
   encodeSettings,
@@ -55,12 +56,14 @@ export class Freshet {
   readonly #dispatchers: Dispatchers;
 
   constructor(options: ClientOptions) {
+    checkOptions("Freshet", options);
     this.#cluster = new Cluster(options);
     this.#dispatchers = new Dispatchers(this.#cluster);
   }
 
   /** Creates a stream. It is no error if the stream exists with the same settings. */
   async create(stream: string, settings: StreamSettings = {}): Promise<StreamInfo> {
+    checkOptions("create", settings);
     const item = { create: { stream, ...encodeSettings(settings) } };
     return toInfo(stream, await sendItem(this.#cluster, item, "idempotent"));
   }
@@ -69,7 +72,9 @@ export class Freshet {
    * Creates a stream that begins with the records of `source`, or those `before` a position,
    * and copies none of them. It is no error if the same fork exists.
    */
-  async fork(stream: string, { source, before }: { source: string; before?: Position }) {
+  async fork(stream: string, options: { source: string; before?: Position }) {
+    checkOptions("fork", options);
+    const { source, before } = options;
     const headers: Record<string, string> = {
       "stream-forked-from": streamPath(source),
       [LAST_DELETION_HEADER]: NO_DELETION,
@@ -106,11 +111,13 @@ export class Freshet {
    * A failure stays with its producer, so make one for each request or job.
    */
   producer<T = unknown>(options: ProducerOptions = {}): Producer<T> {
+    checkOptions("producer", options);
     return new Producer(this.#dispatchers.get(options));
   }
 
   /** Yields a stream's records, and ends when it has caught up. */
   read<T = unknown>(stream: string, options: ReadOptions = {}): AsyncGenerator<StreamRecord<T>> {
+    checkOptions("read", options);
     return read(this.#cluster, stream, options);
   }
 
@@ -122,7 +129,12 @@ export class Freshet {
     streams: TailSource | readonly TailSource[],
     options: TailOptions = {},
   ): AsyncGenerator<StreamRecord<T>> {
-    return tail(this.#cluster, [streams].flat(), options);
+    checkOptions("tail", options);
+    const sources = [streams].flat();
+    for (const source of sources) {
+      if (typeof source !== "string") checkOptions("a tail's stream", source);
+    }
+    return tail(this.#cluster, sources, options);
   }
 
   /**
@@ -130,6 +142,7 @@ export class Freshet {
    * resumes by itself after a failure, and misses nothing.
    */
   feed<T = unknown>(prefix: string, options: FeedOptions = {}): AsyncGenerator<Change<T>> {
+    checkOptions("feed", options);
     return feed(this.#cluster, prefix, options);
   }
 
@@ -138,6 +151,7 @@ export class Freshet {
    * A change comes again, to some worker, until it is committed, and may do so after a takeover.
    */
   work<T = unknown>(prefix: string, options: WorkOptions): Work<T> {
+    checkOptions("work", options);
     return work(this.#cluster, prefix, options);
   }
 
@@ -150,6 +164,7 @@ export class Freshet {
     options: BatchOptions,
     handle: (changes: Change<T>[]) => unknown,
   ): Promise<void> {
+    checkOptions("workInBatches", options);
     return workInBatches(this.#cluster, prefix, options, handle);
   }
 

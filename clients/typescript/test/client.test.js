@@ -414,9 +414,10 @@ const cases = {
     producer.append("unflushable", 1).catch(ignore);
     const flushes = [producer.flush(), producer.flush()];
     await Promise.all(flushes.map((flush) => assert.rejects(flush, { code: "not_found" })));
-    await client.producer().flush();
-    await producer.append("unflushable", 1).catch(ignore);
-    await assert.rejects(producer.flush(), { code: "not_found" });
+    const later = client.producer();
+    await later.flush();
+    await later.append("unflushable", 1).catch(ignore);
+    await assert.rejects(later.flush(), { code: "not_found" });
   },
 
   async "a producer creates its stream through every fault"({ client, plan }) {

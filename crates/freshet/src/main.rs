@@ -25,7 +25,7 @@ mod verify;
 use std::process::ExitCode;
 
 use clap::error::{ContextKind, ContextValue, ErrorKind};
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 #[derive(Parser)]
 #[command(version, about, args_conflicts_with_subcommands = true)]
@@ -66,7 +66,7 @@ enum TopLevelCommand {
 }
 
 fn main() -> ExitCode {
-    let cli = Cli::try_parse().unwrap_or_else(|error| with_better_tip(error).exit());
+    let cli = parse().unwrap_or_else(|error| with_better_tip(error).exit());
     let log = match &cli.command {
         None => cli.serve.log_format,
         Some(TopLevelCommand::Serve(flags)) => flags.log_format,
@@ -97,6 +97,14 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+fn parse() -> Result<Cli, clap::Error> {
+    let given = Cli::command().try_get_matches()?;
+    if let Some(Err(advice)) = given.subcommand_matches("restore").map(restore::check_destination) {
+        return Err(clap::Error::raw(ErrorKind::ArgumentConflict, format!("{advice}\n")));
+    }
+    Cli::from_arg_matches(&given)
 }
 
 /// Replaces the tip for a misplaced flag, as in `freshet --server URL ls`. Otherwise clap would

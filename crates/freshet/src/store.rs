@@ -104,6 +104,11 @@ pub fn as_directory(url: &str) -> anyhow::Result<Option<DirectoryStore>> {
     }
 }
 
+/// Whether `path` is meant as a bucket's URL. Whatever tidies paths makes `s3:/bucket` of one.
+pub fn has_bucket_scheme(path: &str) -> bool {
+    matches!(path.split_once(':'), Some(("s3" | "gs" | "az", _)))
+}
+
 enum StoreUrl<'a> {
     /// A path that is `bucket` or `bucket/prefix`.
     Remote(CloudProvider, &'a str),
@@ -118,7 +123,13 @@ enum CloudProvider {
 
 impl<'a> StoreUrl<'a> {
     fn parse(url: &'a str) -> anyhow::Result<Self> {
-        let Some((scheme, path)) = url.split_once("://") else { return Ok(Self::Directory(url)) };
+        let Some((scheme, path)) = url.split_once("://") else {
+            ensure!(
+                !has_bucket_scheme(url),
+                "give a bucket with two slashes, as in s3://bucket/prefix"
+            );
+            return Ok(Self::Directory(url));
+        };
         // The URL is logged and quoted in errors, so it must hold no secret.
         ensure!(
             !url.contains(['@', '?']),

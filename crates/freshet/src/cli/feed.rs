@@ -28,7 +28,7 @@ pub struct FeedFlags {
     #[arg(long)]
     records: bool,
     /// Stop once every change so far has been printed
-    #[arg(long, conflicts_with = "group")]
+    #[arg(long, conflicts_with_all = ["group", "worker"])]
     once: bool,
     /// Go on if the position is so old that some deletions are no longer known
     // Off because a mirror would keep erased streams. Give it once what is held has been compared with

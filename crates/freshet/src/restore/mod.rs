@@ -6,7 +6,8 @@ mod unfinished;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, bail, ensure};
-use clap::Args;
+use clap::parser::ValueSource;
+use clap::{ArgMatches, Args};
 use freshet_client::{Client, ConditionalItem, Error, StreamName};
 use freshet_host::Host;
 use freshet_node::{
@@ -78,6 +79,21 @@ struct StreamSelectionFlags {
     /// Delete a live stream that has the name of a restored one. Otherwise it is left as it is
     #[arg(long, requires = "prefix")]
     overwrite: bool,
+}
+
+/// Refuses a command line that names only the destination of the other kind of restore, which would
+/// leave this one to a default. Variables do not count, since they may be set for other commands.
+pub fn check_destination(given: &ArgMatches) -> Result<(), &'static str> {
+    let is_typed = |flag| given.value_source(flag) == Some(ValueSource::CommandLine);
+    match (is_typed("prefix"), is_typed("server"), is_typed("sql") || is_typed("store")) {
+        (true, false, true) => {
+            Err("--prefix restores into a running cluster: give --server, not --sql or --store")
+        }
+        (false, true, false) => {
+            Err("give --server a --prefix, or give --sql and --store for a new cluster")
+        }
+        _ => Ok(()),
+    }
 }
 
 #[tokio::main]

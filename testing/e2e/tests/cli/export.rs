@@ -91,6 +91,11 @@ async fn an_interrupted_export_replaces_no_file_and_repeats_no_record() {
     assert_eq!(parquet_rows(&path("part-000001.parquet")), [row(0, "0")]);
     assert_eq!(fs::read(path("part-000002.parquet")).unwrap(), b"kept");
     assert_eq!(parquet_rows(&path("part-000003.parquet")), [row(1, "1")]);
+
+    fs::remove_file(path("_export.db")).unwrap();
+    for _ in 0..2 {
+        shell.refuses(&export, 1, "written twice").await;
+    }
     cluster.stop().await.unwrap();
 }
 

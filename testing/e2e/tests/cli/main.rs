@@ -5,6 +5,7 @@ mod export;
 mod feed;
 #[path = "../hold/mod.rs"]
 mod hold;
+mod inputs;
 mod orders;
 mod pipes;
 mod restore;

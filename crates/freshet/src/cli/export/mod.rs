@@ -44,7 +44,8 @@ pub struct ExportFlags {
 }
 
 fn local_directory(path: PathBuf) -> Result<PathBuf, &'static str> {
-    match path.to_string_lossy().contains("://") {
+    let text = path.to_string_lossy();
+    match text.contains("://") || crate::store::has_bucket_scheme(&text) {
         true => Err("give a directory on this machine, not a URL, and copy its files from there"),
         false => Ok(path),
     }
@@ -63,7 +64,13 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
         state.progress.prefix
     );
 
-    state.progress.files = publish_parts(&flags.to, state.progress.files)?;
+    let files = publish_parts(&flags.to, state.progress.files)?;
+    ensure!(
+        state.progress.files > 0 || files == 0,
+        "the directory has exported files but not their _export.db, so their records would be \
+         written twice; put that back, or use another directory"
+    );
+    state.progress.files = files;
 
     let from = state.progress.position.clone();
     let request =

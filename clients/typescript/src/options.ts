@@ -1,0 +1,32 @@
+// Refuses options that would be dropped in silence, since plain JavaScript has no compiler to do so.
+
+const SETTINGS = ["contentType", "ttlSeconds", "expiresAt", "retentionSeconds"];
+const START = ["from", "last", "since"];
+const CHANGES = ["from", "records", "onDeletionsForgotten", "signal"];
+const GROUP = [...CHANGES, "group", "worker", "leaseSeconds"];
+
+const KNOWN_OPTIONS = {
+  Freshet: ["url", "token", "patienceMs", "fetch"],
+  create: SETTINGS,
+  fork: ["source", "before"],
+  producer: [...SETTINGS, "create", "lingerMs", "maxInFlight", "slowCallMs", "bufferBytes"],
+  read: [...START, "signal"],
+  tail: [...START, "signal", "onEnd"],
+  "a tail's stream": [...START, "stream"],
+  feed: [...CHANGES, "live", "onPosition"],
+  work: [...GROUP, "autoCommit"],
+  workInBatches: [...GROUP, "maxRecords", "lingerMs"],
+};
+
+/** Throws for an unknown option, and for `NaN` or an invalid date, which JSON would turn into `null`. */
+export function checkOptions(taker: keyof typeof KNOWN_OPTIONS, options: object): void {
+  const known = KNOWN_OPTIONS[taker];
+  for (const [name, value] of Object.entries(options)) {
+    if (value !== undefined && !known.includes(name)) {
+      throw new TypeError(`${taker} has no option ${name}; give ${known.join(", ")}`);
+    }
+    if (Number.isNaN(value instanceof Date ? value.getTime() : value)) {
+      throw new TypeError(`the option ${name} is ${value}`);
+    }
+  }
+}
