@@ -81,6 +81,8 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Tenants](tenants.md): settings and usage are streams of the cluster's own, and nodes share a limit by reporting their use of it.
 - [Browsers](browsers.md): stored pages are sandboxed, caches vary by token, and a node without tokens admits only loopback origins.
 - [Offsets](offsets.md): a record's number is the first half of an offset, since a client does arithmetic on the second.
+- [Bug 231](bug-231-saved-offsets.md): an offset names its stream, so a later stream of the name refuses it.
+- [Bug 248](bug-248-ignored-inputs.md): the server refuses the parts of a request that it would not carry out.
 - [Event IDs](event-ids.md): each SSE data event has an ID, so that an `EventSource` resumes by itself.
 - [Stock producers](stock-producers.md): the protocol's own producers get a small `fetch` wrapper that retries.
 - [The Rust client's producer](client-producer.md): each outbox of unacknowledged records takes a new producer epoch.
@@ -347,7 +349,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 193](bug-193-waiting-in-a-callback.md): a call that waited in a callback deadlocked the Python client.
 - [Bug 195](bug-195-reserved-key.md): one valid JSON record turned its neighbours into bytes.
 - [Bug 196](bug-196-empty-token.md): a token function that gave nothing for a moment ended tails and producers.
-- [Bug 199](bug-199-slow-follower.md), partly open: a slow follower of a feed got no position for minutes.
+- [Bug 199](bug-199-slow-follower.md): a slow follower of a feed got no position for minutes.
 - [Bug 200](bug-200-one-record-fails-its-call.md): one refused record failed the other streams of its call.
 - [Bug 201](bug-201-subscription-starved-its-feed.md): a subscription whose wakes followed each other never read its feed again.
 - [Bug 175](bug-175-result-for-an-earlier-answer.md): a reload lost a tool's result that was given to an earlier answer.
@@ -364,7 +366,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 192](bug-192-expired-bytes-reclaimed-late.md): an expired stream's bytes outlasted `--reclaim-within`.
 - [Bug 197](bug-197-long-append-unreadable.md): one append of a million values could not be read with its numbers.
 - [Bug 198](bug-198-plain-reads-of-small-appends.md): plain reads of many small appends aborted a node.
-- [Bug 205](bug-205-changed-time-and-retention.md): a retention's trim does not move `changed_ms` (open).
+- [Bug 205](bug-205-changed-time-and-retention.md): `changed_ms` is a client's last change, which a retention's trim does not move.
 - [Bug 211](bug-211-records-outlast-their-retention.md): records outlast their retention after a recovery, or under a slow clock (open).
 - [Bug 212](bug-212-fork-reads-of-small-appends.md): reads of a fork of small appends took a node past its memory.
 - [Bug 213](bug-213-idle-feeds-starve-another.md): idle feeds can keep another from catching up (open).

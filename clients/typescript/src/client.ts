@@ -5,8 +5,16 @@ import { type ClientOptions, Cluster, LAST_DELETION_HEADER, NO_DELETION } from "
 import { Dispatchers, type ProducerOptions } from "./dispatcher.js";
 import { hasCode } from "./error.js";
 import { type Change, feed, type FeedOptions } from "./feed.js";
+import { checkOptions } from "./options.js";
 import { Producer } from "./producer.js";
-import { encodeSettings, streamPath, type StreamRecord, type StreamSettings } from "./records.js";
+import {
+  encodeSettings,
+  offsetAt,
+  type Position,
+  streamPath,
+  type StreamRecord,
+  type StreamSettings,
+} from "./records.js";
 import { read, type ReadOptions, tail, type TailOptions, type TailSource } from "./tail.js";
 import { type BatchOptions, type Work, work, workInBatches, type WorkOptions } from "./worker.js";
 
@@ -20,18 +28,21 @@ export interface ListedStream {
   closed: boolean;
   /** The size of all records that have been appended, even if they are trimmed. Not from `create`. */
   bytes?: number;
-  /** The time of the latest write or trim, in milliseconds since 1970. Not from `create`. */
+  /** The time of a client's latest write or trim, in ms since 1970. Not from `create`. */
   changedMs?: number;
 }
 
 export interface StreamInfo extends ListedStream, Omit<StreamSettings, "contentType"> {
   /** Differs between two streams that had the same name. */
   id: string;
+  /** The stream's end, as a position to save. */
+  nextOffset: string;
 }
 
 /** A stream as a node describes it. */
 interface Description extends Omit<ListedStream, "contentType" | "changedMs"> {
   id: string;
+  next_offset: string;
   content_type: string;
   changed_ms?: number;
   ttl?: number;
@@ -45,27 +56,31 @@ export class Freshet {
   readonly #dispatchers: Dispatchers;
 
   constructor(options: ClientOptions) {
+    checkOptions("Freshet", options);
     this.#cluster = new Cluster(options);
     this.#dispatchers = new Dispatchers(this.#cluster);
   }
 
   /** Creates a stream. It is no error if the stream exists with the same settings. */
   async create(stream: string, settings: StreamSettings = {}): Promise<StreamInfo> {
+    checkOptions("create", settings);
     const item = { create: { stream, ...encodeSettings(settings) } };
     return toInfo(stream, await sendItem(this.#cluster, item, "idempotent"));
   }
 
   /**
-   * Creates a stream that begins with the records of `source`, or those numbered below `before`,
+   * Creates a stream that begins with the records of `source`, or those `before` a position,
    * and copies none of them. It is no error if the same fork exists.
    */
-  async fork(stream: string, { source, before }: { source: string; before?: number }) {
+  async fork(stream: string, options: { source: string; before?: Position }) {
+    checkOptions("fork", options);
+    const { source, before } = options;
     const headers: Record<string, string> = {
       "stream-forked-from": streamPath(source),
       [LAST_DELETION_HEADER]: NO_DELETION,
     };
     if (before !== undefined) {
-      headers["stream-fork-offset"] = `${`${before}`.padStart(16, "0")}_${"0".repeat(16)}`;
+      headers["stream-fork-offset"] = typeof before === "string" ? before : offsetAt(before);
     }
     await this.#cluster.callWithRetries({ method: "PUT", path: streamPath(stream), headers });
   }
@@ -96,11 +111,13 @@ export class Freshet {
    * A failure stays with its producer, so make one for each request or job.
    */
   producer<T = unknown>(options: ProducerOptions = {}): Producer<T> {
+    checkOptions("producer", options);
     return new Producer(this.#dispatchers.get(options));
   }
 
   /** Yields a stream's records, and ends when it has caught up. */
   read<T = unknown>(stream: string, options: ReadOptions = {}): AsyncGenerator<StreamRecord<T>> {
+    checkOptions("read", options);
     return read(this.#cluster, stream, options);
   }
 
@@ -112,7 +129,12 @@ export class Freshet {
     streams: TailSource | readonly TailSource[],
     options: TailOptions = {},
   ): AsyncGenerator<StreamRecord<T>> {
-    return tail(this.#cluster, [streams].flat(), options);
+    checkOptions("tail", options);
+    const sources = [streams].flat();
+    for (const source of sources) {
+      if (typeof source !== "string") checkOptions("a tail's stream", source);
+    }
+    return tail(this.#cluster, sources, options);
   }
 
   /**
@@ -120,6 +142,7 @@ export class Freshet {
    * resumes by itself after a failure, and misses nothing.
    */
   feed<T = unknown>(prefix: string, options: FeedOptions = {}): AsyncGenerator<Change<T>> {
+    checkOptions("feed", options);
     return feed(this.#cluster, prefix, options);
   }
 
@@ -128,6 +151,7 @@ export class Freshet {
    * A change comes again, to some worker, until it is committed, and may do so after a takeover.
    */
   work<T = unknown>(prefix: string, options: WorkOptions): Work<T> {
+    checkOptions("work", options);
     return work(this.#cluster, prefix, options);
   }
 
@@ -140,6 +164,7 @@ export class Freshet {
     options: BatchOptions,
     handle: (changes: Change<T>[]) => unknown,
   ): Promise<void> {
+    checkOptions("workInBatches", options);
     return workInBatches(this.#cluster, prefix, options, handle);
   }
 
@@ -148,8 +173,8 @@ export class Freshet {
     await sendDestructive(this.#cluster, "close", { stream });
   }
 
-  /** Drops the records that are numbered below `before`. */
-  async trim(stream: string, { before }: { before: number }): Promise<void> {
+  /** Drops the records `before` a position. */
+  async trim(stream: string, { before }: { before: Position }): Promise<void> {
     await sendDestructive(this.#cluster, "trim", { stream, before });
   }
 
@@ -168,6 +193,7 @@ function toInfo(name: string, description: Description): StreamInfo {
     id,
     first,
     next,
+    nextOffset: description.next_offset,
     closed,
     bytes: description.bytes,
     changedMs: description.changed_ms,

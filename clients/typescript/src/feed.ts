@@ -12,6 +12,8 @@ export interface Change<T = unknown> {
   id: string;
   /** The number that the stream's next record will get. */
   next: number;
+  /** `next` as an offset, with which a read or a trim reaches no later stream of the name. */
+  nextOffset: string;
   closed: boolean;
   deleted: boolean;
   records: StreamRecord<T>[];
@@ -38,7 +40,7 @@ export interface FeedOptions extends ChangeOptions {
 }
 
 interface FeedLine {
-  change?: Omit<Change, "records"> & Partial<PageRecords>;
+  change?: Omit<Change, "records" | "nextOffset"> & Partial<PageRecords>;
   position?: string;
   up_to_date?: boolean;
   warning?: { code: string; message: string };
@@ -50,6 +52,8 @@ interface SeenChange extends Pick<Change, "id" | "next" | "closed"> {
   lastMs: number;
 }
 
+/** The most changes between two calls of `onPosition`, each of which may be a write. */
+const CHANGES_PER_SAVED_POSITION = 256;
 /** The entries in one generation of a `RepeatFilter`, which has two. A stream takes one or two. */
 const FILTER_ENTRIES = 200_000;
 
@@ -99,7 +103,8 @@ export async function* feed<T>(
   prefix: string,
   options: FeedOptions,
 ): AsyncGenerator<Change<T>> {
-  for await (const event of feedEvents<T>(cluster, prefix, options, new RepeatFilter())) {
+  const limit = options.onPosition && CHANGES_PER_SAVED_POSITION;
+  for await (const event of feedEvents<T>(cluster, prefix, options, new RepeatFilter(), limit)) {
     if (typeof event === "string") await options.onPosition?.(event);
     else yield event;
   }
@@ -111,11 +116,12 @@ export async function* feedEvents<T>(
   prefix: string,
   options: FeedOptions,
   filter: RepeatFilter,
+  limit: number | undefined,
 ): AsyncGenerator<Change<T> | string> {
   const { records = true, live = true, signal } = options;
   let from = options.from;
   const request = (): NodeRequest => {
-    const body = JSON.stringify({ prefix, from, records, live });
+    const body = JSON.stringify({ prefix, from, records, live, limit });
     return { method: "POST", path: "/v1/feed", body, signal };
   };
   const isProgress = ({ position }: FeedLine) => position !== undefined && position !== from;
@@ -140,5 +146,5 @@ export async function* feedEvents<T>(
 function decodeChange<T>(fields: NonNullable<FeedLine["change"]>): Change<T> {
   const { stream, id, next, closed, deleted } = fields;
   const records = fields.first === undefined ? [] : decodeRecords<T>(stream, fields as PageRecords);
-  return { stream, id, next, closed, deleted, records };
+  return { stream, id, next, nextOffset: fields.next_offset!, closed, deleted, records };
 }

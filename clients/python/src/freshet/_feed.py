@@ -10,9 +10,13 @@ from typing import Any, NamedTuple, TypedDict
 
 from ._cluster import Cluster, Request
 from ._error import FreshetError, parse_error
-from ._records import Record, decode_records
+from ._records import Record, decode_next_offset, decode_records
 from ._tail import resuming_lines
 
+# The most changes between two calls of `on_position`, each of which may be a write.
+CHANGES_PER_SAVED_POSITION = 256
+# The most changes between two of a worker's positions. Its successor may repeat that many.
+CHANGES_PER_WORKER_POSITION = 32
 # The entries in one generation of a `RepeatFilter`, which has two. A stream takes one or two.
 _FILTER_ENTRIES = 200_000
 
@@ -29,6 +33,8 @@ class Change:
     closed: bool
     deleted: bool
     records: list[Record]
+    next_offset: str
+    """`next` as an offset, with which a read or a trim reaches no later stream of the name."""
     _place: int = field(default=0, compare=False, repr=False)
     """Its place among a worker's changes."""
 
@@ -98,7 +104,12 @@ def _deletion_key(change: Change) -> str:
 
 
 async def feed_events(
-    cluster: Cluster, prefix: str, options: ChangeOptions, repeats: RepeatFilter, live: bool = True
+    cluster: Cluster,
+    prefix: str,
+    options: ChangeOptions,
+    repeats: RepeatFilter,
+    limit: int | None,
+    live: bool = True,
 ) -> AsyncGenerator[Change | str, None]:
     """Yields a feed's changes and positions. After a failure it resumes at the last position."""
     if unknown := options.keys() - ChangeOptions.__optional_keys__:
@@ -108,7 +119,7 @@ async def feed_events(
         "from": options.get("from_position", "start"),
         "records": options.get("records", True),
         "live": live,
-    }
+    } | ({"limit": limit} if limit else {})
 
     def request() -> Request:
         return Request("POST", "/v1/feed", json.dumps(body))
@@ -140,6 +151,5 @@ async def feed_events(
 def _decode_change(fields: dict[str, Any]) -> Change:
     stream = fields["stream"]
     records = decode_records(stream, fields) if "first" in fields else []
-    return Change(
-        stream, fields["id"], fields["next"], fields["closed"], fields["deleted"], records
-    )
+    state = fields["id"], fields["next"], fields["closed"], fields["deleted"]
+    return Change(stream, *state, records, decode_next_offset(fields))

@@ -7,13 +7,15 @@ mod group;
 mod position;
 mod signing;
 
+use std::num::NonZeroU32;
+
 use serde::{Deserialize, Serialize};
 
 pub use self::group::{Group, GroupRecord, WorkerCommit};
 pub use self::position::{CatchUpScan, FeedPosition, FeedProgress, ScanPoint, Segment, Watermark};
 pub use self::signing::FeedSigner;
 use crate::stream::{Change, Entry, Refusal};
-use crate::{Record, Seq, Span, StreamId, StreamName};
+use crate::{Offset, Record, Seq, Span, StreamId, StreamName, StreamTag};
 
 /// Which streams a feed follows, and what it shows of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +73,11 @@ pub struct StreamChange {
 }
 
 impl StreamChange {
+    /// [`Self::next`] as an offset, with which a read or a trim reaches no later stream of the name.
+    pub fn next_offset(&self) -> Offset {
+        StreamTag::of(self.id).at(self.next)
+    }
+
     /// About the size of a change without its name and its records, in memory or as JSON.
     pub const FIXED_BYTES: usize = 160;
     /// The most that its timestamp and punctuation add to a record in JSON.
@@ -128,6 +135,9 @@ pub struct FeedRequest {
     pub records: bool,
     /// With `false`, the answer ends once it is up to date.
     pub live: Option<bool>,
+    /// The most changes between two positions, unless they are of one stream. It bounds what a slow reader repeats.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<NonZeroU32>,
 }
 
 /// One message of the answer to a [`FeedRequest`]. In the binary encoding each is a frame that holds a

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Settings;
-use crate::{Seq, StreamEpoch, StreamId, Timestamp};
+use crate::{Offset, Seq, StreamEpoch, StreamId, StreamTag, Timestamp};
 
 /// A stream's identity, settings and extent at one moment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,12 +20,19 @@ pub struct Info {
     pub activity: Option<Box<Activity>>,
 }
 
+impl Info {
+    /// The position before this stream's record `seq`.
+    pub fn offset(&self, seq: Seq) -> Offset {
+        StreamTag::of(self.id).at(seq)
+    }
+}
+
 /// How much has been written to a stream, and when.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Activity {
     /// The size of all records that have been appended, before compression. It includes those that have
     /// been trimmed since, and not those that a fork has inherited.
     pub bytes: u64,
-    /// The time of the latest write or trim.
+    /// The time of a client's latest write or trim.
     pub changed: Timestamp,
 }

@@ -114,6 +114,8 @@ impl Owner {
             first_sent,
             last_deletion: self.last_deletion,
             last_loss: None,
+            offsets: None,
+            clock_lag: Default::default(),
             inline_producers: INLINE_PRODUCERS,
             producer_row: None,
         }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use freshet_core::batch::MAX_WRITER_SEQ_BYTES;
 use freshet_core::stream::{ContentType, Expiry, ProducerId, Retention, Stamp};
-use freshet_core::{Bodies, Seq};
+use freshet_core::{Bodies, Offset};
 use http::HeaderMap;
 
 use crate::auth::Access;
@@ -72,11 +72,11 @@ impl<'a> WriteHeaders<'a> {
         self.closed.is_some_and(|value| value.eq_ignore_ascii_case(b"true"))
     }
 
-    pub fn creates(&self) -> Result<bool, ApiError> {
+    pub fn creates(&self) -> Result<Option<bool>, ApiError> {
         match self.create {
-            None => Ok(false),
-            Some(value) if value.eq_ignore_ascii_case(b"true") => Ok(true),
-            Some(value) if value.eq_ignore_ascii_case(b"false") => Ok(false),
+            None => Ok(None),
+            Some(value) if value.eq_ignore_ascii_case(b"true") => Ok(Some(true)),
+            Some(value) if value.eq_ignore_ascii_case(b"false") => Ok(Some(false)),
             Some(_) => Err(ApiError::bad_request("set Freshet-Create to true or false")),
         }
     }
@@ -128,7 +128,7 @@ impl<'a> WriteHeaders<'a> {
         }
     }
 
-    pub fn if_next(&self) -> Result<Option<Seq>, ApiError> {
+    pub fn if_next(&self) -> Result<Option<Offset>, ApiError> {
         self.if_next.map(|text| notation::offset("Freshet-If-Next", text)).transpose()
     }
 }

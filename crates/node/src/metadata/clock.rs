@@ -30,7 +30,8 @@ use super::clock_readings::{ClockOrigin, ClockReadings, millis};
 use super::map_watcher::MapWatcher;
 use super::retry::retry_until_answered;
 use crate::timing::control::{
-    CLOCK_READ_INTERVAL, CLOCK_STEP_SPREAD, CLOCK_TOLERANCE, SMALLEST_CLOCK_STEP,
+    CLOCK_READ_INTERVAL, CLOCK_STEP_SPREAD, CLOCK_TOLERANCE, SLOW_CLOCK_READ_INTERVAL,
+    SMALLEST_CLOCK_STEP,
 };
 use crate::wait::until;
 
@@ -43,8 +44,7 @@ pub(crate) struct ClusterClock {
     map_watcher: Arc<MapWatcher>,
     /// The setting by which the host's time runs. The time steps only under this value's lock.
     followed: watch::Sender<TimeSetting>,
-    /// The latest time that any node can have had before the steps back that this one has made.
-    stepped_back_from: Mutex<Timestamp>,
+    largest_lag: Mutex<Duration>,
 }
 
 /// The cluster's time, as one node knows it.
@@ -72,8 +72,8 @@ impl ClusterClock {
             store,
             metadata,
             map_watcher,
+            largest_lag: Mutex::default(),
             followed: watch::Sender::default(),
-            stepped_back_from: Mutex::default(),
         }
     }
 
@@ -87,6 +87,11 @@ impl ClusterClock {
         (self.host().wall(), followed.skipped)
     }
 
+    /// By how much the earliest of this node's clocks was behind the cluster's time, when they were last read.
+    pub fn largest_lag(&self) -> Duration {
+        *self.largest_lag.lock()
+    }
+
     pub fn moment(&self) -> Moment {
         let (time, skipped) = self.now_and_skipped();
         Moment { time, last_step: skipped.until }
@@ -97,7 +102,7 @@ impl ClusterClock {
     /// the time has passed again since.
     pub fn can_count_from(&self, moment: Moment, changed: Timestamp) -> bool {
         let now = self.moment();
-        let is_ambiguous = moment.time <= changed.min(*self.stepped_back_from.lock());
+        let is_ambiguous = moment.time <= changed.min(self.followed.borrow().stepped_back_from);
         moment.is_comparable_with(now) && changed <= now.time + CLOCK_TOLERANCE && !is_ambiguous
     }
 
@@ -112,7 +117,12 @@ impl ClusterClock {
                 return;
             }
             next.version += 1;
-            next.skipped.until = now + CLOCK_STEP_SPREAD;
+            let until = now + CLOCK_STEP_SPREAD;
+            // If the step was back, that node's time has run on beyond the others'.
+            if next.stepped_back_from > skipped.until {
+                next.stepped_back_from = next.stepped_back_from + until.since(skipped.until);
+            }
+            next.skipped.until = until;
             next.reached = now;
             if self.propose(None, &next).await {
                 return;
@@ -202,6 +212,7 @@ impl ClusterClock {
     /// Corrects the time for drift, and reads all clocks whenever one of them or the setting has moved.
     pub async fn run_forever(self: Arc<Self>, node: NodeEpoch, mut time: LocalTime) -> ! {
         let host = self.host();
+        let mut checked_at = host.now();
         loop {
             let followed = self.followed.borrow().clone();
             let is_set_anew = |map: &ClusterMap| map.time.version != followed.version;
@@ -218,7 +229,10 @@ impl ClusterClock {
             // Then a correction of the store's clock would bring a step.
             let is_held_by_store =
                 followed.database_lead.signum() * time.own_lead > millis(SMALLEST_CLOCK_STEP);
-            if has_moved || is_held_by_store || self.map_watcher.peek(is_set_anew) {
+            let is_lag_stale = !self.largest_lag().is_zero()
+                && host.now() - checked_at >= SLOW_CLOCK_READ_INTERVAL;
+            if has_moved || is_held_by_store || is_lag_stale || self.map_watcher.peek(is_set_anew) {
+                checked_at = host.now();
                 self.check(node, &mut time, &followed).await;
             }
             self.save_boot_time(&mut time).await;
@@ -288,6 +302,10 @@ impl ClusterClock {
                 next.skipped = SkippedTime { total, until: now + CLOCK_STEP_SPREAD };
             }
         }
+        let left = time.wall_origin() + self.host().uptime();
+        if time.origin - origin > millis(SMALLEST_CLOCK_STEP) && left > setting.stepped_back_from {
+            next.stepped_back_from = left + CLOCK_STEP_SPREAD;
+        }
         if next != *setting || must_report {
             next.version += 1;
             next.other_leads = other_leads.clone();
@@ -300,11 +318,7 @@ impl ClusterClock {
             time_setting::save_if_later(&self.store, &next).await;
         }
 
-        if time.origin - origin > millis(SMALLEST_CLOCK_STEP) {
-            let left = time.wall_origin() + self.host().uptime() + CLOCK_STEP_SPREAD;
-            let mut latest = self.stepped_back_from.lock();
-            *latest = left.max(*latest);
-        }
+        *self.largest_lag.lock() = readings.largest_lag(bounds);
         let own_lead = readings.own.lead(bounds);
         *time = LocalTime { bounds, origin, own_lead, other_leads, ..*time };
         self.followed.send_modify(|followed| {
