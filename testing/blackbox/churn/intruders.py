@@ -53,7 +53,7 @@ def attempts(value):
         ([write], False, "POST", path(a), [value]),
         ([("write", unquote(new))], False, "PUT", path(new), [value]),
         ([("write", unquote(new))], False, "POST", path(new), [value], {"Freshet-Create": "true"}),
-        ([("write", unquote(new)), ("read", other)], False, "PUT", path(new), [value], fork_of(b, 1)),
+        ([("write", unquote(new)), ("read", other), ("write", other)], False, "PUT", path(new), [value], fork_of(b, 1)),
         ([write], True, "POST", path(a), [value], {"Stream-Closed": "true"}),
         ([write], True, "DELETE", path(a, random.choice(("", f"before={offset(1)}")))),
         ([("write", other), read], False, *batch(first, random.choice((("read", name, {"last": 1}), ("inspect", name, {}))))),

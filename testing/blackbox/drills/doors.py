@@ -34,7 +34,8 @@ async def keys_and_secrets_are_handled_as_described(node):
         answer = await node.send("PUT", "b/1", b"", bearer(forker) | {"Stream-Forked-From": source})
         node.claim(f"a fork of {source} is refused", answer.status in (400, 403) or answer.status)
     await node.expect("a fork needs to read its source", [403], "PUT", "a/2", b"", bearer(writer) | fork_of("a/1"))
-    await node.send("PUT", "b/1", b"", bearer(await key.token(read="a/", write="b/")) | fork_of("a/1"))
+    await node.expect("and to fork it", [403], "PUT", "b/1", b"", bearer(await key.token(read="a/", write="b/")) | fork_of("a/1"))
+    await node.expect("with both it is made", [201], "PUT", "b/1", b"", bearer(await key.token(read="a/", write="b/", fork="a/")) | fork_of("a/1"))
     await node.expect("its reader sees what it inherits", [200, '["secret"]'], "GET", "b/1", b"", bearer(forker), show=["body"])
     for line, token, code in (("read a/1", None, 5), ("read a/1", writer, 5), ("read a/1", reader, 0), ("cluster status", reader, 5)):
         node.claim(f"`{line}` exits with {code}", (await node.command(*line.split(), *["--token", token] * bool(token))).code, code)

@@ -24,9 +24,9 @@ class Key:
     async def retire(self):
         assert (await freshet("key", "retire", "--auth-keys", self.key_set, "--", self.id)).code == 0
 
-    async def token(self, read=None, write=None, admin=False, metrics=False):
+    async def token(self, read=None, write=None, fork=None, admin=False, metrics=False):
         """From `freshet token`."""
-        rights = [f"--{right}={scope}" for right, scope in (("read", read), ("write", write)) if scope]
+        rights = [f"--{right}={scope}" for right, scope in (("read", read), ("write", write), ("fork", fork)) if scope]
         rights += ["--admin"] * admin + ["--metrics"] * metrics
         return (await freshet("token", "--signing-key", self.file, *rights)).text
 
