@@ -48,3 +48,6 @@ Now only an adopted database without a marker waits again, which `Pairing::adopt
 **Tests.** `a_node_that_is_cut_from_the_store_gives_no_stale_read_after_another_database_took_over`, and the four that follow it.
 
 **What is left.** A node whose store's address leads to an empty bucket finds no later claim there either. A second GET would show that, but would double an idle cluster's requests.
+
+**An independent check.** Two real nodes were cut from the store, and `rebuild` or `adopt-database` was killed after 9 s and run again. No node started in between.
+The old nodes' last answers of eight kinds, listings and feeds among them, were to requests 29.6 s after the cut. The first new append came after 54 s.

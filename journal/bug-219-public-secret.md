@@ -20,3 +20,5 @@ Now `restore --prefix` needs an admin's token, and notes lie only under `_freshe
 unreadable notes and restores without a note are gone, with their tests. It costs tenants the ability to restore by themselves. But whoever reads the backups reads every tenant's records, so that was never a tenant's task.
 
 **The tests** are `a_token_that_cannot_keep_a_note_restores_nothing_and_leaves_nothing` and `no_token_but_an_admins_voids_a_note_or_forges_one`.
+
+**An independent check.** On a real node a tenant's token could neither restore nor link forks, nor erase the erasure log.

@@ -14,3 +14,5 @@ Each page checks its own names too, so a neighbour that is created meanwhile is 
 `restore --overwrite` looks through the backup's names before it writes its note, and through their new names under `--as`. Without `--overwrite` it destroys nothing, and takes any prefix.
 
 **The tests** are `a_prefix_that_ends_inside_a_segment_erases_nothing`, `a_neighbour_on_any_page_stops_the_erasure_of_a_prefix_before_it_begins` and `an_overwrite_of_a_prefix_that_ends_inside_a_segment_replaces_nothing`.
+
+**An independent check.** `u/4` beside `u/40/a` got 409, and logged no erasure. No token could erase a prefix wider than its scope, nor give one as `planned`.

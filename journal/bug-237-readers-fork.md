@@ -8,3 +8,5 @@
 Forks that readers have made before stay, and a token that may delete them erases them.
 
 **The test** is `a_fork_needs_the_rights_to_read_and_fork_its_source_and_to_write_its_own_name`.
+
+**An independent check.** On a real node a reader's fork got 403. The promise check now expects that, and its churn found no request that got beyond its token.

@@ -16,3 +16,6 @@ refused, so that a provider's URL with `require` and a public certificate works 
 **Test.** `a_node_accepts_the_certificates_that_psql_accepts` asks both `psql` and a node in 19 cases, of which 11 must fail.
 
 **What is left.** Direct TLS sends the protocol's name, but needs PostgreSQL 17, and has not been run. Revocation lists, encrypted keys and GSSAPI are refused by name.
+
+**An independent check.** 27 set-ups of modes, roots, names and variables were compared with `psql`, on loopback. None accepted a wrong root, a wrong name or plain text that it had ruled out.
+A certificate of version 1 from an unknown root is refused as `UnsupportedCertVersion`, which hides the cause.

@@ -15,3 +15,5 @@ Tests: `a_node_whose_database_and_bucket_have_both_vanished_creates_no_cluster` 
 original with the copy of the bucket. It now also refuses a database at one of the [recorded addresses](bug-12-copies-that-pass-for-the-original.md).
 
 Test: `adopt_copy_takes_a_restarted_original_only_if_told_to`. Cost: moving a cluster to another bucket needs `--same-address`.
+
+**An independent check.** Without their volume, `serve`, `verify` and both adoptions were refused, and made no file. `serve` without flags still begins a new cluster there, unless with `--must-exist`.

@@ -202,14 +202,16 @@ where
             };
             let mut begun = stream::iter(streams).map(begin).buffered(PARALLEL_READS);
             let mut waiting = VecDeque::new();
+            let mut erased = Vec::new();
             while let Some((name, stream)) = begun.next().await {
                 match stream {
-                    Ok(stream) if stream.is_erased(erasures) => {
-                        report(&name, StreamOutcome::Erased)
-                    }
+                    Ok(stream) if stream.is_erased(erasures) => erased.push((stream, None)),
                     Ok(stream) => waiting.push_back(stream),
                     Err(outcome) => report(&name, outcome),
                 }
+            }
+            for group in erased.chunks_mut(MAX_ITEMS) {
+                self.report_erased(group, &report).await?;
             }
             while !waiting.is_empty() {
                 let mut group = self.step_group(&mut waiting, erasures).await?;
@@ -345,11 +347,39 @@ where
         Ok(group)
     }
 
+    /// Reports streams that were erased before this run came to them. The erasure may have missed the copy of a
+    /// run that was killed. That is only linked, since it may as well be one that somebody wanted back.
+    async fn report_erased(
+        &self,
+        group: &mut [Stepped],
+        report: &impl Fn(&StreamName, StreamOutcome),
+    ) -> Result<(), Error> {
+        let are_live = self.link_own_copies(Vec::from_iter(group.iter_mut())).await?;
+        for ((stream, failure), is_live) in group.iter_mut().zip(are_live) {
+            let mut found = StreamOutcome::Erased;
+            if is_live {
+                tracing::warn!(
+                    "{} has been erased since the backup, yet an earlier run's copy is live. Unless \
+                     that is wanted, repeat the erasure",
+                    stream.copy.name
+                );
+                found = StreamOutcome::NameTaken;
+            }
+            report(&stream.copy.saved.name, failure.take().unwrap_or(found));
+        }
+        Ok(())
+    }
+
     /// Links the forks whose copies have just begun to their ancestors' names.
     async fn link_forks(&self, group: &mut [Stepped]) -> Result<(), Error> {
         let is_due = |(it, _): &&mut Stepped| it.copy.is_begun() && !it.unlinked.is_empty();
-        let due = Vec::from_iter(group.iter_mut().filter(is_due));
+        self.link_own_copies(Vec::from_iter(group.iter_mut().filter(is_due))).await.map(drop)
+    }
+
+    /// Links each stream's copy to its ancestors' names, and says whether there is such a copy.
+    async fn link_own_copies(&self, due: Vec<&mut Stepped>) -> Result<Vec<bool>, Error> {
         let found = self.send_to_own_copies(&due, Op::Inspect).await?;
+        let are_live = Vec::from_iter(found.iter().map(|it| matches!(it, Ok(Some(_)))));
         let mut forks = Vec::new();
         for ((stream, outcome), found) in due.into_iter().zip(found) {
             let ancestors = std::mem::take(&mut stream.unlinked).into_iter();
@@ -367,7 +397,10 @@ where
                 Err(why) => *outcome = Some(StreamOutcome::Failed(why)),
             }
         }
-        if forks.is_empty() { Ok(()) } else { (self.link)(forks).await }
+        if !forks.is_empty() {
+            (self.link)(forks).await?;
+        }
+        Ok(are_live)
     }
 
     /// Ends the streams that have been erased by now, and deletes those to which this run has written.

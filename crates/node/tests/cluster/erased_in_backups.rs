@@ -4,11 +4,12 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use freshet_admission::Tenant;
+use freshet_core::batch::ConditionalItem;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Refusal};
 use freshet_core::{Seq, StreamName, erasure_log};
 use freshet_node::{Node, StreamOutcome, StreamSelection};
-use freshet_storage::backup::{Backup, ErasedStreams};
+use freshet_storage::backup::{Backup, BackupError, ErasedStreams};
 
 use crate::backups::Vault;
 use crate::erasure::purge;
@@ -228,4 +229,68 @@ async fn another_cluster_gets_nothing_that_a_later_backup_or_its_own_log_shows_t
         let own = Vault::of(&other);
         assert_eq!(live(&own.restore(&own.take().await).await.1).await, ["users/6/chat"]);
     }
+}
+
+/// Stops a restore once it has written to the fork `shared/1`, and then erases that fork's source.
+async fn erase_after_a_killed_restore(node: &Node, vault: &Vault) -> Backup {
+    write(node, &["users/4/chat"]).await;
+    fork(node, "shared/1", "users/4/chat").await;
+    let backup = vault.take().await;
+    delete(node, &["shared/1"]).await;
+    let send_until_written = async |items: Vec<ConditionalItem>| {
+        let is_last = items.iter().any(|it| matches!(it.item.op, Op::Import(_)));
+        let outcomes = send(node, items).await;
+        if is_last { Err(BackupError::NoCluster) } else { Ok(outcomes) }
+    };
+    let forks = StreamSelection {
+        prefix: "shared/".into(),
+        new_prefix: "shared/".into(),
+        ..StreamSelection::default()
+    };
+    restore_through(send_until_written, node, (vault, &backup), forks).await.unwrap_err();
+    erase(node, "users/4/").await;
+    backup
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 270")]
+async fn an_erasure_deletes_the_fork_that_a_killed_restore_has_just_written() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    erase_after_a_killed_restore(node, &Vault::of(&rig)).await;
+    assert_eq!(live(node).await, [""; 0], "bug 270");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_run_after_a_killed_one_names_the_fork_that_an_erasure_has_missed_and_links_it() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let vault = Vault::of(&rig);
+    let backup = erase_after_a_killed_restore(node, &vault).await;
+    write(node, &["users/4/chat"]).await;
+
+    let outcomes = restore(node, (&vault, &backup), StreamSelection::default()).await;
+    assert_eq!(outcomes[&named("shared/1")], StreamOutcome::NameTaken);
+    assert_eq!(outcomes[&named("users/4/chat")], StreamOutcome::Erased);
+    assert_eq!(read_all(node, &named("users/4/chat")).await.unwrap(), ["private"]);
+    erase(node, "users/4/").await;
+    assert_eq!(live(node).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 271")]
+async fn a_late_repeat_of_an_erasure_by_ids_keeps_no_newer_stream_out_of_a_restore() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let streams = node.streams(Tenant::DEFAULT);
+    write(node, &["users/4/chat"]).await;
+    let roots = streams.plan_erasure("users/4/", None).await.unwrap().streams;
+    let erase_planned = || streams.erase_roots(roots.clone(), Some("users/4/"), &|_| true);
+    assert_eq!(erase_planned().await.unwrap().deleted, 1);
+    write(node, &["users/4/chat"]).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    assert_eq!(erase_planned().await.unwrap().deleted, 0);
+    delete(node, &["users/4/chat"]).await;
+    assert_eq!(restore_all(node, (&vault, &backup)).await, [""; 0], "bug 271");
 }
