@@ -33,7 +33,8 @@ which may be cold or trimmed, and `restore --prefix` gives records new timestamp
 ## Tests
 
 `testing/e2e/tests/interfaces/offsets.rs` has HTTP, the batch calls and the Rust client. The command line, the TypeScript and Python clients, the chat transport and subscriptions each have a case.
-`a_restored_stream_accepts_its_originals_offsets_up_to_the_backups_end` and the test after it have restores.
+`a_restored_stream_accepts_its_originals_offsets_up_to_the_backups_end` and the test after it have restores. All that run on real processes, in Rust, fail on `67822936`.
+Checks that compared a returned offset with one that ends in zeros now compare only the first half.
 
 ## Cost
 
