@@ -153,7 +153,7 @@ pub fn log_prefix(node: NodeEpoch) -> String {
     format!("{LOG}{node}-")
 }
 
-/// The folder of this node epoch's [receipts](crate::wal::WalReceipts).
+/// The folder of this node epoch's WAL receipts, which release 0.1.0 wrote.
 pub(crate) fn wal_receipts(node: NodeEpoch) -> String {
     format!("{WAL_RECEIPTS}{node}/")
 }
