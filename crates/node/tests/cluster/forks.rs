@@ -273,11 +273,12 @@ async fn inherited_records_age_from_when_their_fork_has_become_durable() {
     let (node, faults) = rig.start_faulty().await;
     fill(&node, &name(0), 2).await;
     // The fork's creation follows the source's entry for it, whose batch this holds first.
-    let check = faults.hold("get claims/000000000001");
+    let answers = faults.hold_answers("put log/");
     let slow_store = async {
         rig.host.sleep(Duration::from_millis(30)).await;
+        answers.caught(1).await;
         let _outage = faults.hold("put log/");
-        drop(check);
+        drop(answers);
         rig.host.sleep(Duration::from_secs(3)).await;
     };
     let brief = Fork { retention: Retention::from_secs(2).ok(), ..at(0, 2) };

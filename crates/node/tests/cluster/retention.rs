@@ -427,7 +427,7 @@ async fn a_record_that_is_acknowledged_during_its_owners_recovery_is_renewed_lik
     let _unaware =
         (owner_faults.hold("sql"), faults.hold("put seals/"), rig.intercept(&owner, "owner"));
     let batch = owner_faults.hold("put log/");
-    let (fences, receipt_fences) = (faults.hold("put log/1-"), faults.hold("put acks/1/"));
+    let fences = faults.hold("put log/1-");
     let sealed = rig.host.now();
     let recovery_begins = async {
         batch.caught(1).await;
@@ -441,7 +441,7 @@ async fn a_record_that_is_acknowledged_during_its_owners_recovery_is_renewed_lik
     appended.unwrap();
     drop(owner);
     rig.host.sleep(Duration::from_secs(2)).await;
-    drop((fences, receipt_fences));
+    drop(fences);
     assert_eq!(read_all(&other, &name(0)).await.unwrap(), ["old"]);
     assert_is_renewed(&rig, &other, sealed).await;
 }

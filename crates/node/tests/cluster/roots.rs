@@ -237,6 +237,9 @@ async fn a_nodes_wal_or_runs_show_the_loss_of_its_marker_and_all_receipts() {
         drop(rig.try_start().await.unwrap());
         let mut lost = rig.keys("receipts/").await;
         lost.push(marker_of(&rig, &new_owner).await);
+        if is_trimmed {
+            lost.extend(rig.keys(&format!("log/{}-", new_owner.epoch().unwrap())).await);
+        }
         drop(new_owner);
         rig.store.delete(&lost).await.unwrap();
         let bucket = RetryingStore::new(rig.store.clone(), rig.host.clone());
@@ -265,6 +268,9 @@ async fn a_wal_or_a_run_shows_a_lost_adoption_though_its_node_has_an_earlier_mar
             rig.until_trimmed_where(|it| it == epoch).await;
         }
         drop(node);
+        if is_trimmed {
+            forget_wals(&rig).await;
+        }
         lose_all_markers_and_receipts(&rig).await;
         rig.store.put(&old_marker, vec![old_body], Put::IfAbsent).await.unwrap();
         let first = ProgressMarker { node: epoch, serial: 1, ..ProgressMarker::default() };

@@ -711,7 +711,8 @@ async fn assert_long_gap_shows_without_a_listing(rig: &Rig) {
 #[tokio::test(start_paused = true)]
 async fn a_heartbeat_of_an_unknown_version_is_not_taken_to_say_that_nothing_was_durable() {
     let log = DeadLog::of(130, false).await;
-    log.lose(6..76).await;
+    // Missing keys would show whatever the heartbeat was taken to say.
+    log.harm(6..76, Harm::Forgotten).await;
     log.rig.database.write_heartbeat(log.node, Bytes::from_static(&[u8::MAX])).await.unwrap();
     let faults = log.faults();
     let listings = faults.hold("list log/1-");
@@ -755,18 +756,22 @@ async fn a_backup_and_a_rebuild_stop_at_a_lost_end_that_the_cluster_has_reported
 
 #[tokio::test(start_paused = true)]
 async fn a_backup_stops_at_a_lost_end_that_a_progress_report_tells_of() {
-    let mut rig = Rig::new();
-    rig.config.checkpoint_every = Duration::from_secs(3600);
-    let (node, faults) = rig.start_faulty().await;
-    create(&node, &name(0)).await;
-    let before = WalMark::now(&*rig.store, node.epoch().unwrap()).await;
-    let _outage = faults.hold("sql");
-    append(&node, &name(0), 0, "paid").await;
-    rig.host.sleep(Duration::from_secs(1)).await;
-    drop(node);
-    before.harm_later_objects(&*rig.store, Harm::Forgotten).await;
-    let taken = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
-    assert!(matches!(taken, Err(BackupError::DamagedCluster(_))), "{taken:?}");
+    for records in [1, 200] {
+        let mut rig = Rig::new();
+        rig.config.checkpoint_every = Duration::from_secs(3600);
+        let (node, faults) = rig.start_faulty().await;
+        create(&node, &name(0)).await;
+        let before = WalMark::now(&*rig.store, node.epoch().unwrap()).await;
+        let _silence = faults.hold("sql heartbeat");
+        for counter in 0..records {
+            append(&node, &name(0), counter, "paid").await;
+        }
+        rig.host.sleep(Duration::from_secs(1)).await;
+        drop(node);
+        before.harm_later_objects(&*rig.store, Harm::Forgotten).await;
+        let taken = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
+        assert!(matches!(taken, Err(BackupError::DamagedCluster(_))), "{records}: {taken:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
