@@ -13,6 +13,7 @@ The other answers that a proxy may give were gone through too:
 | A plain 404 to a PUT with `If-Match`, or to a listing | A refused condition; a sign of a healthy store | A failure |
 | A plain 404 to a HEAD, which never has a body | The store seemed to have no clock | A GET decides |
 | 200 with a web page, as after a redirect to sign in | An object's bytes, an empty listing, or with an `ETag` a stored PUT | A failure |
+| 200 to a PUT, with an `ETag` and a notice in text or JSON | A stored PUT | A failure |
 | 200 with any other body | An object's bytes, or an empty listing | A failure, unless it has an object's tag or a listing's end |
 | 403 | Told from an object's own by a GET of the claim | The same |
 | 409 or 412 to a PUT | The caller reads the key | The same |

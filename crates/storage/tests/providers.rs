@@ -170,6 +170,20 @@ async fn no_answer_of_a_proxy_passes_for_the_stores() {
     }
 }
 
+/// A web server gives a tag to whatever it serves.
+#[tokio::test]
+async fn a_proxys_notice_with_a_tag_confirms_no_upload() {
+    for provider in Provider::all().await {
+        for (kind, body) in [("text/plain", "Back soon"), ("application/json", r#"{"up":false}"#)] {
+            let headers =
+                format!("content-type: {kind}\r\netag: \"1\"\r\nx-goog-generation: 1\r\n");
+            let put = provider.store.put("key", BODY.into(), Put::IfMatch(Tag::new("0")));
+            let (_, outcome) = tokio::join!(provider.answer_with(200, &headers, body), put);
+            assert!(matches!(outcome, Err(StoreError::Failed(_))), "{outcome:?} from {body}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn the_code_of_a_400_tells_throttling_and_a_broken_upload_from_a_denial() {
     let s3 = Provider::s3().await;

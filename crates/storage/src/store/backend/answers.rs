@@ -3,20 +3,38 @@
 //! A proxy may answer any request with a page about maintenance, or redirect it to one for signing in.
 //! `object_store` would take such a page for a stored PUT, for an object's bytes, or for an empty listing.
 
+use http::Method;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
 
 /// The ends of the listings of S3 and Google, and of Azure.
 const ENDS_OF_LISTINGS: [&[u8]; 2] = [b"ListBucketResult>", b"EnumerationResults>"];
 
-pub fn is_listing(request: &HttpRequest) -> bool {
-    let mut parameters = request.uri().query().unwrap_or_default().split('&');
-    parameters.any(|it| it == "list-type=2" || it == "comp=list")
+/// The body with which a store answers a request that has succeeded.
+#[derive(Clone, Copy, PartialEq)]
+pub enum ExpectedBody {
+    Any,
+    Listing,
+    /// An upload is confirmed with no body, or by some stores with XML.
+    Confirmation,
+}
+
+impl ExpectedBody {
+    pub fn of(request: &HttpRequest) -> Self {
+        let mut parameters = request.uri().query().unwrap_or_default().split('&');
+        if request.method() == Method::PUT {
+            Self::Confirmation
+        } else if parameters.any(|it| it == "list-type=2" || it == "comp=list") {
+            Self::Listing
+        } else {
+            Self::Any
+        }
+    }
 }
 
 pub async fn unless_foreign(
     response: HttpResponse,
-    is_listing: bool,
+    expected: ExpectedBody,
 ) -> Result<HttpResponse, HttpError> {
     if !response.status().is_success() {
         return Ok(response);
@@ -29,13 +47,18 @@ pub async fn unless_foreign(
     {
         return Err(foreign("a web page"));
     }
-    if !is_listing {
+    if expected == ExpectedBody::Any {
         return Ok(response);
     }
     let (head, body) = response.into_parts();
     let body = body.bytes().await?;
-    if !ENDS_OF_LISTINGS.iter().any(|end| body.trim_ascii_end().ends_with(end)) {
+    let text = body.trim_ascii();
+    if expected == ExpectedBody::Listing && !ENDS_OF_LISTINGS.iter().any(|end| text.ends_with(end))
+    {
         return Err(foreign("no listing"));
+    }
+    if expected == ExpectedBody::Confirmation && !matches!(text, [] | [b'<', ..]) {
+        return Err(foreign("no confirmation of an upload"));
     }
     Ok(HttpResponse::from_parts(head, body.into()))
 }

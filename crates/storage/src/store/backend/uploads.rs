@@ -117,9 +117,9 @@ impl HttpService for ChecksummingClient {
             }
         }
         let wanted = request.extensions_mut().remove::<AnswerDate>();
-        let is_listing = answers::is_listing(&request);
+        let expected = answers::ExpectedBody::of(&request);
         let response =
-            answers::unless_foreign(self.client.execute(request).await?, is_listing).await?;
+            answers::unless_foreign(self.client.execute(request).await?, expected).await?;
         if let Some(AnswerDate(wanted)) = wanted
             && let Some(date) = date_of(&response)
         {
