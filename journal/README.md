@@ -53,7 +53,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 ## Stores
 
 - [Other stores, and their contract](other-stores.md): one suite tests every store, nodes repeat its essential test, and uploads to every provider have a checksum.
-- [Bug 253](bug-253-a-proxys-404.md): a proxy's plain 404 passed for an absent object, and made every node exit.
+- [Bug 253](bug-253-a-proxys-404.md): a proxy's plain 404 passed for an absent object, and made every node exit. Its notice with an `ETag` still does (open).
 - [Bug 254](bug-254-partial-answers.md): one failed key made a node repeat a whole bulk delete, and other answers that providers document.
 - [Conditional replacement](conditional-replacement.md): tags and `If-Match` on every store, how a directory swaps without a lock, and what nodes test.
 

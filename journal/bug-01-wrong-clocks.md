@@ -115,3 +115,5 @@ Under a wrong clock, streams can expire late. A clock that falls behind during a
 After a rebuild or a restore the stop counts from the last setting, and with no time known, any slow clock holds the time back.
 `restore --prefix` can bring back what had expired without being logged, by up to the largest lead before the backup.
 After a forward step, older streams and records last longer by up to the sum of all such steps, and by at most their TTL or retention and 10 s.
+
+**An independent check** began a real cluster whose database and store were an hour ahead of its node. Streams whose fixed expiry had passed only by those two stayed in reads, listings and feeds, also after a kill. A tail of one did not keep the node busy.

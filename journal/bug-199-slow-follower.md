@@ -36,3 +36,6 @@ The stride begins at one change, and grows by one for every four that are sent, 
 
 **The cost** is a sort of each divided page, and a position for every 32 changes. That has about 40 bytes for each stretch of shards whose progress differs. Neither has been timed.
 One stream's changes in a page are not divided, so a busy stream can still be repeated by a page.
+
+**An independent check** resumed feeds of 4,000 streams about 1,300 times each, with limits of 32 to 1,000, while writes went on and one of four nodes was killed.
+No record was missed, no page exceeded its limit, and at most 560 changes came twice.

@@ -19,3 +19,5 @@ Keeping that promise needs another time in each head and in the entry. And the t
 **The fix** changes the promise: `changed_ms` is the time of a *client's* last write or trim. A retention's trim carries that time, and so moves neither of the head's two. It costs nothing.
 
 **The test** is `neither_a_read_nor_a_retentions_trim_moves_the_time_of_the_last_change`. It replaces the expected failure of the old promise.
+
+**An independent check** on a real node read a stream with a TTL through its retention's trim, and then killed the node. Neither the listing's time nor HEAD's moved, and a recovery's renewal did not move the listing's.

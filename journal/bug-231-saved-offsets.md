@@ -36,6 +36,9 @@ which may be cold or trimmed, and `restore --prefix` gives records new timestamp
 `a_restored_stream_accepts_its_originals_offsets_up_to_the_backups_end` and the test after it have restores. All that run on real processes, in Rust, fail on `67822936`.
 Checks that compared a returned offset with one that ends in zeros now compare only the first half.
 
+An independent check made 1,530 comparisons on three nodes that had taken over the data of `67822936`, through HTTP/1.1, HTTP/2, live reads, the batch calls and the command line.
+It covered reused names, that release's forks, offsets and backups, sub-offsets, a restore of a restored stream, and a kill of all nodes. It found nothing.
+
 ## Cost
 
 One hash of 16 bytes and about 7 bytes on the link for each call. IDs take 5 bytes from the start, as they did after 268 million calls. None of this has been timed.

@@ -36,3 +36,6 @@
 - `feed --once` dropped `--worker`.
 
 The tests are in `testing/e2e/tests/cli/inputs.rs` and `clients/typescript/test/options.test.js`.
+
+**A check against `67822936`** sent each of the 55 parameters and headers in that release's OpenAPI document to both servers, and ran 19 commands of its command line on both. The commands ended alike.
+Only inputs that had no effect are newly refused: an expiry or a retention on an append without `Freshet-Create`, and `Last-Event-ID` without `live=sse`.

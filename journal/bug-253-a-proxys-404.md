@@ -24,3 +24,10 @@ after a pause would only have outlasted a shorter fault.
 **The cost.** A store or proxy that strips the bodies of errors can no longer be used. `check-store` fails its first rule, and says why.
 
 **The tests** are `no_answer_of_a_proxy_passes_for_the_stores`, with five answers to six requests of three providers, and `a_node_outlasts_the_404s_of_a_proxy_before_its_store`.
+
+**An independent check** killed one of three nodes under load, while a proxy answered all requests itself for 4 s, and then three in ten. A plain 404, a web page, an empty 200 and JSON without a tag did no harm.
+A notice in plain text with an `ETag` passed for a stored PUT, and three acknowledged records were lost without a sign. The answer to a PUT must now be empty or XML, and two more runs lost nothing.
+
+## What is left
+
+Such a notice still passes for an object's bytes. The claim then does not match, so nodes exit. Refusing by content type was not risked, since a store or a copying tool may give an object any type.

@@ -185,6 +185,15 @@ async fn a_proxys_notice_with_a_tag_confirms_no_upload() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "bug 253")]
+async fn a_proxys_notice_with_a_tag_passes_for_no_object() {
+    let s3 = Provider::s3().await;
+    let notice = s3.answer_with(200, "content-type: text/plain\r\netag: \"1\"\r\n", "Back soon");
+    let (_, outcome) = tokio::join!(notice, s3.store.get("key", None));
+    assert!(outcome.is_err(), "bug 253: {outcome:?}");
+}
+
+#[tokio::test]
 async fn the_code_of_a_400_tells_throttling_and_a_broken_upload_from_a_denial() {
     let s3 = Provider::s3().await;
     for (code, kind) in [
