@@ -54,6 +54,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 
 - [Other stores, and their contract](other-stores.md): one suite tests every store, nodes repeat its essential test, and uploads to every provider have a checksum.
 - [Bug 253](bug-253-a-proxys-404.md): a proxy's plain 404 passed for an absent object, and made every node exit. Its notice with an `ETag` still does (open).
+- [Proving uploads by listings](proving-uploads.md): how checkpoints and compactions know their bucket (bug 26), and why a failover's checkpoint does not yet.
 - [Bug 254](bug-254-partial-answers.md): one failed key made a node repeat a whole bulk delete, and other answers that providers document.
 - [Conditional replacement](conditional-replacement.md): tags and `If-Match` on every store, how a directory swaps without a lock, and what nodes test.
 
@@ -401,7 +402,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 70](bug-70-mass-suite.md), partly open: the simulation fails with 30 nodes, and at peak with three log buckets.
 - [Bug 136](bug-136-slow-store.md), partly open: a node that is cut from a slow store is sealed.
 - [Bug 229](bug-229-lull-ended-the-probes.md): a busy node's probes of a slow store go on through a lull.
-- [Bug 230](bug-230-probes-of-a-slow-store-never-end.md), open: an idle cluster never stops probing a slow store.
+- [Bug 230](bug-230-probes-of-a-slow-store-never-end.md): an idle cluster never stopped probing a slow store.
 - [Bug 137](bug-137-no-new-connection.md): a session that cannot reopen its connection to the database borrows another's.
 - [Bug 139](bug-139-staggered-restart.md): the first node of a restart shares its shards although it is behind.
 - [Bug 71](bug-71-loosened-tests.md), partly open: tests that were loosened after they failed.

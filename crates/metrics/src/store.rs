@@ -68,6 +68,10 @@ impl<S: Store> Store for Metered<S> {
         self.0.sync_deletions().await
     }
 
+    fn is_local(&self) -> bool {
+        self.0.is_local()
+    }
+
     fn space(&self) -> Space {
         self.0.space()
     }

@@ -88,6 +88,7 @@ impl NodeContext {
             bucket: bucket.clone(),
             claims: claims.clone(),
             fatal: fatal.clone(),
+            proofs: Default::default(),
         };
         let run_reader = RunReader::new(bucket.clone(), config.cache_sizes());
         Ok(Arc::new(Self {

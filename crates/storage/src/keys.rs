@@ -244,7 +244,7 @@ pub fn stream_object(hash: NameHash, stream: StreamId, object: ObjectId) -> Stri
 }
 
 /// The hash of the name of the stream that a stream object belongs to.
-pub(crate) fn parse_stream_hash(key: &str) -> Option<NameHash> {
+pub fn parse_stream_hash(key: &str) -> Option<NameHash> {
     let (hash, _) = key.strip_prefix(STREAMS)?.split_once('-')?;
     u64::from_str_radix(hash, 16).ok().map(NameHash)
 }

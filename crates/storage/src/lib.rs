@@ -18,6 +18,7 @@ mod object_ids;
 mod store;
 pub mod time_setting;
 pub mod timing;
+pub mod upload_proof;
 pub mod verify;
 pub mod wal;
 

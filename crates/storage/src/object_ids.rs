@@ -90,7 +90,12 @@ impl ObjectIdLease {
         self.unconfirmed.lock().retain(|(key, _)| !keys.contains(key));
     }
 
-    pub(crate) fn take_unconfirmed(&self) -> Vec<(String, u64)> {
+    /// The keys of the objects that have been uploaded, and not read back.
+    pub fn unconfirmed_keys(&self) -> Vec<String> {
+        self.unconfirmed.lock().iter().map(|(key, _)| key.clone()).collect()
+    }
+
+    pub fn take_unconfirmed(&self) -> Vec<(String, u64)> {
         std::mem::take(&mut self.unconfirmed.lock())
     }
 

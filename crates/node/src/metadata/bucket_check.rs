@@ -12,8 +12,9 @@ use std::sync::Arc;
 
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::Host;
+use freshet_storage::upload_proof::{CommittedObjects, UploadProofs};
 use freshet_storage::wal::{WalBucket, WalBuckets};
-use freshet_storage::{ObjectIdLease, RetryingStore};
+use freshet_storage::{ObjectIdLease, RetryingStore, keys};
 use futures::future::{join, join_all};
 
 use super::claims::BucketClaims;
@@ -25,6 +26,7 @@ pub(crate) struct BucketCheck {
     pub bucket: RetryingStore,
     pub claims: Arc<BucketClaims>,
     pub fatal: FatalSignal,
+    pub proofs: UploadProofs,
 }
 
 impl BucketCheck {
@@ -60,9 +62,30 @@ impl BucketCheck {
 
     /// Whether the objects that were uploaded under `lease` are in the bucket. A [`check`](Self::check)
     /// must have come between the uploads and this call.
+    ///
+    /// Failovers wait for this, so it only reads the objects back, unless uploads have lately gone astray.
     pub async fn has_uploads(&self, lease: &ObjectIdLease) -> bool {
+        if self.proofs.has_failed()
+            && !self.prove(&self.bucket, None, lease.unconfirmed_keys()).await
+        {
+            lease.take_unconfirmed();
+            // The caller uploads again, and that may well go astray too.
+            self.host.sleep(BUCKET_CHECK_INTERVAL).await;
+            return false;
+        }
         let missing = self.bucket.find_missing_upload(lease).await;
         missing.inspect(|key| tracing::warn!(key, "an upload does not read back")).is_none()
+    }
+
+    /// Whether listings show that the `uploads` are in the cluster's bucket. `bucket` has their priority.
+    pub async fn prove(
+        &self,
+        bucket: &RetryingStore,
+        committed: Option<&CommittedObjects>,
+        uploads: Vec<String>,
+    ) -> bool {
+        let claim = keys::claim(self.claims.claim().generation);
+        Box::pin(self.proofs.prove(bucket, &claim, committed, uploads)).await
     }
 
     /// Like [`check_during`](Self::check_during), for requests that fence the WAL of `node`. It also

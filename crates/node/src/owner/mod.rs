@@ -183,7 +183,11 @@ impl Owner {
         let bucket = &self.context.bucket;
         let is_writing = self.wal.rings.is_used() || !self.wal.lag().is_zero();
         let half = if is_writing { bucket.half_stalled() } else { Duration::ZERO };
-        bucket.stalled().max(half).max(self.wal.buckets.stalled())
+        let silence = bucket.stalled().max(half).max(self.wal.buckets.stalled());
+        // On a slow store every request is silent for a while, each probe too. While no append waits,
+        // that is no sign of a stall, or the probes would never end.
+        let is_usual = self.wal.lag().is_zero() && silence < bucket.last_latency() * 2;
+        if is_usual { Duration::ZERO } else { silence }
     }
 
     /// Whether work is queueing for the node's threads, its WAL, or its loads of cold streams.

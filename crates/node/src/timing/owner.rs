@@ -124,6 +124,9 @@ pub const ADOPTION_MARKER_PATIENCE: DoublingWait =
 /// How long the database must have been silent before planned moves and splits are put off. They
 /// could not be committed, and would hold up the checkpoints that keep memory free.
 pub const DEFER_HANDOFFS_AFTER_SILENCE: Duration = Duration::from_millis(500);
+/// How long a checkpoint's batches stay in memory for the listing of its objects. After that, only its
+/// commit waits. It is also the pause before a checkpoint that has gone astray is written again.
+pub const UPLOAD_PROOF_PATIENCE: Duration = Duration::from_millis(500);
 
 // An average that is inherited from the last owner is reported at once.
 const _: () = assert!(SHARD_LOAD_MIN_SAMPLE.as_millis() <= SHARD_LOAD_AVERAGE_WINDOW.as_millis());

@@ -463,7 +463,6 @@ async fn a_link_that_carries_only_updates_is_not_closed_as_unused() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 230")]
 async fn an_idle_cluster_stops_probing_a_slow_store() {
     let rig = Rig::new();
     let (node, faults) = rig.start_faulty().await;
@@ -473,5 +472,5 @@ async fn an_idle_cluster_stops_probing_a_slow_store() {
     rig.host.sleep(Duration::from_secs(60)).await;
     let before = faults.calls("put probes/").len();
     rig.host.sleep(Duration::from_secs(20)).await;
-    assert_eq!(faults.calls("put probes/").len(), before, "bug 230");
+    assert_eq!(faults.calls("put probes/").len(), before);
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::StreamName;
-use freshet_core::stream::Outcome;
+use freshet_core::stream::{Op, Outcome};
+use freshet_core::{Seq, StreamName};
 use freshet_meta::{Database, MemoryBackup, Wanted};
 use freshet_node::{Fatal, Mismatch, Node};
 use freshet_storage::{ObjectStoreBackend, Store};
@@ -426,7 +426,6 @@ async fn no_append_is_acknowledged_while_the_address_leads_to_two_buckets_at_onc
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 26")]
 async fn no_checkpoint_is_committed_while_the_address_leads_to_two_buckets_at_once() {
     let rig = Rig::new();
     let (node, faults) = rig.start_faulty().await;
@@ -434,6 +433,55 @@ async fn no_checkpoint_is_committed_while_the_address_leads_to_two_buckets_at_on
     let name = write_a_record(&node).await;
     rig.host.sleep(Duration::from_secs(60)).await;
     drop(node);
+    let read = read_all(&rig.try_start().await.unwrap(), &name).await;
+    assert!(read.as_ref().is_ok_and(|it| it == &["paid"]), "{read:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_listing_holds_up_no_append_but_the_commit_of_a_stray_checkpoint() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    let listings = faults.hold("list");
+    faults.divert("runs/", empty_store());
+    let name = write_a_record(&node).await;
+    for counter in 1..=30 {
+        append(&node, &name, counter, "paid").await;
+        rig.host.sleep(Duration::from_secs(1)).await;
+    }
+    drop(listings);
+    rig.host.sleep(Duration::from_secs(30)).await;
+    drop(node);
+    assert_eq!(read_all(&rig.try_start().await.unwrap(), &name).await.unwrap(), ["paid"; 31]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_compaction_is_committed_while_the_address_leads_to_two_buckets_at_once() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    let name = write_a_record(&node).await;
+    append(&node, &name, 1, "kept").await;
+    rig.until_trimmed().await;
+    node.call(name.clone(), Op::Trim { before: Seq(1) }).await.unwrap();
+    rig.host.sleep(Duration::from_secs(20)).await;
+
+    let other = empty_store();
+    faults.divert("runs/", other.clone());
+    node.request_purge().await.unwrap();
+    rig.host.sleep(Duration::from_secs(60)).await;
+    assert_ne!(all_keys(&*other).await.len(), 0);
+    assert_eq!(faults.calls("sql commit compaction"), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 26")]
+async fn no_recovery_is_committed_while_the_address_leads_to_two_buckets_at_once() {
+    let rig = without_checkpoints();
+    let ((sealer, faults), owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
+    let name = write_a_record(&owner).await;
+    faults.divert("runs/", empty_store());
+    drop(owner);
+    rig.host.sleep(Duration::from_secs(60)).await;
+    drop(sealer);
     let read = read_all(&rig.try_start().await.unwrap(), &name).await;
     assert!(read.as_ref().is_ok_and(|it| it == &["paid"]), "bug 26: {read:?}");
 }

@@ -61,6 +61,11 @@ pub trait Store: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Whether the store is a directory on this machine.
+    fn is_local(&self) -> bool {
+        false
+    }
+
     /// The free space as last measured. This makes no request.
     fn space(&self) -> Space {
         Space { free_bytes: u64::MAX, is_low: false }

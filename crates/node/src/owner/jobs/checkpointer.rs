@@ -12,19 +12,22 @@ use std::time::Duration;
 use freshet_core::cluster::Command;
 use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, LogPosition};
-use freshet_host::{Event, Instant};
+use freshet_host::{Event, Instant, Task};
 use freshet_meta::{Commit, TableRow};
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{Run, WrittenTable};
 use freshet_storage::wal::UncommittedCheckpoint;
 use freshet_storage::{ObjectIdLease, StorePriority};
+use futures::future::join;
 use parking_lot::Mutex;
 
 use super::gc::GarbageCollector;
+use super::upload_proof::start_proof;
 use crate::context::NodeContext;
 use crate::owner::serve::StreamServer;
 use crate::owner::shards::{Committer, OwnedShards, ShardSet};
 use crate::owner::wal::{CheckpointInput, WalBuffer, WalRoom};
+use crate::timing::owner::UPLOAD_PROOF_PATIENCE;
 
 pub(crate) struct Checkpointer {
     context: Arc<NodeContext>,
@@ -43,6 +46,8 @@ pub(super) struct WrittenCheckpoint {
     tables: Vec<WrittenTable>,
     /// Whether its batches count against the WAL's limit until its commit, to hold back appends.
     pub keeps_room: bool,
+    /// The proof that its objects are in the cluster's bucket, if that is still under way.
+    late_proof: Option<Task<bool>>,
     /// Keeps garbage collection away from its objects.
     lease: Arc<ObjectIdLease>,
 }
@@ -52,6 +57,7 @@ pub(super) struct InstalledCheckpoint {
     batches: Range<BatchNo>,
     rows: Vec<TableRow>,
     kept_room: Option<WalRoom>,
+    late_proof: Option<Task<bool>>,
     oldest_durable_at: Option<Instant>,
     lease: Arc<ObjectIdLease>,
 }
@@ -121,13 +127,15 @@ impl Checkpointer {
         input
     }
 
-    /// Writes a checkpoint of `input`, and commits it atomically with `command`.
+    /// Writes a checkpoint of `input`, and commits it atomically with `command`. A handoff's appends wait
+    /// for this, so it makes do with reading the objects back if their proof is late.
     pub(super) async fn checkpoint(
         &self,
         input: CheckpointInput,
         command: Option<Command>,
     ) -> LogPosition {
-        let installed = self.install(self.write(input).await);
+        let installed =
+            self.install(WrittenCheckpoint { late_proof: None, ..self.write(input).await });
         self.commit(vec![installed], command).await
     }
 
@@ -150,16 +158,25 @@ impl Checkpointer {
         let is_handoff = self.shards.current().shards.iter().any(|it| it.is_closing);
         let priority = if is_handoff { StorePriority::Recovery } else { StorePriority::Checkpoint };
         let write = || checkpoint.write_as(priority, &context.bucket, &lease, &input.batches);
-        let written = context.bucket_check.check_uploading(&lease, write).await;
+        let (written, late_proof) = loop {
+            let written = context.bucket_check.check_during(write()).await;
+            let mut proof = start_proof(context, &self.shards, &lease, priority);
+            let in_time = context.host.timeout(UPLOAD_PROOF_PATIENCE, &mut proof);
+            match join(context.bucket_check.has_uploads(&lease), in_time).await {
+                (true, Some(true)) => break (written, None),
+                (true, None) => break (written, Some(proof)),
+                _ => context.host.sleep(UPLOAD_PROOF_PATIENCE).await,
+            }
+        };
         let tables = written.expect("a shard is released only with all of its entries");
-        WrittenCheckpoint { input, tables, keeps_room: false, lease }
+        WrittenCheckpoint { input, tables, keeps_room: false, late_proof, lease }
     }
 
     /// Adds a checkpoint's runs to the manifests in memory, and frees its batches. All earlier ones
     /// must have been installed.
     pub(super) fn install(
         &self,
-        WrittenCheckpoint { mut input, tables, keeps_room, lease }: WrittenCheckpoint,
+        WrittenCheckpoint { mut input, tables, keeps_room, late_proof, lease }: WrittenCheckpoint,
     ) -> InstalledCheckpoint {
         let Self { context, wal, shards, server, .. } = self;
         let batches = shards.current().checkpointed..input.end;
@@ -184,16 +201,24 @@ impl Checkpointer {
         if let Some(room) = kept_room.take_if(|_| !keeps_room) {
             wal.give_back(room);
         }
-        InstalledCheckpoint { batches, rows, kept_room, oldest_durable_at, lease }
+        InstalledCheckpoint { batches, rows, kept_room, late_proof, oldest_durable_at, lease }
     }
 
     /// Commits `checkpoints` atomically with `command`. All earlier ones must have been committed.
     pub(super) async fn commit(
         &self,
-        checkpoints: Vec<InstalledCheckpoint>,
+        mut checkpoints: Vec<InstalledCheckpoint>,
         command: Option<Command>,
     ) -> LogPosition {
         let Self { context, wal, committer, server, .. } = self;
+        for checkpoint in &mut checkpoints {
+            if let Some(proof) = checkpoint.late_proof.take()
+                && !proof.await
+            {
+                // Its batches have left memory, so only a recovery of the WAL can write it again.
+                committer.end_epoch_and_hang().await
+            }
+        }
         let mut guard = committer.lock().await;
         guard.name_rings(|| wal.rings.current()).await;
         let oldest_durable_at = checkpoints.iter().find_map(|it| it.oldest_durable_at);

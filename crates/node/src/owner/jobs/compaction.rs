@@ -11,11 +11,12 @@ use freshet_core::stream::fork::ForkRefCheck;
 use freshet_core::{LogicalTime, StreamName};
 use freshet_host::{Event, ThreadPool};
 use freshet_meta::{Commit, Wanted};
-use freshet_storage::ReadError;
 use freshet_storage::lsm::compaction::{Compaction, CompactionOutput, DuePage, DueScan};
 use freshet_storage::lsm::{Run, Table};
+use freshet_storage::{ReadError, StorePriority};
 
 use super::gc::GarbageCollector;
+use super::upload_proof::start_proof;
 use crate::admission::BACKGROUND;
 use crate::context::NodeContext;
 use crate::owner::serve::StreamServer;
@@ -205,9 +206,10 @@ impl CompactionJob<'_> {
             let manifest = current.manifest.with(&inputs, output.clone());
             current.recent_reads.warm(&context.run_reader, &manifest).await;
         }
+        let proof = start_proof(context, self.shards, &lease, StorePriority::Compaction);
         context.bucket_check.check().await;
         // The next owner of a shard sweeps the objects of the last, so a move can fail either step.
-        let has_uploads = context.bucket_check.has_uploads(&lease).await;
+        let has_uploads = context.bucket_check.has_uploads(&lease).await && proof.await;
         if !has_uploads || !self.commit(&inputs, output.clone(), command).await {
             context.host.note(Event::CompactionAbandoned);
             self.gc.add_keys(created);

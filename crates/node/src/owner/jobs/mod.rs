@@ -25,6 +25,7 @@ mod refusal;
 mod ring_upkeep;
 mod shard_progress;
 mod stagger;
+mod upload_proof;
 
 pub(super) use adopter::Adopter;
 pub(super) use checkpoint_loop::run_checkpoint_loop;

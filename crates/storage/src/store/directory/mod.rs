@@ -206,6 +206,10 @@ impl Store for DirectoryStore {
             .await
     }
 
+    fn is_local(&self) -> bool {
+        true
+    }
+
     fn space(&self) -> Space {
         self.files.space.latest()
     }

@@ -59,6 +59,8 @@ struct StoreHealth {
     writing_since: Option<Instant>,
     /// Like `waiting_since`, but a 503 is no answer.
     unserved_since: Option<Instant>,
+    /// How long the latest GET or PUT to be answered has taken.
+    last_latency: Duration,
     /// How long a small GET is given before it is hedged.
     hedge_after: Duration,
 }
@@ -81,6 +83,7 @@ impl RetryingStore {
             reading_since: None,
             writing_since: None,
             unserved_since: None,
+            last_latency: Duration::ZERO,
             hedge_after: timing::INITIAL_HEDGE_DELAY,
         };
         let controller = CongestionController::new(host.clone());
@@ -103,6 +106,10 @@ impl RetryingStore {
 
     pub fn space(&self) -> Space {
         self.store.space()
+    }
+
+    pub(crate) fn is_local(&self) -> bool {
+        self.store.is_local()
     }
 
     pub fn host(&self) -> &Host {
@@ -133,6 +140,11 @@ impl RetryingStore {
         let StoreHealth { reading_since, writing_since, .. } = *self.health.lock();
         let since = reading_since.into_iter().chain(writing_since).min();
         since.map_or(Duration::ZERO, |since| self.host.now() - since)
+    }
+
+    /// How long the latest GET or PUT to be answered has taken.
+    pub fn last_latency(&self) -> Duration {
+        self.health.lock().last_latency
     }
 
     /// How long the store has left all requests unanswered, or throttled them. A store that is down
@@ -184,6 +196,7 @@ impl RetryingStore {
             health.waiting_since.get_or_insert(self.host.now());
             health.unserved_since.get_or_insert(self.host.now());
         }
+        let sent = self.host.now();
         let result = call.await;
         let has_failed = result.as_ref().is_err_and(StoreError::is_failure);
         // A store that throttles can be reached, and would throttle a new owner just the same.
@@ -193,6 +206,9 @@ impl RetryingStore {
         health.waiting_since = is_silence.then(|| health.waiting_since.unwrap_or(now));
         if let Some(since) = health.waiting_for_like(request) {
             *since = is_silence.then(|| since.unwrap_or(now));
+        }
+        if !has_failed && !matches!(request, StoreRequest::Bulk) {
+            health.last_latency = now - sent;
         }
         health.unserved_since = has_failed.then(|| health.unserved_since.unwrap_or(now));
         result

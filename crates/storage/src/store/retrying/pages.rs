@@ -27,6 +27,20 @@ impl RetryingStore {
     pub fn all_pages(&self, folder: &'static str) -> ListingPages {
         self.pages(folder, folder.to_owned()..keys::END.to_owned())
     }
+
+    /// [`Store::list_first`], retrying for ever.
+    pub(crate) async fn list_page(
+        &self,
+        folder: &str,
+        keys: Range<&str>,
+        limit: usize,
+    ) -> Vec<ListedObject> {
+        let call = |store: Arc<dyn Store>| {
+            let [folder, start, end] = [folder, keys.start, keys.end].map(str::to_owned);
+            async move { store.list_first(&folder, &start..&end, limit).await }
+        };
+        self.retry_forever(folder, StoreRequest::Bulk, call).await
+    }
 }
 
 impl ListingPages {
@@ -44,11 +58,7 @@ impl ListingPages {
         let mut page = Vec::new();
         while let Some(unlisted) = self.unlisted.clone().filter(|_| page.len() < limit) {
             let asked = KEYS_PER_LIST.min(limit - page.len());
-            let call = |store: Arc<dyn Store>| {
-                let Range { start, end } = unlisted.clone();
-                async move { store.list_first(folder, &start..&end, asked).await }
-            };
-            let list = || self.bucket.retry_forever(folder, StoreRequest::Bulk, &call);
+            let list = || self.bucket.list_page(folder, &unlisted.start..&unlisted.end, asked);
             let mut listed = self.bucket.confirm_listing(list).await;
             listed.truncate(asked);
             let last = listed.last().filter(|_| listed.len() == asked);

@@ -1,0 +1,34 @@
+//! An owner's [proof](freshet_storage::upload_proof) of its uploads.
+
+use std::sync::Arc;
+
+use freshet_host::{Task, ThreadPool};
+use freshet_storage::upload_proof::CommittedObjects;
+use freshet_storage::{ObjectIdLease, StorePriority};
+
+use crate::context::NodeContext;
+use crate::owner::shards::OwnedShards;
+
+/// Starts to prove that the objects uploaded under `lease` are in the cluster's bucket.
+pub(super) fn start_proof(
+    context: &Arc<NodeContext>,
+    shards: &OwnedShards,
+    lease: &ObjectIdLease,
+    priority: StorePriority,
+) -> Task<bool> {
+    let committed = CommittedObjects {
+        run_reader: context.run_reader.clone(),
+        seed: context.identity.seed,
+        manifests: shards
+            .current()
+            .committed()
+            .shards
+            .iter()
+            .map(|it| it.manifest.clone())
+            .collect(),
+    };
+    let (own, uploads) = (context.clone(), lease.unconfirmed_keys());
+    context.host.spawn(ThreadPool::Compute, async move {
+        own.bucket_check.prove(&own.bucket.with_priority(priority), Some(&committed), uploads).await
+    })
+}

@@ -1,0 +1,30 @@
+# Proving uploads by listings
+
+**The problem** is the checkpoints' half of [bug 26](bug-26-appends-to-a-swapped-bucket.md). If the store's address leads to two buckets at once, a run's PUT and its read-back can both reach the wrong one.
+The commit then trims the WAL, and the records are gone. Only a listing shows two keys in one answer.
+
+**What a page must have beside the new object.**
+
+| Option | Verdict |
+|---|---|
+| Nothing | The listing may have gone astray like the PUT. |
+| An anchor in each folder, as old as the bucket | Existing buckets have none, and one that is added later can go astray itself. Among millions of stream objects it is thousands of pages away. |
+| Any older object | The wrong bucket has older strays. |
+| **A committed object, one proved before, or the claim, if need be through overlapping pages** | Chosen. It needs no new kind of object. |
+
+A node's runs have neighbouring keys, so one page proves a whole checkpoint. A stream object's neighbours are nearly always of the same shard, and one cold read shows whether one of them is committed.
+A node that has no committed object near the new one starts listings from up to eight earlier keys at once, the earliest being the claim, and takes the first that succeeds.
+
+**Who waits.** The listing goes beside the read-back. If it takes over 0.5 s, the checkpoint is installed and only its commit waits, as in an outage of the database.
+An object that is missing in time is written again. If that shows late, the batches have left memory, and the epoch ends. Always waiting until the commit would have been one path less, but every stray PUT would then end an epoch.
+
+**The cost,** by arithmetic: one LIST for each checkpoint and compaction, which at one checkpoint in 5 s is $2.60 a month for a writer. Stream objects share a page while there are few.
+With over a thousand old ones for each new one in a commit, each takes a LIST and a cold read, which more than doubles the price of writing it. A directory is not listed, since each page would read a whole folder.
+
+**What is open.**
+
+- A failover must wait for no listing, so its checkpoint is only read back, unless the node's last proof has failed. `no_recovery_is_committed_while_the_address_leads_to_two_buckets_at_once` is expected to fail.
+  The fix is to serve a shard before its recovery's checkpoint is committed. Rebuilds and the runs that skip lost numbers are likewise only read back, and so is a handoff's checkpoint if its listing takes over 0.5 s.
+- A store may cut a page short. The client then joins two answers, which could be from two buckets.
+
+**The tests** are `no_checkpoint_is_committed_while_the_address_leads_to_two_buckets_at_once`, its twin for a compaction, `a_slow_listing_holds_up_no_append_but_the_commit_of_a_stray_checkpoint`, and `crates/storage/tests/upload_proof.rs`.
