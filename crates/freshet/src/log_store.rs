@@ -49,6 +49,10 @@ impl Store for LazyBucket {
         self.backend().await?.list(folder, keys).await
     }
 
+    async fn find_old_version(&self, folder: &str) -> Result<Option<String>, StoreError> {
+        self.backend().await?.find_old_version(folder).await
+    }
+
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         self.backend().await?.delete(keys).await
     }

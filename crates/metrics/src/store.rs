@@ -52,6 +52,10 @@ impl<S: Store> Store for Metered<S> {
         attempt("list", folder, self.0.list_first(folder, keys, limit)).await
     }
 
+    async fn find_old_version(&self, folder: &str) -> Result<Option<String>, StoreError> {
+        attempt("list", folder, self.0.find_old_version(folder)).await
+    }
+
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         attempt("delete", keys.first().map_or("", String::as_str), self.0.delete(keys)).await
     }

@@ -249,3 +249,51 @@ async fn a_request_for_credentials_that_hangs_is_soon_given_up() {
     let (outcome, _socket) = tokio::join!(get, stay_silent);
     assert!(matches!(outcome, Some(Err(StoreError::Failed(_)))), "{outcome:?}");
 }
+
+#[tokio::test]
+async fn an_old_version_is_found_on_a_later_page_and_a_current_one_is_passed_over() {
+    let s3 = |key, is_latest| {
+        format!(
+            "<ListVersionsResult><IsTruncated>true</IsTruncated><NextKeyMarker>more</NextKeyMarker>\
+             <Version><Key>a</Key><IsLatest>true</IsLatest></Version><DeleteMarker/>\
+             <Version><Key>{key}</Key><IsLatest>{is_latest}</IsLatest></Version></ListVersionsResult>"
+        )
+    };
+    let gcs = |item| format!(r#"{{"items": [{item}], "nextPageToken": "more"}}"#);
+    let azure = |key, state| {
+        format!(
+            "<EnumerationResults><Blobs><Blob><Name>{key}</Name>{state}</Blob></Blobs>\
+             <NextMarker>more</NextMarker></EnumerationResults>"
+        )
+    };
+    let current_blob =
+        azure("new", "<VersionId>2</VersionId><IsCurrentVersion>true</IsCurrentVersion>");
+    let current_item = gcs(r#"{"name": "new"}"#);
+    for (provider, first, second) in [
+        (Provider::s3().await, &s3("new", true), s3("old", false)),
+        (Provider::gcs().await, &current_item, gcs(r#"{"name": "old", "timeDeleted": "-"}"#)),
+        (Provider::azure().await, &current_blob, azure("old", "<VersionId>1</VersionId>")),
+        (Provider::azure().await, &current_blob, azure("old", "<Deleted>true</Deleted>")),
+    ] {
+        let pages = async {
+            provider.answer_with(200, "", first).await;
+            provider.answer_with(200, "", &second).await
+        };
+        let (sent, found) = tokio::join!(pages, provider.store.find_old_version("runs/"));
+        assert_eq!(found, Ok(Some("old".to_owned())));
+        assert!(sent.contains("prefix=p%2Fruns%2F") && sent.contains("=more"), "{sent}");
+    }
+}
+
+#[tokio::test]
+async fn without_the_right_to_list_versions_only_a_bucket_without_versioning_passes() {
+    let s3 = Provider::s3().await;
+    for (version, passes) in [("", true), ("x-amz-version-id: 7\r\n", false)] {
+        let answers = async {
+            s3.answer_with(403, "", "<Code>AccessDenied</Code>").await;
+            s3.answer_with(200, &format!("etag: \"1\"\r\n{version}"), "").await
+        };
+        let found = tokio::join!(answers, s3.store.find_old_version("runs/")).1;
+        assert_eq!(found.ok(), passes.then_some(None));
+    }
+}

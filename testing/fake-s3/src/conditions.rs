@@ -55,6 +55,8 @@ pub struct Faults {
     pub key_service_throttle_rate: f64,
     /// Keys of a bulk delete that get InternalError within an answer of 200, and are not deleted.
     pub delete_failure_rate: f64,
+    /// A listing of versions shows an old one in each folder, through S3's API and Google's.
+    pub keeps_old_versions: bool,
     /// `If-Match` passes with any tag, if the key exists.
     pub ignores_tags: bool,
     /// `If-Match` passes if the key is missing.

@@ -3,7 +3,22 @@
 //! This follows Google's documentation, and has never been compared with the service. The batch
 //! deletes of its JSON API are not served.
 
-use http::{HeaderMap, HeaderValue, header};
+use std::sync::Arc;
+
+use axum::extract::State;
+use http::{HeaderMap, HeaderValue, Uri, header};
+
+use crate::state::Store;
+
+/// The JSON API's listing, as far as a search for soft-deleted objects needs it.
+pub async fn list_old_versions(State(store): State<Arc<Store>>, uri: Uri) -> &'static str {
+    let asks_for_deleted = uri.query().is_some_and(|it| it.contains("softDeleted=true"));
+    if asks_for_deleted && store.conditions.lock().faults.keeps_old_versions {
+        r#"{"items": [{"name": "deleted", "softDeleteTime": "2030-01-01T00:00:00Z"}]}"#
+    } else {
+        "{}"
+    }
+}
 
 /// Replaces a precondition and a checksum in Google's form with S3's.
 pub fn translate(headers: &mut HeaderMap) {

@@ -64,6 +64,8 @@ pub async fn serve(listener: TcpListener, conditions: Conditions) -> Result<()> 
         |store: &Arc<Store>| (store.clone(), S3ServiceBuilder::new(s3::Api(store.clone())).build());
     let services = Arc::new((service_of(&store), log_buckets.each_ref().map(service_of)));
     let mut routes = control::routes(store.clone());
+    let versions = axum::routing::get(gcs::list_old_versions).with_state(store.clone());
+    routes = routes.route("/storage/v1/b/{bucket}/o", versions);
     for (index, bucket) in log_buckets.iter().enumerate() {
         routes = routes.nest(&control::log_bucket_path(index), control::routes(bucket.clone()));
     }

@@ -275,6 +275,19 @@ impl S3 for Api {
         }))
     }
 
+    async fn list_object_versions(
+        &self,
+        request: S3Request<ListObjectVersionsInput>,
+    ) -> S3Result<S3Response<ListObjectVersionsOutput>> {
+        self.0.stats.lock().list += 1;
+        let key = Some(request.input.prefix.unwrap_or_default() + "deleted");
+        let old = ObjectVersion { key, is_latest: Some(false), ..Default::default() };
+        let versions = self.conditions().faults.keeps_old_versions.then(|| vec![old]);
+        let page =
+            ListObjectVersionsOutput { versions, is_truncated: Some(false), ..Default::default() };
+        self.perform(request.input.bucket, Duration::ZERO, |_| Ok(S3Response::new(page))).await
+    }
+
     async fn delete_object(
         &self,
         request: S3Request<DeleteObjectInput>,

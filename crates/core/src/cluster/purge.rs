@@ -46,6 +46,9 @@ pub enum PurgeStage {
     Compaction,
     /// The coordinator sweeps, until the WAL objects and unreferenced runs that it first saw are gone.
     Sweep,
+    /// The sweep is over, but the bucket keeps old versions of deleted objects. The coordinator reports
+    /// this stage when it begins, and `Sweep` once they are gone.
+    OldVersions,
 }
 
 impl Purge {
@@ -55,15 +58,17 @@ impl Purge {
 
     /// Whether the purge waits for the owner of this shard.
     pub fn awaits(&self, shard: &Shard) -> bool {
-        self.stage != PurgeStage::Sweep && !self.done.contains(shard)
+        matches!(self.stage, PurgeStage::Checkpoint | PurgeStage::Compaction)
+            && !self.done.contains(shard)
     }
 }
 
 impl Purges {
     pub(super) fn request(&mut self, request: PurgeRequest) {
-        match self.running {
-            Some(_) => self.queued = Some(request),
-            None => self.running = Some(Purge::new(request, PurgeStage::Checkpoint)),
+        // Old versions may stay for days, which must not keep a later purge from deleting.
+        match &self.running {
+            Some(purge) if purge.stage != PurgeStage::OldVersions => self.queued = Some(request),
+            _ => self.running = Some(Purge::new(request, PurgeStage::Checkpoint)),
         }
     }
 
@@ -75,7 +80,11 @@ impl Purges {
         ranges: &[HashRange],
         shards: &[Shard],
     ) {
-        let is_meant = |purge: &&mut Purge| purge.request.id == id && purge.stage == stage;
+        let is_meant = |purge: &&mut Purge| {
+            let has_waited = purge.stage == PurgeStage::OldVersions && stage == PurgeStage::Sweep;
+            let must_wait = purge.stage == PurgeStage::Sweep && stage == PurgeStage::OldVersions;
+            purge.request.id == id && (purge.stage == stage || has_waited || must_wait)
+        };
         let Some(purge) = self.running.as_mut().filter(is_meant) else { return };
         purge.done.extend(ranges);
         if shards.iter().any(|shard| purge.awaits(shard)) {
@@ -84,6 +93,10 @@ impl Purges {
         match stage {
             PurgeStage::Checkpoint => *purge = Purge::new(purge.request, PurgeStage::Compaction),
             PurgeStage::Compaction => *purge = Purge::new(purge.request, PurgeStage::Sweep),
+            PurgeStage::OldVersions => {
+                *purge = Purge::new(purge.request, stage);
+                self.queued.take().into_iter().for_each(|queued| self.request(queued));
+            }
             PurgeStage::Sweep => {
                 self.completed = Some(purge.request);
                 self.running = self.queued.take().map(|it| Purge::new(it, PurgeStage::Checkpoint));

@@ -29,6 +29,7 @@ pub fn describe(map: &ClusterMap) -> Value {
             PurgeStage::Checkpoint => "checkpoint",
             PurgeStage::Compaction => "compaction",
             PurgeStage::Sweep => "sweep",
+            PurgeStage::OldVersions => "old_versions",
         });
         described["shards_left"] = json!(map.shards().iter().filter(|it| purge.awaits(it)).count());
         described

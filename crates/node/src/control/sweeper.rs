@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use freshet_core::NameHash;
 use freshet_core::cluster::{ClusterMap, Command, PurgeStage};
+use freshet_core::{LogPosition, NameHash};
 use freshet_host::Event;
 use freshet_meta::MetadataSnapshot;
 use freshet_storage::gc::{Inventory, InventoryPages, Orphans};
@@ -17,7 +17,9 @@ use freshet_storage::timing::LOG_BUCKET_SWEEP_TIMEOUT;
 use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::sweep_schedule::SweepSchedule;
-use crate::timing::control::{LONGEST_LOG_BUCKET_SWEEP_INTERVAL, PURGE_SWEEP_PAUSE, SWEEP_DELAY};
+use crate::timing::control::{
+    LONGEST_LOG_BUCKET_SWEEP_INTERVAL, LONGEST_OLD_VERSIONS_PAUSE, PURGE_SWEEP_PAUSE, SWEEP_DELAY,
+};
 
 #[derive(Clone)]
 pub(super) struct BucketSweeper {
@@ -84,12 +86,12 @@ impl BucketSweeper {
     /// By then no manifest refers to an object with the deleted records. So they have left the bucket
     /// once every object is gone that no manifest accounted for in the first sweep.
     pub async fn finish_purges_forever(self) -> ! {
-        let NodeContext { host, map_watcher, metadata, bucket, .. } = &*self.context;
+        let NodeContext { host, map_watcher, bucket, .. } = &*self.context;
         let node = self.owner.epoch;
-        let stage = PurgeStage::Sweep;
         let due_purge = |map: &ClusterMap| {
-            let purge = map.purges().running.as_ref().filter(|purge| purge.stage == stage)?;
-            (map.coordinator() == Some(node)).then_some(purge.request.id)
+            let purge = map.purges().running.as_ref()?;
+            let is_due = matches!(purge.stage, PurgeStage::Sweep | PurgeStage::OldVersions);
+            (is_due && map.coordinator() == Some(node)).then_some(purge.request.id)
         };
         loop {
             let map = map_watcher.wait_for(|map| due_purge(map).is_some()).await;
@@ -108,13 +110,36 @@ impl BucketSweeper {
                 }
                 if suspects.as_ref().is_some_and(BTreeSet::is_empty) {
                     bucket.sync_deletions().await;
-                    let done = Command::PurgeProgress { node, id, stage, shards: Vec::new() };
-                    metadata.propose_and_wait(&done).await;
+                    self.confirm_purge(id, |map| due_purge(map) != Some(id)).await;
+                    break;
                 }
                 // A damaged WAL can hold a purge up for days, and each sweep costs listings.
                 host.sleep(PURGE_SWEEP_PAUSE.max((host.now() - began) / 8)).await;
             }
         }
+    }
+
+    /// Confirms a purge once the buckets keep no old versions, unless the map first shows that it `is_over`.
+    async fn confirm_purge(&self, id: LogPosition, is_over: impl Fn(&ClusterMap) -> bool) {
+        let NodeContext { host, map_watcher, metadata, log_stores, .. } = &*self.context;
+        let report = async |stage| {
+            let progress =
+                Command::PurgeProgress { node: self.owner.epoch, id, stage, shards: Vec::new() };
+            metadata.propose_and_wait(&progress).await;
+        };
+        let mut waiting_since = None;
+        while let Some(key) = log_stores.find_old_version(&self.context.map()).await {
+            if waiting_since.is_none() {
+                tracing::warn!(key, "a purge waits until the bucket keeps no old versions");
+                report(PurgeStage::OldVersions).await;
+            }
+            let waited = host.now() - *waiting_since.get_or_insert(host.now());
+            let pause = PURGE_SWEEP_PAUSE.max(waited / 8).min(LONGEST_OLD_VERSIONS_PAUSE);
+            if host.timeout(pause, map_watcher.wait_for(&is_over)).await.is_some() {
+                return;
+            }
+        }
+        report(PurgeStage::Sweep).await;
     }
 
     /// Clears the orphans, and shows each page to `observe`.

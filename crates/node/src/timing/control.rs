@@ -228,6 +228,8 @@ pub const LONGEST_LOG_BUCKET_SWEEP_INTERVAL: Duration = Duration::from_secs(600)
 /// The shortest pause between the sweeps with which a purge ends. Owners delete the objects that it waits for
 /// within a checkpoint interval or two.
 pub const PURGE_SWEEP_PAUSE: Duration = Duration::from_secs(2);
+/// The longest pause between a purge's looks for old versions, which may stay for days.
+pub const LONGEST_OLD_VERSIONS_PAUSE: Duration = Duration::from_secs(600);
 /// The longest time between looks at the sweep schedule, and so the most that a sweep is late.
 pub const LONGEST_SWEEP_TICK: Duration = Duration::from_secs(60);
 

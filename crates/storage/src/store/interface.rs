@@ -61,6 +61,12 @@ pub trait Store: Send + Sync + 'static {
         Ok(())
     }
 
+    /// The key of an object in `folder` that has been deleted or replaced, and whose bytes the bucket
+    /// still keeps, as it does with versioning or soft deletion.
+    async fn find_old_version(&self, _folder: &str) -> Result<Option<String>, StoreError> {
+        Ok(None)
+    }
+
     /// Whether the store is a directory on this machine.
     fn is_local(&self) -> bool {
         false

@@ -121,6 +121,25 @@ impl LogStores {
         BTreeSet::from_iter(of_wals).union(&uncleared).copied().map(folder).collect()
     }
 
+    /// The key of a deleted or replaced object with records that the main store or a log bucket still keeps.
+    /// A log bucket that has been cleared may be gone for good, so it is asked only for a while.
+    pub async fn find_old_version(&self, map: &ClusterMap) -> Option<String> {
+        let find = async |store: &RetryingStore| {
+            store.with_priority(StorePriority::GarbageCollection).find_old_version().await
+        };
+        for LogFolder { store, is_cleared, .. } in self.known_to(map) {
+            let found = if is_cleared {
+                store.host().timeout(timing::LOG_BUCKET_SWEEP_TIMEOUT, find(&store)).await.flatten()
+            } else {
+                find(&store).await
+            };
+            if found.is_some() {
+                return found;
+            }
+        }
+        find(&self.main).await
+    }
+
     /// [`RetryingStore::failing_requests`] of the main store and of each log bucket.
     pub fn failing_requests(&self) -> Vec<FailingRequest> {
         let mut failing = self.main.failing_requests();

@@ -133,3 +133,46 @@ async fn a_node_outlasts_the_404s_of_a_proxy_before_its_store() -> Result<()> {
     assert_eq!(client.get(&stream).send().await?.text().await?, "a record");
     cluster.stop().await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_purge_is_confirmed_only_once_the_bucket_keeps_no_old_versions() -> Result<()> {
+    let faults = Faults { keeps_old_versions: true, ..Faults::default() };
+    let conditions = Conditions { faults, ..Conditions::perfect() };
+    let purge = async |store| {
+        let cluster = start(store, 1).await?;
+        let admin = &cluster.state().nodes[0].admin_url;
+        let output = cluster.run(&["cluster", "purge", "--admin", admin]).await?;
+        ensure!(report(&output).contains("keeps old versions"), "{}", report(&output));
+        assert_eq!(output.status.code(), Some(4));
+
+        cluster
+            .store_control()
+            .expect("the stand-in has one")
+            .set_faults(Faults::default())
+            .await?;
+        let status = || cluster.run(&["cluster", "status", "--admin", admin]);
+        let is_confirmed = async {
+            while !report(&status().await?).contains("have left the bucket") {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+            anyhow::Ok(())
+        };
+        tokio::time::timeout(Duration::from_secs(60), is_confirmed).await??;
+        cluster.stop().await
+    };
+    tokio::try_join!(purge(StoreChoice::Lab(conditions)), purge(StoreChoice::LabAsGcs(conditions)))
+        .map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_purge_is_confirmed_on_seaweedfs_and_azurite() -> Result<()> {
+    let purge = async |store| {
+        let cluster = start(store, 1).await?;
+        let output = cluster
+            .run(&["cluster", "purge", "--admin", &cluster.state().nodes[0].admin_url])
+            .await?;
+        ensure!(output.status.success(), "{}", report(&output));
+        cluster.stop().await
+    };
+    tokio::try_join!(purge(StoreChoice::SeaweedFs), purge(StoreChoice::Azurite)).map(drop)
+}

@@ -202,6 +202,9 @@ async fn purge(admin: &AdminClient, format: OutputFormat, no_wait: bool) -> Resu
             return format.print(json, completed.confirmation());
         }
         match running {
+            Some(running) if position >= id && running.awaits_old_versions() => {
+                return Err(FailureCode::Conflict.because(running.to_string()).into());
+            }
             Some(running) => bar.set_message(running.to_string()),
             None if position < id => {}
             None => {

@@ -26,8 +26,21 @@ pub struct RunningPurgeStatus {
     shards_left: u64,
 }
 
+impl RunningPurgeStatus {
+    pub fn awaits_old_versions(&self) -> bool {
+        self.stage == "old_versions"
+    }
+}
+
 impl fmt::Display for RunningPurgeStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.awaits_old_versions() {
+            return f.write_str(
+                "a purge has deleted its objects, but the bucket keeps old versions of them. Turn \
+                 off its versioning and soft deletion, and delete the old versions or let them \
+                 expire. `freshet cluster status` confirms the purge once none is left",
+            );
+        }
         write!(f, "a purge is at its {} stage", self.stage)?;
         match self.shards_left {
             0 => Ok(()),

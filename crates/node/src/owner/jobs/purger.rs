@@ -38,6 +38,7 @@ impl Purger {
                     self.committer.commit_floor().await;
                     self.gc.flush().await;
                 }
+                PurgeStage::OldVersions => {}
                 _ if awaited.is_empty() => {}
                 PurgeStage::Checkpoint => self.checkpoint_deletions(id, awaited).await,
                 PurgeStage::Compaction => self.compact_and_sweep(id, awaited).await,

@@ -4,14 +4,16 @@
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
+use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, Result, RetryConfig};
 
 use super::express;
+use super::old_versions::{VersionApi, VersionListing};
 use super::uploads::UploadChecksum;
 use crate::timing;
 
-pub fn s3(mut builder: AmazonS3Builder, path: &str) -> Result<impl ObjectStore> {
+pub fn s3(mut builder: AmazonS3Builder, path: &str) -> Result<(impl ObjectStore, VersionListing)> {
     let (bucket, prefix) = split(path);
     if builder.get_config_value(&AmazonS3ConfigKey::Checksum).is_none() {
         // A checksum protects an upload against corruption as well as a signature would, at a
@@ -26,19 +28,41 @@ pub fn s3(mut builder: AmazonS3Builder, path: &str) -> Result<impl ObjectStore> 
     if express::is_directory_bucket(bucket) {
         builder = express::configure(builder, bucket)?;
     }
-    Ok(PrefixStore::new(builder.build()?, prefix))
+    let client = builder.clone().build()?;
+    let setting = |key| builder.get_config_value(&key);
+    let region = setting(AmazonS3ConfigKey::Region).unwrap_or_else(|| "us-east-1".to_owned());
+    let url = match setting(AmazonS3ConfigKey::S3Endpoint).or(setting(AmazonS3ConfigKey::Endpoint))
+    {
+        Some(endpoint) if is_on(setting(AmazonS3ConfigKey::VirtualHostedStyleRequest)) => endpoint,
+        Some(endpoint) => below(&endpoint, bucket),
+        None => format!("https://s3.{region}.amazonaws.com/{bucket}"),
+    };
+    let api = VersionApi::S3 { credentials: client.credentials().clone(), region };
+    Ok(with_prefix(client, prefix, api, url, setting(AmazonS3ConfigKey::SkipSignature)))
 }
 
-pub fn gcs(mut builder: GoogleCloudStorageBuilder, path: &str) -> Result<impl ObjectStore> {
+pub fn gcs(
+    mut builder: GoogleCloudStorageBuilder,
+    path: &str,
+) -> Result<(impl ObjectStore, VersionListing)> {
     let (bucket, prefix) = split(path);
     for (key, value) in http_settings() {
         builder = builder.with_config(GoogleConfigKey::Client(key), value);
     }
     let builder = builder.with_bucket_name(bucket).with_retry(no_retries());
-    Ok(PrefixStore::new(builder.with_http_connector(UploadChecksum::Gcs).build()?, prefix))
+    let client = builder.clone().with_http_connector(UploadChecksum::Gcs).build()?;
+    let setting = |key| builder.get_config_value(&key);
+    let endpoint = setting(GoogleConfigKey::BaseUrl)
+        .unwrap_or_else(|| "https://storage.googleapis.com".to_owned());
+    let url = below(&endpoint, &format!("storage/v1/b/{bucket}/o"));
+    let api = VersionApi::Gcs { credentials: client.credentials().clone() };
+    Ok(with_prefix(client, prefix, api, url, setting(GoogleConfigKey::SkipSignature)))
 }
 
-pub fn azure(mut builder: MicrosoftAzureBuilder, path: &str) -> Result<impl ObjectStore> {
+pub fn azure(
+    mut builder: MicrosoftAzureBuilder,
+    path: &str,
+) -> Result<(impl ObjectStore, VersionListing)> {
     let (container, prefix) = split(path);
     for (key, value) in http_settings() {
         builder = builder.with_config(AzureConfigKey::Client(key), value);
@@ -46,8 +70,40 @@ pub fn azure(mut builder: MicrosoftAzureBuilder, path: &str) -> Result<impl Obje
     let builder = builder.with_container_name(container).with_retry(no_retries());
     // Only a finished client tells which credentials the builder has chosen.
     let credentials = builder.clone().build()?.credentials().clone();
-    let checksum = UploadChecksum::Azure { credentials };
-    Ok(PrefixStore::new(builder.with_http_connector(checksum).build()?, prefix))
+    let checksum = UploadChecksum::Azure { credentials: credentials.clone() };
+    let client = builder.clone().with_http_connector(checksum).build()?;
+    let setting = |key| builder.get_config_value(&key);
+    let account = setting(AzureConfigKey::AccountName).unwrap_or_default();
+    let endpoint = setting(AzureConfigKey::Endpoint)
+        .unwrap_or_else(|| format!("https://{account}.blob.core.windows.net"));
+    let (api, url) = (VersionApi::Azure { credentials, account }, below(&endpoint, container));
+    Ok(with_prefix(client, prefix, api, url, setting(AzureConfigKey::SkipSignature)))
+}
+
+fn with_prefix<T: ObjectStore>(
+    client: T,
+    prefix: &str,
+    api: VersionApi,
+    url: String,
+    skip_signature: Option<String>,
+) -> (PrefixStore<T>, VersionListing) {
+    let prefix = Path::from(prefix);
+    let versions = VersionListing {
+        api,
+        url,
+        prefix: prefix.to_string(),
+        is_anonymous: is_on(skip_signature),
+    };
+    (PrefixStore::new(client, prefix), versions)
+}
+
+fn below(endpoint: &str, path: &str) -> String {
+    format!("{}/{path}", endpoint.trim_end_matches('/'))
+}
+
+/// Reads a switch as `object_store` does.
+fn is_on(setting: Option<String>) -> bool {
+    setting.is_some_and(|it| ["1", "true", "on", "yes", "y"].contains(&&*it.to_lowercase()))
 }
 
 pub fn split(path: &str) -> (&str, &str) {

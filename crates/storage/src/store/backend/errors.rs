@@ -18,7 +18,7 @@ use object_store::RetryError;
 use crate::StoreError;
 
 const NO_OBJECT: [&str; 2] = ["NoSuchKey", "BlobNotFound"];
-const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
+pub const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
 /// The last three are how `object_store` words the status of one key in a batch of Google's or Azure's.
 const THROTTLING: [&str; 5] =
     ["SlowDown", "ThrottlingException", "429 Too Many", "503 Service", "(code: 503)"];

@@ -5,6 +5,7 @@ mod answers;
 mod clients;
 mod errors;
 mod express;
+mod old_versions;
 mod tags;
 mod uploads;
 
@@ -24,9 +25,10 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload};
 use tokio::runtime::Handle;
 
+use self::old_versions::{VersionListing, VersionSearch};
 use self::tags::TagKind;
 use self::uploads::{AnswerDate, ObjectUpload};
-use crate::{ListedObject, Put, Store, StoreError, Tag, Tagged};
+use crate::{ListedObject, Put, Store, StoreError, Tag, Tagged, keys};
 
 /// A [`Store`] on top of an `object_store` client.
 #[derive(Clone)]
@@ -38,6 +40,8 @@ pub struct ObjectStoreBackend {
     /// Whether listings come in the order of their keys, so that they can be cut short.
     lists_in_order: bool,
     tags: TagKind,
+    /// `None` for a kind of bucket that cannot keep versions.
+    versions: Option<Arc<VersionListing>>,
 }
 
 impl ObjectStoreBackend {
@@ -47,22 +51,31 @@ impl ObjectStoreBackend {
 
     /// Opens `path`, which is `bucket` or `bucket/prefix`. `builder` has the endpoint and credentials.
     pub fn s3(builder: AmazonS3Builder, path: &str) -> object_store::Result<Self> {
-        let lists_in_order = !express::is_directory_bucket(clients::split(path).0);
+        let is_express = express::is_directory_bucket(clients::split(path).0);
+        let (objects, versions) = clients::s3(builder, path)?;
+        let versions = (!is_express).then(|| versions.into());
         Ok(Self {
-            lists_in_order,
+            lists_in_order: !is_express,
             tags: TagKind::BareETag,
-            ..Self::new(clients::s3(builder, path)?)
+            versions,
+            ..Self::new(objects)
         })
     }
 
     /// As [`Self::s3`], for Google Cloud Storage.
     pub fn gcs(builder: GoogleCloudStorageBuilder, path: &str) -> object_store::Result<Self> {
-        Ok(Self { tags: TagKind::Generation, ..Self::new(clients::gcs(builder, path)?) })
+        let (objects, versions) = clients::gcs(builder, path)?;
+        Ok(Self {
+            tags: TagKind::Generation,
+            versions: Some(versions.into()),
+            ..Self::new(objects)
+        })
     }
 
     /// As [`Self::s3`], for Azure Blob Storage, whose buckets are called containers.
     pub fn azure(builder: MicrosoftAzureBuilder, path: &str) -> object_store::Result<Self> {
-        clients::azure(builder, path).map(Self::new)
+        let (objects, versions) = clients::azure(builder, path)?;
+        Ok(Self { versions: Some(versions.into()), ..Self::new(objects) })
     }
 
     fn new(objects: impl ObjectStore) -> Self {
@@ -72,6 +85,7 @@ impl ObjectStoreBackend {
             corrupts_uploads: false,
             lists_in_order: true,
             tags: TagKind::ETag,
+            versions: None,
         }
     }
 
@@ -205,6 +219,28 @@ impl Store for ObjectStoreBackend {
             }
         };
         self.run(head).await
+    }
+
+    async fn find_old_version(&self, folder: &str) -> Result<Option<String>, StoreError> {
+        let Some(versions) = self.versions.clone() else { return Ok(None) };
+        let (objects, folder) = (self.objects.clone(), folder.to_owned());
+        self.run(async move {
+            let failed = |error| StoreError::Failed(format!("cannot list old versions: {error}"));
+            if let VersionSearch::Found(key) = versions.search(&folder).await.map_err(failed)? {
+                return Ok(key);
+            }
+            // A bucket with versioning gives each new object a version.
+            let probe = objects.put(&keys::probe(0).into(), PutPayload::new()).await;
+            match probe.map_err(errors::of_put)?.version {
+                None => Ok(None),
+                Some(_) => Err(StoreError::Denied(
+                    "the bucket has versioning; allow s3:ListBucketVersions, so that a purge can \
+                     look for old versions"
+                        .to_owned(),
+                )),
+            }
+        })
+        .await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

@@ -151,6 +151,17 @@ impl RetryingStore {
         self.confirm_listing(|| self.retry_forever(folder, StoreRequest::Bulk, &call)).await
     }
 
+    /// [`Store::find_old_version`] in every folder that holds records, retrying for ever.
+    pub(crate) async fn find_old_version(&self) -> Option<String> {
+        for folder in [keys::LOG, keys::RUNS, keys::STREAMS] {
+            let call = |store: Arc<dyn Store>| async move { store.find_old_version(folder).await };
+            if let Some(key) = self.retry_forever(folder, StoreRequest::Bulk, call).await {
+                return Some(key);
+            }
+        }
+        None
+    }
+
     pub(crate) async fn list_all(&self, folder: &str) -> Vec<ListedObject> {
         self.list(folder, folder..keys::END).await
     }

@@ -1,0 +1,202 @@
+//! Finds what a bucket still keeps of objects that were deleted or replaced: old versions, snapshots and
+//! soft-deleted objects. `object_store` has no call that lists them.
+
+use object_store::ClientOptions;
+use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
+use object_store::azure::{AzureAuthorizer, AzureCredentialProvider};
+use object_store::client::{HttpConnector, HttpRequest, HttpRequestBody, ReqwestConnector};
+use object_store::gcp::GcpCredentialProvider;
+use serde::Deserialize;
+use url::Url;
+
+use super::errors::NO_BUCKET;
+use super::uploads::BoxError;
+use crate::timing;
+
+/// How to list the versions in one bucket.
+pub struct VersionListing {
+    pub api: VersionApi,
+    /// Where the bucket's objects are listed.
+    pub url: String,
+    /// The folder of the bucket that is the store, without a slash at its end.
+    pub prefix: String,
+    pub is_anonymous: bool,
+}
+
+pub enum VersionApi {
+    S3 { credentials: AwsCredentialProvider, region: String },
+    Gcs { credentials: GcpCredentialProvider },
+    Azure { credentials: AzureCredentialProvider, account: String },
+}
+
+pub enum VersionSearch {
+    /// The key of an old version, if there is any.
+    Found(Option<String>),
+    /// The credentials do not allow the listing.
+    Refused,
+}
+
+/// The key of an old version on one page, if it has any, and the parameters that lead to the next page.
+type VersionPage = (Option<String>, Vec<(&'static str, String)>);
+
+impl VersionListing {
+    pub async fn search(&self, folder: &str) -> Result<VersionSearch, BoxError> {
+        let listings: &[&[(&str, &str)]] = match self.api {
+            VersionApi::S3 { .. } => &[&[("versions", "")]],
+            VersionApi::Gcs { .. } => &[&[("versions", "true")], &[("softDeleted", "true")]],
+            VersionApi::Azure { .. } => &[&[
+                ("restype", "container"),
+                ("comp", "list"),
+                ("include", "deleted,snapshots,versions"),
+            ]],
+        };
+        let options =
+            ClientOptions::new().with_allow_http(true).with_timeout(timing::LONGEST_STORE_REQUEST);
+        let client = ReqwestConnector::default().connect(&options)?;
+        let prefix = format!("{}/{folder}", self.prefix);
+        for &parameters in listings {
+            let mut next = Vec::new();
+            loop {
+                let mut url = Url::parse_with_params(&self.url, parameters)?;
+                url.query_pairs_mut()
+                    .append_pair("prefix", prefix.trim_start_matches('/'))
+                    .extend_pairs(next);
+                let response = client.execute(self.request(&url).await?).await?;
+                let (status, body) = (response.status(), response.into_body().bytes().await?);
+                let text = String::from_utf8_lossy(&body);
+                match (&self.api, status.as_u16()) {
+                    (_, 200) => {}
+                    // A log bucket that has been deleted.
+                    (_, 404) if NO_BUCKET.iter().any(|code| text.contains(code)) => break,
+                    (VersionApi::Gcs { .. }, 404) if text.contains("notFound") => break,
+                    // Google lists soft-deleted objects only while soft deletion is on.
+                    (VersionApi::Gcs { .. }, 400) if parameters[0].0 == "softDeleted" => break,
+                    // A store without versioning, such as R2.
+                    (VersionApi::S3 { .. }, 501) if text.contains("NotImplemented") => break,
+                    (VersionApi::S3 { .. }, 403) if text.contains("AccessDenied") => {
+                        return Ok(VersionSearch::Refused);
+                    }
+                    _ => return Err(format!("{status}: {text}").into()),
+                }
+                let found;
+                (found, next) = self.parse(&body)?;
+                next.retain(|(_, value)| !value.is_empty());
+                if found.is_some() {
+                    return Ok(VersionSearch::Found(found));
+                } else if next.is_empty() {
+                    break;
+                }
+            }
+        }
+        Ok(VersionSearch::Found(None))
+    }
+
+    async fn request(&self, url: &Url) -> Result<HttpRequest, BoxError> {
+        let mut request = http::Request::get(url.as_str()).body(HttpRequestBody::empty())?;
+        match &self.api {
+            _ if self.is_anonymous => {}
+            VersionApi::S3 { credentials, region } => {
+                let credential = credentials.get_credential().await?;
+                AwsAuthorizer::new(&credential, "s3", region).try_authorize(&mut request, None)?;
+            }
+            VersionApi::Gcs { credentials } => {
+                let bearer = format!("Bearer {}", credentials.get_credential().await?.bearer);
+                request.headers_mut().insert(http::header::AUTHORIZATION, bearer.try_into()?);
+            }
+            VersionApi::Azure { credentials, account } => {
+                let credential = credentials.get_credential().await?;
+                AzureAuthorizer::new(&credential, account).try_authorize(&mut request)?;
+            }
+        }
+        Ok(request)
+    }
+
+    fn parse(&self, body: &[u8]) -> Result<VersionPage, BoxError> {
+        Ok(match self.api {
+            VersionApi::S3 { .. } => {
+                let page: S3Versions = quick_xml::de::from_reader(body)?;
+                let old = page.version.into_iter().find(|it| !it.is_latest);
+                let next = [
+                    ("key-marker", page.next_key_marker),
+                    ("version-id-marker", page.next_version_id_marker),
+                ];
+                (old.map(|it| it.key), if page.is_truncated { next.into() } else { Vec::new() })
+            }
+            VersionApi::Gcs { .. } => {
+                let page: GcsObjects = serde_json::from_slice(body)?;
+                let is_old =
+                    |it: &GcsObject| it.time_deleted.is_some() || it.soft_delete_time.is_some();
+                let old = page.items.into_iter().find(is_old);
+                (old.map(|it| it.name), vec![("pageToken", page.next_page_token)])
+            }
+            VersionApi::Azure { .. } => {
+                let page: AzureListing = quick_xml::de::from_reader(body)?;
+                let is_old = |it: &AzureBlob| {
+                    it.deleted
+                        || !it.snapshot.is_empty()
+                        || !it.version_id.is_empty() && !it.is_current_version
+                };
+                let old = page.blobs.blob.into_iter().find(is_old);
+                (old.map(|it| it.name), vec![("marker", page.next_marker)])
+            }
+        })
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct S3Versions {
+    is_truncated: bool,
+    #[serde(default)]
+    next_key_marker: String,
+    #[serde(default)]
+    next_version_id_marker: String,
+    #[serde(default)]
+    version: Vec<S3Version>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct S3Version {
+    key: String,
+    is_latest: bool,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+struct GcsObjects {
+    items: Vec<GcsObject>,
+    next_page_token: String,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct GcsObject {
+    name: String,
+    time_deleted: Option<String>,
+    soft_delete_time: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct AzureListing {
+    blobs: AzureBlobs,
+    #[serde(default)]
+    next_marker: String,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct AzureBlobs {
+    blob: Vec<AzureBlob>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct AzureBlob {
+    name: String,
+    deleted: bool,
+    snapshot: String,
+    version_id: String,
+    is_current_version: bool,
+}
