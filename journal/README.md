@@ -54,6 +54,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 
 - [Other stores, and their contract](other-stores.md): one suite tests every store, nodes repeat its essential test, and uploads to every provider have a checksum.
 - [Bug 253](bug-253-a-proxys-404.md): a proxy's plain 404 passed for an absent object, and made every node exit. Its notice with an `ETag` still does (open).
+- [Bug 251](bug-251-console-understated-the-cost.md): the console's cost counted only the WALs' PUTs.
 - [Bug 241](bug-241-purge-on-a-bucket-with-versions.md): a purge was confirmed although the bucket kept old versions.
 - [Proving uploads by listings](proving-uploads.md): how checkpoints and compactions know their bucket (bug 26), and why a failover's checkpoint does not yet.
 - [Bug 254](bug-254-partial-answers.md): one failed key made a node repeat a whole bulk delete, and other answers that providers document.

@@ -62,10 +62,10 @@ test("the console", async (t) => {
     // A third of the load comes to this node, and the store takes 30 ms at least.
     await until(async () => Math.abs((await legend("Appends")) - 1000) < 200);
     await until(async () => (await legend("p50")) >= 30 && (await legend("WAL PUT p99")) >= 100);
-    // Fifty PUTs a second cost $650 a month, and the standby makes none.
-    await until(async () => Math.abs((await legend("The cluster's WALs")) - 3 * 650) < 300);
-    // Their receipts, about 28 a second, and their GETs add $450.
-    await until(async () => Math.abs((await legend("This node in all")) - 1100) < 150);
+    // Fifty PUTs a second cost $650 a month. Checkpoints, markers and checks add about $20.
+    // The standby makes next to no requests.
+    await until(async () => Math.abs((await legend("The cluster")) - 3 * 670) < 300);
+    await until(async () => Math.abs((await legend("This node in all")) - 670) < 150);
     await until(async () => (await page.locator("figure path[d*=L]").count()) === 9);
   });
 

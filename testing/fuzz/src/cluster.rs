@@ -16,7 +16,7 @@ use crate::{assert_travels, sequence};
 #[derive(Serialize, Deserialize)]
 pub enum ForkStep {
     Command(Command),
-    Beat(NodeEpoch, Duration, NodeReport),
+    Beat(NodeEpoch, Duration, Box<NodeReport>),
     Snapshot(Box<ClusterMap>),
     /// Does what the coordinator would.
     Plan,
@@ -29,9 +29,9 @@ pub fn run(input: &[u8]) -> Option<()> {
     for step in sequence(input) {
         match step {
             ForkStep::Command(command) => map.apply(command),
-            ForkStep::Beat(node, age, report) => {
-                drop(survey.insert(node, Heartbeat { age, report, ..Heartbeat::default() }))
-            }
+            ForkStep::Beat(node, age, report) => drop(
+                survey.insert(node, Heartbeat { age, report: *report, ..Heartbeat::default() }),
+            ),
             ForkStep::Snapshot(snapshot) => map = *snapshot,
             ForkStep::Plan => plan(&mut map, &survey),
         }

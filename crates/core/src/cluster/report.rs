@@ -44,6 +44,15 @@ pub struct NodeReport {
     pub last_step: Timestamp,
     /// The rings of the node's WAL, when it had that `durable` prefix or later.
     pub rings: Rings,
+    /// The node's requests to the main store, and to all log buckets. They are only shown to operators.
+    pub requests: [BilledRequests; 2],
+}
+
+/// How many requests a process has sent to a store, by their price. Deletions are free.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BilledRequests {
+    pub puts_and_lists: u64,
+    pub gets: u64,
 }
 
 impl NodeReport {

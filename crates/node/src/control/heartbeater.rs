@@ -98,6 +98,7 @@ impl Heartbeater {
             database_round_trip: round_trip.min(earlier_round_trip),
             last_step,
             rings: self.owner.wal.rings.current(),
+            requests: self.context.log_stores.billed_requests(),
         }
     }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use freshet_core::LogPosition;
-use freshet_core::cluster::{ClusterMap, FailingRequest, LogBucket, LogBuckets};
+use freshet_core::cluster::{BilledRequests, ClusterMap, FailingRequest, LogBucket, LogBuckets};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -138,6 +138,16 @@ impl LogStores {
             }
         }
         find(&self.main).await
+    }
+
+    /// The requests so far to the main store, and to all log buckets.
+    pub fn billed_requests(&self) -> [BilledRequests; 2] {
+        let mut of_logs = BilledRequests::default();
+        for requests in self.opened.lock().values().map(RetryingStore::billed_requests) {
+            of_logs.puts_and_lists += requests.puts_and_lists;
+            of_logs.gets += requests.gets;
+        }
+        [self.main.billed_requests(), of_logs]
     }
 
     /// [`RetryingStore::failing_requests`] of the main store and of each log bucket.

@@ -25,6 +25,7 @@ pub async fn overview(State(admin): State<AdminState>) -> Result<Json<Value>, Ap
             "sealed": member.sealed,
             "stalled": report.is_some_and(|report| report.stalled > WAL_STALLED_AFTER),
             "batches": report.map(|report| report.durable),
+            "requests": report.map(|report| report.requests),
         })
     });
     let loads: HashMap<_, _> = heartbeats

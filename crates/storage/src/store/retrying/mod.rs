@@ -1,5 +1,6 @@
 //! The retrying store, which adds retries, hedged reads and congestion control to a [`Store`].
 
+mod billed;
 mod congestion;
 mod error;
 mod failing;
@@ -16,11 +17,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_admission::Tenant;
-use freshet_core::cluster::FailingRequest;
+use freshet_core::cluster::{BilledRequests, FailingRequest};
 use freshet_host::{Host, Instant};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use self::billed::BilledStore;
 pub use self::congestion::LogCapacity;
 pub(crate) use self::congestion::Requesters;
 use self::congestion::{CongestionController, StoreRequest};
@@ -34,7 +36,7 @@ use crate::{Space, Store, StoreError, timing};
 /// A node's handle on the store, for requests of one priority class. Cheap to clone.
 #[derive(Clone)]
 pub struct RetryingStore {
-    store: Arc<dyn Store>,
+    store: Arc<BilledStore>,
     host: Host,
     priority: StorePriority,
     requesters: Requesters,
@@ -86,6 +88,7 @@ impl RetryingStore {
             last_latency: Duration::ZERO,
             hedge_after: timing::INITIAL_HEDGE_DELAY,
         };
+        let store = Arc::new(BilledStore::new(store));
         let controller = CongestionController::new(host.clone());
         let health = Arc::new(health.into());
         let failing = Arc::default();
@@ -110,6 +113,10 @@ impl RetryingStore {
 
     pub(crate) fn is_local(&self) -> bool {
         self.store.is_local()
+    }
+
+    pub(crate) fn billed_requests(&self) -> BilledRequests {
+        self.store.requests()
     }
 
     pub fn host(&self) -> &Host {

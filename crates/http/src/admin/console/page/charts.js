@@ -28,10 +28,12 @@ function ownCost(interval) {
   return cost(PRICES) - saving;
 }
 
-function walCost(interval) {
-  const putsPerS = [...interval.last.batches.keys()].map((epoch) => interval.walPutsPerS(epoch));
-  const price = logBuckets(interval) * EXPRESS_PRICES.put || PRICES.put;
-  return MONTH_S * price * sum(putsPerS);
+function clusterCost(interval) {
+  const ofStore = (epoch, prices, store) =>
+    interval.requestsPerS(epoch, store, "puts_and_lists") * prices.put +
+    interval.requestsPerS(epoch, store, "gets") * prices.get;
+  const ofNode = (epoch) => ofStore(epoch, PRICES, 0) + ofStore(epoch, EXPRESS_PRICES, 1);
+  return MONTH_S * sum([...interval.last.nodes.keys()].map(ofNode));
 }
 
 export const charts = [
@@ -52,7 +54,7 @@ export const charts = [
     ),
   ]),
   new Chart(byId("cost"), dollars, 10, [
-    line("The cluster's WALs", "blue", walCost),
+    line("The cluster", "blue", clusterCost),
     line("This node in all", "green", ownCost),
   ]),
 ];

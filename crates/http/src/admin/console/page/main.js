@@ -20,10 +20,10 @@ function announce(text, severity, isStale = false) {
 async function refresh() {
   const overview = await (await get("console/overview")).json();
   const metrics = new Metrics(await (await get("metrics")).text());
-  const batches = new Map(overview.nodes.map((node) => [node.epoch, node.batches ?? NaN]));
+  const nodes = new Map(overview.nodes.map((node) => [node.epoch, node]));
   // A new epoch may be a new process, whose counters have started again.
   samples = samples.filter(({ epoch }) => epoch === overview.node_epoch).slice(1 - SMOOTHING);
-  samples.push({ at: performance.now(), epoch: overview.node_epoch, metrics, batches });
+  samples.push({ at: performance.now(), epoch: overview.node_epoch, metrics, nodes });
 
   const interval = new Interval(samples[0], samples.at(-1));
   if (samples.length > 1) charts.forEach((chart) => chart.add(interval));

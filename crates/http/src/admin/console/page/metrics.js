@@ -53,7 +53,16 @@ export class Interval {
 
   // A node writes one object for each WAL batch, and its heartbeat says how many it has written.
   walPutsPerS(epoch) {
-    const [first, last] = [this.first, this.last].map((it) => it.batches.get(epoch));
+    return this.#growthPerS(epoch, (node) => node?.batches);
+  }
+
+  // Heartbeats also count the requests to the main store (0) and to log buckets (1).
+  requestsPerS(epoch, store, kind) {
+    return this.#growthPerS(epoch, (node) => node?.requests?.[store][kind]);
+  }
+
+  #growthPerS(epoch, read) {
+    const [first, last] = [this.first, this.last].map((it) => read(it.nodes.get(epoch)) ?? NaN);
     return Math.max(0, (last - first) / this.seconds || 0);
   }
 }
