@@ -23,7 +23,7 @@ use crate::{RetryingStore, StorePriority, Tag, Tagged, Unreadable, timing};
 
 /// A blank takes as much of a disk as an object of this size does.
 const DISK_BLOCK_BYTES: usize = 4 << 10;
-/// Trimmed objects that take less room together are left for the next lap.
+/// Trimmed objects that take less room together are left for the next lap, in a store that charges for PUTs.
 const WORTH_CLEARING_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -148,7 +148,8 @@ impl RingStore {
         };
         let objects = Vec::from_iter(self.tags[0].borrow().iter().filter_map(large));
         let bytes: usize = objects.iter().map(|(.., bytes)| bytes).sum();
-        if bytes < WORTH_CLEARING_BYTES || !self.buckets.recorded().is_empty() {
+        let is_worth_it = bytes >= WORTH_CLEARING_BYTES || self.bucket(0).store.is_local();
+        if !is_worth_it || !self.buckets.recorded().is_empty() {
             return;
         }
         let store = self.bucket(0).store.with_priority(StorePriority::GarbageCollection);
