@@ -61,3 +61,15 @@ A backup or a rebuild does that once more, to find the last adoptions. A recover
 - An address that led to an empty bucket for one round of reads made every key a hole, and stopped the shards until the retry. A new gap is now looked for twice.
 
 Three nodes of `070fa5e`, and three of `67822936` with and without log buckets, were killed under load while 2% of the PUTs were torn. A new node served all 58,420 acknowledged records in order (one run each).
+
+## An independent check
+
+Clients on three real nodes recorded 1.3 million acknowledged appends through about 65 faults, with one bucket, three, and a directory. No record was lost, moved or
+stored twice, and every stream was served within 5 s of a fault's end. [The promises](../testing/promises.md#docscommit-protocolmd) list the faults. It found three other things:
+
+- **`verify` panicked as it exited,** in 24 of 40 runs on a dead node's WAL, against none at `67822936`. A release build aborts on a panic. A reader lets its spare requests
+  linger on the store's threads, and those polled timers of the main runtime after its shutdown. `backup` and a node that leaves have the same threads. All three now leave
+  that runtime running until the process exits, and none of 40 runs panicked. Waiting for the requests would have delayed each exit.
+- **Blanks piled up for a log bucket that was down,** even those of deleted rings: 25,000 of them took 64 MB. They went first when the bucket returned, on 4,400 new connections.
+  Another bucket failed just then, and appends waited for 4.8 s.
+- **Carry stayed shed after a slow spell.** PUTs took 700 ms for 6 s, on a store without any limit. For the next 8 s, each of 89 batches of about 1 KB had only one copy.

@@ -16,6 +16,7 @@ use serde_json::json;
 
 use crate::cli::{OutputFormat, with_progress};
 use crate::flags::{LOCAL_SQL, LOCAL_STORE, Locations};
+use crate::runtime::run_until_exit;
 use crate::store::{self, StoreUser};
 use crate::{log_store, stall};
 
@@ -118,8 +119,11 @@ pub fn host_on_all_cores() -> anyhow::Result<Host> {
     Ok(Host::new(RealMachine::with_thread_pools(std::thread::available_parallelism()?.get())?))
 }
 
-#[tokio::main]
-pub async fn run(flags: BackupFlags) -> anyhow::Result<()> {
+pub fn run(flags: BackupFlags) -> anyhow::Result<()> {
+    run_until_exit(tokio::runtime::Runtime::new()?, run_command(flags))
+}
+
+async fn run_command(flags: BackupFlags) -> anyhow::Result<()> {
     let host = host_on_all_cores()?;
     let backups = flags.place.open(&host).await?;
     let output = flags.output;

@@ -13,6 +13,7 @@ mod log_store;
 mod logging;
 mod rebuild;
 mod restore;
+mod runtime;
 mod security;
 mod serve;
 mod stall;

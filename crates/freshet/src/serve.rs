@@ -15,6 +15,7 @@ use crate::bucket_name::database_addresses;
 use crate::flags::{Locations, ServeFlags};
 use crate::listen::{listen, use_all_allowed_files};
 use crate::log_store;
+use crate::runtime::run_until_exit;
 use crate::security::PortKind;
 use crate::store::{self, StoreUser};
 
@@ -25,10 +26,8 @@ pub fn run(flags: ServeFlags) -> anyhow::Result<()> {
         .thread_name("live")
         .enable_all()
         .build()?;
-    let outcome = runtime.block_on(run_node(flags));
     // No task that is still running holds acknowledged data, so none is waited for.
-    runtime.shutdown_background();
-    outcome
+    run_until_exit(runtime, run_node(flags))
 }
 
 async fn run_node(flags: ServeFlags) -> anyhow::Result<()> {

@@ -9,6 +9,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::flags::LocationFlags;
 use crate::log_store;
+use crate::runtime::run_until_exit;
 use crate::stall;
 use crate::store::{self, StoreUser};
 
@@ -23,8 +24,11 @@ pub struct VerifyFlags {
     json: bool,
 }
 
-#[tokio::main]
-pub async fn run(flags: VerifyFlags) -> anyhow::Result<()> {
+pub fn run(flags: VerifyFlags) -> anyhow::Result<()> {
+    run_until_exit(tokio::runtime::Runtime::new()?, verify(flags))
+}
+
+async fn verify(flags: VerifyFlags) -> anyhow::Result<()> {
     let locations = flags.locations.resolve()?;
     let (store, name) = store::open(&locations, StoreUser::Command).await?;
     let database = locations.open_database().await?;

@@ -146,6 +146,29 @@ async fn a_backup_under_load_restores_a_whole_cluster_and_one_deleted_prefix() -
     back_up_and_restore(Workload::new(200, 2_000, 15)).await
 }
 
+/// A reader of a WAL ends while its reads of slots that it no longer needs are under way.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_command_exits_cleanly_while_its_spare_reads_of_a_wal_are_unanswered() -> Result<()> {
+    let node_flags = vec!["--checkpoint-every=30s".to_owned()];
+    let mut cluster =
+        Cluster::start(ClusterOptions { nodes: 1, node_flags, ..Default::default() }).await?;
+    let client = Client::connect(cluster.state().urls()).await?;
+    let workload = Workload::new(1, 10, 20);
+    let stop = async {
+        workload.more_rounds().await?;
+        workload.is_stopped.store(true, SeqCst);
+        Ok(())
+    };
+    tokio::try_join!(stop, workload.write(&client))?;
+    cluster.kill(0).await?;
+    for _ in 0..6 {
+        let Output { status, stderr, .. } = cluster.run_command(&["verify"]).await?;
+        let said = String::from_utf8(stderr)?;
+        ensure!(status.success() && !said.contains("panicked"), "{status}: {said}");
+    }
+    cluster.stop().await
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "writes about 1 GB, for the figures in journal/backups.md"]
 async fn a_backup_of_a_gigabyte_under_load_restores_every_record() -> Result<()> {
