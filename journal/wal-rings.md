@@ -21,6 +21,19 @@ Both bugs have one cause. A free key says nothing: it is the same in the wrong b
 A throwaway prototype on three nodes gave 121 ms at the median and 173 at p99 with two objects, and 90 and 153 with one, each for about $2,000.
 Two objects are the default, since one object would be weaker than receipts against a forgotten write. [The protocol](../docs/commit-protocol.md) has a page of its own.
 
+Against `67822936`, alternating, with `freshet-lab bench steady --warm-up 25s --duration 15s -- --threads 2` in release builds on 32 cores:
+
+| | Before | Rings, at `2b921623` |
+|---|---|---|
+| One bucket: p50, ms | 202, 203, 202 | 121, 123, 122 |
+| p99, ms | 273, 271, 271 | 173, 174, 171 |
+| Requests a month | $3,430, $3,388, $3,397 | $2,005, $2,018, $2,025 |
+| Three log buckets at 200 batches a second: p50, ms | 33 | 12 |
+| p99, ms | 45, 44, 41 | 19, 24, 19 |
+| Requests a month | $10,687, $10,681, $10,678 | $6,131, $5,385, $5,395 |
+
+One of the runs with log buckets had a longest wait of 2.4 s, which was not traced. Their default is now 100 batches a second.
+
 ## Choices within it
 
 **The map names the rings, and not the epoch's row.** A trim point is useless without its ring. A column would have meant a migration in two databases, and
@@ -44,6 +57,15 @@ so it sends one PUT for each. A store that answers within an interval gets two, 
 the speed of a client that appends one record after another.
 
 **Carry prefers batches that have no second copy.** With the oldest first, batches of over 1 MiB would be carried again and again while their successors got no copy.
+
+## What failed
+
+- **Keeping the usual pace until the keys ran out.** On a store of 100 requests a second, writers used up their spare keys, stalled, and left appends unanswered. They now ration them.
+- **Blanks in groups.** Their bursts overran a store that allowed 1,000 PUTs in 20 s: 1,470 attempts in the class of recovery, and 1,120 to 1,220 in a class of their own. Smaller groups and
+  deeper cuts of the rate made it worse. Sent one by one, and in the log's class while that is throttled, they take 1,080 to 1,190. The log's cuts then got a tenth deeper.
+- **Trusting the WAL's lag to show that GETs hang.** An append needs no GET now, so such a node was sealed after 13 s, not 2. A busy writer now sends two probes a second.
+- **Leaving every trimmed object for the next lap.** A full disk stayed full. Clearing at each complete trim then hit busy writers on quick stores, so the writer must have stood still for a second.
+- **One channel for the protocol's whole state.** Each step woke four tasks, and the simulation's peak load took over 80% of the cores.
 
 ## What went
 

@@ -163,7 +163,7 @@ pub struct ServeFlags {
     max_record_size: usize,
 
     /// Write-ahead batches a second while busy. More lowers latency and raises the store's bill
-    /// [default: 50, and 200 with --log-store]
+    /// [default: 50, and 100 with --log-store]
     #[arg(long, env = "FRESHET_LOG_PUTS_PER_S", value_name = "N")]
     log_puts_per_s: Option<NonZeroU32>,
     /// Acknowledge an append once one write-ahead object holds it, and not two. It is quicker, but a
@@ -231,7 +231,7 @@ impl ServeFlags {
             (None, _) => format!("{scheme}://{clients}"),
         };
         let memory_bytes = self.memory.map_or_else(|| memory_limit_bytes() / 2, |size| size.0);
-        let default_log_puts_per_s = if self.log_store.is_empty() { 50 } else { 200 };
+        let default_log_puts_per_s = if self.log_store.is_empty() { 50 } else { 100 };
         let is_named_file =
             self.locations.sql.as_deref().and_then(freshet_meta::sqlite_path).is_some();
         Ok(NodeConfig {

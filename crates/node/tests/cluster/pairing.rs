@@ -323,10 +323,10 @@ async fn a_checkpoint_is_not_committed_if_the_bucket_is_swapped_for_its_put_alon
     upload.caught(1).await;
     rig.host.sleep(Duration::from_millis(10)).await;
 
-    faults.swap_store(empty_store());
+    faults.divert("runs/", empty_store());
     drop(upload);
     answer.caught(1).await;
-    faults.swap_store(rig.store.clone());
+    faults.divert("runs/", rig.store.clone());
     drop(answer);
     rig.until_trimmed().await;
     drop(node);

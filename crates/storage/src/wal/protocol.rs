@@ -155,6 +155,11 @@ impl WriterProtocol {
         slots.map(|slot| self.key(slot)).filter(move |key| self.unmade[bucket].contains(key))
     }
 
+    /// Whether any bucket needs a blank in `key`.
+    pub fn is_unmade(&self, key: RingKey) -> bool {
+        self.unmade.iter().any(|unmade| unmade.contains(&key))
+    }
+
     /// Notes that `key` has been read in `bucket`, after that had shown its claim or its cookie.
     pub fn note_ready(&mut self, bucket: usize, key: RingKey) {
         self.unmade[bucket].remove(&key);

@@ -113,10 +113,17 @@ impl RingStore {
                 matches!(contents, Contents::Open | Contents::Torn)
             };
             let tag = found.filter(is_open).map(|found| found.tag);
-            tags.send_modify(|tags| _ = tags.insert(key, KeyState { tag, object: None }));
-            Some(key)
+            Some((key, KeyState { tag, object: None }))
         };
-        Some(join_all(keys.iter().map(read_back)).await.into_iter().flatten().collect())
+        let found =
+            BTreeMap::from_iter(join_all(keys.iter().map(read_back)).await.into_iter().flatten());
+        // A log bucket may have been emptied since that look, and a late attempt have made a key anew.
+        if !bucket.is_intact().await {
+            return None;
+        }
+        let ready = found.keys().copied().collect();
+        tags.send_modify(|tags| tags.extend(found));
+        Some(ready)
     }
 
     /// Writes the object to all buckets. It has landed once a majority has taken it.

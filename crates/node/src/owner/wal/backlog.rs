@@ -95,9 +95,11 @@ impl CheckpointBacklog {
         }
     }
 
-    /// When the oldest waiting batch became durable, and the bytes of all that wait.
+    /// When the oldest waiting batch became durable, and the bytes of all that wait. Batches without
+    /// entries count only if there are no others, or an idle writer's would bring a checkpoint forward.
     pub fn waiting(&self) -> Option<(Instant, usize)> {
-        Some((self.waiting.front()?.durable_at, self.waiting_bytes))
+        let with_entries = self.waiting.iter().find(|batch| !batch.entries.is_empty());
+        Some((with_entries.or(self.waiting.front())?.durable_at, self.waiting_bytes))
     }
 
     /// Takes the oldest waiting batches, until they add up to `max_bytes` or more.

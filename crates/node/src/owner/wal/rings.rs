@@ -23,6 +23,8 @@ use crate::wait::until;
 
 /// How many keys beyond the window are made at first. The first append waits for the slowest of them.
 const FIRST_SPARE_KEYS: usize = 16;
+/// Stored blanks wait for their confirmation while the writer has this many spare keys for each.
+const SPARE_KEYS_PER_UNCONFIRMED: usize = 8;
 /// How many times as long as the next keys have taken the spare ones are made to last, at most.
 const LARGEST_RATION_MARGIN: f64 = 5.0;
 
@@ -30,7 +32,10 @@ pub(crate) struct WalRings {
     host: Host,
     pub(super) store: RingStore,
     window: u16,
-    protocol: watch::Sender<WriterProtocol>,
+    protocol: Mutex<WriterProtocol>,
+    /// Changes when a key is chosen that some bucket lacks.
+    keys_wanted: watch::Sender<()>,
+    milestones: watch::Sender<RingMilestones>,
     /// A node that has never been about to own a shard has no keys.
     is_wanted: watch::Sender<bool>,
     /// For each bucket, when it was asked for the oldest key that it is still making.
@@ -41,6 +46,15 @@ pub(crate) struct WalRings {
     pub(super) unblocked: Notify,
     /// The encoded [`Adoptions`] of this epoch's latest marker, which each object repeats.
     pub adoptions: Mutex<Bytes>,
+}
+
+/// What tasks wait for. It changes far less often than the protocol makes a step.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct RingMilestones {
+    has_keys: bool,
+    may_hold_records: bool,
+    oldest_ring: BatchNo,
+    final_trim: Option<BatchNo>,
 }
 
 impl WalRings {
@@ -60,7 +74,9 @@ impl WalRings {
             making_since: vec![None; store.bucket_count()].into(),
             store,
             window: keys.window,
-            protocol: watch::Sender::new(protocol),
+            protocol: protocol.into(),
+            keys_wanted: watch::Sender::default(),
+            milestones: watch::Sender::default(),
             is_wanted: watch::Sender::default(),
             fill_until: Mutex::default(),
             unblocked: Notify::new(),
@@ -70,24 +86,31 @@ impl WalRings {
 
     /// What to state beside a durable prefix or a trim point. Read that first, and this afterwards.
     pub fn current(&self) -> Rings {
-        self.protocol.borrow().rings().clone()
+        self.protocol.lock().rings().clone()
     }
 
     pub(super) fn read<T>(&self, read: impl FnOnce(&WriterProtocol) -> T) -> T {
-        read(&self.protocol.borrow())
+        read(&self.protocol.lock())
     }
 
     /// Makes a step of the protocol, and then chooses the keys that are due.
     pub(super) fn step<T>(&self, step: impl FnOnce(&mut WriterProtocol) -> T) -> T {
-        let mut outcome = None;
-        self.protocol.send_modify(|protocol| {
-            outcome = Some(step(protocol));
-            if self.store.damaged_ring() == Some(protocol.newest_ring()) {
-                protocol.leave_ring();
-            }
-            while protocol.choose_key().is_some() {}
-        });
-        outcome.expect("the step has been made")
+        let mut protocol = self.protocol.lock();
+        let outcome = step(&mut protocol);
+        if self.store.damaged_ring() == Some(protocol.newest_ring()) {
+            protocol.leave_ring();
+        }
+        while let Some((_, key)) = protocol.choose_key() {
+            self.keys_wanted.send_if_modified(|()| protocol.is_unmade(key));
+        }
+        let reached = RingMilestones {
+            has_keys: protocol.has_keys(),
+            may_hold_records: protocol.may_hold_records(),
+            oldest_ring: protocol.oldest_ring(),
+            final_trim: protocol.final_trim(),
+        };
+        self.milestones.send_if_modified(|it| std::mem::replace(it, reached) != reached);
+        outcome
     }
 
     /// Has the first keys made, since a shard is on its way.
@@ -97,7 +120,7 @@ impl WalRings {
 
     /// Waits until the writer has the keys for its next slot.
     pub async fn until_ready(&self) {
-        until(&self.protocol, |protocol| protocol.has_keys().then_some(())).await
+        until(&self.milestones, |it| it.has_keys.then_some(())).await
     }
 
     /// Puts blanks into new keys as they are chosen. Each bucket goes at its own pace.
@@ -109,35 +132,44 @@ impl WalRings {
     }
 
     /// Each blank is sent as soon as its key is chosen, so blanks keep the pace of the batches and come in no
-    /// bursts. Those that are stored meanwhile are confirmed together.
+    /// bursts. Their keys are confirmed in groups, each of which takes one look for the claim.
     async fn make_keys_until_lost(&self, bucket: usize) {
-        let mut protocols = self.protocol.subscribe();
-        let mut begun = BTreeMap::<RingKey, Instant>::new();
+        let mut wanted = self.keys_wanted.subscribe();
+        // Each key has the time since which it has been waiting for the store, unless it waits for its group.
+        let mut begun = BTreeMap::<RingKey, Option<Instant>>::new();
         let mut blanks = FuturesUnordered::new();
         let mut stored = Vec::new();
         let mut confirmation = FuturesUnordered::new();
-        let mut most = usize::from(self.window) + FIRST_SPARE_KEYS;
+        let mut is_starting = true;
         loop {
-            {
-                let protocol = protocols.borrow_and_update();
-                if protocol.has_keys() {
-                    most = usize::MAX;
-                }
+            let spare_keys = self.read(|protocol| {
+                is_starting &= !protocol.has_keys();
+                let first_keys = usize::from(self.window) + FIRST_SPARE_KEYS;
+                let most = if is_starting { first_keys } else { usize::MAX };
                 for key in protocol.unmade_keys(bucket).take(most) {
                     begun.entry(key).or_insert_with(|| {
                         blanks.push(self.store.put_blank(bucket, key).map(move |()| key));
-                        self.host.now()
+                        Some(self.host.now())
                     });
                 }
+                protocol.spare_keys() as usize
+            });
+            if confirmation.is_empty() && !stored.is_empty() {
+                // The first append needs nearly all of the first keys, so a part would only hold up the rest.
+                let is_due = match is_starting {
+                    true => blanks.is_empty() || self.has_first_window(&stored),
+                    false => stored.len() * SPARE_KEYS_PER_UNCONFIRMED >= spare_keys,
+                };
+                for key in &stored {
+                    begun.insert(*key, is_due.then(|| begun[key].unwrap_or(self.host.now())));
+                }
+                if is_due {
+                    let keys = std::mem::take(&mut stored);
+                    confirmation
+                        .push(async move { (self.store.confirm_keys(bucket, &keys).await, keys) });
+                }
             }
-            self.making_since.lock()[bucket] = begun.values().min().copied();
-            // The first append needs nearly all of the first keys, so a part of those would only hold up the rest.
-            let is_due = !stored.is_empty() && (most == usize::MAX || blanks.is_empty());
-            if is_due && confirmation.is_empty() {
-                let keys = std::mem::take(&mut stored);
-                confirmation
-                    .push(async move { (self.store.confirm_keys(bucket, &keys).await, keys) });
-            }
+            self.making_since.lock()[bucket] = begun.values().flatten().min().copied();
             tokio::select! {
                 biased;
                 Some(key) = blanks.next() => stored.push(key),
@@ -149,9 +181,15 @@ impl WalRings {
                         return;
                     }
                 }
-                () = protocols.changed() => {}
+                () = wanted.changed() => {}
             }
         }
+    }
+
+    /// Whether `keys` include all that slot 0 needs.
+    fn has_first_window(&self, keys: &[RingKey]) -> bool {
+        let needed = keys.iter().filter(|key| key.index <= self.window.into());
+        needed.count() > self.window.into()
     }
 
     /// The least time between two cuts, for the spare keys to outlast the wait for the next ones. The longer
@@ -185,7 +223,7 @@ impl WalRings {
     pub async fn clear_trimmed_forever(self: Arc<Self>) {
         let mut seen = BatchNo(0);
         loop {
-            seen = until(&self.protocol, |it| it.final_trim().filter(|&trim| trim > seen)).await;
+            seen = until(&self.milestones, |it| it.final_trim.filter(|&trim| trim > seen)).await;
             self.host.sleep(CLEAR_RING_AFTER).await;
             if self.read(WriterProtocol::final_trim) == Some(seen) {
                 self.store.clear_trimmed(seen).await;
@@ -200,7 +238,7 @@ impl WalRings {
 
     /// Waits until some key may hold a record.
     pub async fn until_holding_records(&self) {
-        until(&self.protocol, |protocol| protocol.may_hold_records().then_some(())).await
+        until(&self.milestones, |it| it.may_hold_records.then_some(())).await
     }
 
     /// Begins a new ring, and waits until the earlier ones have been deleted. A trimmed record otherwise
@@ -217,7 +255,7 @@ impl WalRings {
 
     /// Waits until no ring is left that begins before `slot`, and returns the first slot of the oldest.
     pub async fn until_deleted_before(&self, slot: BatchNo) -> BatchNo {
-        until(&self.protocol, |it| Some(it.oldest_ring()).filter(|&oldest| oldest >= slot)).await
+        until(&self.milestones, |it| Some(it.oldest_ring).filter(|&oldest| oldest >= slot)).await
     }
 
     pub(super) fn fill_until(&self) -> BatchNo {
