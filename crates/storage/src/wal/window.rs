@@ -6,7 +6,11 @@ use bytes::Bytes;
 use freshet_core::{BatchNo, NodeEpoch};
 
 use super::object::SlotObject;
-use super::protocol::WriterProtocol;
+use super::protocol::{PendingBatch, WriterProtocol};
+
+/// A batch up to this size gets its second copy however short of bandwidth the store seems. That takes
+/// little more than the request which would have to state the batch otherwise.
+const ALWAYS_COPIED_BYTES: usize = 2 << 10;
 
 pub struct WalWindow {
     node: NodeEpoch,
@@ -41,7 +45,9 @@ impl WalWindow {
     /// Whether the limits on carry let an object carry `batch`, if it carries no other.
     pub fn can_carry(&self, batch: BatchNo) -> bool {
         let frame = &self.frames[&batch];
-        frame.is_empty || self.carry_batches > 0 && frame.bytes.len() <= self.carry_bytes
+        frame.bytes.len() <= ALWAYS_COPIED_BYTES.min(self.carry_bytes)
+            || frame.is_empty
+            || self.carry_batches > 0 && frame.bytes.len() <= self.carry_bytes
     }
 
     /// Cuts the next slot for the batch with this `frame`, and makes its object. With `rescue`, that
@@ -72,15 +78,17 @@ impl WalWindow {
         let mut batches = Vec::from_iter(protocol.worth_carrying());
         batches.sort_by_key(|batch| (Some(batch.number) != rescued, batch.is_carried));
         let (mut bytes_left, mut batches_left) = (self.carry_bytes, self.carry_batches);
-        let takes = |&batch: &BatchNo| {
-            let BatchFrame { bytes, is_empty } = &self.frames[&batch];
-            let fits = Some(batch) == rescued || bytes.len() <= bytes_left && batches_left > 0;
+        let takes = |batch: &&PendingBatch| {
+            let BatchFrame { bytes, is_empty } = &self.frames[&batch.number];
+            let is_cheap = !batch.is_carried && bytes.len() <= ALWAYS_COPIED_BYTES;
+            let fits = Some(batch.number) == rescued
+                || bytes.len() <= bytes_left && (batches_left > 0 || is_cheap);
             if fits && !is_empty {
                 bytes_left = bytes_left.saturating_sub(bytes.len());
                 batches_left = batches_left.saturating_sub(1);
             }
             fits || *is_empty
         };
-        batches.iter().map(|batch| batch.number).filter(takes).collect()
+        batches.iter().filter(takes).map(|batch| batch.number).collect()
     }
 }

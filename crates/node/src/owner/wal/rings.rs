@@ -11,18 +11,20 @@ use freshet_host::{Host, Instant, watch};
 use freshet_storage::keys::WalKeys;
 use freshet_storage::markers::Adoptions;
 use freshet_storage::wal::{RingStore, WalBuckets, WriterProtocol};
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::context::NodeContext;
-use crate::timing::owner::{CLEAR_RING_AFTER, USUAL_KEY_MAKING};
+use crate::timing::owner::{CLEAR_RING_AFTER, KEY_GROUP_WAIT, USUAL_KEY_MAKING};
 use crate::wait::until;
 
 /// How many keys beyond the window are made at first. The first append waits for the slowest of them.
 const FIRST_SPARE_KEYS: usize = 16;
+/// More than a writer chooses ahead. It bounds what piles up for a bucket that is down.
+const MOST_KEYS_IN_MAKING: usize = 512;
 /// Stored blanks wait for their confirmation while the writer has this many spare keys for each.
 const SPARE_KEYS_PER_UNCONFIRMED: usize = 8;
 /// How many times as long as the next keys have taken the spare ones are made to last, at most.
@@ -141,12 +143,16 @@ impl WalRings {
         let mut stored = Vec::new();
         let mut confirmation = FuturesUnordered::new();
         let mut is_starting = true;
+        let mut group_due_at = None;
         loop {
             let spare_keys = self.read(|protocol| {
                 is_starting &= !protocol.has_keys();
                 let first_keys = usize::from(self.window) + FIRST_SPARE_KEYS;
                 let most = if is_starting { first_keys } else { usize::MAX };
                 for key in protocol.unmade_keys(bucket).take(most) {
+                    if begun.len() >= MOST_KEYS_IN_MAKING {
+                        break;
+                    }
                     begun.entry(key).or_insert_with(|| {
                         blanks.push(self.store.put_blank(bucket, key).map(move |()| key));
                         Some(self.host.now())
@@ -155,21 +161,28 @@ impl WalRings {
                 protocol.spare_keys() as usize
             });
             if confirmation.is_empty() && !stored.is_empty() {
+                let due_at = *group_due_at.get_or_insert(self.host.now() + KEY_GROUP_WAIT);
                 // The first append needs nearly all of the first keys, so a part would only hold up the rest.
                 let is_due = match is_starting {
                     true => blanks.is_empty() || self.has_first_window(&stored),
-                    false => stored.len() * SPARE_KEYS_PER_UNCONFIRMED >= spare_keys,
+                    false => {
+                        stored.len() * SPARE_KEYS_PER_UNCONFIRMED >= spare_keys
+                            || due_at <= self.host.now()
+                    }
                 };
                 for key in &stored {
                     begun.insert(*key, is_due.then(|| begun[key].unwrap_or(self.host.now())));
                 }
                 if is_due {
+                    group_due_at = None;
                     let keys = std::mem::take(&mut stored);
                     confirmation
                         .push(async move { (self.store.confirm_keys(bucket, &keys).await, keys) });
                 }
             }
             self.making_since.lock()[bucket] = begun.values().flatten().min().copied();
+            let timer =
+                OptionFuture::from(group_due_at.map(|at| self.host.sleep(at - self.host.now())));
             tokio::select! {
                 biased;
                 Some(key) = blanks.next() => stored.push(key),
@@ -182,6 +195,7 @@ impl WalRings {
                     }
                 }
                 () = wanted.changed() => {}
+                Some(()) = timer, if !is_starting => {}
             }
         }
     }
