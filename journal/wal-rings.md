@@ -52,8 +52,8 @@ The same is done each hour, busy or not. That costs a busy writer 0.6% more PUTs
 **Empty batches need two objects too.** If one object were enough for them, later objects would stop carrying them, and its loss would be a gap in front of real records.
 So an idle WAL ends in one or two empty batches that are not durable, and nothing may wait for those: not a flush, and not a feed's floor.
 
-**When the second object is sent.** At once if nobody was waiting for an earlier batch, and otherwise with the next batch. A busy writer on S3 always has a batch waiting,
-so it sends one PUT for each. A store that answers within an interval gets two, as it did with receipts. Waiting for the next interval there would have halved
+**When the second object is sent.** At once if nobody was waiting for an earlier batch and no appends have overlapped lately, and otherwise with the next batch. A busy writer on S3 always has a batch waiting,
+so it sends one PUT for each. A store that answers within a quarter of an interval gets two, as it did with receipts. Waiting for the next interval there would have halved
 the speed of a client that appends one record after another.
 
 **Carry prefers batches that have no second copy.** With the oldest first, batches of over 1 MiB would be carried again and again while their successors got no copy.
@@ -77,4 +77,4 @@ routine progress reports and the filling of their keys, and the deletion of each
 - A first lap has a PUT and a GET more for each batch, and a GET of the claim for each group of blanks. So has every lap during an outage of the database.
 - A lone append is three PUTs: its own, the second object, and the idle batch.
 - A writer keeps up to a lap of trimmed objects in the store.
-- A batch is carried until two objects have landed, and not one.
+- A batch is carried until two objects have landed, and not one. To save most of that, one that has landed and has been sent three times is left out of the next two objects.

@@ -274,6 +274,11 @@ impl WriterProtocol {
         self.pending.len() + usize::from(keeps_last_slot) < self.shape.window.into()
     }
 
+    /// Whether the next slot is the window's last, which must state the whole landed prefix.
+    pub fn is_at_last_slot(&self) -> bool {
+        self.pending.len() + 1 >= self.shape.window.into()
+    }
+
     pub fn may_cut(&self) -> bool {
         self.has_room() && self.has_keys()
     }

@@ -194,7 +194,8 @@ impl WalRings {
                         return;
                     }
                 }
-                () = wanted.changed() => {}
+                // With several blanks on their way, the next of those ends soon enough.
+                () = wanted.changed(), if blanks.len() < 2 => {}
                 Some(()) = timer, if !is_starting => {}
             }
         }

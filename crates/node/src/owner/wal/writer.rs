@@ -31,6 +31,8 @@ use crate::timing::owner::{
 /// A writer that has cut this many batches without being idle is likely to keep to its schedule, and
 /// tells its relays of it.
 const STEADY_AFTER_CUTS: u32 = 32;
+/// For how many intervals a writer expects more appends, once two have overlapped.
+const CROWDED_FOR_CUTS: u32 = 16;
 
 /// Writes the WAL until it can take no more: it has been fenced, or its window is stuck.
 /// `on_durable` is called for each entry, in order, just before the entry is acknowledged.
@@ -55,6 +57,7 @@ pub(crate) async fn run_writer(
         busy_cuts: 0,
         last_cut: now,
         is_last_batch_lone: false,
+        crowded_until: now,
         lacks_keys_since: None,
         last_rescue: now,
         lag_limit: LagLimit::default(),
@@ -77,9 +80,11 @@ struct WalWriter<'a, F> {
     /// How many batches have been cut since one was last due with nothing in it.
     busy_cuts: u32,
     last_cut: Instant,
-    /// Whether the last batch was cut while nobody waited for another. No further batch is likely to
-    /// come and carry it then.
+    /// Whether the last batch was cut while nobody waited for another, and no further batch is likely
+    /// to come and carry it soon.
     is_last_batch_lone: bool,
+    /// Until when appends count as overlapping, so that each batch can wait for the next to carry it.
+    crowded_until: Instant,
     /// Since when an append has been waiting for a slot whose keys are not ready.
     lacks_keys_since: Option<Instant>,
     /// When the oldest batch in flight was last sent again regardless of the limits on carry.
@@ -291,7 +296,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             host.note(Event::BatchHedged);
         }
         self.last_cut = now;
-        self.is_last_batch_lone = !is_awaited;
+        self.is_last_batch_lone = !is_awaited && now >= self.crowded_until;
         // A batch that is too large to be carried is sent again each time that its age doubles.
         let is_overdue = |since: Instant| {
             now - self.last_rescue.max(since) >= hedge_after.max(self.last_rescue - since)
@@ -341,6 +346,12 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             self.lag_limit.note_durable(host.now(), cut_at, batch.entry_bytes);
             if batch.number < object.cut.slot {
                 host.note(Event::BatchCarried);
+            }
+            // An append has come while this batch was on its way. That does not count on a store which is
+            // far quicker than the schedule, where a wait for the next batch would be most of the latency.
+            let interval = self.schedule.interval;
+            if !batch.is_empty() && (host.now() - cut_at) * 4 > interval && self.wal.has_work() {
+                self.crowded_until = host.now() + interval * CROWDED_FOR_CUTS;
             }
             self.landed.push_back((cut_at, batch));
         }
