@@ -607,10 +607,10 @@ mod tests {
         let mut map = after(&[1, 2]);
         let bytes = map.to_bytes();
         let without = |version, missing| [&[version], &bytes[1..bytes.len() - missing]].concat();
-        assert_eq!(ClusterMap::from_bytes(&without(13, 2)).as_ref(), Ok(&map));
+        assert_eq!(ClusterMap::from_bytes(&without(13, 3)).as_ref(), Ok(&map));
         map.require_ref_repair(HashRange::ALL);
         // The time takes eight bytes, and each other field one.
-        assert_eq!(ClusterMap::from_bytes(&without(8, 14)), Ok(map));
+        assert_eq!(ClusterMap::from_bytes(&without(8, 15)), Ok(map));
     }
 
     #[test]
