@@ -58,6 +58,11 @@ impl DamageTracker {
         match self.shards.get(&(shard.id(), epoch)) {
             Some(damage) if now < damage.retry_at => Tiered { after: damage.through },
             _ if shard.loss_accepted_in().is_some_and(|then| then < epoch) => Salvage,
+            // The salvage begins in the next epoch. No retry could clear the map's damage before
+            // that, so one that succeeded would be repeated without a pause.
+            known if shard.loss_accepted_in().is_some() => {
+                Tiered { after: known.and_then(|damage| damage.through) }
+            }
             None if shard.damage.is_none() => Tiered { after: None },
             _ => Retry,
         }
