@@ -47,4 +47,7 @@ So an erasure is logged once more at its end, and records from the backup's own 
 **The tests** are in [`erased_in_backups.rs`](../crates/node/tests/cluster/erased_in_backups.rs). With real processes, they are `an_erased_user_comes_back_only_on_request_and_can_then_be_erased_with_the_forks` and the two that end in `…_restored_and_then_erased`.
 
 **An independent check.** A whole restore that was killed 22 times, names that were used again just after an erasure with clocks 2 s apart, closed and trimmed forks, tenants' tokens and 4,000 erasures in 10 s all gave the right streams.
-It found bugs [270](bug-270-killed-restore-and-an-erasure.md) and [271](bug-271-late-erasure-hides-newer-streams.md). If the log is deleted, or trimmed past the backup, a restore revives streams without a warning. A feed of all streams shows the log, which listings hide.
+It found bugs [270](bug-270-killed-restore-and-an-erasure.md) and [271](bug-271-late-erasure-hides-newer-streams.md). A feed of all streams shows the log, which listings hide.
+
+It also found that a restore revived streams without a warning if the log was trimmed past the backup. A restore now fails if the cluster's log, or the latest backup's, begins after the end of its own backup's. That takes no further call.
+A deleted log still goes unnoticed, since it looks like that of a cluster which has erased nothing. So does a trim in another cluster's log that stays below that number.

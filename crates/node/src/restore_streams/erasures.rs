@@ -25,7 +25,7 @@ impl<'a> ErasureWatch<'a> {
     ) -> Result<Self, Error> {
         let known = KnownErasures::read(reader).await?;
         known.add_later_backup(backups).await?;
-        let end = known.add_log(seed, |from| read_log(send, from)).await?;
+        let end = known.add_log(seed, |from| read_log(&known, send, from)).await?;
         Ok(Self { known, seed, end: Mutex::new(end) })
     }
 
@@ -35,16 +35,18 @@ impl<'a> ErasureWatch<'a> {
         send: &impl AsyncFn(Vec<ConditionalItem>) -> Result<Vec<ItemOutcome>, Error>,
     ) -> Result<(), Error> {
         let from = *self.end.lock();
-        let reached = self.known.add_log_from(self.seed, from, |from| read_log(send, from)).await?;
+        let read = |from| read_log(&self.known, send, from);
+        let reached = self.known.add_log_from(self.seed, from, read).await?;
         let mut end = self.end.lock();
         *end = reached.max(*end);
         Ok(())
     }
 }
 
-/// The log's first records from this number on. It steps over those that are trimmed, or whose loss an operator
-/// has accepted.
+/// The log's first records from this number on. It steps over trimmed records from before the backup, and those
+/// whose loss an operator has accepted.
 async fn read_log<Error: From<BackupError>>(
+    known: &KnownErasures<'_>,
     send: &impl AsyncFn(Vec<ConditionalItem>) -> Result<Vec<ItemOutcome>, Error>,
     mut from: Seq,
 ) -> Result<Vec<Span>, Error> {
@@ -53,7 +55,11 @@ async fn read_log<Error: From<BackupError>>(
         match send(vec![item.into()]).await?.remove(0) {
             Ok(Ok(Answer::Read(chunk))) => return Ok(chunk.spans),
             Ok(Err(Refusal::NotFound | Refusal::BeyondTail { .. })) => return Ok(Vec::new()),
-            Ok(Err(Refusal::Trimmed { first: next } | Refusal::Lost { next, .. })) => from = next,
+            Ok(Err(Refusal::Trimmed { first })) => {
+                known.check_trim(first)?;
+                from = first;
+            }
+            Ok(Err(Refusal::Lost { next, .. })) => from = next,
             Ok(Ok(other)) => break format!("the cluster answered with {other:?}"),
             Ok(Err(refusal)) => break refusal.to_string(),
             Err(Rejection(why)) => break why,

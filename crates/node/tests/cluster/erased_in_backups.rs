@@ -9,7 +9,7 @@ use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Refusal};
 use freshet_core::{Seq, StreamName, erasure_log};
 use freshet_node::{Node, StreamOutcome, StreamSelection};
-use freshet_storage::backup::{Backup, BackupError, ErasedStreams};
+use freshet_storage::backup::{Backup, BackupError, ErasedStreams, LeftOut};
 
 use crate::backups::Vault;
 use crate::erasure::purge;
@@ -110,6 +110,36 @@ async fn a_stream_that_has_used_an_erased_name_again_is_restored() {
             node.call(erasure_log::name(), Op::Trim { before: Seq(2) }).await.unwrap();
         }
         assert_eq!(restore_all(node, (&vault, &backup)).await, ["users/5/chat"]);
+        assert_eq!(live(node).await, ["users/4/chat"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_refuses_a_log_of_erasures_that_is_trimmed_past_its_backup() {
+    // The backup has the log's first two records.
+    for before in [Seq(3), Seq(4)] {
+        let rig = Rig::new();
+        let node = &rig.start(1).await[0];
+        write(node, &["users/4/chat", "users/5/chat"]).await;
+        erase(node, "users/5/").await;
+        let vault = Vault::of(&rig);
+        let backup = vault.take().await;
+        erase(node, "users/4/").await;
+        node.call(erasure_log::name(), Op::Trim { before }).await.unwrap();
+
+        let send = async |items| Ok(send(node, items).await);
+        let refused = restore_through(send, node, (&vault, &backup), <_>::default()).await;
+        assert!(matches!(refused, Err(BackupError::TrimmedErasures)), "{refused:?}");
+        assert_eq!(live(node).await, [""; 0]);
+
+        rig.host.sleep(Duration::from_secs(60)).await;
+        let later = vault.take().await;
+        let refused = LeftOut::find(&vault.backups, &backup).await;
+        assert!(matches!(refused, Err(BackupError::TrimmedErasures)), "{refused:?}");
+        assert_eq!(restore_all(node, (&vault, &later)).await, [""; 0]);
+
+        let all = StreamSelection { erased: ErasedStreams::Include, ..StreamSelection::default() };
+        restore(node, (&vault, &backup), all).await;
         assert_eq!(live(node).await, ["users/4/chat"]);
     }
 }

@@ -61,7 +61,8 @@ impl<'a> KnownErasures<'a> {
         let mut listed = store.keys_in(keys::BACKUPS).await;
         while let Some(key) = listed.pop_if(|key| *key > own) {
             match self.add_backup(store, &key).await {
-                added @ (Ok(()) | Err(BackupError::Unavailable(_))) => return added,
+                added @ (Ok(())
+                | Err(BackupError::Unavailable(_) | BackupError::TrimmedErasures)) => return added,
                 Err(error) => tracing::warn!(key, %error, "passing over the erasures in a backup"),
             }
         }
@@ -72,7 +73,16 @@ impl<'a> KnownErasures<'a> {
         let backup = store.read_listed(key).await?.ok_or(BackupError::NoBackup)?;
         let reader = BackupReader::new(store, &backup);
         let log = SavedLog::open(&reader).await?;
+        self.check_trim(log.stream.head.first)?;
         self.add_log(reader.seed, |from| log.read(from)).await.map(drop)
+    }
+
+    /// Fails if a later copy of the log, which is trimmed before `first`, has lost records that the backup lacks.
+    pub fn check_trim(&self, first: Seq) -> Result<(), BackupError> {
+        if first > self.own_log.stream.head.next {
+            return Err(BackupError::TrimmedErasures);
+        }
+        Ok(())
     }
 
     /// Adds the records that a cluster's log has, and the backup lacks. `read` gives the first of them from a

@@ -63,6 +63,12 @@ pub enum BackupError {
          --include-erased, and repeat the erasures"
     )]
     UnknownErasures(String),
+    #[error(
+        "cannot tell what has been erased since the backup, because _freshet/erasures has been \
+         trimmed past it. Restore a later backup, or restore with --include-erased and repeat the \
+         erasures"
+    )]
+    TrimmedErasures,
     #[error("a prune has begun meanwhile; run this again")]
     Pruning,
     #[error(transparent)]
