@@ -42,10 +42,25 @@ pub async fn erase_page(
     after: Option<StreamName>,
 ) -> Result<ErasedPage, Error> {
     let query = [("prefix", prefix), ("after", after.as_ref().map_or("", StreamName::as_str))];
-    let ErasurePlan { streams, next_after } =
-        call(cluster, Resend::Always, Method::GET, "/v1/erase", &query).await?;
+    let get_plan =
+        || call::<ErasurePlan>(cluster, Resend::Always, Method::GET, "/v1/erase", &query);
+    let mut plan = get_plan().await?;
+    if plan.planned.is_some() {
+        // The prefix is logged before the page is found. So a running restore either sees that record, or has
+        // written its stream in time for the page.
+        erase_planned(cluster, ErasurePlan { streams: Vec::new(), ..plan }).await?;
+        plan = get_plan().await?;
+    }
+    erase_planned(cluster, plan).await
+}
+
+async fn erase_planned(
+    cluster: &ClusterHandle,
+    ErasurePlan { streams, planned, next_after }: ErasurePlan,
+) -> Result<ErasedPage, Error> {
     let roots = serde_json::to_vec(&streams).expect("they are plain data");
-    let path = format!("/v1/erase?planned={}", utf8_percent_encode(prefix, NON_ALPHANUMERIC));
+    let planned = planned.map(String::from).unwrap_or_default();
+    let path = format!("/v1/erase?planned={}", utf8_percent_encode(&planned, NON_ALPHANUMERIC));
     match cluster.call_any(Resend::Always, Method::POST, &path, roots.into()).await {
         Ok(erased) => Ok(ErasedPage { next_after, ..erased }),
         Err(failure) => Err(if failure.in_doubt { Error::UNKNOWN } else { failure.error }),

@@ -35,8 +35,36 @@ pub struct Relative {
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct ErasurePlan {
     pub streams: Vec<ErasureRoot>,
+    /// To be sent with the streams' erasure. Only the first page has it.
+    #[cfg_attr(feature = "schema", schemars(with = "Option<String>"))]
+    pub planned: Option<PlannedPrefix>,
     /// The page is complete up to this name. `None` at the end.
     pub next_after: Option<StreamName>,
+}
+
+/// The prefix of a plan, with the end that the [erasure log](crate::erasure_log) had once the plan was made.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct PlannedPrefix {
+    pub prefix: String,
+    pub log_end: Seq,
+}
+
+impl From<PlannedPrefix> for String {
+    fn from(PlannedPrefix { prefix, log_end: Seq(log_end) }: PlannedPrefix) -> Self {
+        format!("{log_end}:{prefix}")
+    }
+}
+
+impl TryFrom<String> for PlannedPrefix {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let advice = "give planned as the plan has it";
+        let (log_end, prefix) =
+            text.split_once(':').filter(|(_, it)| !it.is_empty()).ok_or(advice)?;
+        Ok(Self { prefix: prefix.into(), log_end: Seq(log_end.parse().or(Err(advice))?) })
+    }
 }
 
 /// Why a prefix cannot be erased.

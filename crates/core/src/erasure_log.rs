@@ -2,10 +2,11 @@
 //!
 //! Each record is a row of [`ErasureMark`]s. A mark stands for a name or a prefix that a client has asked to
 //! erase, whether or not a stream had it then: a backup may have streams that were deleted before the erasure.
+//! Or it stands for one stream, whose name a newer stream may have taken.
 
 use sha2::{Digest, Sha256};
 
-use crate::{HashSeed, StreamName};
+use crate::{HashSeed, StreamId, StreamName, stand_in};
 
 pub const NAME: &str = "_freshet/erasures";
 
@@ -13,13 +14,19 @@ pub fn name() -> StreamName {
     StreamName::new(NAME).expect("it is a constant")
 }
 
-/// A keyed hash of a name, or of a prefix that ends in `/`. So the log keeps no name of what it has erased.
+/// A keyed hash of a name, a stream, or a prefix that ends in `/`. So the log keeps no name of what it has erased.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ErasureMark(pub [u8; 16]);
 
 impl ErasureMark {
     pub fn of_name(seed: HashSeed, name: &StreamName) -> Self {
         Self::new(seed, name.as_str())
+    }
+
+    /// The mark of one stream or stand-in, and of no other with its name.
+    pub fn of_stream(seed: HashSeed, name: &StreamName, id: StreamId) -> Self {
+        // A plan may know only as much of a long name as its stand-in's name has.
+        Self::new(seed, &format!("{}\0{id}", stand_in::name_for(name, seed)))
     }
 
     /// The marks for all names [within](StreamName::is_within) `prefix`.

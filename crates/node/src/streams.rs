@@ -1,6 +1,8 @@
 //! The streams of the cluster, as one tenant uses them through this node.
 
-use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot, PrefixError, RestoredFork};
+use freshet_core::erasure::{
+    ErasedPage, ErasurePlan, ErasureRoot, PlannedPrefix, PrefixError, RestoredFork,
+};
 use freshet_core::erasure_log;
 use freshet_core::feed::{Assignment, CommitRequest, FeedError, FeedQuery, FeedStart};
 use freshet_core::listing::{ListPage, NameRange};
@@ -106,11 +108,11 @@ impl<'a> Streams<'a> {
     }
 
     /// [Erases](Self::erase) these very streams, and so no later ones, however late it is called. If they
-    /// were `planned` for a prefix, restores take all of that prefix for erased.
+    /// were `planned` for a prefix, restores take all of that prefix for erased by the first such call.
     pub async fn erase_roots(
         self,
         roots: Vec<ErasureRoot>,
-        planned: Option<&str>,
+        planned: Option<&PlannedPrefix>,
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, Refusal> {
         let erasure = self.erasure(may_delete);
@@ -179,9 +181,16 @@ impl<'a> Streams<'a> {
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, PrefixError> {
         let this = self.for_steps();
-        let ErasurePlan { streams, next_after } =
+        if after.is_none() {
+            // The prefix is logged before the page is found. So a running restore either sees that record, or has
+            // written its stream in time for the page.
+            let planned = this.plan_erasure_of_segments(prefix, None).await?.planned;
+            this.erase_roots(Vec::new(), planned.as_ref(), may_delete).await?;
+        }
+        let ErasurePlan { streams, planned, next_after } =
             this.plan_erasure_of_segments(prefix, after).await?;
-        Ok(ErasedPage { next_after, ..this.erase_roots(streams, Some(prefix), may_delete).await? })
+        let erased = this.erase_roots(streams, planned.as_ref(), may_delete).await?;
+        Ok(ErasedPage { next_after, ..erased })
     }
 
     /// A handle whose calls all have the deadline of a request that begins now.

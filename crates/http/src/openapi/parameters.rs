@@ -28,7 +28,7 @@ const QUERY: &[Definition] = &[
     ("before", Offset, "Trim the records before this offset, and keep the stream."),
     ("stream", Text, "The name of one stream."),
     ("prefix", Text, "What the names begin with. A token must cover all such names."),
-    ("planned", Text, "The prefix in whose plan the streams of the body were."),
+    ("planned", Text, "The `planned` of the page that had the streams of the body."),
     ("after", Text, "The `next_after` of the page before."),
     ("limit", Limit, "The most records in a read, or streams in a page, which has at most 1,000."),
 ];

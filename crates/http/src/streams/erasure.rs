@@ -3,7 +3,9 @@
 
 use freshet_admission::cost;
 use freshet_core::batch::Bounded;
-use freshet_core::erasure::{ErasureRoot, ForksPage, PrefixError, Relative, RestoredFork};
+use freshet_core::erasure::{
+    ErasureRoot, ForksPage, PlannedPrefix, PrefixError, Relative, RestoredFork,
+};
 use freshet_core::listing::MAX_LIMIT;
 use freshet_core::stream::fork::ForkRef;
 use freshet_core::{StreamId, StreamName};
@@ -40,7 +42,7 @@ pub enum ErasureRequest {
     /// The body lists the streams, each with its ID.
     EraseRoots {
         /// The prefix in whose plan they were.
-        planned: Option<String>,
+        planned: Option<PlannedPrefix>,
     },
     /// The body lists restored forks.
     LinkForks,
@@ -70,7 +72,9 @@ impl ErasureRequest {
     pub fn parse_erase(head: &Parts, access: &Access) -> Result<Self, ApiError> {
         match parameters(head, ["stream", "prefix", "after", "planned"])? {
             [None, None, None, planned] => {
-                planned.iter().try_for_each(|prefix| access.may_erase(prefix))?;
+                let planned = planned.map(PlannedPrefix::try_from).transpose();
+                let planned = planned.map_err(ApiError::bad_request)?;
+                planned.iter().try_for_each(|it| access.may_erase(&it.prefix))?;
                 Ok(Self::EraseRoots { planned })
             }
             [Some(stream), None, None, None] => {
@@ -146,7 +150,7 @@ impl ErasureRequest {
                 respond_with(&plan.map_err(prefix_error)?, context)
             }
             Self::EraseRoots { planned } => {
-                let erased = streams.erase_roots(roots, planned.as_deref(), &may_delete).await?;
+                let erased = streams.erase_roots(roots, planned.as_ref(), &may_delete).await?;
                 respond_with(&erased, context)
             }
             Self::LinkForks => {

@@ -22,7 +22,7 @@ use freshet_core::stream::{
     Answer, Change, Context, Expiry, Op, ProducerId, StreamUsage, due_expiry_change,
     due_retention_trim,
 };
-use freshet_core::{HashSeed, Record, StreamName, Timestamp, erasure_log};
+use freshet_core::{HashSeed, Record, StreamId, StreamName, Timestamp, erasure_log};
 use freshet_storage::backup::{
     Ancestry, Backup, BackupError, BackupReader, BackupStore, ErasedStreams, SavedStream, Spool,
 };
@@ -121,7 +121,8 @@ impl StreamSelection {
 struct RestoringStream {
     copy: StreamCopy,
     /// The names besides its old one whose erasure covers it: its new one, and its ancestors' old and new ones.
-    other_names: BTreeSet<StreamName>,
+    /// Each has its stream's ID in the backup.
+    other_names: BTreeSet<(StreamName, StreamId)>,
     /// The new names of the ancestors to which it has yet to be linked.
     unlinked: Vec<StreamName>,
 }
@@ -281,8 +282,9 @@ where
             let selected = Some(name).filter(|it| it.as_str().starts_with(&self.selection.prefix));
             selected.and_then(|it| self.selection.new_name(it).ok()).unwrap_or_else(|| name.clone())
         };
-        let unlinked = Vec::from_iter(other_names.iter().map(renamed));
-        other_names.extend(unlinked.iter().chain([&copy.name]).cloned());
+        let new_names = Vec::from_iter(other_names.iter().map(|(name, id)| (renamed(name), *id)));
+        let unlinked = Vec::from_iter(new_names.iter().map(|(name, _)| name.clone()));
+        other_names.extend(new_names.into_iter().chain([(copy.name.clone(), copy.saved.head.id)]));
         Ok(RestoringStream { copy, other_names, unlinked })
     }
 

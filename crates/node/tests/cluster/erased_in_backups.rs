@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::batch::ConditionalItem;
+use freshet_core::erasure::{ErasurePlan, PlannedPrefix};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Refusal};
 use freshet_core::{Seq, StreamName, erasure_log};
@@ -116,8 +117,8 @@ async fn a_stream_that_has_used_an_erased_name_again_is_restored() {
 
 #[tokio::test(start_paused = true)]
 async fn a_restore_refuses_a_log_of_erasures_that_is_trimmed_past_its_backup() {
-    // The backup has the log's first two records.
-    for before in [Seq(3), Seq(4)] {
+    // The backup has the log's first three records.
+    for before in [Seq(4), Seq(6)] {
         let rig = Rig::new();
         let node = &rig.start(1).await[0];
         write(node, &["users/4/chat", "users/5/chat"]).await;
@@ -153,7 +154,8 @@ async fn a_backup_that_has_both_a_stream_and_its_erasure_does_not_bring_it_back(
     rig.host.sleep(Duration::from_secs(1)).await;
     let streams = node.streams(Tenant::DEFAULT);
     for prefix in ["users/4/", "a/", "b/", "c/"] {
-        streams.erase_roots(Vec::new(), Some(prefix), &|_| true).await.unwrap();
+        let planned = PlannedPrefix { prefix: prefix.into(), log_end: Seq(0) };
+        streams.erase_roots(Vec::new(), Some(&planned), &|_| true).await.unwrap();
     }
     let vault = Vault::of(&rig);
     let backup = vault.take().await;
@@ -308,19 +310,81 @@ async fn the_run_after_a_killed_one_names_the_fork_that_an_erasure_has_missed_an
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 271")]
 async fn a_late_repeat_of_an_erasure_by_ids_keeps_no_newer_stream_out_of_a_restore() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
     let streams = node.streams(Tenant::DEFAULT);
     write(node, &["users/4/chat"]).await;
-    let roots = streams.plan_erasure("users/4/", None).await.unwrap().streams;
-    let erase_planned = || streams.erase_roots(roots.clone(), Some("users/4/"), &|_| true);
+    let plan = streams.plan_erasure("users/4/", None).await.unwrap();
+    let erase_planned =
+        || streams.erase_roots(plan.streams.clone(), plan.planned.as_ref(), &|_| true);
     assert_eq!(erase_planned().await.unwrap().deleted, 1);
     write(node, &["users/4/chat"]).await;
     let vault = Vault::of(&rig);
     let backup = vault.take().await;
     assert_eq!(erase_planned().await.unwrap().deleted, 0);
     delete(node, &["users/4/chat"]).await;
-    assert_eq!(restore_all(node, (&vault, &backup)).await, [""; 0], "bug 271");
+    assert_eq!(restore_all(node, (&vault, &backup)).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_by_ids_alone_covers_the_older_streams_of_its_names_and_no_newer_ones() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let streams = node.streams(Tenant::DEFAULT);
+    let vault = Vault::of(&rig);
+    write(node, &["users/4/chat"]).await;
+    let older = vault.take().await;
+    delete(node, &["users/4/chat"]).await;
+    restore_all(node, (&vault, &older)).await;
+    let roots = streams.plan_erasure("users/4/", None).await.unwrap().streams;
+    streams.erase_roots(roots.clone(), None, &|_| true).await.unwrap();
+    write(node, &["users/4/chat"]).await;
+    let newer = vault.take().await;
+    streams.erase_roots(roots, None, &|_| true).await.unwrap();
+    delete(node, &["users/4/chat"]).await;
+    assert_eq!(restore_all(node, (&vault, &older)).await, ["users/4/chat"]);
+    assert_eq!(restore_all(node, (&vault, &newer)).await, [""; 0]);
+    assert_eq!(live(node).await, ["users/4/chat"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_page_of_an_erasure_keeps_no_stream_behind_it_out_of_a_restore() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    write(node, &["users/4/a", "users/4/b"]).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    let streams = node.streams(Tenant::DEFAULT);
+    streams.erase_prefix("users/4/", Some(named("users/4/a")), &|_| true).await.unwrap();
+    delete(node, &["users/4/a"]).await;
+    assert_eq!(restore_all(node, (&vault, &backup)).await, ["users/4/b"]);
+    assert_eq!(live(node).await, ["users/4/a"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_repeat_of_an_unfinished_erasure_covers_its_streams_in_a_backup_between_the_two() {
+    for are_deleted in [false, true] {
+        let rig = Rig::new();
+        let node = &rig.start(1).await[0];
+        let streams = node.streams(Tenant::DEFAULT);
+        write(node, &["users/4/chat"]).await;
+        fork(node, "shared/1", "users/4/chat").await;
+        let ErasurePlan { streams: roots, planned, .. } =
+            streams.plan_erasure("users/4/", None).await.unwrap();
+        // This is as if the request had ended after its first record.
+        streams.erase_roots(Vec::new(), planned.as_ref(), &|_| true).await.unwrap();
+        write(node, &["users/4/new"]).await;
+        rig.host.sleep(Duration::from_secs(60)).await;
+        let vault = Vault::of(&rig);
+        let backup = vault.take().await;
+        delete(node, &["users/4/new"]).await;
+        if are_deleted {
+            delete(node, &["shared/1", "users/4/chat"]).await;
+            purge(&rig, node).await;
+        }
+        streams.erase_roots(roots, planned.as_ref(), &|_| true).await.unwrap();
+        assert_eq!(restore_all(node, (&vault, &backup)).await, ["shared/1", "users/4/chat"]);
+        assert_eq!(live(node).await, ["users/4/new"]);
+    }
 }

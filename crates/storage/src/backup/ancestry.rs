@@ -13,7 +13,7 @@ use crate::ReadError;
 /// The links that no lineage shows, since a restore or a loss has cut them. They are in the
 /// [stand-ins](stand_in), and here by their forks' IDs.
 #[derive(Default)]
-pub struct Ancestry(BTreeMap<StreamId, Vec<StreamName>>);
+pub struct Ancestry(BTreeMap<StreamId, Vec<(StreamName, StreamId)>>);
 
 impl Ancestry {
     pub async fn read(reader: &BackupReader) -> Result<Self, BackupError> {
@@ -25,20 +25,20 @@ impl Ancestry {
                 && let Some(source) = stand_in::whole_source_of(&name, &settings.content_type)
             {
                 for (fork, _) in head.fork_refs() {
-                    this.0.entry(fork).or_default().push(source.clone());
+                    this.0.entry(fork).or_default().push((source.clone(), head.id));
                 }
             }
         }
         Ok(this)
     }
 
-    /// The other names whose erasure would have deleted this stream.
+    /// The other streams and the stand-ins whose erasure would have deleted this stream.
     pub async fn ancestors_of(
         &self,
         reader: &BackupReader,
         saved: &SavedStream,
-    ) -> Result<BTreeSet<StreamName>, ReadError> {
-        let mut names = BTreeSet::new();
+    ) -> Result<BTreeSet<(StreamName, StreamId)>, ReadError> {
+        let mut ancestors = BTreeSet::new();
         let mut ids = vec![saved.head.id];
         let mut next = saved.head.lineage().cloned();
         while let Some(lineage) = next.take() {
@@ -48,9 +48,9 @@ impl Ancestry {
                 next = head.lineage().filter(|_| head.id == last.id).cloned();
             }
             ids.extend(named.iter().map(|ancestor| ancestor.id));
-            names.extend(named.into_iter().map(|ancestor| ancestor.name));
+            ancestors.extend(named.into_iter().map(|ancestor| (ancestor.name, ancestor.id)));
         }
-        names.extend(ids.iter().filter_map(|id| self.0.get(id)).flatten().cloned());
-        Ok(names)
+        ancestors.extend(ids.iter().filter_map(|id| self.0.get(id)).flatten().cloned());
+        Ok(ancestors)
     }
 }

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_core::erasure_log::{self, ErasureMark};
-use freshet_core::{HashSeed, Seq, Span, StreamName, Timestamp};
+use freshet_core::{HashSeed, Seq, Span, StreamId, StreamName, Timestamp};
 use parking_lot::Mutex;
 
 use super::error::BackupError;
@@ -121,11 +121,14 @@ impl<'a> KnownErasures<'a> {
         visit_from(from, read, |record| self.add(seed, &record, AFTER_THE_BACKUP)).await
     }
 
-    /// Whether the stream's own name has been erased, or one of these `other_names`.
-    pub fn cover(&self, saved: &SavedStream, other_names: &BTreeSet<StreamName>) -> bool {
+    /// Whether the stream has been erased, or one of these `others`.
+    pub fn cover(&self, saved: &SavedStream, others: &BTreeSet<(StreamName, StreamId)>) -> bool {
         self.marks.lock().iter().any(|(&seed, times)| {
-            let names = other_names.iter().chain([&saved.name]);
-            let mut marks = names.flat_map(|name| ErasureMark::covering(HashSeed(seed), name));
+            let seed = HashSeed(seed);
+            let others = others.iter().map(|(name, id)| (name, *id));
+            let mut marks = others.chain([(&saved.name, saved.head.id)]).flat_map(|(name, id)| {
+                ErasureMark::covering(seed, name).chain([ErasureMark::of_stream(seed, name, id)])
+            });
             marks.any(|mark| times.get(&mark).is_some_and(|&at| saved.head.changed < at))
         })
     }

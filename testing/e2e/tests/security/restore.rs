@@ -197,8 +197,11 @@ async fn no_tenant_links_a_fork_to_a_name_or_keeps_anothers_prefix_from_being_re
     let scene = Scene::start().await;
     let tenant = scene.node.vault.token("--read own/ --write own/");
     let link = r#"POST /v1/forks [{"name":"own/1","id":"1.1","ancestor":"orders/1"}]"#;
-    for line in [link, "POST /v1/erase?planned=orders/ []"] {
+    for line in [link, "POST /v1/erase?planned=0:orders/ []"] {
         scene.node.ask(line).bearer_auth(&tenant).expect(403).await;
         scene.ask(line, 200).await;
+    }
+    for planned in ["orders/", "0:", "x:orders/"] {
+        scene.ask(&format!("POST /v1/erase?planned={planned} []"), 400).await;
     }
 }

@@ -9,12 +9,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot};
+use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot, PlannedPrefix};
 use freshet_core::erasure_log::{self, ErasureMark};
 use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT, NameRange};
 use freshet_core::stream::fork::{ForkRefCheck, ForkStep, Relatives};
-use freshet_core::stream::{Append, Expiry, Op, Refusal};
-use freshet_core::{Bodies, StreamId, StreamName, stand_in};
+use freshet_core::stream::{Answer, Append, Expiry, Op, Refusal, Start};
+use freshet_core::{Bodies, Seq, StreamId, StreamName, stand_in};
 use futures::future::{join_all, try_join_all};
 
 use super::ref_checks::drop_ref_unless_alive;
@@ -101,7 +101,22 @@ impl Erasure<'_> {
         }
         found.retain(|(name, _)| next_after.as_ref().is_none_or(|last| name <= last));
         let roots = try_join_all(found.iter().map(|(name, stored)| self.find_root(name, stored)));
-        Ok(ErasurePlan { streams: roots.await?.into_iter().flatten().collect(), next_after })
+        let streams = roots.await?.into_iter().flatten().collect();
+        // A later page must not log the prefix, which would cover the streams that are created behind that page.
+        let planned = match names.after {
+            None => Some(PlannedPrefix { prefix: names.prefix, log_end: self.log_end().await? }),
+            Some(_) => None,
+        };
+        Ok(ErasurePlan { streams, planned, next_after })
+    }
+
+    async fn log_end(&self) -> Result<Seq, Refusal> {
+        match self.call_log(Op::Inspect).await {
+            Ok(Answer::Found(info)) => Ok(info.next),
+            Ok(_) => Err(Refusal::Unavailable),
+            Err(Refusal::NotFound) => Ok(Seq(0)),
+            Err(refusal) => Err(refusal),
+        }
     }
 
     /// The first page of stand-ins that gets beyond the start of `names`. If their names are too short to
@@ -140,37 +155,80 @@ impl Erasure<'_> {
         stand_in::name_for(name, self.calls.context.identity.seed)
     }
 
-    /// Erases the `roots`, and logs their names and the `prefix` under which they were found.
+    /// Erases the `roots`, and logs the prefix for which they were `planned`, or else each of them.
     ///
     /// That is logged twice. The first record covers an erasure that is cut short. The second is later than
     /// every change of the streams, which shows them to be erased even in a backup that has both.
     pub async fn erase(
         &self,
         roots: Vec<ErasureRoot>,
-        prefix: Option<&str>,
+        planned: Option<&PlannedPrefix>,
     ) -> Result<ErasedPage, Refusal> {
         let seed = self.calls.context.identity.seed;
-        let names = roots.iter().map(|root| &root.name);
-        let others = names.filter(|name| prefix.is_none_or(|prefix| !name.is_within(prefix)));
-        let mut marks = Vec::from_iter(others.map(|name| ErasureMark::of_name(seed, name)));
-        marks.extend(prefix.into_iter().flat_map(|prefix| ErasureMark::of_prefix(seed, prefix)));
-        self.erase_between_records(roots, &marks).await
+        let mut marks = match planned {
+            Some(planned) => self.unlogged_marks(planned).await?,
+            None => Vec::new(),
+        };
+        let is_covered = |name| ErasureMark::covering(seed, name).any(|it| marks.contains(&it));
+        let others = Vec::from_iter(roots.iter().filter(|root| !is_covered(&root.name)));
+        marks.extend(try_join_all(others.into_iter().map(|root| self.mark_of(root))).await?);
+        if !roots.is_empty() {
+            self.log(&marks).await?;
+        }
+        self.delete_and_log(roots, &marks).await
     }
 
-    /// Erases the stream that has this name now. The name is logged even if there is none.
+    /// The prefix's marks that have not been logged since the plan. A record since then covers every backup from
+    /// before the plan already, and a further record would cover newer streams too.
+    async fn unlogged_marks(&self, planned: &PlannedPrefix) -> Result<Vec<ErasureMark>, Refusal> {
+        let seed = self.calls.context.identity.seed;
+        let mut marks = Vec::from_iter(ErasureMark::of_prefix(seed, &planned.prefix));
+        let mut from = planned.log_end;
+        while !marks.is_empty() {
+            let chunk = match self.call_log(Op::read(Start::At(from))).await {
+                Ok(Answer::Read(chunk)) => chunk,
+                Err(Refusal::Trimmed { first: next } | Refusal::Lost { next, .. }) => {
+                    from = next;
+                    continue;
+                }
+                // In doubt, the prefix is logged again.
+                _ => break,
+            };
+            for span in &chunk.spans {
+                for logged in span.bodies.iter().flat_map(ErasureMark::in_record) {
+                    marks.retain(|&mark| mark != logged);
+                }
+                from = span.end();
+            }
+            if chunk.spans.is_empty() || from >= chunk.info.next {
+                break;
+            }
+        }
+        Ok(marks)
+    }
+
+    /// The mark of the root's name, which covers that name's earlier streams too. Once the root is gone, a newer
+    /// stream may have the name, so the mark is of the root alone.
+    async fn mark_of(&self, root: &ErasureRoot) -> Result<ErasureMark, Refusal> {
+        let seed = self.calls.context.identity.seed;
+        Ok(match self.find_roots(&root.name).await?.contains(root) {
+            true => ErasureMark::of_name(seed, &root.name),
+            false => ErasureMark::of_stream(seed, &root.name, root.id),
+        })
+    }
+
+    /// Erases the stream that has this name now. The name is logged first, even if there is none.
     pub async fn erase_name(&self, name: &StreamName) -> Result<ErasedPage, Refusal> {
         let mark = ErasureMark::of_name(self.calls.context.identity.seed, name);
-        self.erase_between_records(self.find_roots(name).await?, &[mark]).await
+        self.log(&[mark]).await?;
+        self.delete_and_log(self.find_roots(name).await?, &[mark]).await
     }
 
-    async fn erase_between_records(
+    async fn delete_and_log(
         &self,
         roots: Vec<ErasureRoot>,
         marks: &[ErasureMark],
     ) -> Result<ErasedPage, Refusal> {
-        if !roots.is_empty() {
-            self.log(marks).await?;
-        }
         let page = self.delete_with_forks(roots).await?;
         self.log(marks).await?;
         Ok(page)
@@ -183,6 +241,10 @@ impl Erasure<'_> {
         let body = Vec::from_iter(marks.iter().flat_map(|mark| mark.0));
         let bodies = Bodies::one(&body).expect("a page has few marks");
         let op = Op::Append(Append { bodies, or_create: Some(Expiry::Never), ..Append::default() });
+        self.call_log(op).await.map(drop)
+    }
+
+    async fn call_log(&self, op: Op) -> Result<Answer, Refusal> {
         loop {
             let call = CallKind::Do(op.clone());
             match self.calls.submit(self.requester, erasure_log::name(), call).await {
@@ -190,7 +252,7 @@ impl Erasure<'_> {
                 Err(Refusal::Unknown | Refusal::Unavailable) => {
                     self.calls.context.host.sleep(ERASURE_RETRY_PAUSE).await
                 }
-                logged => return logged.map(drop),
+                outcome => return outcome,
             }
         }
     }
