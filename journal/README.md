@@ -189,7 +189,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 239](bug-239-readable-by-all.md): data and backups in a directory are for their user alone.
 - [Bug 244](bug-244-prune-on-a-full-disk.md): a directory of backups has a ballast, so that a prune can write its note.
 - [Bug 245](bug-245-restarts-starved-an-erasure.md): a repair and a purge report each shard as it finishes.
-- [Bug 270](bug-270-killed-restore-and-an-erasure.md), partly open: an erasure misses the forks that a killed restore has just written.
+- [Bug 270](bug-270-killed-restore-and-an-erasure.md), partly open: an erasure misses the empty forks that a killed restore has just created.
 - [Bug 271](bug-271-late-erasure-hides-newer-streams.md): a repeated erasure kept newer streams out of a restore.
 - [Bug 227](bug-227-note-with-another-key.md): an untrusted record of a note ends no restore, and hides none.
 - [Bug 228](bug-228-verify-missed-the-secret.md): `backup verify` reads the secret too.

@@ -12,7 +12,20 @@ The next run reported all 300 as `erased`, and passed over them. So they were ne
 
 The test is `the_run_after_a_killed_one_names_the_fork_that_an_erasure_has_missed_and_links_it`.
 
+## No record before the link
+
+A fork's first append now has no records. The restore links the empty stream, looks at the erasure log, and only then fills it. If an erasure has deleted the stream meanwhile, the next append creates nothing.
+The test is `an_erasure_leaves_no_record_of_a_fork_after_whichever_call_its_restore_was_killed`.
+
+It costs one more append for each fork. `--overwrite` now replaces a small fork in two steps, as it does a large stream. A fork's producer has a new name, so a copy that release 0.1.0 has begun counts as somebody else's stream.
+
 ## What is left
 
-The erasure that comes between the two runs still misses those copies, and must be repeated. A whole fix would have the owner make the links before it creates the stream, as it does for a real fork.
-`an_erasure_deletes_the_fork_that_a_killed_restore_has_just_written` shows it.
+The erasure between two runs still misses the empty stream, and must be repeated. `an_erasure_deletes_the_fork_that_a_killed_restore_has_just_written` shows it.
+The next run leaves that stream empty, unless an `--overwrite` finishes it from a local copy. A run that writes during an erasure, and is killed before its next look at the log, can still leave records.
+
+A whole fix would make the links before the stream, as for a real fork. That needs three things which were not built:
+
+- An import gets its ID only when a node submits it, so the ancestors must travel with the import.
+- A stand-in checks its first reference as soon as it is soft-deleted, which would abort the creation that the reference is for.
+- That check fences nothing while another stream has the name, so a replacement could follow the removal of its link.

@@ -63,6 +63,8 @@ pub(super) struct StreamCopy {
     /// The first record that the backup's retention had not removed.
     first: Seq,
     producer: ProducerId,
+    /// Whether the first append has no records. A fork gets none until an erasure of its ancestors can find it.
+    begins_empty: bool,
     live: LiveStream,
     step: CopyStep,
     written: CopyPosition,
@@ -150,6 +152,7 @@ impl StreamCopy {
         name: StreamName,
         first: Seq,
         producer: ProducerId,
+        begins_empty: bool,
         overwrite: bool,
         spool: Option<&Spool>,
     ) -> Self {
@@ -163,6 +166,7 @@ impl StreamCopy {
             name,
             first,
             producer,
+            begins_empty,
             live,
             step,
             written,
@@ -368,6 +372,8 @@ impl StreamCopy {
     /// The records of one append. Where it ends depends on nothing but the records' sizes and the lost
     /// numbers. Afterwards, what follows it has been read ahead.
     async fn take_records(&mut self, reader: &BackupReader) -> Result<Bodies, ReadError> {
+        let is_empty = self.begins_empty && self.written.counter == 0;
+        let max_records = if is_empty { 0 } else { Bodies::MAX_APPEND_RECORDS };
         let CopyPosition { next, ahead, .. } = &mut self.written;
         let mut taken = Vec::new();
         let mut bytes = 0;
@@ -379,7 +385,7 @@ impl StreamCopy {
                 }
             }
             let fits = |part: &mut SavedPart| match part {
-                SavedPart::Record(_) if taken.len() == Bodies::MAX_APPEND_RECORDS => false,
+                SavedPart::Record(_) if taken.len() == max_records => false,
                 SavedPart::Record(record) => {
                     taken.is_empty() || bytes + record.packed().len() <= APPEND_BYTES
                 }

@@ -274,8 +274,9 @@ where
         taken: Timestamp,
         ancestry: &Ancestry,
     ) -> Result<RestoringStream, StreamOutcome> {
-        let copy = self.begin(saved, taken)?;
-        let ancestors = ancestry.ancestors_of(&self.reader, &copy.saved).await;
+        let ancestors = ancestry.ancestors_of(&self.reader, &saved).await;
+        let is_fork = ancestors.as_ref().is_ok_and(|it| !it.is_empty());
+        let copy = self.begin(saved, taken, is_fork)?;
         let mut other_names =
             ancestors.map_err(|error| StreamOutcome::Failed(error.to_string()))?;
         let renamed = |name: &StreamName| {
@@ -289,7 +290,12 @@ where
     }
 
     /// Begins the copy of a stream from the backup, which was `taken` at that time.
-    fn begin(&self, saved: SavedStream, taken: Timestamp) -> Result<StreamCopy, StreamOutcome> {
+    fn begin(
+        &self,
+        saved: SavedStream,
+        taken: Timestamp,
+        is_fork: bool,
+    ) -> Result<StreamCopy, StreamOutcome> {
         let StreamSelection { overwrite, restore_id, spool, .. } = &self.selection;
         // An expiry or a trim is logged only once somebody looks, so the backup may lack one that was due.
         let head = &saved.head;
@@ -310,9 +316,11 @@ where
         let suffix = restore_id.map(|id| format!("-{id}")).unwrap_or_default();
         // A run that began at another record has cut its appends elsewhere, so they are no duplicates of these.
         let start = if first == head.first { String::new() } else { format!("-from-{}", first.0) };
-        let producer = format!("restore-{time}-{}{suffix}{start}", head.id);
+        // Release 0.1.0 has cut a fork's appends elsewhere too.
+        let kind = if is_fork { "-fork" } else { "" };
+        let producer = format!("restore-{time}-{}{suffix}{start}{kind}", head.id);
         let producer = ProducerId::new(&producer).expect("it is short");
-        Ok(StreamCopy::new(saved, name, first, producer, *overwrite, spool.as_ref()))
+        Ok(StreamCopy::new(saved, name, first, producer, is_fork, *overwrite, spool.as_ref()))
     }
 
     /// Takes the first few streams, and sends the next op of each that is not known to be erased.

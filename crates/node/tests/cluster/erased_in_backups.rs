@@ -263,6 +263,40 @@ async fn another_cluster_gets_nothing_that_a_later_backup_or_its_own_log_shows_t
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_erasure_leaves_no_record_of_a_fork_after_whichever_call_its_restore_was_killed() {
+    for overwrite in [false, true] {
+        for last_call in 0.. {
+            let rig = Rig::new();
+            let node = &rig.start(1).await[0];
+            write(node, &["users/4/chat"]).await;
+            fork(node, "shared/1", "users/4/chat").await;
+            let vault = Vault::of(&rig);
+            let backup = vault.take().await;
+            if !overwrite {
+                delete(node, &["shared/1"]).await;
+            }
+            let calls = Cell::new(0);
+            let send_until_killed = async |items| {
+                let outcomes = send(node, items).await;
+                let is_last = calls.replace(calls.get() + 1) >= last_call;
+                if is_last { Err(BackupError::NoCluster) } else { Ok(outcomes) }
+            };
+            let (prefix, new_prefix) = ("shared/".into(), "shared/".into());
+            let forks = StreamSelection { prefix, new_prefix, overwrite, ..<_>::default() };
+            if restore_through(send_until_killed, node, (&vault, &backup), forks).await.is_ok() {
+                assert_eq!(read_all(node, &named("shared/1")).await.unwrap(), ["private"]);
+                break;
+            }
+            erase(node, "users/4/").await;
+            for name in live(node).await {
+                let records = read_all(node, &named(&name)).await.unwrap();
+                assert_eq!(records, [""; 0], "{name}, after call {last_call}");
+            }
+        }
+    }
+}
+
 /// Stops a restore once it has written to the fork `shared/1`, and then erases that fork's source.
 async fn erase_after_a_killed_restore(node: &Node, vault: &Vault) -> Backup {
     write(node, &["users/4/chat"]).await;
