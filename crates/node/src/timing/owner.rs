@@ -20,11 +20,13 @@ pub const WAL_IDLE_BATCH_AFTER: Duration = Duration::from_millis(250);
 /// For how long a busy writer has keys chosen beyond its window. Blanks that take longer hold it up.
 pub const WAL_KEYS_AHEAD: Duration = Duration::from_secs(2);
 /// About how long the three round trips take that make a key ready.
-pub const USUAL_KEY_MAKING: Duration = Duration::from_millis(250);
+pub const USUAL_KEY_MAKING: Duration = Duration::from_millis(400);
 /// For how long a writer must be idle or stuck before its large trimmed objects are replaced by blanks.
 pub const CLEAR_RING_AFTER: Duration = Duration::from_secs(1);
 /// The longest that a stored blank waits for others to be confirmed with.
 pub const KEY_GROUP_WAIT: Duration = Duration::from_secs(1);
+/// How often the requests for new keys are looked at, while there is no hurry.
+pub const KEY_MAKING_TICK: Duration = Duration::from_millis(40);
 /// The longest time between a record's write and the renewal of its ring, however long
 /// `--reclaim-within` is. A renewal costs a busy writer one lap of blanks.
 pub const LONGEST_RING_RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);

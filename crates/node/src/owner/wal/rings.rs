@@ -1,7 +1,10 @@
 //! The [writer's protocol](WriterProtocol) as an owner's tasks share it, and the upkeep of its keys.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,20 +21,23 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::context::NodeContext;
-use crate::timing::owner::{CLEAR_RING_AFTER, KEY_GROUP_WAIT, USUAL_KEY_MAKING};
+use crate::timing::owner::{CLEAR_RING_AFTER, KEY_GROUP_WAIT, KEY_MAKING_TICK, USUAL_KEY_MAKING};
 use crate::wait::until;
 
 /// How many keys beyond the window are made at first. The first append waits for the slowest of them.
 const FIRST_SPARE_KEYS: usize = 16;
 /// More than a writer chooses ahead. It bounds what piles up for a bucket that is down.
 const MOST_KEYS_IN_MAKING: usize = 512;
+/// With more spare keys than this, new ones are in no hurry.
+const AMPLE_SPARE_KEYS: u64 = 64;
 /// Stored blanks wait for their confirmation while the writer has this many spare keys for each.
 const SPARE_KEYS_PER_UNCONFIRMED: usize = 8;
 /// How many times as long as the next keys have taken the spare ones are made to last, at most.
-const LARGEST_RATION_MARGIN: f64 = 5.0;
+const LARGEST_RATION_MARGIN: f64 = 12.0;
 
 pub(crate) struct WalRings {
     host: Host,
+    buckets: WalBuckets,
     pub(super) store: RingStore,
     window: u16,
     protocol: Mutex<WriterProtocol>,
@@ -73,6 +79,7 @@ impl WalRings {
         let protocol = WriterProtocol::new(context.config.wal_shape(store.bucket_count()));
         Arc::new(Self {
             host: context.host.clone(),
+            buckets: buckets.clone(),
             making_since: vec![None; store.bucket_count()].into(),
             store,
             window: keys.window,
@@ -129,8 +136,28 @@ impl WalRings {
     pub async fn make_keys_forever(self: Arc<Self>) {
         until(&self.is_wanted, |&is_wanted| is_wanted.then_some(())).await;
         self.step(|_| {});
-        join_all((0..self.store.bucket_count()).map(|it| self.make_keys_until_lost(it))).await;
+        join_all((0..self.store.bucket_count()).map(|it| self.make_keys_lazily(it))).await;
         std::future::pending().await
+    }
+
+    /// While the writer has keys to spare, the requests for new ones are looked at on a timer. Otherwise each
+    /// blank and each read would wake this task.
+    async fn make_keys_lazily(&self, bucket: usize) {
+        let mut making = pin!(self.make_keys_until_lost(bucket));
+        let can_wait = || {
+            let is_making = self.making_since.lock()[bucket].is_some();
+            is_making && self.read(WriterProtocol::spare_keys) > AMPLE_SPARE_KEYS
+        };
+        loop {
+            let attended = poll_fn(|context| match making.as_mut().poll(context) {
+                Poll::Pending if can_wait() => Poll::Ready(None),
+                polled => polled.map(Some),
+            });
+            if attended.await.is_some() || making.as_mut().now_or_never().is_some() {
+                return;
+            }
+            self.host.sleep(KEY_MAKING_TICK).await;
+        }
     }
 
     /// Each blank is sent as soon as its key is chosen, so blanks keep the pace of the batches and come in no
@@ -217,7 +244,7 @@ impl WalRings {
         let mut began = Vec::from_iter(self.making_since.lock().iter().map(|it| it.unwrap_or(now)));
         began.sort_unstable();
         let waited = now - began[(began.len() - 1) / 2];
-        let margin = waited.div_duration_f64(USUAL_KEY_MAKING).min(LARGEST_RATION_MARGIN);
+        let margin = waited.div_duration_f64(USUAL_KEY_MAKING).powi(2).min(LARGEST_RATION_MARGIN);
         waited.mul_f64(margin) / self.read(WriterProtocol::spare_keys).max(1) as u32
     }
 
@@ -240,6 +267,10 @@ impl WalRings {
         loop {
             seen = until(&self.milestones, |it| it.final_trim.filter(|&trim| trim > seen)).await;
             self.host.sleep(CLEAR_RING_AFTER).await;
+            // A store that throttles is short of requests, not of room.
+            while self.buckets.log_capacity().is_throttled {
+                self.host.sleep(CLEAR_RING_AFTER).await;
+            }
             if self.read(WriterProtocol::final_trim) == Some(seen) {
                 self.store.clear_trimmed(seen).await;
             }

@@ -350,7 +350,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             // An append has come while this batch was on its way. That does not count on a store which is
             // far quicker than the schedule, where a wait for the next batch would be most of the latency.
             let interval = self.schedule.interval;
-            if !batch.is_empty() && (host.now() - cut_at) * 4 > interval && self.wal.has_work() {
+            if !batch.is_empty() && (host.now() - cut_at) * 2 > interval && self.wal.has_work() {
                 self.crowded_until = host.now() + interval * CROWDED_FOR_CUTS;
             }
             self.landed.push_back((cut_at, batch));

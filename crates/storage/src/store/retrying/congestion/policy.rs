@@ -40,7 +40,7 @@ impl ClassPolicy {
             // The log has no window to wait for. Its writer limits what it has in flight.
             Log => (UNLIMITED, UNLIMITED / REQUEST_BYTES, usize::MAX, 5.0),
             Recovery => (16 * MIB, 128, 512, 50.0),
-            Blank => (MIB, 8, 128, 5.0),
+            Blank => (MIB, 4, 64, 20.0),
             Load => (8 * MIB, 128, 256, 50.0),
             Checkpoint => (64 * MIB, 1, 256, 5.0),
             Replay => (32 * MIB, 16, 256, 20.0),
