@@ -170,7 +170,9 @@ impl PageSearch<'_> {
         let lengths = (folder.len()..folder.len() + 6).chain([without(4)]);
         let lengths = BTreeSet::from_iter(lengths.filter(|&length| length < without(2)));
         let far = lengths.into_iter().map(|length| (folder, &key[..length]));
-        let far = Vec::from_iter(far.chain([("", keys::CLAIMS)]));
+        // The client drops a final slash, and SeaweedFS skips a whole folder whose name it is to start after.
+        let before_claims = keys::CLAIMS.trim_end_matches("s/");
+        let far = Vec::from_iter(far.chain([("", before_claims)]));
 
         let mut backoff = Backoff::new(self.bucket.host(), "the proof of an upload");
         let mut starts = &near;
