@@ -53,7 +53,7 @@ The same is done each hour, busy or not. That costs a busy writer 0.6% more PUTs
 So an idle WAL ends in one or two empty batches that are not durable, and nothing may wait for those: not a flush, and not a feed's floor.
 
 **When the second object is sent.** At once if nobody was waiting for an earlier batch and no appends have overlapped lately, and otherwise with the next batch. A busy writer on S3 always has a batch waiting,
-so it sends one PUT for each. A store that answers within half an interval gets two, as it did with receipts. Waiting for the next interval there would have halved
+so it sends one PUT for each. A store that answers within a quarter of an interval gets two, as it did with receipts. Waiting for the next interval there would have halved
 the speed of a client that appends one record after another.
 
 **Carry prefers batches that have no second copy.** With the oldest first, batches of over 1 MiB would be carried again and again while their successors got no copy.

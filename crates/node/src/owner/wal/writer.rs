@@ -187,6 +187,13 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let allowed = self.lag_limit.update(now, lag, was_reached);
         let ration = self.wal.rings.key_ration().min(WAL_MAX_INTERVAL);
         let pause = if ration > self.configured_interval() { ration } else { Duration::ZERO };
+        // A busy writer's empty second objects are the first to go when keys are slow to come.
+        if self.busy_cuts > 0
+            && ration * 32 > self.configured_interval()
+            && self.wal.durable().0 > self.wal.keys.window.into()
+        {
+            self.crowded_until = now + self.configured_interval() * CROWDED_FOR_CUTS;
+        }
         self.wal.limit_lag(allowed, pause, self.in_flight.iter().map(|(_, batch)| batch));
 
         // A batch that is merely queued must not be hedged: that takes bandwidth the store lacks.
@@ -350,7 +357,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             // An append has come while this batch was on its way. That does not count on a store which is
             // far quicker than the schedule, where a wait for the next batch would be most of the latency.
             let interval = self.schedule.interval;
-            if !batch.is_empty() && (host.now() - cut_at) * 2 > interval && self.wal.has_work() {
+            if !batch.is_empty() && (host.now() - cut_at) * 4 > interval && self.wal.has_work() {
                 self.crowded_until = host.now() + interval * CROWDED_FOR_CUTS;
             }
             self.landed.push_back((cut_at, batch));
