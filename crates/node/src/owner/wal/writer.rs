@@ -263,7 +263,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let needs = [
             self.wal.has_full_batch().then_some(conditions.now),
             (self.wal.has_work() || conditions.is_stranded || is_filling).then_some(scheduled),
-            self.second_object_due_at(),
+            self.second_object_due_at(&conditions.capacity),
             self.awaited_since().map(|_| hedge_at),
         ];
         let (due, reason) = match needs.into_iter().flatten().min() {
@@ -280,7 +280,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
 
     /// When to cut the second object of a batch that has none. A busy writer's next batch serves as that.
     /// `None` also while a batch that cannot be carried has yet to land.
-    fn second_object_due_at(&self) -> Option<Instant> {
+    fn second_object_due_at(&self, capacity: &LogCapacity) -> Option<Instant> {
         let (batch, landed) = self.wal.rings.read(|it| (it.lacks_second_object(), it.landed()));
         let can_carry = self.window.can_carry(batch?);
         let patience = match () {
@@ -290,7 +290,9 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             // The object is tiny, so a store that is short of bandwidth is no reason to put it off.
             () => self.configured_interval().min(WAL_HEDGE_AFTER),
         };
-        Some(self.schedule.next_cut.min(self.last_cut + patience))
+        // On a slow store, a short gap in the appends is not worth an object that repeats all of the carry.
+        let gap = if can_carry { capacity.baseline * 2 / 3 } else { Duration::ZERO };
+        Some(self.schedule.next_cut.max(self.last_cut + gap).min(self.last_cut + patience))
     }
 
     /// Cuts the open batch, and returns the object that holds it and the batches that it carries.
