@@ -28,3 +28,5 @@ With over a thousand old ones for each new one in a commit, each takes a LIST an
 - A store may cut a page short. The client then joins two answers, which could be from two buckets.
 
 **The tests** are `no_checkpoint_is_committed_while_the_address_leads_to_two_buckets_at_once`, its twin for a compaction, `a_slow_listing_holds_up_no_append_but_the_commit_of_a_stray_checkpoint`, and `crates/storage/tests/upload_proof.rs`.
+
+**What failed.** On SeaweedFS a node's first checkpoint was never committed: a listing that starts after `claims` skips that whole folder. It now starts earlier. `clients_see_no_error_when_a_node_joins` showed it.

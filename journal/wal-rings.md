@@ -78,3 +78,26 @@ routine progress reports and the filling of their keys, and the deletion of each
 - A lone append is three PUTs: its own, the second object, and the idle batch.
 - A writer keeps up to a lap of trimmed objects in the store.
 - A batch is carried until two objects have landed, and not one. To save most of that, one that has landed and has been sent three times is left out of the next two objects.
+
+## Measurements
+
+`bench steady --warm-up 30s --duration 15s -- --threads 2`, release builds, `67822936` and `3cc2fe82` in turn on 32 quiet cores. Each run had its two or three clusters side by side.
+A bare PUT takes 91 ms at the median and 150 at p99, which is the limit for one copy without carry.
+
+| | Delivery p50, ms | p99, ms | Requests, $ a month |
+|---|---|---|---|
+| Receipts | 204, 205, 204 | 271, 276, 271 | 3,411, 3,385, 3,400 |
+| Rings, one object | 90, 91, 89 | 152, 153, 153 | 2,008, 2,016, 2,006 |
+| **Rings, two objects** | 123, 124, 122 | 175, 176, 176 | 2,025, 2,016, 2,019 |
+| Three log buckets: receipts, 200 batches a second | 33, 34, 34 | 45, 44, 71 | 10,659, 10,690, 10,556 |
+| Rings, 200 a second (`2b921623`, an earlier series) | 12, 12, 12 | 19, 24, 19 | 6,131, 5,385, 5,395 |
+| **Rings, 100 a second** | 15, 15, 15 | 23, 23, 23 | 2,744, 2,753, 2,747 |
+
+So the rings alone save 114 ms at the median, and the second object gives 33 back. One run of `2b921623` with log buckets had a wait of 2.4 s, which was not traced.
+
+**Large records looked five times slower.** `bench large --bandwidth-mb-s 80 --rate-mb-s 620 --duration 10s` wrote 22, 38 and 40 MB/s, against 186, 222 and 166.
+The listings that prove uploads and the rationing of keys were wrong guesses. A trace of the cuts showed an idle WAL with 1.25 MB in flight for the first 6 s, and about 240 MB/s
+from the tenth (one run of a development build). That is the size of the limit on a dominant tenant. Since [bug 236](bug-236-revocations-without-the-flag.md), a new cluster with tokens creates
+`_freshet/tenants`, which seems to count as another tenant's writing until the first checkpoint. It is not fixed, and the two commits have not been compared over a longer run.
+
+**The simulation's peak load is at the edge.** A first lap takes it to about 80% of the cores, where the scenario refuses to go on. Small changes to the writer move single seeds across that line.

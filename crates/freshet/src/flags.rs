@@ -102,9 +102,9 @@ pub struct ServeFlags {
     #[arg(long, env = "FRESHET_MUST_EXIST")]
     must_exist: bool,
 
-    // Three buckets take delivery's p99 from 262 ms to 26. Off because they must be set up, and a busy
-    // writer then costs $1,810 a month, not $650. Turn it on where 262 ms is too slow. See
-    // `journal/three-zones.md` and `journal/cost-of-the-fixes.md`.
+    // Three buckets take delivery's p99 from 176 ms to 23. Off because they must be set up, and a busy
+    // writer then costs $900 a month, not $650. Turn it on where 176 ms is too slow. See
+    // `journal/three-zones.md` and `journal/wal-rings.md`.
     /// A fast bucket for the write-ahead log alone, as for --store. Give three in different zones, of
     /// which one may fail, or else one [default: the log is in --store]
     #[arg(long, env = "FRESHET_LOG_STORE", value_name = "URL", value_delimiter = ',')]
@@ -166,6 +166,8 @@ pub struct ServeFlags {
     /// [default: 50, and 100 with --log-store]
     #[arg(long, env = "FRESHET_LOG_PUTS_PER_S", value_name = "N")]
     log_puts_per_s: Option<NonZeroU32>,
+    // Gains 33 ms at the median and 23 at p99. Off because one forgotten write then loses records in
+    // silence. Turn it on only for a store that you trust never to. See `journal/wal-rings.md`.
     /// Acknowledge an append once one write-ahead object holds it, and not two. It is quicker, but a
     /// store that forgets a write then loses records without a report
     #[arg(long, env = "FRESHET_LOG_SINGLE_COPY")]
