@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 use serde::Deserialize;
 
 use super::access::VerifiedToken;
-use super::clock::TokenClock;
+use super::clock::{TokenClock, machine_time};
 use super::keys::{BadKeys, KeySet, SignedRights, TokenClaims};
 use super::provider::IdentityProvider;
 use crate::error::ApiError;
@@ -109,11 +109,13 @@ impl Keyring {
         let decoded = jsonwebtoken::dangerous::insecure_decode::<NotBefore>(token);
         let decoded = decoded.map_err(|_| ApiError::unauthorized("give `nbf` as a number"))?;
         let Some(begins_unix_s) = decoded.claims.nbf else { return Ok(()) };
-        let now = self.clock.cluster_time().ok_or(Refusal::Unavailable)?;
-        match begins_unix_s > (now + ISSUER_CLOCK_LEEWAY).as_secs_f64() {
-            true => Err(ApiError::unauthorized("the token is not valid yet")),
-            false => Ok(()),
+        let cluster_time = self.clock.cluster_time();
+        let now = cluster_time.unwrap_or_else(machine_time);
+        if begins_unix_s > (now + ISSUER_CLOCK_LEEWAY).as_secs_f64() {
+            return Err(ApiError::unauthorized("the token is not valid yet"));
         }
+        // An accepted token is cached, so the machine's clock alone may refuse one but not accept it.
+        cluster_time.map(drop).ok_or(Refusal::Unavailable.into())
     }
 
     fn check_signature(&self, token: &[u8]) -> Result<SignedRights, ApiError> {
