@@ -629,3 +629,26 @@ async fn a_purge_after_a_move_to_another_bucket_leaves_no_earlier_wal() {
     let left = moved.log_stores.wal_objects("").await;
     assert!(!left.iter().any(|object| earlier.contains(object)), "bug 207");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_finds_its_bucket_emptied_during_a_recovery_joins_again() {
+    let mut rig = rig_with(&["a"]);
+    let writer = rig.start(1).await.remove(0);
+    stream_at(&writer).await;
+    rig.config.weight = 0;
+    let (standby, faults) = rig.start_faulty().await;
+    let (dead, node) = (writer.epoch().unwrap(), standby.epoch().unwrap());
+    rig.host.sleep(Duration::from_secs(15)).await;
+    rig.log_stores.empty("a");
+    drop(writer);
+    rig.host.sleep(Duration::from_secs(15)).await;
+
+    // The standby makes keys, and reports its loss, before the recovery gives out the shards.
+    let finish = faults.hold("sql finish");
+    standby.propose(Command::SetWeight { node, weight: 1 }).await.unwrap();
+    let uploads = faults.hold("put runs/");
+    standby.propose(Command::Resume(dead)).await.unwrap();
+    rig.host.sleep(Duration::from_secs(1)).await;
+    drop((uploads, finish));
+    rig.until("a new epoch", async || standby.epoch().is_some_and(|it| it != node)).await;
+}

@@ -41,10 +41,11 @@ async fn a_read_can_start_at_the_last_records_or_at_a_time() {
     let node = Solo::start().await;
     let stream = node.stream("s", Version::Http1);
     stream.put("[0, 1]").expect(201).await;
-    let between = Timestamp::now() + Duration::from_millis(1);
-    while Timestamp::now() < between {
-        tokio::task::yield_now().await;
-    }
+    // Records have the cluster's time, which can be some milliseconds behind this machine's.
+    let created = stream.request(Method::HEAD, "").expect(200).await;
+    let created: Timestamp = header(&created, "freshet-changed-at").unwrap().parse().unwrap();
+    let between = created + Duration::from_millis(1);
+    tokio::time::sleep(Duration::from_millis(10)).await;
     stream.post("[2, 3]").expect(204).await;
 
     assert_eq!(numbers(&stream.get("?last=3").expect(200).await), Some((1, 3)));

@@ -93,6 +93,9 @@ impl Adopter {
                 self.rings.prepare();
                 self.prefetch(&added).await;
             }
+            if map.shards_of(self.committer.epoch).next().is_none() {
+                self.refuser.retire_if_wal_is_lost();
+            }
             *self.ready_for.lock() = expected.iter().map(Shard::id).collect();
             maps.changed().await;
         }

@@ -72,6 +72,14 @@ impl ShardRefuser {
         true
     }
 
+    /// Ends the epoch of a standby that has found its WAL lost while making keys. Its heartbeats ask for
+    /// no shards from then on, so no adoption would come to end it.
+    pub(super) fn retire_if_wal_is_lost(&self) {
+        if self.wal.buckets.has_lost_majority() {
+            self.wal_lost.notify_one();
+        }
+    }
+
     /// Returns, and so ends the epoch, once its WAL is known to be lost and its shards have left. The
     /// next epoch has new cookies. An epoch that ended with shards would have them stopped.
     pub async fn until_retired(self: Arc<Self>) {
