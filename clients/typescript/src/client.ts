@@ -15,6 +15,8 @@ import {
   type StreamRecord,
   type StreamSettings,
 } from "./records.js";
+import { endsWorkWithItsRequest } from "./runtime.js";
+import { SharedTail } from "./shared-tail.js";
 import { read, type ReadOptions, tail, type TailOptions, type TailSource } from "./tail.js";
 import { type BatchOptions, type Work, work, workInBatches, type WorkOptions } from "./worker.js";
 
@@ -54,11 +56,18 @@ interface Description extends Omit<ListedStream, "contentType" | "changedMs"> {
 export class Freshet {
   readonly #cluster: Cluster;
   readonly #dispatchers: Dispatchers;
+  readonly #sharedTail: SharedTail;
 
   constructor(options: ClientOptions) {
     checkOptions("Freshet", options);
     this.#cluster = new Cluster(options);
     this.#dispatchers = new Dispatchers(this.#cluster);
+    this.#sharedTail = new SharedTail(this.#cluster);
+  }
+
+  /** @internal */
+  get cluster(): Cluster {
+    return this.#cluster;
   }
 
   /** Creates a stream. It is no error if the stream exists with the same settings. */
@@ -112,7 +121,7 @@ export class Freshet {
    */
   producer<T = unknown>(options: ProducerOptions = {}): Producer<T> {
     checkOptions("producer", options);
-    return new Producer(this.#dispatchers.get(options));
+    return new Producer(this.#dispatchers.get(options), this);
   }
 
   /** Yields a stream's records, and ends when it has caught up. */
@@ -135,6 +144,16 @@ export class Freshet {
       if (typeof source !== "string") checkOptions("a tail's stream", source);
     }
     return tail(this.#cluster, sources, options);
+  }
+
+  /**
+   * Like `tail` for one stream, but all of a client's calls share one request. A call adds its stream
+   * to that, and the end of its loop removes it. One stream's error or slow reader affects no other.
+   */
+  follow<T = unknown>(stream: string, options: ReadOptions = {}): AsyncGenerator<StreamRecord<T>> {
+    checkOptions("follow", options);
+    const shared = endsWorkWithItsRequest() ? new SharedTail(this.#cluster) : this.#sharedTail;
+    return shared.follow(stream, options);
   }
 
   /**

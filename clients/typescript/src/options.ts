@@ -12,6 +12,7 @@ const KNOWN_OPTIONS = {
   producer: [...SETTINGS, "create", "lingerMs", "maxInFlight", "slowCallMs", "bufferBytes"],
   read: [...START, "signal"],
   tail: [...START, "signal", "onEnd"],
+  follow: [...START, "signal"],
   "a tail's stream": [...START, "stream"],
   feed: [...CHANGES, "live", "onPosition"],
   work: [...GROUP, "autoCommit"],

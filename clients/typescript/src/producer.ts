@@ -2,6 +2,7 @@
 //
 // It is a handle on a dispatcher, and keeps only which of its own records are unsettled or have failed.
 
+import type { Freshet } from "./client.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { FreshetError, hasCode } from "./error.js";
 import { encodeRecord, type RecordHeaders, withWholeCharacters } from "./records.js";
@@ -17,6 +18,8 @@ export interface AppendOptions {
 const MAX_HALTED_STREAMS = 100_000;
 
 export class Producer<T = unknown> {
+  /** @internal */
+  readonly client: Freshet;
   readonly #dispatcher: Dispatcher;
   readonly #unsettled = new Set<Promise<number>>();
   /** The first failure in each stream that has had one. */
@@ -25,7 +28,8 @@ export class Producer<T = unknown> {
   #failure: FreshetError | undefined;
 
   /** Use `Freshet.producer` instead. */
-  constructor(dispatcher: Dispatcher) {
+  constructor(dispatcher: Dispatcher, client: Freshet) {
+    this.client = client;
     this.#dispatcher = dispatcher;
   }
 

@@ -75,12 +75,21 @@ export async function* read<T>(
   stream: string,
   options: ReadOptions,
 ): AsyncGenerator<StreamRecord<T>> {
+  for await (const { records } of readPages<T>(cluster, stream, options)) yield* records;
+}
+
+/** Yields each page of a read with its records. There is always at least one. */
+export async function* readPages<T>(
+  cluster: Cluster,
+  stream: string,
+  options: ReadOptions,
+): AsyncGenerator<{ page: Page; records: StreamRecord<T>[] }> {
   const cursor = new Cursor(stream, options);
   for (;;) {
     const item = { read: cursor.position };
     const page = cursor.advance(await sendItem<Page>(cluster, item, "none", options.signal));
     if (page instanceof FreshetError) throw page;
-    yield* cursor.records<T>(page);
+    yield { page, records: cursor.records<T>(page) };
     if (page.up_to_date) return;
   }
 }
@@ -89,6 +98,7 @@ export async function* tail<T>(
   cluster: Cluster,
   sources: readonly TailSource[],
   options: TailOptions,
+  onOpen?: () => void,
 ): AsyncGenerator<StreamRecord<T>> {
   const { signal, onEnd } = options;
   const cursors = new Map<string, Cursor>();
@@ -108,7 +118,10 @@ export async function* tail<T>(
   // it, so that a `last` whose start is not yet known skips nothing that was appended since.
   let began: string | null = null;
   let hasGivenRecords = false;
-  const onResponse = (headers: Headers) => (began = headers.get(AS_OF_HEADER) ?? began);
+  const onResponse = (headers: Headers) => {
+    began = headers.get(AS_OF_HEADER) ?? began;
+    onOpen?.();
+  };
   const request = (): NodeRequest => {
     unheard = new Set(cursors.keys());
     const body = JSON.stringify(Array.from(cursors.values(), (cursor) => cursor.position));

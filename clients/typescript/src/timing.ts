@@ -23,6 +23,10 @@ export const SHORTEST_STALL_MS = 1000;
 export const COMMIT_EVERY_MS = 1000;
 /** How long a worker that has died keeps its streams by default. It outlasts a failover. */
 export const DEFAULT_LEASE_SECONDS = 15;
+/** For how long a shared tail's response may deliver before it is replaced, to add a stream. */
+export const TAIL_REOPEN_PAUSE_MS = 20;
+/** How long a stream that nobody follows stays in a shared tail, in case another change comes first. */
+export const TAIL_REMOVAL_DELAY_MS = 1000;
 /** How often a running timer reads the clock. */
 const TICK_MS = 500;
 /** A longer time between two readings of the clock shows that the program was not running. */

@@ -1,0 +1,174 @@
+// One tail for all the streams that a client follows, to which streams are added and from which they are removed.
+//
+// A follower reads by itself until it has caught up, and only then joins the tail. It goes back to reading
+// whenever the tail has anything but its next records: an error, the stream's end, or more than it has room for.
+// So each follower learns its own stream's fate from its own read, and none holds up another.
+
+import type { Cluster } from "./cluster.js";
+import { hasCode } from "./error.js";
+import { offsetAt, type Page, type StreamRecord } from "./records.js";
+import { type ReadOptions, readPages, tail } from "./tail.js";
+import { TAIL_REMOVAL_DELAY_MS, TAIL_REOPEN_PAUSE_MS } from "./timing.js";
+
+/** The most records that wait for one follower. */
+const MAX_WAITING_RECORDS = 1024;
+/** The most streams that a node takes in one tail. */
+const MAX_STREAMS = 10_000;
+
+/** A follower that has caught up, and gets its records from the tail. */
+interface Follower {
+  readonly stream: string;
+  /** The offset of the first record that the tail has yet to give it. */
+  from: string;
+  readonly waiting: StreamRecord[];
+  /** Once it is set the tail gives it nothing more, and it is to read on, or to fail with the `error`. */
+  dismissal?: { error?: unknown };
+  wake(): void;
+}
+
+export class SharedTail {
+  readonly #cluster: Cluster;
+  readonly #followers = new Map<string, Set<Follower>>();
+  /** The request that is open, with the offset that it has reached in each of its streams. */
+  #request: { offsets: Map<string, string>; abort: AbortController; isNew: boolean } | undefined;
+  #removalTimer: ReturnType<typeof setTimeout> | undefined;
+  #isAdditionDue = false;
+
+  constructor(cluster: Cluster) {
+    this.#cluster = cluster;
+  }
+
+  async *follow<T>(stream: string, options: ReadOptions): AsyncGenerator<StreamRecord<T>> {
+    const { signal } = options;
+    const sinceMs = options.since ? new Date(options.since).getTime() : 0;
+    const isWanted = ({ timestampMs }: StreamRecord) => timestampMs >= sinceMs;
+    for (let start = options; ;) {
+      let end!: Page;
+      for await (const { page, records } of readPages<T>(this.#cluster, stream, start)) {
+        end = page;
+        yield* records.filter(isWanted);
+      }
+      if (end.closed) return;
+
+      const follower: Follower = { stream, from: end.next_offset, waiting: [], wake() {} };
+      const wake = () => follower.wake();
+      this.#add(follower);
+      signal?.addEventListener("abort", wake);
+      try {
+        for (;;) {
+          signal?.throwIfAborted();
+          const record = follower.waiting.shift();
+          if (record && isWanted(record)) yield record as StreamRecord<T>;
+          if (record) continue;
+          if (follower.dismissal) break;
+          await new Promise<void>((resolve) => (follower.wake = resolve));
+        }
+      } finally {
+        signal?.removeEventListener("abort", wake);
+        this.#remove(follower);
+      }
+      if ("error" in follower.dismissal) throw follower.dismissal.error;
+      start = { from: follower.from, signal };
+    }
+  }
+
+  #add(follower: Follower): void {
+    // A request has each name once, so those who follow another stream of the name read again.
+    const sameName = [...(this.#followers.get(follower.stream) ?? [])];
+    this.#dismiss(sameName.filter(({ from }) => !areOfOneStream(from, follower.from)));
+    const others = this.#followers.get(follower.stream);
+    if (!others && this.#followers.size === MAX_STREAMS) {
+      throw new RangeError(`a client follows at most ${MAX_STREAMS} streams; use another client`);
+    }
+    this.#followers.set(follower.stream, (others ?? new Set()).add(follower));
+    if (this.#isAdditionDue || this.#request?.offsets.get(follower.stream) === follower.from)
+      return;
+    this.#isAdditionDue = true;
+    // Followers that join together share the request.
+    setTimeout(() => this.#isAdditionDue && !this.#request?.isNew && this.#reopen());
+  }
+
+  #remove(follower: Follower): void {
+    const others = this.#followers.get(follower.stream);
+    if (!others?.delete(follower) || others.size > 0) return;
+    this.#followers.delete(follower.stream);
+    if (this.#followers.size === 0) this.#reopen();
+    // The stream must leave the request in the end, since a tailed stream does not expire.
+    else if (this.#request?.offsets.has(follower.stream)) {
+      this.#removalTimer ??= setTimeout(() => this.#reopen(), TAIL_REMOVAL_DELAY_MS);
+    }
+  }
+
+  #dismiss(followers: Iterable<Follower> = [], dismissal: { error?: unknown } = {}): void {
+    for (const follower of [...followers]) {
+      follower.dismissal = dismissal;
+      this.#remove(follower);
+      follower.wake();
+    }
+  }
+
+  /** Replaces the request with one for the present followers, from the offset of each stream's hindmost. */
+  #reopen(): void {
+    clearTimeout(this.#removalTimer);
+    this.#removalTimer = undefined;
+    this.#isAdditionDue = false;
+    this.#request?.abort.abort();
+    this.#request = undefined;
+    if (this.#followers.size === 0) return;
+
+    const offsets = new Map<string, string>();
+    for (const [stream, followers] of this.#followers) {
+      offsets.set(stream, Array.from(followers, ({ from }) => from).sort()[0]!);
+    }
+    const request = { offsets, abort: new AbortController(), isNew: true };
+    this.#request = request;
+    // Additions wait until the request has had time to deliver, so a run of them cannot starve it.
+    const mature = () => {
+      request.isNew = false;
+      if (this.#request === request && this.#isAdditionDue) this.#reopen();
+    };
+    const onResponse = () => void setTimeout(mature, TAIL_REOPEN_PAUSE_MS);
+    void this.#deliver(offsets, request.abort.signal, onResponse);
+  }
+
+  async #deliver(offsets: Map<string, string>, signal: AbortSignal, onResponse: () => void) {
+    const sources = Array.from(offsets, ([stream, from]) => ({ stream, from }));
+    const onEnd = (stream: string) => {
+      offsets.delete(stream);
+      if (!signal.aborted) this.#dismiss(this.#followers.get(stream));
+    };
+    try {
+      for await (const record of tail(this.#cluster, sources, { signal, onEnd }, onResponse)) {
+        if (signal.aborted) return;
+        offsets.set(record.stream, record.nextOffset);
+        for (const follower of this.#followers.get(record.stream) ?? [])
+          this.#give(follower, record);
+      }
+    } catch (error) {
+      if (signal.aborted) return;
+      // A renewed token may allow only some of the streams, and their reads will tell which.
+      const dismissal = hasCode(error, "forbidden") ? {} : { error };
+      this.#dismiss(
+        [...this.#followers.values()].flatMap((it) => [...it]),
+        dismissal,
+      );
+    }
+  }
+
+  #give(follower: Follower, record: StreamRecord): void {
+    const isOfOtherStream = !areOfOneStream(follower.from, record.nextOffset);
+    if (isOfOtherStream || follower.waiting.length === MAX_WAITING_RECORDS) {
+      this.#dismiss([follower]);
+    } else if (follower.from === offsetAt(record.seq, record.nextOffset)) {
+      follower.from = record.nextOffset;
+      // Each follower gets a value of its own, as it would from a read.
+      const isShared = this.#followers.get(follower.stream)!.size > 1;
+      follower.waiting.push(isShared ? structuredClone(record) : record);
+      follower.wake();
+    }
+  }
+}
+
+function areOfOneStream(offset: string, other: string): boolean {
+  return offsetAt(0, offset) === offsetAt(0, other);
+}
