@@ -132,11 +132,13 @@ async fn serve_until_closed(
         if caller.is_gone() {
             return;
         }
-        for request in requests {
+        let mut requests = requests.peekable();
+        while let Some(request) = requests.next() {
             match request {
-                PeerRequest::Call(call) => owner.server.submit(call, None, &caller),
-                PeerRequest::Change(call, deadline) => {
-                    owner.server.submit(call, Some(deadline), &caller)
+                first @ (PeerRequest::Call(_) | PeerRequest::Change(..)) => {
+                    let rest = std::iter::from_fn(|| requests.next_if(PeerRequest::is_call));
+                    let calls = std::iter::once(first).chain(rest);
+                    owner.server.submit(calls.filter_map(PeerRequest::into_call), &caller)
                 }
                 PeerRequest::Withdrawn(name, serial) => {
                     owner.server.refuse_withdrawn(&name, serial, &caller)

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use freshet_admission::MemoryPermit;
+use freshet_core::StreamTag;
+use freshet_core::stream::Outcome;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::send_buffer::SendBuffer;
-use super::wire::PeerResponse;
+use super::wire::{CallKey, PeerResponse};
 
 /// The relay that made a call, as the owner sees it: where answers and updates go. Cheap to clone.
 #[derive(Clone)]
@@ -29,6 +31,17 @@ impl Caller {
                 None => buffer.send_gathered(&response),
             },
             Self::Nobody => {}
+        }
+    }
+
+    /// Sends many small answers at once, in their order. No lock of the owner may be held.
+    #[allow(dead_code)]
+    pub fn send_answers(&self, answers: Vec<(CallKey, Outcome, StreamTag)>) {
+        let answers =
+            answers.into_iter().map(|(key, outcome, tag)| PeerResponse::Answer(key, outcome, tag));
+        match self {
+            Self::Remote(buffer) => buffer.send_all_gathered(answers),
+            Self::Local(_) | Self::Nobody => answers.for_each(|answer| self.send(answer)),
         }
     }
 

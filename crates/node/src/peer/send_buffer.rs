@@ -18,6 +18,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
 use freshet_admission::{MemoryPermit, MemoryPool, Priority, Tenant};
@@ -69,6 +70,8 @@ pub(crate) struct SendBuffer {
     changed: Notify,
     /// Notified when a packet has been written.
     written: Notify,
+    /// A copy of the state's `closed`, which the owner asks about for every change.
+    is_closed: AtomicBool,
 }
 
 #[derive(Default)]
@@ -266,6 +269,16 @@ impl SendBuffer {
         self.fill(|state| codec::encode(message, &mut state.unsent));
     }
 
+    /// Like [`Self::send_gathered`], for many messages under one lock.
+    pub fn send_all_gathered(&self, messages: impl Iterator<Item = impl Serialize>) {
+        self.fill(|state| {
+            for message in messages {
+                state.cut_packet();
+                codec::encode(&message, &mut state.unsent);
+            }
+        });
+    }
+
     /// Like [`Self::send_gathered`], for a small update, which keeps its place among those of `stream`.
     pub fn send_update(&self, update: &impl Serialize, stream: &StreamName) {
         self.fill(|state| state.push_small(update, Some(stream)));
@@ -417,12 +430,13 @@ impl SendBuffer {
     }
 
     pub fn close(&self) {
+        self.is_closed.store(true, SeqCst);
         *self.state.lock() = SendBufferState { closed: true, ..SendBufferState::default() };
         self.changed.notify_one();
     }
 
     pub fn is_closed(&self) -> bool {
-        self.state.lock().closed
+        self.is_closed.load(SeqCst)
     }
 
     /// Writes packets until the buffer is closed. `gather` gets the time of the previous packet, and

@@ -34,6 +34,21 @@ pub enum PeerRequest<C = Call> {
     CutOff(NodeEpoch),
 }
 
+impl PeerRequest {
+    pub(crate) fn is_call(&self) -> bool {
+        matches!(self, Self::Call(_) | Self::Change(..))
+    }
+
+    /// The call, and its deadline if it is a change.
+    pub(crate) fn into_call(self) -> Option<(Call, Option<OwnerTime>)> {
+        match self {
+            Self::Call(call) => Some((call, None)),
+            Self::Change(call, deadline) => Some((call, Some(deadline))),
+            _ => None,
+        }
+    }
+}
+
 /// What comes before a packet's whole messages: its signals, and its slice with the number of bytes that follow
 /// that in its bulk message.
 pub type PacketHeader<S> = (Vec<FlowSignal>, Option<(S, usize)>);

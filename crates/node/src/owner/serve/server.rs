@@ -89,9 +89,16 @@ impl StreamServer {
         })
     }
 
-    /// The owner's entry point for every call. The answer is sent to `caller`.
-    pub fn submit(self: &Arc<Self>, call: Call, deadline: Option<OwnerTime>, caller: &Caller) {
-        self.submit_with_memory(call, deadline, caller, None);
+    /// The owner's entry point for all calls, each with its deadline if it is a change. One stream's calls
+    /// are decided in their order. The answers are sent to `caller`.
+    pub fn submit(
+        self: &Arc<Self>,
+        calls: impl IntoIterator<Item = (Call, Option<OwnerTime>)>,
+        caller: &Caller,
+    ) {
+        for (call, deadline) in calls {
+            self.submit_with_memory(call, deadline, caller, None);
+        }
     }
 
     /// Like [`Self::submit`]. A call that is given `memory` waits on that, and is not refused for lack of it.
@@ -132,7 +139,8 @@ impl StreamServer {
     /// Deletes or trims the stream if its TTL or its retention says so. Any call does that first,
     /// so this submits one that has no other effect.
     pub fn check_expiry(self: &Arc<Self>, name: StreamName, epoch: StreamEpoch) {
-        self.submit(Call::internal(name, epoch, CallKind::Do(Op::Inspect)), None, &Caller::Nobody);
+        let inspect = Call::internal(name, epoch, CallKind::Do(Op::Inspect));
+        self.submit([(inspect, None)], &Caller::Nobody);
     }
 
     /// Changes the set of owned shards, and dispatches the calls that were waiting for a shard.

@@ -142,7 +142,7 @@ impl PeerLink {
         match &self.transport {
             LinkTransport::Local(owner, caller) => {
                 let deadline = deadline.map(|it| OwnerTime::at(it, &owner.context.host));
-                owner.server.submit(call.clone(), deadline, caller)
+                owner.server.submit([(call.clone(), deadline)], caller)
             }
             LinkTransport::Remote(remote) => remote.send_call(call, deadline),
         }
