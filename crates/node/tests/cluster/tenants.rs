@@ -293,6 +293,17 @@ async fn a_tenant_leaves_room_for_carry_only_while_another_writes_too() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_clusters_own_streams_do_not_count_as_another_tenants_writing() {
+    let mut rig = Rig::new();
+    rig.config = NodeConfig::default();
+    let node = rig.start(1).await.remove(0);
+    let own = || node.streams(impatient(Tenant::from_hash(1)));
+    own().call(name(0), Op::Create(Create::default())).await.unwrap();
+    create(&node, &StreamName::new("_freshet/tenants").unwrap()).await;
+    try_join_all((0..64).map(|_| own().call(name(0), append_of(256 << 10)))).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_large_append_gets_none_of_its_tenants_small_ones_refused() {
     let mut rig = Rig::new();
     rig.config = NodeConfig::default();

@@ -148,7 +148,7 @@ impl Sequencer {
             Decision::Log(id, change, answer) => {
                 let bytes_before = batch.entry_bytes();
                 self.add_to_wal(stream, &mut batch, id, change);
-                batch.charge(class.tenant, batch.entry_bytes() - bytes_before, cost);
+                batch.charge(class.tenant, &name, batch.entry_bytes() - bytes_before, cost);
                 batch.add_answer(responder, Ok(answer));
             }
             // The two entries are in one WAL batch, so no crash comes between them either.
@@ -161,7 +161,7 @@ impl Sequencer {
                     unreachable!("the rules have tried this import under a free name")
                 };
                 self.add_to_wal(stream, &mut batch, id, creation);
-                batch.charge(class.tenant, batch.entry_bytes() - bytes_before, cost);
+                batch.charge(class.tenant, &name, batch.entry_bytes() - bytes_before, cost);
                 batch.add_answer(responder, Ok(imported));
             }
             Decision::Answer(Ok(Answer::Found(info))) if is_inspect => {

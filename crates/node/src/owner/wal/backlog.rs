@@ -77,7 +77,7 @@ impl CheckpointBacklog {
     pub fn push(&mut self, batch: WalBatch, durable_at: Instant) {
         assert_eq!(batch.number, self.end, "batches must become durable in order");
         let WalBatch { entries, keys, entry_bytes: bytes, charges, .. } = batch;
-        let memory = charges.into_values().map(|charge| charge.memory).collect();
+        let memory = charges.into_values().flat_map(|it| [it.memory, it.client_memory]).collect();
         let entries = Arc::new(entries);
         self.uncheckpointed.push_back(entries.clone());
         self.waiting.push_back(DurableBatch { durable_at, entries, keys, bytes, memory });

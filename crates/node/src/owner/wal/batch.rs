@@ -26,6 +26,8 @@ pub(super) struct WalBatch {
 pub(super) struct TenantCharge {
     /// Their memory, which is held until they are in a checkpoint.
     pub memory: MemoryPermit,
+    /// The part of that memory which is not for the cluster's own streams.
+    pub client_memory: MemoryPermit,
     /// Their cost, which is held until they are durable.
     pub cost: MemoryPermit,
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use freshet_admission::{MemoryPool, Tenant};
 use freshet_core::cluster::LogBuckets;
 use freshet_core::stream::{Entry, Outcome};
-use freshet_core::{BatchNo, NodeEpoch, Timestamp};
+use freshet_core::{BatchNo, NodeEpoch, StreamName, Timestamp};
 use freshet_host::{Host, Instant, watch};
 use freshet_storage::keys::WalKeys;
 use freshet_storage::timing::slow_transfer;
@@ -66,6 +66,8 @@ pub(crate) struct WalBuffer {
     memory: Arc<MemoryPool>,
     /// The cost of each tenant's changes that are not durable. The pool's own limit is not used.
     costs: Arc<MemoryPool>,
+    /// The part of `memory` that is not for the cluster's own streams. It shows which tenants write.
+    client_memory: Arc<MemoryPool>,
     /// Notified when the open batch stops being empty, or is full.
     pub(super) batch_begun: Notify,
     /// The durable prefix: the number of the first batch that is not durable.
@@ -147,6 +149,7 @@ impl WalBuffer {
             unsent: Mutex::default(),
             memory: MemoryPool::new(hard_limit),
             costs: MemoryPool::new(hard_limit),
+            client_memory: MemoryPool::new(hard_limit),
             batch_begun: Notify::new(),
             durable: AtomicU64::new(0),
             acknowledged: AtomicU64::new(0),
@@ -438,26 +441,33 @@ impl OpenBatch<'_> {
     }
 
     /// Whether more of this tenant's changes would slow down those of other tenants. One large append
-    /// is not a flood, so the largest counts only against other large ones.
+    /// is not a flood, so the largest counts only against other large ones. The cluster's own streams
+    /// are no other tenant: every cluster with tokens writes them, and no client waits for that.
     fn is_dominated_by(&self, tenant: Tenant, record_bytes: usize) -> bool {
-        let WalBuffer { memory, costs, largest_entry_in_flight, .. } = self.wal;
+        let WalBuffer { client_memory, costs, largest_entry_in_flight, .. } = self.wal;
         let cost = costs.held_by(tenant);
         let largest = largest_entry_in_flight.load(Ordering::Relaxed);
         let largest = largest.max(self.unsent.open.largest_entry_bytes);
         let exempt = if record_bytes < LARGE_APPEND_BYTES { largest } else { 0 };
         cost >= DOMINANT_TENANT_COST_LIMIT + exempt
             && cost > DOMINANCE_FACTOR * costs.used().saturating_sub(cost)
-            && memory.is_shared()
+            && client_memory.is_shared()
     }
 
-    /// Charges the tenant for `bytes` of entries. Their `cost` is their records' bytes, plus
+    /// Charges the tenant for `bytes` of entries of the stream `name`. Their `cost` is their records' bytes, plus
     /// [`CREATE_COST`] if they create a stream.
-    pub fn charge(&mut self, tenant: Tenant, bytes: usize, cost: usize) {
-        let WalBuffer { memory, costs, .. } = self.wal;
-        let nothing =
-            || TenantCharge { memory: memory.charge(tenant, 0), cost: costs.charge(tenant, 0) };
+    pub fn charge(&mut self, tenant: Tenant, name: &StreamName, bytes: usize, cost: usize) {
+        let WalBuffer { memory, client_memory, costs, .. } = self.wal;
+        let nothing = || TenantCharge {
+            memory: memory.charge(tenant, 0),
+            client_memory: client_memory.charge(tenant, 0),
+            cost: costs.charge(tenant, 0),
+        };
         let charge = self.unsent.open.charges.entry(tenant).or_insert_with(nothing);
         charge.memory.resize(charge.memory.bytes() + bytes);
+        if !name.is_within(StreamName::SYSTEM_PREFIX) {
+            charge.client_memory.resize(charge.client_memory.bytes() + bytes);
+        }
         charge.cost.resize(charge.cost.bytes() + cost);
     }
 
