@@ -13,7 +13,11 @@ pub struct Latencies<const DIGITS: u8 = 3>(Histogram<u64>);
 
 impl<const DIGITS: u8> Latencies<DIGITS> {
     pub fn record(&mut self, latency: Duration) {
-        self.0.record(latency.as_micros() as u64).expect("the histogram grows to fit");
+        self.record_many(latency, 1);
+    }
+
+    pub fn record_many(&mut self, latency: Duration, count: u64) {
+        self.0.record_n(latency.as_micros() as u64, count).expect("the histogram grows to fit");
     }
 
     pub fn count(&self) -> u64 {

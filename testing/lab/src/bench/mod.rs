@@ -4,6 +4,7 @@ mod aged;
 mod bare_server;
 mod batched;
 mod cpu;
+mod delivered;
 mod fanout;
 mod feed;
 mod figures;
@@ -100,7 +101,17 @@ pub enum Bench {
         #[command(flatten)]
         load: batched::BatchedOptions,
     },
-    /// The same load with workers that follow all of it in a change feed, against tails
+    /// Batch calls with tails, from a generator that is cheap enough to find a node's limit
+    Delivered {
+        /// End with the figures as one line of JSON
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        target: TargetOptions,
+        #[command(flatten)]
+        load: delivered::DeliveredOptions,
+    },
+    /// The load of `batched` with workers that follow all of it in a change feed, against tails
     Feed {
         /// End with the figures as one line of JSON
         #[arg(long)]
@@ -158,6 +169,13 @@ impl Bench {
                         batched::run(target, batched::Schedule::new(load)).await?.figures(),
                         json,
                     );
+                    Ok(())
+                };
+                target.with(run).await
+            }
+            Self::Delivered { json, target, load } => {
+                let run = async |target: &Target| {
+                    publish_figures(delivered::run(target, load).await?, json);
                     Ok(())
                 };
                 target.with(run).await
