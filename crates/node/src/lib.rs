@@ -23,6 +23,7 @@ mod node;
 mod owner;
 mod pause_detector;
 mod peer;
+mod prefetch;
 mod quarantine;
 mod rebuild;
 mod receive_memory;
@@ -48,7 +49,7 @@ pub use fatal::{Fatal, Mismatch};
 pub use node::{Environment, Gauges, Node};
 pub use peer::wire;
 pub use rebuild::{RebuildConsent, RebuildError, rebuild};
-pub use relay::{CallFuture, Feed, FeedPage, OrderedCalls, PageRest, Tail};
+pub use relay::{CallFuture, Feed, FeedPage, OrderedCalls, PageRest, Tail, TailSet};
 pub use restore::{RestoreError, restore};
 pub use restore_streams::{
     ItemOutcome, RESTORED_HEADER, Rejection, StreamOutcome, StreamRestore, StreamSelection,

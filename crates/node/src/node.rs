@@ -25,7 +25,7 @@ use crate::config::NodeConfig;
 use crate::context::NodeContext;
 use crate::fatal::Fatal;
 use crate::metadata::{Claimant, IfEmpty, check_release};
-use crate::relay::{OrderedCalls, Tail};
+use crate::relay::{OrderedCalls, Tail, TailSet};
 use crate::streams::Streams;
 use crate::supervisor::Supervisor;
 use crate::timing::control::{DRAIN_SPREAD, DRAIN_TIMEOUT, OPERATORS_MAP_QUERY_TIMEOUT};
@@ -141,6 +141,11 @@ impl Node {
     /// `None` if the stream has no TTL, or this node has no reader of it.
     pub fn stand_in_for_reader(&self, name: &StreamName) -> Option<Tail> {
         Tail::standing_in(&self.supervisor.relay.subscriptions, name)
+    }
+
+    /// An empty set with this many slots, for tails of this node.
+    pub fn tail_set<T: AsRef<Tail> + AsMut<Tail>>(&self, slots: usize) -> TailSet<T> {
+        TailSet::new(self.supervisor.relay.subscriptions.clone(), slots)
     }
 
     pub async fn list(

@@ -17,7 +17,11 @@ impl<T> Stripes<T> {
     /// The stripe is chosen by middle bits, since the high ones are alike within a shard. A client
     /// can aim many names at one stripe, which loads its lock no more than one busy stream does.
     pub fn lock(&self, hash: NameHash) -> MutexGuard<'_, T> {
-        self.0[(hash.0 >> 24) as usize % Self::COUNT].lock()
+        self.0[Self::index_of(hash)].lock()
+    }
+
+    pub fn index_of(hash: NameHash) -> usize {
+        (hash.0 >> 24) as usize % Self::COUNT
     }
 
     /// Locks each in turn.

@@ -6,7 +6,7 @@ use freshet_core::batch::{self, Bounded, ConditionalItem, Delivery, Follow, Inva
 use freshet_core::codec::DecodeError;
 use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest};
 use freshet_core::stream::{Chunk, Outcome, Refusal, Terms};
-use freshet_core::{BadHeaders, Record, StreamTag};
+use freshet_core::{BadHeaders, Record, StreamName, StreamTag};
 use http::StatusCode;
 use http::header::CONTENT_TYPE;
 use http::request::Parts;
@@ -111,9 +111,9 @@ impl BatchEncoding {
     }
 
     /// Appends one delivery of a batch tail to `bytes`.
-    pub fn frame(self, follow: &Follow, delivery: &Delivery, bytes: &mut Vec<u8>) {
+    pub fn frame(self, name: &StreamName, delivery: &Delivery, bytes: &mut Vec<u8>) {
         match self {
-            Self::Json => json::write_line(&follow.name, &delivery.chunk, bytes),
+            Self::Json => json::write_line(name, &delivery.chunk, bytes),
             Self::Binary => batch::frame(delivery, bytes),
         }
     }

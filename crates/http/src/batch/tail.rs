@@ -12,8 +12,8 @@ use bytes::Bytes;
 use freshet_core::StreamName;
 use freshet_core::batch::{Delivery, Follow};
 use freshet_core::cluster::Moment;
-use freshet_core::stream::{Refusal, Start};
-use freshet_node::Node;
+use freshet_core::stream::{Chunk, Refusal, Start};
+use freshet_node::{Node, TailSet};
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
@@ -57,7 +57,7 @@ pub fn frames(
     if let TailBeginning::Earlier(moment) = beginning {
         group.as_of.get_or_init(|| moment);
     }
-    let names = follows.iter().map(|follow| follow.name.clone()).collect();
+    let names = Vec::from_iter(follows.iter().map(|follow| follow.name.clone()));
     let is_awaited = |follow: &Follow| {
         matches!((follow.from, beginning), (Start::Last(_), TailBeginning::Now(_)))
     };
@@ -66,8 +66,8 @@ pub fn frames(
         follows.into_iter().enumerate().partition(|(_, it)| is_awaited(it));
     let starts = from_the_end.into_iter().map(tailer).collect();
     let tailers = others.into_iter().map(tailer).collect();
-    let response =
-        TailResponse { names, starts, tailers, began: beginning.moment(), encoding, group };
+    let (caught_up, began) = (node.tail_set(names.len()), beginning.moment());
+    let response = TailResponse { names, starts, tailers, caught_up, began, encoding, group };
     stream::unfold(response, TailResponse::next_frame).boxed()
 }
 
@@ -75,10 +75,37 @@ struct TailResponse {
     names: Vec<StreamName>,
     /// The streams that begin with their last records, until each has had its first line.
     starts: FuturesUnordered<BoxFuture<'static, TailerResult>>,
+    /// The other streams that have more to do than wait for their owners' updates.
     tailers: FuturesUnordered<BoxFuture<'static, TailerResult>>,
+    caught_up: TailSet<StreamTailer>,
     began: Moment,
     encoding: BatchEncoding,
     group: Arc<TailGroup>,
+}
+
+/// A frame that is being filled.
+struct Frame {
+    bytes: Vec<u8>,
+    /// The size of the memory that its chunks had held.
+    released_bytes: usize,
+    encoding: BatchEncoding,
+}
+
+impl Frame {
+    /// Encodes a tailer's chunk.
+    fn add(&mut self, tailer: &mut StreamTailer, mut chunk: Result<Chunk, Refusal>) {
+        if let Ok(chunk) = &mut chunk {
+            let end = chunk.end();
+            self.bytes.reserve(self.encoding.fit(chunk));
+            if chunk.end() < end {
+                tailer.resume_after(chunk);
+            }
+        }
+        tailer.has_ended = !chunk.as_ref().is_ok_and(|chunk| !chunk.is_final());
+        let delivery = Delivery { index: tailer.index, chunk };
+        self.encoding.frame(tailer.as_ref().name(), &delivery, &mut self.bytes);
+        self.released_bytes += tailer.release_room();
+    }
 }
 
 impl TailResponse {
@@ -88,13 +115,14 @@ impl TailResponse {
         let context = self.group.context.clone();
         let awaits_starts = !self.starts.is_empty();
         let patience = if awaits_starts { TAIL_START_PATIENCE } else { TAIL_KEEP_ALIVE_INTERVAL };
-        let first = tokio::select! {
+        let mut frame = Frame { bytes: Vec::new(), released_bytes: 0, encoding: self.encoding };
+        let is_filled = tokio::select! {
             biased;
             () = context.closing() => return None,
-            result = self.due().next() => Some(result?),
-            () = sleep(patience) => None,
+            filled = self.fill(&mut frame) => filled.map(|()| true)?,
+            () = sleep(patience) => false,
         };
-        let Some(first) = first else {
+        if !is_filled {
             // Healthy owners' records are due within 2 s, so the starts that are left wait for their turn.
             self.group.as_of.get_or_init(|| self.began);
             self.tailers.extend(std::mem::take(&mut self.starts));
@@ -106,49 +134,68 @@ impl TailResponse {
             context
                 .keep_until_read(self.names.iter().filter_map(|it| node.stand_in_for_reader(it)));
             return None;
-        };
-        let mut frame = Vec::new();
-        let mut released_bytes = self.add(first, &mut frame);
-        while frame.len() < FRAME_BYTES
-            && let Some(result) = self.due().next().now_or_never().flatten()
-        {
-            released_bytes += self.add(result, &mut frame);
         }
         // Only frames free what has been read ahead, so that memory must not stand in their way.
-        let read_ahead_bytes = released_bytes + self.group.read_ahead_bytes();
-        if frame.len() > FRAME_BYTES_PER_READ_AHEAD_BYTE * read_ahead_bytes {
-            context.room_for(frame.len()).ok()?;
+        let read_ahead_bytes = frame.released_bytes + self.group.read_ahead_bytes();
+        if frame.bytes.len() > FRAME_BYTES_PER_READ_AHEAD_BYTE * read_ahead_bytes {
+            context.room_for(frame.bytes.len()).ok()?;
         }
         // Only the length is charged to the client, so the buffer must have no spare capacity.
-        frame.shrink_to_fit();
-        Some((frame.into(), self))
+        frame.bytes.shrink_to_fit();
+        Some((frame.bytes.into(), self))
     }
 
-    /// The streams whose lines may be sent now.
-    fn due(&mut self) -> &mut FuturesUnordered<BoxFuture<'static, TailerResult>> {
-        if self.starts.is_empty() { &mut self.tailers } else { &mut self.starts }
-    }
-
-    /// Encodes a tailer's chunk into the frame, and starts its next read unless its stream has
-    /// ended. Returns the size of the memory that the chunk had held.
-    fn add(&mut self, (mut tailer, mut chunk): TailerResult, frame: &mut Vec<u8>) -> usize {
-        if let Ok(chunk) = &mut chunk {
-            let end = chunk.end();
-            frame.reserve(self.encoding.fit(chunk));
-            if chunk.end() < end {
-                tailer.resume_after(chunk);
+    /// Waits for a line, and adds all that are ready with it. Gives `None` if every stream has ended.
+    /// Cancel safe, since it waits only while the frame is empty.
+    async fn fill(&mut self, frame: &mut Frame) -> Option<()> {
+        while frame.bytes.is_empty() {
+            let awaits_starts = !self.starts.is_empty();
+            let due = if awaits_starts { &mut self.starts } else { &mut self.tailers };
+            let takes_updates = !awaits_starts && !self.caught_up.is_empty();
+            let first_read = tokio::select! {
+                biased;
+                Some(result) = due.next() => Some(result),
+                () = self.caught_up.until_ready(), if takes_updates => None,
+                else => return None,
+            };
+            self.add_reads(first_read, frame);
+            // Even to a full frame, or streams that are catching up could starve those that have.
+            if self.starts.is_empty() && self.caught_up.until_ready().now_or_never().is_some() {
+                let limit = frame.bytes.len() + FRAME_BYTES;
+                let left = self.caught_up.take_chunks(|tailer, chunk| {
+                    frame.add(tailer, Ok(chunk));
+                    frame.bytes.len() < limit
+                });
+                left.into_iter().for_each(|tailer| self.go_on(tailer));
             }
         }
-        if chunk == Err(Refusal::Unavailable) {
-            let TailGroup { node, context, .. } = &*self.group;
-            context.keep_until_read(node.stand_in_for_reader(&tailer.follow.name));
+        Some(())
+    }
+
+    /// Adds `first`, and then the further chunks that have been read, until the frame is full.
+    fn add_reads(&mut self, first: Option<TailerResult>, frame: &mut Frame) {
+        let mut next = first;
+        while let Some((mut tailer, chunk)) = next {
+            if chunk == Err(Refusal::Unavailable) {
+                let TailGroup { node, context, .. } = &*self.group;
+                context.keep_until_read(node.stand_in_for_reader(tailer.as_ref().name()));
+            }
+            frame.add(&mut tailer, chunk);
+            self.go_on(tailer);
+            if frame.bytes.len() >= FRAME_BYTES {
+                return;
+            }
+            let due = if self.starts.is_empty() { &mut self.tailers } else { &mut self.starts };
+            next = due.next().now_or_never().flatten();
         }
-        let goes_on = chunk.as_ref().is_ok_and(|chunk| !chunk.is_final());
-        self.encoding.frame(&tailer.follow, &Delivery { index: tailer.index, chunk }, frame);
-        let released_bytes = tailer.release_room();
-        if goes_on {
+    }
+
+    /// Has a tailer wait for its next chunk, unless its stream has ended.
+    fn go_on(&mut self, tailer: StreamTailer) {
+        if !tailer.has_ended
+            && let Some(tailer) = self.caught_up.insert(tailer.index, tailer)
+        {
             self.tailers.push(tailer.next().boxed());
         }
-        released_bytes
     }
 }

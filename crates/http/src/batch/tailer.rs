@@ -109,14 +109,27 @@ impl TailGroup {
 pub struct StreamTailer {
     /// The stream's position in the request.
     pub index: usize,
-    pub follow: Follow,
     tail: Tail,
     /// The permits that the next read waits for. It is 0 if the stream was up to date, as it is
     /// when it must be read again after a handoff.
     permits: usize,
     /// The permits and memory for the last chunk, which are held until that chunk is in a frame.
     room: Option<Box<(OwnedSemaphorePermit, ReadAheadMemory)>>,
+    /// Whether the stream has had its last line.
+    pub has_ended: bool,
     group: Arc<TailGroup>,
+}
+
+impl AsRef<Tail> for StreamTailer {
+    fn as_ref(&self) -> &Tail {
+        &self.tail
+    }
+}
+
+impl AsMut<Tail> for StreamTailer {
+    fn as_mut(&mut self) -> &mut Tail {
+        &mut self.tail
+    }
 }
 
 impl StreamTailer {
@@ -125,8 +138,8 @@ impl StreamTailer {
         let host = group.node.host().clone();
         // The request may have waited long for its tenant's limits, so its arrival sets no deadline.
         let streams = group.node.streams(group.context.requester().tenant);
-        let tail = streams.tail(follow.name.clone(), follow.from).skipping_early_records();
-        let mut tailer = Self { index, follow, tail, permits: 1, room: None, group };
+        let tail = streams.tail(follow.name, follow.from).skipping_early_records();
+        let mut tailer = Self { index, tail, permits: 1, room: None, has_ended: false, group };
         host.spawn(ThreadPool::Requests, async move {
             let chunk = tailer.locate_and_read().await;
             (tailer, chunk)
@@ -193,7 +206,7 @@ impl StreamTailer {
         let counted = |memory| ReadAheadMemory::new(memory, &self.group);
         let mut awaited_room = None;
         loop {
-            let PermitShare { permits, size } = self.group.share_of(&self.follow.name);
+            let PermitShare { permits, size } = self.group.share_of(self.tail.name());
             self.permits = self.permits.min(size);
             let mut taken = permits
                 .clone()

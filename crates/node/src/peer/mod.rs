@@ -11,6 +11,7 @@ pub(crate) mod cut_schedule;
 pub(crate) mod deadline;
 pub(crate) mod feed_cursor;
 pub(crate) mod handshake;
+pub(crate) mod outbox;
 mod packets;
 pub(crate) mod probe;
 pub(crate) mod receiver;

@@ -43,7 +43,7 @@ use self::maintenance::Maintenance;
 pub(crate) use self::peers::PeerTable;
 use self::peers::{IsolationDetector, LinkObserver, PeerLink, PeerPool};
 use self::tails::Subscriptions;
-pub use self::tails::Tail;
+pub use self::tails::{Tail, TailSet};
 use crate::context::NodeContext;
 use crate::peer::wire::PeerResponse;
 
@@ -140,7 +140,9 @@ impl LinkObserver for Relay {
                 });
             }
             PeerResponse::NotOwner(key) => self.calls.receive_not_owner(link, key),
-            PeerResponse::Update(name, update) => self.subscriptions.receive(link, &name, update),
+            PeerResponse::Update(name, update) => {
+                drop(self.subscriptions.receive(link, [(name, update)]))
+            }
             PeerResponse::List(serial, response) => self.lists.receive(serial, response),
             PeerResponse::Feed(serial, response) => self.feeds.receive(serial, response),
             // The link's own task deals with these.

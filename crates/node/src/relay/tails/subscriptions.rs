@@ -4,29 +4,37 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
-use freshet_admission::{MemoryPool, Priority, Tenant};
 use freshet_core::cluster::ClusterMap;
 use freshet_core::{NameHash, NodeEpoch, StreamName};
 use freshet_host::Event;
 use hashbrown::HashTable;
 use parking_lot::Mutex;
 use slab::Slab;
+use smallvec::SmallVec;
 
-use super::buffer::{SharedUpdate, UpdateBuffer, places_per_reader};
+use super::buffer::{UpdateBuffer, places_per_reader};
+use super::memory::{Refund, UpdateMemory};
 use crate::context::NodeContext;
+use crate::peer::outbox::Wakeups;
 use crate::peer::wire::Update;
+use crate::prefetch::prefetch;
 use crate::relay::calls::CallTable;
 use crate::relay::peers::{IsolationDetector, PeerLink};
 use crate::stripes::Stripes;
 use crate::table_hash::StreamKey;
 
+/// How many subscriptions are fetched into the processor's cache together, and then used under one lock.
+const UPDATES_PER_LOCK: usize = 32;
+
+type SubscriptionStripes = Stripes<HashTable<Subscription>>;
+
 pub(crate) struct Subscriptions {
     pub(super) context: Arc<NodeContext>,
     pub(super) calls: Arc<CallTable>,
     pub(super) isolation: Arc<IsolationDetector>,
-    stripes: Stripes<HashTable<Subscription>>,
+    stripes: SubscriptionStripes,
     /// Limits the updates that are buffered for all readers together.
-    memory: Arc<MemoryPool>,
+    pub(super) memory: UpdateMemory,
     /// The readers that wait to be [resubscribed](super::resubscribe).
     interrupted: Mutex<Vec<InterruptedReader>>,
 }
@@ -35,9 +43,50 @@ pub(crate) struct Subscriptions {
 struct Subscription {
     name: StreamName,
     key: StreamKey,
-    readers: Slab<Arc<UpdateBuffer>>,
-    /// The readers that are offered updates. One that has fallen behind costs nothing until it reads again.
-    listening: BTreeSet<usize>,
+    readers: Slab<Reader>,
+    /// The readers that are offered updates, each with its index. One that has fallen behind costs nothing
+    /// until it reads again.
+    listening: SmallVec<[(usize, Arc<UpdateBuffer>); 1]>,
+}
+
+struct Reader {
+    buffer: Arc<UpdateBuffer>,
+    /// Its place in [`Subscription::listening`], while it has one.
+    place: Option<usize>,
+}
+
+impl Subscription {
+    fn buffers(&self) -> impl Iterator<Item = &Arc<UpdateBuffer>> {
+        self.readers.iter().map(|(_, reader)| &reader.buffer)
+    }
+
+    fn listen(&mut self, index: usize) {
+        let reader = &mut self.readers[index];
+        if reader.place.is_none() {
+            reader.place = Some(self.listening.len());
+            self.listening.push((index, reader.buffer.clone()));
+        }
+    }
+
+    fn stop_listening(&mut self, index: usize) {
+        let Some(place) = self.readers[index].place.take() else { return };
+        self.listening.swap_remove(place);
+        if let Some(&(moved, _)) = self.listening.get(place) {
+            self.readers[moved].place = Some(place);
+        }
+    }
+
+    /// Offers something to each listening reader. Those for whom `offer` returns false stop listening.
+    fn offer(&mut self, mut offer: impl FnMut(&UpdateBuffer) -> bool) {
+        let mut place = 0;
+        while let Some((index, buffer)) = self.listening.get(place) {
+            if offer(buffer) {
+                place += 1;
+            } else {
+                self.stop_listening(*index);
+            }
+        }
+    }
 }
 
 /// A reader of a stream with a TTL, whose owner may no longer know of it.
@@ -50,7 +99,7 @@ impl Subscriptions {
     pub fn new(calls: Arc<CallTable>, isolation: Arc<IsolationDetector>) -> Arc<Self> {
         Arc::new(Self {
             context: calls.context.clone(),
-            memory: MemoryPool::new(calls.context.config.update_buffer_bytes()),
+            memory: UpdateMemory::new(calls.context.config.update_buffer_bytes()),
             calls,
             isolation,
             stripes: Stripes::default(),
@@ -73,9 +122,9 @@ impl Subscriptions {
             name: name.clone(),
             key,
             readers: Slab::with_capacity(1),
-            listening: BTreeSet::new(),
+            listening: SmallVec::new(),
         };
-        entry.or_insert_with(new).into_mut().readers.insert(buffer)
+        entry.or_insert_with(new).into_mut().readers.insert(Reader { buffer, place: None })
     }
 
     /// Has a reader's buffer start afresh. To be called before a read, which covers whatever has been missed.
@@ -85,8 +134,8 @@ impl Subscriptions {
         let subscription = stripe
             .find_mut(key.table_hash, |it| it.name == *name)
             .expect("a subscription lasts as long as its readers");
-        subscription.readers[index].reset();
-        subscription.listening.insert(index);
+        subscription.readers[index].buffer.reset(&mut self.memory.refund());
+        subscription.listen(index);
     }
 
     /// Removes a reader, and ends the subscription if it was the last.
@@ -96,54 +145,96 @@ impl Subscriptions {
         let Ok(mut entry) = stripe.find_entry(key.table_hash, |it| it.name == *name) else {
             unreachable!("a subscription lasts as long as its readers");
         };
-        entry.get_mut().readers.remove(index);
-        entry.get_mut().listening.remove(&index);
+        entry.get_mut().stop_listening(index);
+        entry.get_mut().readers.remove(index).buffer.reset(&mut self.memory.refund());
         if entry.get().readers.is_empty() {
             // The lock is still held, so that the next reader's subscription is sent after this.
             self.calls.unsubscribe(entry.remove().0.name, hash);
         }
     }
 
-    /// Takes an update from an owner, and buffers it for each of the stream's readers.
+    /// Takes updates from a link to an owner.
+    pub fn receive(
+        &self,
+        link: &PeerLink,
+        updates: impl IntoIterator<Item = (StreamName, Update)>,
+    ) -> Wakeups {
+        let keyed =
+            |(name, update)| (self.context.hasher.key(&name, self.context.hash(&name)), update);
+        self.distribute(updates.into_iter().map(keyed), link.is_tail_link())
+    }
+
+    /// Buffers each update for its stream's readers.
+    ///
+    /// A subscription is found by its key alone. If two names ever shared one, a reader would see that the
+    /// update is of another stream, and read.
     ///
     /// A tail link lacks the updates from before it was used. So what it brings could overtake those, on their
     /// way to a reader that had subscribed earlier.
-    pub fn receive(&self, link: &PeerLink, name: &StreamName, update: Update) {
-        let bytes = update.bytes();
-        let memory = self.memory.try_take(Tenant::DEFAULT, bytes, Priority::MAX);
-        let update = memory.map(|_memory| Arc::new(SharedUpdate { update, _memory }));
-        let hash = self.context.hash(name);
-        let key = self.context.hasher.key(name, hash);
-        let mut stripe = self.stripes.lock(hash);
-        let subscription = stripe.find_mut(key.table_hash, |it| it.name == *name);
-        let Some(Subscription { readers, listening, .. }) = subscription else { return };
-        let places = places_per_reader(readers.len());
-        listening.retain(|&index| {
-            let buffer = &readers[index];
-            if link.is_tail_link() && buffer.is_on_main_link() {
-                return true;
-            }
-            let is_buffered = match &update {
-                Some(update) => buffer.push(update, bytes, places),
-                None => {
-                    buffer.mark_gap();
-                    false
+    fn distribute(
+        &self,
+        updates: impl IntoIterator<Item = (StreamKey, Update)>,
+        is_from_tail_link: bool,
+    ) -> Wakeups {
+        let share = |(key, update)| (key, Some(Arc::new(update)));
+        let mut updates: Vec<(StreamKey, Option<Arc<Update>>)> =
+            updates.into_iter().map(share).collect();
+        let bytes = updates.iter().filter_map(|it| it.1.as_ref()).map(|update| update.bytes());
+        let mut free_bytes = self.memory.charge(bytes.sum());
+        let (mut refund, mut wakeups) = (self.memory.refund(), Wakeups::default());
+        // An update for which there is no memory leaves `None`, which makes its readers read.
+        for (_, update) in &mut updates {
+            update.take_if(|_| free_bytes == 0).into_iter().for_each(|it| refund.discard(it));
+            free_bytes = free_bytes.saturating_sub(update.as_ref().map_or(0, |it| it.bytes()));
+        }
+        let stripe_of = |(key, _): &(StreamKey, _)| SubscriptionStripes::index_of(key.hash);
+        updates.sort_by_key(stripe_of);
+        let by_stripe = updates.chunk_by_mut(|a, b| stripe_of(a) == stripe_of(b));
+        for updates in by_stripe.flat_map(|updates| updates.chunks_mut(UPDATES_PER_LOCK)) {
+            let mut stripe = self.stripes.lock(updates[0].0.hash);
+            let found = || updates.iter().filter_map(|it| stripe.iter_hash(it.0.table_hash).next());
+            found().for_each(prefetch);
+            found().filter_map(|it| it.listening.first()).for_each(|it| prefetch(&*it.1));
+            for (key, update) in updates {
+                if let Some(subscription) = stripe.find_mut(key.table_hash, |it| it.key == *key) {
+                    let places = places_per_reader(subscription.readers.len());
+                    subscription.offer(|buffer| {
+                        is_from_tail_link && buffer.is_on_main_link()
+                            || self.push(buffer, update.as_ref(), places, &mut refund, &mut wakeups)
+                    });
                 }
-            };
-            if !is_buffered {
-                self.context.host.note(Event::ReaderLagged);
+                update.take().into_iter().for_each(|update| refund.discard(update));
             }
-            is_buffered
-        });
+        }
+        wakeups
+    }
+
+    /// Returns whether the reader has the update. Otherwise it must read.
+    fn push(
+        &self,
+        buffer: &UpdateBuffer,
+        update: Option<&Arc<Update>>,
+        places: usize,
+        refund: &mut Refund,
+        wakeups: &mut Wakeups,
+    ) -> bool {
+        match update {
+            Some(update) if buffer.push(update, places, refund, wakeups) => return true,
+            Some(_) => {}
+            None => buffer.mark_gap(refund, wakeups),
+        }
+        self.context.host.note(Event::ReaderLagged);
+        false
     }
 
     /// Tells the readers of some streams that they may have missed updates. Each then reads again,
     /// which also renews the subscription.
     pub fn interrupt(&self, is_affected: impl Fn(NameHash) -> bool) {
         for stripe in self.stripes.each() {
+            let (mut refund, mut wakeups) = (self.memory.refund(), Wakeups::default());
             for subscription in stripe.iter().filter(|it| is_affected(it.key.hash)) {
-                for (_, buffer) in &subscription.readers {
-                    buffer.mark_gap();
+                for buffer in subscription.buffers() {
+                    buffer.mark_gap(&mut refund, &mut wakeups);
                     if buffer.has_ttl() {
                         self.queue_resubscription(&subscription.name, buffer);
                     }
@@ -158,11 +249,11 @@ impl Subscriptions {
         let key = self.context.hasher.key(name, hash);
         let stripe = self.stripes.lock(hash);
         let subscription = stripe.find(key.table_hash, |it| it.name == *name);
-        subscription.is_some_and(|it| it.readers.iter().any(|(_, buffer)| buffer.has_ttl()))
+        subscription.is_some_and(|it| it.buffers().any(|buffer| buffer.has_ttl()))
     }
 
     pub(super) fn owners_of_streams_with_ttl(&self, map: &ClusterMap) -> BTreeSet<NodeEpoch> {
-        let has_ttl = |it: &&Subscription| it.readers.iter().any(|(_, buffer)| buffer.has_ttl());
+        let has_ttl = |it: &&Subscription| it.buffers().any(|buffer| buffer.has_ttl());
         let mut owners = BTreeSet::new();
         for stripe in self.stripes.each() {
             let shards = stripe.iter().filter(has_ttl).map(|it| map.shard_of(it.key.hash));
@@ -183,12 +274,15 @@ impl Subscriptions {
     /// Discards all buffered updates if their memory has run out. Otherwise stalled readers of
     /// streams that get no further update would keep that memory for ever.
     pub fn reclaim_memory(&self) {
-        if self.memory.admits(Tenant::DEFAULT, Priority::MAX) {
+        if !self.memory.is_full() {
             return;
         }
         for stripe in self.stripes.each() {
-            let buffers = stripe.iter().flat_map(|it| &it.readers).map(|(_, buffer)| buffer);
-            buffers.filter(|buffer| !buffer.is_empty()).for_each(|buffer| buffer.mark_gap());
+            let (mut refund, mut wakeups) = (self.memory.refund(), Wakeups::default());
+            for buffer in stripe.iter().flat_map(Subscription::buffers).filter(|it| !it.is_empty())
+            {
+                buffer.mark_gap(&mut refund, &mut wakeups);
+            }
         }
     }
 

@@ -14,9 +14,11 @@ use freshet_core::cluster::Moment;
 use freshet_core::stream::{Answer, Chunk, Expiry, Info, Outcome, Read, Refusal, Start, Terms};
 use freshet_core::{NameHash, Offset, Seq, StreamName, StreamTag, Timestamp};
 
-use super::buffer::{BufferedUpdates, UpdateBuffer};
+use super::buffer::UpdateBuffer;
+use super::memory::Refund;
 use super::subscriptions::Subscriptions;
 use crate::admission::Requester;
+use crate::peer::outbox::Wakeups;
 use crate::peer::wire::{CallKind, Update};
 use crate::relay::calls::CallFuture;
 use crate::timing::relay::{
@@ -97,7 +99,7 @@ impl Tail {
         let tail =
             Self::new(subscriptions.clone(), Tenant::DEFAULT.into(), name.clone(), Start::Last(0));
         tail.buffer.set_has_ttl();
-        tail.buffer.mark_gap();
+        tail.buffer.mark_gap(&mut subscriptions.memory.refund(), &mut Wakeups::default());
         subscriptions.queue_resubscription(name, &tail.buffer);
         Some(tail)
     }
@@ -144,12 +146,26 @@ impl Tail {
     /// Like [`Self::next`], but takes only pushed updates. Gives `None` as soon as a read is needed.
     pub async fn next_pushed(&mut self) -> Option<Chunk> {
         while self.is_caught_up {
-            let updates = self.updates().await;
-            if let Some(chunk) = self.chunk_from(updates).and_then(|chunk| self.advance(chunk)) {
+            self.is_caught_up = self.until_updated().await;
+            let subscriptions = self.subscriptions.clone();
+            if let Some(chunk) = self.take_pushed(&mut subscriptions.memory.refund()) {
                 return Some(chunk);
             }
         }
         None
+    }
+
+    /// Whether the next chunk will come from the buffer, and the tail needs no timer meanwhile.
+    pub(super) fn awaits_only_updates(&self) -> bool {
+        self.is_caught_up && self.expires_at().is_none()
+    }
+
+    pub(super) fn buffer(&self) -> &UpdateBuffer {
+        &self.buffer
+    }
+
+    fn expires_at(&self) -> Option<Timestamp> {
+        if let Expiry::At(time) = self.info.as_ref()?.settings.expiry { Some(time) } else { None }
     }
 
     /// Whether the tail has fallen behind the pushed updates, so that its next read may be large.
@@ -157,18 +173,19 @@ impl Tail {
         self.buffer.has_lagged()
     }
 
-    /// Waits for updates. Gives `None` if they may have a gap, or if the stream's fixed time of expiry
-    /// has come: an owner applies that only when a call arrives.
-    async fn updates(&self) -> Option<BufferedUpdates> {
-        let updates = poll_fn(|context| self.buffer.poll(context));
-        let Some(Expiry::At(deadline)) = self.info.as_ref().map(|info| info.settings.expiry) else {
-            return updates.await;
+    /// Waits for updates or a gap. Returns false if the stream's fixed time of expiry has come instead:
+    /// an owner applies that only when a call arrives.
+    async fn until_updated(&self) -> bool {
+        let updated = poll_fn(|context| self.buffer.poll(context));
+        let Some(deadline) = self.expires_at() else {
+            updated.await;
+            return true;
         };
         let host = &self.subscriptions.context.host;
         let left = Duration::from_millis(deadline.0.saturating_sub(host.wall().0));
         let wait = left.clamp(SHORTEST_EXPIRY_WAIT, LONGEST_EXPIRY_WAIT);
         // Boxed, so that the readers of other streams carry no room for a timer.
-        Box::pin(host.timeout(wait, updates)).await.flatten()
+        Box::pin(host.timeout(wait, updated)).await.is_some()
     }
 
     /// Subscribes, and pins the stream and the start, without reading any record. From then on the
@@ -349,30 +366,32 @@ impl Tail {
         self.buffer.has_ttl() && !context.map_watcher.peek(|map| map.is_live(own_epoch))
     }
 
-    /// Joins updates into a chunk, as far as they continue from the tail's position without a gap.
-    fn chunk_from(&mut self, updates: Option<BufferedUpdates>) -> Option<Chunk> {
+    /// Joins the buffered updates into a chunk, as far as they continue from the tail's position without a
+    /// gap. Gives `None` if they tell the reader nothing new.
+    pub(super) fn take_pushed(&mut self, refund: &mut Refund) -> Option<Chunk> {
+        let updates = if self.is_caught_up { self.buffer.take() } else { None };
         self.is_caught_up = updates.is_some();
         let (Some(info), Start::At(start)) = (self.info.clone(), self.from) else {
             unreachable!("a tail that has caught up has had a chunk");
         };
-        let mut chunk = Chunk { info, start, spans: Vec::new() };
-        for shared in updates? {
-            match &shared.update {
+        let updates = updates?;
+        let mut chunk = Chunk { info, start, spans: Vec::with_capacity(updates.len()) };
+        for update in updates {
+            match refund.unwrap(update) {
                 Update::Written { stream, span, closed }
-                    if *stream == chunk.info.id && span.first <= chunk.end() =>
+                    if self.is_caught_up
+                        && stream == chunk.info.id
+                        && span.first <= chunk.end() =>
                 {
-                    chunk.spans.extend(span.clone().starting_at(chunk.end()));
+                    chunk.spans.extend(span.starting_at(chunk.end()));
                     chunk.info.next = chunk.end();
                     chunk.info.closed |= closed;
                 }
-                Update::Written { .. } | Update::Ended => {
-                    self.is_caught_up = false;
-                    break;
-                }
+                Update::Written { .. } | Update::Ended => self.is_caught_up = false,
             }
         }
         chunk.skip_before(self.since);
-        Some(chunk)
+        self.advance(chunk)
     }
 }
 
