@@ -34,6 +34,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Subscriptions](subscriptions.md): each is one record that is replaced by compare-and-swap, and a task that follows the feed.
 - [A change feed](change-feed.md): a feed reads the runs and the WAL in memory, and its position is one epoch and one time.
 - [What grew with the bytes stored](growth.md): sweeps go a page at a time, a new owner waits only for recent filters, and a cold page of a listing is one round of GETs.
+- [Tails wait in sets](tails-in-sets.md): a caught-up stream of a batch tail has a slot and no future, and updates are handed over in batches.
 - [TTLs and tails](ttl-and-tails.md): the owner logs that readers have come and gone, so a tailed stream does not expire.
 - [Many cold reads at once](many-cold-reads.md): reads that wait for memory are grouped by their first block, so a shared block is charged and fetched once.
 - [Record headers](record-headers.md): headers lie inside a record's packed bytes, behind its flags, so no other layer knows of them.
