@@ -16,6 +16,8 @@ pub struct FeedPoll {
     pub cursors: Vec<FeedCursor>,
     /// About the most that the response may hold.
     pub bytes: usize,
+    /// How many of the feed's polls the owner has refused since its last answer.
+    pub refusals: u32,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -143,6 +143,8 @@ const _: () = {
     // A feed gives up on a poll only after its owner has, and idle owners' watermarks can be joined.
     assert!(ms(owner::FEED_POLL_TIMEOUT) < ms(relay::FEED_POLL_DEADLINE));
     assert!(2 * ms(owner::FEED_POLL_WAIT) < ms(freshet_core::timing::FEED_JOIN_WITHIN));
+    // A refused poll is sent again at the second check after its refusal, at the latest.
+    assert!(2 * ms(relay::FEED_CHECK_INTERVAL) < ms(owner::FEED_POLL_RETURN));
     // An idle link that has died is found by its next ping.
     let dead_link = PEER_TICK.saturating_mul(MAX_PING_INTERVAL_TICKS + LINK_BROKEN_AFTER_TICKS);
     assert!(ms(dead_link) <= ms(PROMISED_DEAD_LINK_TIME));

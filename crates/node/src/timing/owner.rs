@@ -85,6 +85,8 @@ pub(crate) const REORDER_MAX_EXTENSION: Duration = Duration::from_secs(6);
 pub const LIST_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a feed's poll waits for a change. An idle owner renews its watermark this often.
 pub const FEED_POLL_WAIT: Duration = Duration::from_millis(500);
+/// The time within which a poll that was refused is expected back.
+pub const FEED_POLL_RETURN: Duration = Duration::from_millis(250);
 /// How long an owner works on one poll of a feed.
 pub const FEED_POLL_TIMEOUT: Duration = Duration::from_secs(20);
 /// How often resident streams are checked against their memory limit, which they can overshoot in

@@ -618,7 +618,6 @@ async fn a_retentions_trim_is_not_reported_after_a_compaction() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 213")]
 async fn a_feed_gets_its_turn_though_idle_ones_fill_the_owners_memory() {
     let mut rig = Rig::new();
     rig.config.memory_bytes = 256 << 10;

@@ -209,6 +209,9 @@ impl Feed {
             Err(refusal) => {
                 poll.deadline = host.now() + FEED_CHECK_INTERVAL;
                 map_watcher.refresh_soon();
+                if matches!(refusal, Refusal::Overloaded(_)) {
+                    self.turns.note_refusal(owner);
+                }
                 let is_passing = matches!(refusal, Refusal::Unavailable | Refusal::Overloaded(_));
                 if is_passing { Ok(None) } else { Err(refusal) }
             }
@@ -260,7 +263,15 @@ impl Feed {
         let waiter = PollWaiter { owner, tenant, outcomes: self.sender.clone() };
         self.client.waiters.lock().insert(serial, waiter);
         let query = self.query.clone();
-        link.send_feed_poll(FeedPoll { serial, tenant, query, cursors: cursors.clone(), bytes });
+        let refusals = self.turns.refusals(owner);
+        link.send_feed_poll(FeedPoll {
+            serial,
+            tenant,
+            query,
+            cursors: cursors.clone(),
+            bytes,
+            refusals,
+        });
         let now = self.client.context.host.now();
         self.turns.note_poll(owner, now);
         let deadline = now + FEED_POLL_DEADLINE;

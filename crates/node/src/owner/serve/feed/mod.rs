@@ -7,6 +7,7 @@
 
 mod expiry;
 mod scan;
+mod seniority;
 mod view;
 mod wal_read;
 
@@ -18,9 +19,11 @@ use freshet_core::stream::{Refusal, Shortage};
 use freshet_core::{HashRange, NodeEpoch, StreamEpoch};
 use freshet_host::ThreadPool;
 use futures::future::OptionFuture;
+use parking_lot::Mutex;
 
 use self::expiry::ExpiryFilter;
 use self::scan::RunScanner;
+use self::seniority::PollSeniority;
 use self::view::FeedView;
 use self::wal_read::read_wal;
 use super::read_barrier::ReadBarrier;
@@ -48,6 +51,7 @@ pub(crate) struct FeedServer {
     barrier: Arc<ReadBarrier>,
     server: Arc<StreamServer>,
     scans: FairQueue,
+    seniority: Mutex<PollSeniority>,
 }
 
 impl FeedServer {
@@ -67,6 +71,7 @@ impl FeedServer {
             barrier: barrier.clone(),
             server: server.clone(),
             scans: FairQueue::new(PARALLEL_SCANS),
+            seniority: Mutex::default(),
         })
     }
 
@@ -76,9 +81,9 @@ impl FeedServer {
         if poll.cursors.iter().any(|cursor| cursor.hashes.last < cursor.hashes.start) {
             return caller.send(PeerResponse::Feed(serial, Err(Refusal::Unavailable)));
         }
-        let Some(mut memory) =
-            self.server.waiting_memory.try_take(poll.tenant, poll_bytes(&poll), NORMAL)
-        else {
+        let is_due =
+            self.seniority.lock().admits(poll.tenant, poll.refusals, self.context.host.now());
+        let Some(mut memory) = is_due.then(|| self.take_memory(&poll, 0)).flatten() else {
             return caller.send(PeerResponse::Feed(serial, Err(NO_MEMORY)));
         };
         let this = self.clone();
@@ -129,7 +134,7 @@ impl FeedServer {
             let scan_permit =
                 OptionFuture::from(has_scanned.then(|| self.scans.acquire(poll.tenant.into(), 1)))
                     .await;
-            self.reserve(memory, poll_bytes(&poll) + poll.bytes)?;
+            self.reserve(memory, &poll, poll.bytes)?;
             if !caller.has_room_for(memory) {
                 return Err(NO_MEMORY);
             }
@@ -151,7 +156,7 @@ impl FeedServer {
             let may_have_expired = has_scanned || behind > 0;
             let filter_bytes =
                 if may_have_expired { ExpiryFilter::bytes_for(&response.changes) } else { 0 };
-            self.reserve(memory, poll_bytes(&poll) + change_bytes + filter_bytes)?;
+            self.reserve(memory, &poll, change_bytes + filter_bytes)?;
 
             if may_have_expired {
                 let filter = ExpiryFilter {
@@ -176,16 +181,35 @@ impl FeedServer {
         }
     }
 
-    /// Changes the size of a poll's memory, unless it would grow and its tenant has no room.
-    fn reserve(&self, memory: &mut MemoryPermit, bytes: usize) -> Result<(), Refusal> {
+    /// Takes the memory for a poll and `extra_bytes`, or keeps the poll's place in the queue for that.
+    fn take_memory(&self, poll: &FeedPoll, extra_bytes: usize) -> Option<MemoryPermit> {
+        let bytes = poll_bytes(poll) + extra_bytes;
+        let memory = self.server.waiting_memory.try_take(poll.tenant, bytes, NORMAL);
+        if memory.is_none() {
+            self.seniority.lock().note_shortage(
+                poll.tenant,
+                poll.refusals,
+                self.context.host.now(),
+            );
+        }
+        memory
+    }
+
+    /// Sizes a poll's memory to hold `extra_bytes` too, unless it would grow and its tenant has no room.
+    fn reserve(
+        &self,
+        memory: &mut MemoryPermit,
+        poll: &FeedPoll,
+        extra_bytes: usize,
+    ) -> Result<(), Refusal> {
+        let bytes = poll_bytes(poll) + extra_bytes;
         if bytes <= memory.bytes() {
             memory.resize(bytes);
             return Ok(());
         }
         // The poll's own memory must not count against it, or a small node would refuse every one.
         memory.resize(0);
-        *memory =
-            self.server.waiting_memory.try_take(memory.tenant(), bytes, NORMAL).ok_or(NO_MEMORY)?;
+        *memory = self.take_memory(poll, extra_bytes).ok_or(NO_MEMORY)?;
         Ok(())
     }
 
