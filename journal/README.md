@@ -33,6 +33,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Listing and retention](listing.md): a listing reads the runs and the durable log, and there is no index of names.
 - [Subscriptions](subscriptions.md): each is one record that is replaced by compare-and-swap, and a task that follows the feed.
 - [A change feed](change-feed.md): a feed reads the runs and the WAL in memory, and its position is one epoch and one time.
+- [Feeding a warehouse](feeding-a-warehouse.md): a worker commits changes in any order, a group's lag is the age of its position, and an export commits to a bucket by replacing a manifest.
 - [What grew with the bytes stored](growth.md): sweeps go a page at a time, a new owner waits only for recent filters, and a cold page of a listing is one round of GETs.
 - [Tails wait in sets](tails-in-sets.md): a caught-up stream of a batch tail has a slot and no future, and updates are handed over in batches.
 - [TTLs and tails](ttl-and-tails.md): the owner logs that readers have come and gone, so a tailed stream does not expire.
@@ -375,7 +376,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 205](bug-205-changed-time-and-retention.md): `changed_ms` is a client's last change, which a retention's trim does not move.
 - [Bug 211](bug-211-records-outlast-their-retention.md): records outlast their retention after a recovery, or under a slow clock (open).
 - [Bug 212](bug-212-fork-reads-of-small-appends.md): reads of a fork of small appends took a node past its memory.
-- [Bug 213](bug-213-idle-feeds-starve-another.md): idle feeds can keep another from catching up (open).
+- [Bug 213](bug-213-idle-feeds-starve-another.md): idle feeds kept another from catching up.
 - [Bug 214](bug-214-held-writes-on-a-slow-store.md): without the database, a very slow store failed writes with deadlines.
 - [Bug 250](bug-250-unreadable-heartbeat.md): a heartbeat of an unknown version said that nothing was durable.
 - [Bug 215](bug-215-fastest-owner-took-every-wake.md): a busy subscription woke only for one node's streams.

@@ -251,6 +251,34 @@ class Plain(TestCase):
         self.assertEqual(network.commits[-1]["position"], "2")
         self.assertRaisesRegex(RuntimeError, "commit inside the loop", work.commit, held[3])
 
+    def test_changes_that_finish_out_of_order_are_saved_up_to_the_first_that_has_not(self):
+        network = FourChanges()
+        client = self.enterContext(Freshet(URL, transport=network))
+        with closing(client.work("", group="g", auto_commit=False)) as work:
+            held = [next(work) for _ in range(4)]
+            for place in (3, 2, 0):
+                work.commit_only(held[place])
+        self.assertEqual(network.commits[-1]["position"], "1")
+
+    def test_a_worker_whose_share_is_due_waits_for_its_changes_before_it_takes_more(self):
+        network = FourChanges()
+        client = self.enterContext(Freshet(URL, transport=network))
+        with closing(client.work("", group="g", auto_commit=False, lease=1)) as work:
+            first = next(work)
+            until(lambda: len(network.commits) > 2)
+            threading.Timer(0.1, work.commit_only, [first]).start()
+            next(work)
+            self.assertIn("1", [it["position"] for it in network.commits if "busy" not in it])
+
+    def test_a_groups_status_shows_its_workers(self):
+        client = self.enterContext(Freshet(URL, token=mint()))
+        client.create("status/1")
+        with closing(client.work("status/", group="groups/status", auto_commit=False)) as work:
+            next(work)
+            status = client.group_status("status/", group="groups/status")
+        [worker] = status.workers
+        self.assertEqual((status.first_pass, worker.share, worker.lag_ms), (True, 1, status.lag_ms))
+
     def test_a_worker_keeps_its_share_until_it_has_committed(self):
         network = FourChanges()
         client = self.enterContext(Freshet(URL, transport=network))

@@ -18,7 +18,15 @@ import {
 import { endsWorkWithItsRequest } from "./runtime.js";
 import { SharedTail } from "./shared-tail.js";
 import { read, type ReadOptions, tail, type TailOptions, type TailSource } from "./tail.js";
-import { type BatchOptions, type Work, work, workInBatches, type WorkOptions } from "./worker.js";
+import {
+  type BatchOptions,
+  groupStatus,
+  type GroupStatus,
+  type Work,
+  work,
+  workInBatches,
+  type WorkOptions,
+} from "./worker.js";
 
 export interface ListedStream {
   name: string;
@@ -185,6 +193,12 @@ export class Freshet {
   ): Promise<void> {
     checkOptions("workInBatches", options);
     return workInBatches(this.#cluster, prefix, options, handle);
+  }
+
+  /** How far behind the workers of `group` are, which follow `prefix`. */
+  async groupStatus(prefix: string, options: { group: string }): Promise<GroupStatus> {
+    checkOptions("groupStatus", options);
+    return groupStatus(this.#cluster, prefix, options.group);
   }
 
   /** Ends a stream for good. Records that a producer has not yet stored are refused. */

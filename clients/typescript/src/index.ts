@@ -8,4 +8,4 @@ export type { Change, ChangeOptions, FeedOptions } from "./feed.js";
 export type { AppendOptions, Producer } from "./producer.js";
 export type { Position, RecordHeaders, StreamRecord, StreamSettings } from "./records.js";
 export type { ReadOptions, Start, TailOptions, TailSource } from "./tail.js";
-export type { BatchOptions, GroupOptions, Work, WorkOptions } from "./worker.js";
+export type { BatchOptions, GroupOptions, GroupStatus, Work, WorkOptions } from "./worker.js";

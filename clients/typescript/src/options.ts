@@ -16,6 +16,7 @@ const KNOWN_OPTIONS = {
   "a tail's stream": [...START, "stream"],
   feed: [...CHANGES, "live", "onPosition"],
   work: [...GROUP, "autoCommit"],
+  groupStatus: ["group"],
   workInBatches: [...GROUP, "maxRecords", "lingerMs"],
 };
 

@@ -21,6 +21,10 @@ export const FREE_RETRY_EVERY_MS = 100;
 export const SHORTEST_STALL_MS = 1000;
 /** How often a worker saves its position. Its successor repeats about this much of its work. */
 export const COMMIT_EVERY_MS = 1000;
+/** The first pause of a worker whose share is due to change, for the changes that it has in hand. */
+export const FIRST_HANDOVER_PAUSE_MS = 2000;
+/** How often it looks meanwhile whether they are committed. */
+export const HANDOVER_CHECK_MS = 50;
 /** How long a worker that has died keeps its streams by default. It outlasts a failover. */
 export const DEFAULT_LEASE_SECONDS = 15;
 /** For how long a shared tail's response may deliver before it is replaced, to add a stream. */

@@ -6,6 +6,8 @@ import {
   awakeNow,
   COMMIT_EVERY_MS,
   DEFAULT_LEASE_SECONDS,
+  FIRST_HANDOVER_PAUSE_MS,
+  HANDOVER_CHECK_MS,
   RESPONSE_TIMEOUT_MS,
   sleep,
 } from "./timing.js";
@@ -38,6 +40,36 @@ export interface BatchOptions extends GroupOptions {
 export interface Work<T = unknown> extends AsyncGenerator<Change<T>> {
   /** Says that this change and all before it are dealt with. That is saved in the background. */
   commit(change: Change<T>): void;
+  /** Says so of this change alone, for changes that are dealt with at once and finish in any order. */
+  commitOnly(change: Change<T>): void;
+}
+
+/** How far behind the workers of a group are. */
+export interface GroupStatus {
+  /** The group has committed every change that is older than this. */
+  lagMs: number;
+  /** Whether it has yet to get through the streams that existed when it began, and lags since then. */
+  firstPass: boolean;
+  /** Its saved position. A feed from there gives what it has yet to commit. */
+  position: string;
+  /** Each holds a `share` of all streams, from 0 to 1, and has a lag unless that is 0. */
+  workers: { name: string; share: number; lagMs: number | null }[];
+}
+
+export async function groupStatus(
+  cluster: Cluster,
+  prefix: string,
+  group: string,
+): Promise<GroupStatus> {
+  const body = JSON.stringify({ group, prefix });
+  const status = await cluster.callWithRetries<{
+    lag_ms: number;
+    first_pass: boolean;
+    position: string;
+    workers: { name: string; share: number; lag_ms: number | null }[];
+  }>({ method: "POST", path: "/v1/feed/status", body });
+  const workers = status.workers.map(({ name, share, lag_ms: lagMs }) => ({ name, share, lagMs }));
+  return { lagMs: status.lag_ms, firstPass: status.first_pass, position: status.position, workers };
 }
 
 const DEFAULT_BATCH_RECORDS = 10_000;
@@ -69,7 +101,10 @@ export function work<T>(cluster: Cluster, prefix: string, options: WorkOptions):
       if (options.autoCommit) member.commit(change);
     }
   }
-  return Object.assign(changes(), { commit: (change: Change<T>) => member.commit(change) });
+  return Object.assign(changes(), {
+    commit: (change: Change<T>) => member.commit(change),
+    commitOnly: (change: Change<T>) => member.commitOnly(change),
+  });
 }
 
 export async function workInBatches<T>(
@@ -109,7 +144,10 @@ class GroupMember<T> {
   /** Each change's place among those given, from 1. */
   readonly #places = new WeakMap<Change<T>, number>();
   #given = 0;
-  #committed = 0;
+  /** The places of this share's changes that are not committed, in order. */
+  readonly #inHand = new Set<number>();
+  /** The next pause for a change of the share: its length, and the earliest time for it. */
+  #handoverPause = { ms: FIRST_HANDOVER_PAUSE_MS, dueAt: 0 };
   /** Whether a renewal has failed or found another share, so that the worker must stop and ask. */
   #isShareInDoubt = false;
   readonly #prefix: string;
@@ -132,7 +170,7 @@ class GroupMember<T> {
 
   /** Whether a change of this share has been given, and not committed. */
   get isAtWork(): boolean {
-    return this.#committed < this.#given;
+    return this.#inHand.size > 0;
   }
 
   /** Joins, and yields each change, and `undefined` at each position and new share. At its end it leaves. */
@@ -161,6 +199,18 @@ class GroupMember<T> {
   }
 
   commit(change: Change<T>): void {
+    const last = this.#placeOf(change);
+    for (const place of this.#inHand) {
+      if (place > last) break;
+      this.#inHand.delete(place);
+    }
+  }
+
+  commitOnly(change: Change<T>): void {
+    this.#inHand.delete(this.#placeOf(change));
+  }
+
+  #placeOf(change: Change<T>): number {
     const place = this.#places.get(change);
     if (!place) throw new TypeError("give commit() a change that this worker has yielded");
     if (this.#left.signal.aborted) {
@@ -168,7 +218,7 @@ class GroupMember<T> {
         "the worker has left its group, so the change will come again; commit inside the loop",
       );
     }
-    this.#committed = Math.max(this.#committed, place);
+    return place;
   }
 
   async *#followShare(from: string): AsyncGenerator<Change<T> | undefined> {
@@ -189,12 +239,28 @@ class GroupMember<T> {
           this.#held.pop();
         this.#held.push({ given, position: event });
         yield;
+        if (this.isShareDue && this.isAtWork) await this.#pauseForHandover();
       } else {
         this.#places.set(event, ++this.#given);
+        this.#inHand.add(this.#given);
         yield event;
       }
       const mustAsk = this.#isShareInDoubt || (this.isShareDue && !this.isAtWork);
       if (mustAsk && (await this.#askForShare()) === "reassigned") return;
+    }
+  }
+
+  /**
+   * Takes no new changes for a while, so that those in hand get committed. A caller may commit only once it
+   * has more, so a pause is followed by as long a time at work. Changes may be slow, so the next is twice as long.
+   */
+  async #pauseForHandover(): Promise<void> {
+    const { ms, dueAt } = this.#handoverPause;
+    if (awakeNow() < dueAt) return;
+    const end = awakeNow() + ms;
+    this.#handoverPause = { ms: 2 * ms, dueAt: end + ms };
+    while (this.isAtWork && !this.#isShareInDoubt && awakeNow() < end) {
+      await sleep(HANDOVER_CHECK_MS, this.#options.signal);
     }
   }
 
@@ -205,12 +271,13 @@ class GroupMember<T> {
     const share = await this.#cluster.callWithRetries<Share>(request);
     this.#isShareInDoubt = false;
     this.isShareDue = false;
+    this.#handoverPause = { ms: FIRST_HANDOVER_PAUSE_MS, dueAt: 0 };
     if (share.generation === this.#generation && this.#position !== null) return "kept";
     this.#generation = share.generation;
     this.#position = share.position;
     // What was not committed comes again, so a later commit of it must save nothing.
     this.#held = [];
-    this.#committed = this.#given;
+    this.#inHand.clear();
     return "reassigned";
   }
 
@@ -231,7 +298,8 @@ class GroupMember<T> {
   }
 
   #request(flags: object) {
-    while (this.#held[0] && this.#held[0].given <= this.#committed) {
+    const [oldestInHand = Infinity] = this.#inHand;
+    while (this.#held[0] && this.#held[0].given < oldestInHand) {
       this.#position = this.#held.shift()!.position;
     }
     const counter = ++this.#counter;

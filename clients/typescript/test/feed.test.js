@@ -225,6 +225,47 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
     assert.throws(() => work.commit(held[3]), /commit inside the loop/);
   }
 
+  async function savesUpToTheFirstUnfinished() {
+    const { client, commits } = scripted(fourChanges);
+    const work = client.work("", { group: "g", autoCommit: false });
+    const held = [];
+    for await (const change of work) {
+      if (held.push(change) < 4) continue;
+      for (const place of [3, 2, 0]) work.commitOnly(held[place]);
+      break;
+    }
+    assert.equal(commits.at(-1).position, "1");
+  }
+
+  async function waitsForItsChangesWhenItsShareIsDue() {
+    const { client, commits } = scripted(fourChanges);
+    const work = client.work("", { group: "g", autoCommit: false, leaseSeconds: 1 });
+    const first = await work.next();
+    await until(() => commits.length > 2);
+    setTimeout(() => work.commitOnly(first.value), 20);
+    await work.next();
+    const hasHandedOver = commits.some(({ busy, position }) => !busy && position === "1");
+    await work.return();
+    assert.ok(hasHandedOver);
+  }
+
+  async function statusShowsLagAndWorkers() {
+    const group = "groups/status";
+    await assert.rejects(client.groupStatus("status/", { group }), { code: "not_found" });
+    const options = { group, worker: "a", autoCommit: true };
+    const worker = follow((signal) => client.work("status/", { ...options, signal }));
+    const status = await until(async () => {
+      const status = await client.groupStatus("status/", { group }).catch(() => {});
+      return status?.firstPass === false && status;
+    });
+    const metrics = await fetch(`${cluster.nodes[0].admin_url}/metrics`, {
+      headers: { authorization: `Bearer ${cluster.token({ metrics: true })}` },
+    });
+    await worker.stop();
+    assert.deepEqual(status.workers, [{ name: "a", share: 1, lagMs: status.lagMs }]);
+    assert.match(await metrics.text(), /^freshet_group_lag_seconds\{group="groups\/status"\} \d/m);
+  }
+
   async function keepsItsShareUntilItCommits() {
     const { client, commits } = scripted(fourChanges);
     const options = { group: "g", autoCommit: false, leaseSeconds: 1 };
@@ -276,6 +317,12 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
   await Promise.all([
     t.test("a worker saves only what is committed", savesOnlyWhatIsCommitted),
     t.test("a worker keeps its share until it has committed", keepsItsShareUntilItCommits),
+    t.test("changes that finish out of order are saved up to a gap", savesUpToTheFirstUnfinished),
+    t.test(
+      "a worker whose share is due waits for its changes",
+      waitsForItsChangesWhenItsShareIsDue,
+    ),
+    t.test("a group's status and a metric show its lag", statusShowsLagAndWorkers),
     t.test("a batch comes again until its handler has succeeded", failedBatchComesAgain),
     t.test("a feed's backlog has a position after each large page", positionFollowsEachLargePage),
     t.test("a worker whose share changes repeats what is unsaved", newShareRepeatsWhatIsUnsaved),

@@ -3,7 +3,7 @@
 use freshet_core::StreamName;
 use freshet_core::batch::{ConditionalItem, Item};
 use freshet_core::erasure::{ErasedPage, RestoredFork};
-use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest};
+use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest, GroupName, GroupStatus};
 use freshet_core::listing::{ListPage, ListedStream};
 use freshet_core::stream::{Answer, Chunk, Start};
 use futures::stream::BoxStream;
@@ -12,7 +12,7 @@ use crate::cluster::ClusterHandle;
 use crate::producer::SharedDispatchers;
 use crate::{
     Config, Error, FeedWorker, Producer, ProducerConfig, Stream, batch, erasure, feed, listing,
-    tail,
+    tail, worker,
 };
 
 /// A connection to a cluster. Cheap to clone, and needs a tokio runtime.
@@ -95,6 +95,11 @@ impl Client {
     /// A worker of a group that shares a feed. It joins at the first call of [`FeedWorker::receive`].
     pub fn feed_worker(&self, join: CommitRequest, with_records: bool) -> FeedWorker {
         FeedWorker::new(self.cluster.clone(), join, with_records)
+    }
+
+    /// How far behind the workers of a group are.
+    pub async fn group_status(&self, name: &GroupName) -> Result<GroupStatus, Error> {
+        worker::group_status(&self.cluster, name).await
     }
 
     /// One page of up to `limit` streams whose names begin with `prefix` and sort after `after`.

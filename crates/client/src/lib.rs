@@ -37,6 +37,7 @@ mod fork;
 mod frames;
 mod handshake;
 mod http1;
+mod in_hand;
 mod listing;
 mod node_client;
 mod producer;
@@ -50,7 +51,10 @@ mod worker;
 
 pub use freshet_core::batch::{ConditionalItem, Invalid, Item};
 pub use freshet_core::erasure::{ErasedPage, ForksPage, Relative};
-pub use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest, FeedStart, StreamChange};
+pub use freshet_core::feed::{
+    CommitRequest, FeedEvent, FeedRequest, FeedStart, GroupName, GroupStatus, StreamChange,
+    WorkerStatus,
+};
 pub use freshet_core::listing::{ListPage, ListedStream};
 pub use freshet_core::stream::{
     Ack, Activity, Answer, Append, Chunk, ContentType, Create, Expiry, Info, OffsetTerm, Op,
@@ -66,6 +70,7 @@ pub use self::config::Config;
 pub use self::credentials::{Token, Trust};
 pub use self::error::Error;
 pub use self::handshake::explain_tls;
+pub use self::in_hand::ChangeTicket;
 pub use self::producer::{Producer, ProducerConfig, Receipt};
 pub use self::stream::Stream;
 pub use self::worker::FeedWorker;

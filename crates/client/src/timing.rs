@@ -61,3 +61,5 @@ pub const STOOD_STILL_AFTER: Duration = CHECK_STILLNESS_EVERY.saturating_mul(3);
 /// How long one request of a tail holds its deliveries back for the starts of the others. Their owners
 /// may be away, and a healthy owner's records are due within 2 s.
 pub const TAIL_START_PATIENCE: Duration = Duration::from_secs(1);
+/// The first pause of a worker whose share is due to change, for the changes that it has in hand.
+pub const FIRST_HANDOVER_PAUSE: Duration = Duration::from_secs(2);

@@ -6,11 +6,12 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_core::batch;
 use freshet_core::feed::{
-    Assignment, CommitRequest, FeedEvent, FeedRequest, FeedStart, StreamChange,
+    Assignment, CommitRequest, FeedEvent, FeedRequest, FeedStart, GroupName, GroupStatus,
+    StreamChange,
 };
 use freshet_core::timing::DEFAULT_WORKER_LEASE_S;
+use freshet_core::{batch, codec};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use http::Method;
@@ -18,6 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::cluster::{ClusterHandle, Resend};
+use crate::in_hand::{ChangeTicket, ChangesInHand, HandoverPauses};
 use crate::timing::WORKER_COMMIT_INTERVAL;
 use crate::{Error, feed};
 
@@ -38,9 +40,11 @@ pub struct FeedWorker {
     commit: CommitRequest,
     /// The later positions that have been returned, each with how much had been queued before it.
     held_positions: VecDeque<(u64, String)>,
-    /// How many changes [`Self::receive`] has returned, and how many of them are committed.
-    received: u64,
-    committed: u64,
+    /// The changes that [`Self::receive`] has returned.
+    in_hand: ChangesInHand,
+    /// Whether its last event was a position, at which a batch ends.
+    is_at_position: bool,
+    handover_pauses: HandoverPauses,
     with_records: bool,
     with_warnings: bool,
     events: BoxStream<'static, Result<FeedEvent, Error>>,
@@ -57,8 +61,9 @@ impl FeedWorker {
             cluster,
             commit: join,
             held_positions: VecDeque::new(),
-            received: 0,
-            committed: 0,
+            in_hand: ChangesInHand::new(),
+            is_at_position: false,
+            handover_pauses: HandoverPauses::default(),
             with_records,
             with_warnings: false,
             events: stream::pending().boxed(),
@@ -76,17 +81,28 @@ impl FeedWorker {
     /// The next event. After an error it may be called again, and joins the group anew.
     ///
     /// The worker hands streams over to another only at a call before which it has committed everything.
+    /// When that is due, this waits a while for the [tickets](Self::ticket) that are out.
     pub async fn receive(&mut self) -> Result<FeedEvent, Error> {
         let event = self.next_event(|| None).await;
-        self.received += u64::from(matches!(event, Ok(FeedEvent::Change(_))));
-        self.note(&event, self.received, self.committed);
+        if let Ok(FeedEvent::Change(_)) = event {
+            self.in_hand.receive();
+        }
+        self.is_at_position = matches!(event, Ok(FeedEvent::Position { .. }));
+        let committed = self.in_hand.committed();
+        self.note(&event, self.in_hand.received, committed);
         event
+    }
+
+    /// The ticket of the change that [`Self::receive`] has returned last, for a task that deals with it
+    /// while the worker receives more.
+    pub fn ticket(&self) -> ChangeTicket {
+        self.in_hand.ticket()
     }
 
     /// Says that every change received so far has been dealt with. That is saved in the background.
     pub fn commit(&mut self) {
-        self.committed = self.received;
-        self.release_positions(self.committed);
+        self.in_hand.clear();
+        self.release_positions(self.in_hand.received);
     }
 
     /// [`Self::commit`] and [`Self::receive`], for a loop that finishes each change before it goes on.
@@ -202,6 +218,11 @@ impl FeedWorker {
     }
 
     fn next_commit(&mut self) -> CommitRequest {
+        // A worker with a queue has received nothing, and its positions wait for that queue.
+        if self.in_hand.received > 0 {
+            let committed = self.in_hand.committed();
+            self.release_positions(committed);
+        }
         *self.commit.counter.get_or_insert(0) += 1;
         self.commit.clone()
     }
@@ -227,10 +248,12 @@ impl FeedWorker {
     ) -> Result<FeedEvent, Error> {
         loop {
             let queue = queue();
-            let (given, done) = queue.unwrap_or((self.received, self.committed));
+            let (given, done) = queue.unwrap_or((self.in_hand.received, self.in_hand.committed()));
             self.release_positions(done);
             let is_at_work = done < given && self.commit.generation.is_some();
-            if self.must_pause && (queue.is_some() || !is_at_work) {
+            let mut waits_for_tickets =
+                || self.is_at_position && self.handover_pauses.is_pausing(Instant::now());
+            if self.must_pause && (queue.is_some() || !is_at_work || waits_for_tickets()) {
                 if is_at_work || !self.busy_commit.is_empty() {
                     self.renew_lease().await?;
                 } else {
@@ -267,12 +290,15 @@ impl FeedWorker {
     fn accept(&mut self, Assignment { generation, position, rebalance, .. }: Assignment) {
         self.commit_due = Instant::now() + WORKER_COMMIT_INTERVAL;
         self.must_pause = rebalance;
+        if !rebalance {
+            self.handover_pauses = HandoverPauses::default();
+        }
         if self.commit.generation.replace(generation) == Some(generation) {
             return;
         }
         self.commit.position = None;
         self.held_positions.clear();
-        self.committed = self.received;
+        self.in_hand.clear();
         let follow = |position| FeedRequest {
             prefix: self.commit.prefix.clone(),
             from: FeedStart::Position(position),
@@ -285,6 +311,17 @@ impl FeedWorker {
             None => stream::pending().boxed(),
         };
     }
+}
+
+pub(crate) async fn group_status(
+    cluster: &ClusterHandle,
+    name: &GroupName,
+) -> Result<GroupStatus, Error> {
+    let mut body = Vec::new();
+    codec::encode(name, &mut body);
+    let answer =
+        cluster.call_any(Resend::Always, Method::POST, "/v1/feed/status", body.into()).await;
+    answer.map_err(|failure| failure.error)
 }
 
 async fn send_commit(cluster: ClusterHandle, commit: CommitRequest) -> Result<Assignment, Error> {

@@ -23,7 +23,7 @@ pub struct CheckStoreFlags {
 pub async fn run(flags: CheckStoreFlags) -> anyhow::Result<()> {
     check_store(&flags.store).await?;
     for url in &flags.log_store {
-        store::open_log_bucket(url).await.context("cannot use --log-store")?;
+        store::open_bucket(url).await.context("cannot use --log-store")?;
         println!("\n{url}");
         check_store(url).await?;
     }

@@ -30,7 +30,7 @@ struct LazyBucket {
 
 impl LazyBucket {
     async fn backend(&self) -> Result<&ObjectStoreBackend, StoreError> {
-        let opened = self.backend.get_or_try_init(|| store::open_log_bucket(&self.url)).await;
+        let opened = self.backend.get_or_try_init(|| store::open_bucket(&self.url)).await;
         opened.map_err(|error| StoreError::Failed(format!("cannot open {}: {error:#}", self.url)))
     }
 }

@@ -107,7 +107,7 @@ async fn join(
     let store = async move { store::open(&to_open, StoreUser::Node).await };
     let (store, bucket_name) = host.spawn(ThreadPool::Store, store).await?;
     for url in &config.log_stores {
-        store::open_log_bucket(url).await.context("cannot use --log-store")?;
+        store::open_bucket(url).await.context("cannot use --log-store")?;
     }
     let environment = Environment {
         store,

@@ -43,9 +43,9 @@ pub async fn open(locations: &Locations, user: StoreUser) -> anyhow::Result<Name
     Ok((store, store_name.clone().unwrap_or(name)))
 }
 
-/// Opens a bucket for WALs. A directory cannot be one, since a copy of the cluster's own folder would
-/// go on using it.
-pub async fn open_log_bucket(url: &str) -> anyhow::Result<ObjectStoreBackend> {
+/// Opens a bucket for an export or for WALs. A directory cannot hold the latter, since a copy of the
+/// cluster's own folder would go on using it.
+pub async fn open_bucket(url: &str) -> anyhow::Result<ObjectStoreBackend> {
     match StoreUrl::parse(url)? {
         StoreUrl::Remote(provider, path) => Ok(bucket(provider, path).await?.0),
         StoreUrl::Directory(_) => bail!("give a bucket, such as s3://bucket/prefix"),

@@ -43,3 +43,7 @@ pub const PROBE_DATABASE_EVERY: Duration = Duration::from_secs(5);
 pub const REDRAW_PROGRESS_EVERY: Duration = Duration::from_millis(100);
 /// How often a long copy writes a line of progress, where no terminal can show a bar.
 pub const LOG_PROGRESS_EVERY: Duration = Duration::from_secs(10);
+/// For how long `freshet group status` counts the streams that have changed since the group's position.
+pub const COUNT_CHANGED_STREAMS_FOR: Duration = Duration::from_secs(3);
+/// The pause before an export repeats a request that its bucket has failed.
+pub const EXPORT_RETRY_PAUSE: Duration = Duration::from_millis(500);

@@ -1,5 +1,6 @@
 //! A node's Prometheus metrics: its clients' requests, its own requests to the store, and its
-//! current state. No label has more values as streams, shards or nodes are added.
+//! current state. No label has more values as streams, shards or nodes are added, but for that of
+//! groups, which has a bound.
 //!
 //! The metrics belong to the process, as a scrape does. The `node` crate does not depend on them.
 

@@ -20,6 +20,7 @@ pub fn of(node: Option<&Node>) -> Registry {
         registry.work(&gauges);
         registry.memory(&gauges);
         registry.cluster(&node.map());
+        registry.groups(node);
         registry.events(node.host());
     }
     registry.0
@@ -102,6 +103,16 @@ impl GaugeRegistry {
         self.gauge("cluster_damaged_shards", help, damaged as f64);
         let help = "Recoveries, adoptions and compactions that are quarantined for crashing nodes.";
         self.gauge("cluster_quarantined_jobs", help, map.jobs().quarantined().count() as f64);
+    }
+
+    fn groups(&self, node: &Node) {
+        let help = "A group of workers has committed every change that is older than this.";
+        let lags = GaugeVec::new(Opts::new("group_lag_seconds", help), &["group"]);
+        let lags = lags.expect(VALID_METRIC);
+        for (group, lag) in node.group_lags() {
+            lags.with_label_values(&[group.as_str()]).set(lag.as_secs_f64());
+        }
+        self.0.register(Box::new(lags)).expect(VALID_METRIC);
     }
 
     fn events(&self, host: &Host) {

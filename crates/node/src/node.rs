@@ -277,6 +277,11 @@ impl Node {
         gauges
     }
 
+    /// The lag of each group of workers whose commits or status this node has served.
+    pub fn group_lags(&self) -> Vec<(freshet_core::StreamName, std::time::Duration)> {
+        self.supervisor.relay.feeds.group_lags()
+    }
+
     /// Appends an operator's command to the command log.
     ///
     /// # Panics

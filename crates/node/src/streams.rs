@@ -4,7 +4,9 @@ use freshet_core::erasure::{
     ErasedPage, ErasurePlan, ErasureRoot, PlannedPrefix, PrefixError, RestoredFork,
 };
 use freshet_core::erasure_log;
-use freshet_core::feed::{Assignment, CommitRequest, FeedError, FeedQuery, FeedStart};
+use freshet_core::feed::{
+    Assignment, CommitRequest, FeedError, FeedQuery, FeedStart, GroupName, GroupStatus,
+};
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::{Fork, ForkStep, Relatives};
 use freshet_core::stream::{Op, Outcome, Refusal, Start, Terms};
@@ -66,6 +68,11 @@ impl<'a> Streams<'a> {
     /// Carries out the commit of a worker in a group that shares a feed. It may be repeated.
     pub async fn commit_feed(self, request: &CommitRequest) -> Result<Assignment, FeedError> {
         relay::commit(&self.relay.feeds, self.requester, request).await
+    }
+
+    /// How far behind the workers of a group are.
+    pub async fn group_status(self, name: &GroupName) -> Result<GroupStatus, FeedError> {
+        relay::group_status(&self.relay.feeds, self.requester, name).await
     }
 
     /// A page of the streams whose names begin with `prefix` and sort after `after`. It shows

@@ -9,6 +9,7 @@ from ._plain import Freshet, Producer
 from ._records import ListedStream, Record, StreamInfo, StreamSettings
 from ._tail import Start
 from ._work import AsyncWork, Work
+from ._worker import GroupStatus, WorkerStatus
 
 __all__ = [
     "AsyncFreshet",
@@ -18,6 +19,7 @@ __all__ = [
     "ChangeOptions",
     "Freshet",
     "FreshetError",
+    "GroupStatus",
     "ListedStream",
     "Producer",
     "ProducerOptions",
@@ -27,4 +29,5 @@ __all__ = [
     "StreamSettings",
     "UnparsedJson",
     "Work",
+    "WorkerStatus",
 ]

@@ -33,7 +33,7 @@ from ._records import (
 from ._stream_queue import Outcome, QueuedRecord, RecordSequence
 from ._tail import Delivery, OnEnd, Start, TailSources
 from ._work import AsyncWork
-from ._worker import DEFAULT_BATCH_RECORDS, BatchHandler, GroupWorker
+from ._worker import DEFAULT_BATCH_RECORDS, BatchHandler, GroupStatus, GroupWorker, group_status
 
 _ABSENT = ("not_found", "gone")
 
@@ -160,6 +160,10 @@ class AsyncFreshet:
     async def info(self, stream: str) -> StreamInfo:
         item = {"inspect": {"stream": stream}}
         return decode_info(stream, await send_item(self._cluster, item, "none"))
+
+    async def group_status(self, prefix: str, *, group: str) -> GroupStatus:
+        """How far behind the workers of `group` are, which follow `prefix`."""
+        return await group_status(self._cluster, prefix, group)
 
     async def list(self, prefix: str = "") -> AsyncGenerator[ListedStream, None]:
         """Yields the streams whose names begin with `prefix`, in the order of their names."""

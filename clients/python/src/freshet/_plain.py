@@ -30,7 +30,7 @@ from ._records import Headers, ListedStream, Record, StreamInfo, StreamSettings
 from ._stream_queue import QueuedRecord, RecordSequence
 from ._tail import OnEnd, Start, TailSources
 from ._work import Work, until_client_is_closed
-from ._worker import DEFAULT_BATCH_RECORDS, BatchHandler
+from ._worker import DEFAULT_BATCH_RECORDS, BatchHandler, GroupStatus
 
 
 class Producer:
@@ -157,6 +157,9 @@ class Freshet:
 
     def info(self, stream: str) -> StreamInfo:
         return self._thread.run(self._client.info(stream))
+
+    def group_status(self, prefix: str, *, group: str) -> GroupStatus:
+        return self._thread.run(self._client.group_status(prefix, group=group))
 
     def list(self, prefix: str = "") -> Generator[ListedStream, None, None]:
         for page in self._thread.iterate(self._client._list_pages(prefix)):

@@ -31,3 +31,7 @@ LONGEST_TICK = 3 * TICK
 COMMIT_EVERY = 1.0
 # How long a worker that has died keeps its streams by default. It outlasts a failover.
 DEFAULT_LEASE = 15
+# The first pause of a worker whose share is due to change, for the changes that it has in hand.
+FIRST_HANDOVER_PAUSE = 2.0
+# How often it looks meanwhile whether they are committed.
+HANDOVER_CHECK = 0.05

@@ -36,9 +36,16 @@ class _SingleLoop:
 
     def commit(self, change: Change) -> None:
         """Says that this change and all before it are dealt with. That is saved in the background."""
+        self._worker().commit(change)
+
+    def commit_only(self, change: Change) -> None:
+        """Says so of this change alone, for changes that are dealt with at once and finish in any order."""
+        self._worker().commit(change, with_earlier=False)
+
+    def _worker(self) -> GroupWorker:
         if not self._workers.get():
             raise ValueError("give commit() a change that this worker has yielded")
-        self._workers.get()[0].commit(change)
+        return self._workers.get()[0]
 
     def _begin_loop(self) -> GroupWorker:
         if self._workers.get():

@@ -4,10 +4,10 @@ import asyncio
 import itertools
 import json
 import secrets
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing, suppress
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from time import monotonic
 from typing import Literal
 
@@ -21,6 +21,34 @@ BatchHandler = Callable[[list[Change]], object]
 DEFAULT_BATCH_RECORDS = 10_000
 # The most positions that wait for a commit. Beyond that, the newest replaces the one before.
 _MAX_HELD_POSITIONS = 1024
+
+
+@dataclass(frozen=True)
+class WorkerStatus:
+    name: str
+    share: float
+    """The part of all streams that the worker holds, from 0 to 1."""
+    lag_ms: int | None
+
+
+@dataclass(frozen=True)
+class GroupStatus:
+    """How far behind the workers of a group are."""
+
+    lag_ms: int
+    """The group has committed every change that is older than this."""
+    first_pass: bool
+    """Whether it has yet to get through the streams that existed when it began, and lags since then."""
+    position: str
+    """Its saved position. A feed from there gives what it has yet to commit."""
+    workers: list[WorkerStatus]
+
+
+async def group_status(cluster: Cluster, prefix: str, group: str) -> GroupStatus:
+    request = Request("POST", "/v1/feed/status", json.dumps({"group": group, "prefix": prefix}))
+    status = await cluster.call_with_retries(request)
+    workers = [WorkerStatus(it["name"], it["share"], it["lag_ms"]) for it in status["workers"]]
+    return GroupStatus(status["lag_ms"], status["first_pass"], status["position"], workers)
 
 
 class GroupWorker:
@@ -56,7 +84,13 @@ class GroupWorker:
         self._held: deque[tuple[int, str]] = deque()
         # Changes are counted from a random number, so that `commit` knows another worker's.
         self._counted_from = secrets.randbits(62)
-        self._given = self._committed = self._share_began_at = self._counted_from
+        self._given = self._counted_from
+        # The places of this share's changes that are not committed. Only the event loop touches it.
+        self._in_hand: OrderedDict[int, None] = OrderedDict()
+        # Commits from any thread: a place, and whether those before it are committed too.
+        self._commits: deque[tuple[int, bool]] = deque()
+        # The next pause for a change of the share: its length, and the earliest time for it.
+        self._handover_pause = (_timing.FIRST_HANDOVER_PAUSE, 0.0)
         # Whether a renewal has failed or found another share, so that the worker must stop and ask.
         self._is_share_in_doubt = False
         # Whether the share is due to change, which waits until every change so far is committed.
@@ -70,11 +104,11 @@ class GroupWorker:
         self._joining = asyncio.Lock()
         self._leaving: asyncio.Task[None] | None = None
 
-    def commit(self, change: Change) -> None:
-        """Any thread may call this. Of two calls at once the earlier change may win, which is safe."""
+    def commit(self, change: Change, *, with_earlier: bool = True) -> None:
+        """Any thread may call this."""
         if not self._counted_from < change._place <= self._given:
             raise ValueError("give commit() a change that this worker has yielded")
-        self._committed = max(self._committed, change._place)
+        self._commits.append((change._place, with_earlier))
         if self._has_loop_ended:
             raise RuntimeError(
                 "the worker has left its group, so the change will come again; commit inside the loop"
@@ -117,7 +151,14 @@ class GroupWorker:
         return not self._is_committed(self._given)
 
     def _is_committed(self, place: int) -> bool:
-        return place <= max(self._committed, self._share_began_at)
+        """Whether every change up to this place is committed."""
+        in_hand = self._in_hand
+        while self._commits:
+            committed, with_earlier = self._commits.popleft()
+            in_hand.pop(committed, None)
+            while with_earlier and next(iter(in_hand), committed) < committed:
+                in_hand.popitem(last=False)
+        return place < next(iter(in_hand), place + 1)
 
     async def _events(self) -> AsyncGenerator[Change | None, None]:
         """Joins, and yields each change, and `None` at each position and new share. Then it leaves."""
@@ -144,6 +185,8 @@ class GroupWorker:
                         if self._left.is_set():
                             return
                         yield self._count(event)
+                        if self._is_share_due and isinstance(event, str):
+                            await self._pause_for_handover()
                         may_hand_over = self._is_share_due and not self._is_at_work
                         must_ask = self._is_share_in_doubt or may_hand_over
                         if must_ask and await self._ask_for_share() != "kept":
@@ -157,10 +200,25 @@ class GroupWorker:
             await self.leave()
             background_commits.cancel()
 
+    async def _pause_for_handover(self) -> None:
+        """Takes no new changes for a while, so that those in hand get committed.
+
+        A caller may commit only once it has more, so a pause is followed by as long a time at work.
+        Changes may be slow, so the next is twice as long.
+        """
+        length, due_at = self._handover_pause
+        if monotonic() < due_at:
+            return
+        end = monotonic() + length
+        self._handover_pause = (2 * length, end + length)
+        while self._is_at_work and not self._is_share_in_doubt and monotonic() < end:
+            await asyncio.sleep(_timing.HANDOVER_CHECK)
+
     def _count(self, event: Change | str) -> Change | None:
         """Gives a change its place, or holds a position until the changes before it are committed."""
         if isinstance(event, Change):
             self._given += 1
+            self._in_hand[self._given] = None
             return replace(event, _place=self._given)
         held = self._held
         if held and (held[-1][0] == self._given or len(held) == _MAX_HELD_POSITIONS):
@@ -193,11 +251,12 @@ class GroupWorker:
             request = self._request(busy=True) if self._is_at_work else self._request()
             share = await self._cluster.call_with_retries(request)
         self._is_share_in_doubt = self._is_share_due = False
+        self._handover_pause = (_timing.FIRST_HANDOVER_PAUSE, 0.0)
         if share["generation"] == self._generation and self._position is not None:
             return "kept"
         # What was not committed comes again, so a later commit of it must save nothing.
         self._held.clear()
-        self._share_began_at = self._given
+        self._in_hand.clear()
         self._generation = share["generation"]
         self._position = share["position"]
         return "reassigned"

@@ -115,3 +115,34 @@ async fn forgotten_deletions_fail_a_feed_or_a_worker_unless_it_asks_for_warnings
     let mut warned = worker(&client().await).with_warnings();
     assert_eq!(warned.receive().await, Ok(FeedEvent::DeletionsForgotten));
 }
+
+#[tokio::test]
+async fn changes_that_finish_out_of_order_are_saved_up_to_the_first_that_has_not() {
+    let (client, commits) = serve(four_changes()).await;
+    let mut worker = worker(&client);
+    let mut tickets = Vec::new();
+    for number in 1..=4 {
+        while worker.receive().await.unwrap() != change(number) {}
+        tickets.push(worker.ticket());
+    }
+    drop(tickets.remove(1));
+    tickets.into_iter().rev().for_each(|ticket| ticket.commit());
+    worker.leave().await.unwrap();
+    assert_eq!(commits.borrow().last().unwrap().position.as_deref(), Some("1"));
+}
+
+#[tokio::test]
+async fn a_worker_whose_share_is_due_waits_for_its_changes_before_it_takes_more() {
+    let (client, mut commits) = serve(four_changes()).await;
+    let mut worker = worker(&client);
+    assert_eq!(worker.receive().await, Ok(change(1)));
+    let ticket = worker.ticket();
+    tokio::select! {
+        error = worker.keep_lease() => panic!("{error}"),
+        _ = commits.wait_for(|log| log.len() > 2) => {}
+    }
+    assert!(matches!(worker.receive().await, Ok(FeedEvent::Position { .. })));
+    let (next, ()) = tokio::join!(biased; worker.receive(), async { ticket.commit() });
+    assert_eq!(next, Ok(change(2)));
+    assert!(commits.borrow().iter().any(|it| !it.busy && it.position.as_deref() == Some("1")));
+}

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::FeedPosition;
+use super::{FeedPosition, GroupStatus, WorkerStatus};
 use crate::codec::{self, DecodeError, Versioned};
 use crate::{HashRange, Seq, Timestamp};
 
@@ -182,6 +182,28 @@ impl Group {
         let member = self.workers.get(worker)?;
         let position = member.share.map(|share| self.position.part(share).shortened());
         Some((member.generation, position))
+    }
+
+    /// The time before which the group has committed every change, or at which its first pass began.
+    pub fn reached(&self) -> Option<Timestamp> {
+        self.position.reached()
+    }
+
+    /// The group's lag at the time `now`. `sign` writes its position.
+    pub fn status(&self, now: Timestamp, sign: impl Fn(&FeedPosition) -> String) -> GroupStatus {
+        let lag_ms = |it: &FeedPosition| now.since(it.reached().unwrap_or(now)).as_millis() as u64;
+        let describe = |(name, member): (&String, &GroupMember)| WorkerStatus {
+            name: name.clone(),
+            share: member.share.map_or(0.0, |it| it.count() as f64 / HashRange::ALL.count() as f64),
+            lag_ms: member.share.map(|share| lag_ms(&self.position.part(share))),
+        };
+        let live = self.workers.iter().filter(|(_, member)| now < member.lease_ends);
+        GroupStatus {
+            lag_ms: lag_ms(&self.position),
+            first_pass: self.position.is_in_first_pass(),
+            position: sign(&self.position.clone().shortened()),
+            workers: live.map(describe).collect(),
+        }
     }
 
     /// Whether the worker's share would change at a commit that is not busy.

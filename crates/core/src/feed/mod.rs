@@ -6,6 +6,7 @@
 mod group;
 mod position;
 mod signing;
+mod status;
 
 use std::num::NonZeroU32;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use self::group::{Group, GroupRecord, WorkerCommit};
 pub use self::position::{CatchUpScan, FeedPosition, FeedProgress, ScanPoint, Segment, Watermark};
 pub use self::signing::FeedSigner;
+pub use self::status::{GroupName, GroupStatus, WorkerStatus};
 use crate::stream::{Change, Entry, Refusal};
 use crate::{Offset, Record, Seq, Span, StreamId, StreamName, StreamTag};
 

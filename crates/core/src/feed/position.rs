@@ -187,6 +187,16 @@ impl FeedPosition {
         }
     }
 
+    /// Whether its reader has yet to get through the streams that existed when it began.
+    pub(super) fn is_in_first_pass(&self) -> bool {
+        self.0.iter().any(|segment| segment.progress.since == Watermark::default())
+    }
+
+    /// The time before which every change has been delivered, or at which the first pass began.
+    pub(super) fn reached(&self) -> Option<Timestamp> {
+        self.0.iter().filter_map(|it| Some(it.progress.needs_deletions_since()?.time)).min()
+    }
+
     pub fn segments(&self) -> &[Segment] {
         &self.0
     }

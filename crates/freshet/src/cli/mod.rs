@@ -7,6 +7,7 @@ mod erasure;
 mod export;
 mod failure;
 mod feed;
+mod group;
 mod input;
 mod list;
 mod output;
@@ -46,6 +47,9 @@ pub enum ClientCommand {
     Ls(list::ListFlags),
     /// Print the changes to every stream under a prefix, and wait for more
     Feed(feed::FeedFlags),
+    /// See how far behind the workers are that share a feed
+    #[command(subcommand)]
+    Group(group::GroupCommand),
     /// Write the records under a prefix to Parquet or JSON lines: all, or those since the last time
     Export(export::ExportFlags),
     /// Show a stream's settings and extent
@@ -91,6 +95,7 @@ impl ClientCommand {
             Self::Tail { flags, .. } => read::tail(flags).await,
             Self::Ls(flags) => list::list(flags).await,
             Self::Feed(flags) => feed::feed(flags).await,
+            Self::Group(command) => group::run(command).await,
             Self::Export(flags) => export::export(flags).await,
             Self::Info(flags) => streams::info(flags).await,
             Self::Forks(flags) => erasure::forks(flags).await,

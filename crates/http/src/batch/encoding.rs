@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use freshet_core::batch::{self, Bounded, ConditionalItem, Delivery, Follow, Invalid, Item};
 use freshet_core::codec::DecodeError;
-use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest};
+use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest, GroupName};
 use freshet_core::stream::{Chunk, Outcome, Refusal, Terms};
 use freshet_core::{BadHeaders, Record, StreamName, StreamTag};
 use http::StatusCode;
@@ -74,6 +74,13 @@ impl BatchEncoding {
         match self {
             Self::Json => json_request(body),
             Self::Binary => batch::decode_commit(body).map_err(ApiError::bad_request),
+        }
+    }
+
+    pub fn group_name(self, body: &[u8]) -> Result<GroupName, ApiError> {
+        match self {
+            Self::Json => json_request(body),
+            Self::Binary => freshet_core::codec::decode(body).map_err(ApiError::bad_request),
         }
     }
 

@@ -46,6 +46,8 @@ pub enum BatchCall {
     Feed(BatchEncoding),
     /// `POST /v1/feed/commit`: the commit of a worker that shares a feed. The answer is always JSON.
     FeedCommit(BatchEncoding),
+    /// `POST /v1/feed/status`: the lag of the workers that share a feed. The answer is always JSON.
+    GroupStatus(BatchEncoding),
     /// `GET /v1/map`: the owners of the shards, for a client that goes straight to them.
     Map,
 }
@@ -59,8 +61,9 @@ impl BatchCall {
             ("/v1/tail", &Method::POST) => Self::parse_tail(head),
             ("/v1/feed", &Method::POST) => BatchEncoding::of(head).map(Self::Feed),
             ("/v1/feed/commit", &Method::POST) => BatchEncoding::of(head).map(Self::FeedCommit),
+            ("/v1/feed/status", &Method::POST) => BatchEncoding::of(head).map(Self::GroupStatus),
             ("/v1/map", &Method::GET) => Ok(Self::Map),
-            ("/v1/batch" | "/v1/tail" | "/v1/feed" | "/v1/feed/commit", _) => {
+            ("/v1/batch" | "/v1/tail" | "/v1/feed" | "/v1/feed/commit" | "/v1/feed/status", _) => {
                 Err(ApiError::MethodNotAllowed { allowed: "POST" })
             }
             ("/v1/map", _) => Err(ApiError::MethodNotAllowed { allowed: "GET" }),
@@ -82,7 +85,7 @@ impl BatchCall {
         context: &Arc<RequestContext>,
     ) -> Result<ResponseBuilder, ApiError> {
         let limit = match self {
-            Self::Feed(_) | Self::FeedCommit(_) => MAX_FEED_REQUEST_BYTES,
+            Self::Feed(_) | Self::FeedCommit(_) | Self::GroupStatus(_) => MAX_FEED_REQUEST_BYTES,
             _ => batch::MAX_REQUEST_BYTES,
         };
         let body = upload.receive(limit, context).await?;
@@ -171,6 +174,16 @@ impl BatchCall {
                 let assignment = node.streams(context.requester()).commit_feed(&request).await?;
                 let assignment = serde_json::to_vec(&assignment).expect("it is plain data");
                 response(json::MEDIA_TYPE).body(assignment)
+            }
+            Self::GroupStatus(encoding) => {
+                let name = encoding.group_name(&body)?;
+                feed::check_prefix(&name.prefix, access)?;
+                access.may(Right::Read, &name.group)?;
+                context.acquire_cpu(cost::LISTING).await;
+                let status = node.streams(context.requester()).group_status(&name).await?;
+                access.check_unexpired()?;
+                let status = serde_json::to_vec(&status).expect("it is plain data");
+                response(json::MEDIA_TYPE).body(status)
             }
             Self::Map => {
                 access.may_see_map()?;

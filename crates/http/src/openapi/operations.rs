@@ -5,7 +5,7 @@
 
 use freshet_core::batch::Routes;
 use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot, ForksPage, RestoredFork};
-use freshet_core::feed::{Assignment, CommitRequest, FeedRequest};
+use freshet_core::feed::{Assignment, CommitRequest, FeedRequest, GroupName, GroupStatus};
 use freshet_core::listing::ListPage;
 use serde_json::{Value, json};
 
@@ -74,6 +74,7 @@ pub fn paths(schemas: &mut Schemas) -> Value {
         "/v1/tail": {"post": tail(schemas).0},
         "/v1/feed": {"post": feed(schemas).0},
         "/v1/feed/commit": {"post": commit_feed(schemas).0},
+        "/v1/feed/status": {"post": group_status(schemas).0},
         "/v1/map": {"get": map(schemas).0},
     })
 }
@@ -190,6 +191,14 @@ fn commit_feed(schemas: &mut Schemas) -> Operation {
         .answers(200, "The worker's share of the streams.", &[])
         .with(json!({json::MEDIA_TYPE: schemas.response::<Assignment>()}))
         .fails(&[408, 409, 413, 415, 507])
+}
+
+fn group_status(schemas: &mut Schemas) -> Operation {
+    Operation::new("groupStatus", "See how far behind the workers are that share a feed", &[])
+        .takes(json!({json::MEDIA_TYPE: schemas.request::<GroupName>()}), true)
+        .answers(200, "The group's lag and its workers.", &[])
+        .with(json!({json::MEDIA_TYPE: schemas.response::<GroupStatus>()}))
+        .fails(&[404, 408, 409, 410, 413, 415])
 }
 
 fn map(schemas: &mut Schemas) -> Operation {

@@ -76,6 +76,8 @@ pub(crate) const FEED_OWNER_NEGLECT: Duration = Duration::from_secs(2);
 pub(crate) const FEED_OWNER_TURN: Duration = Duration::from_secs(1);
 /// How long a feed waits for the response to a poll, on a link that stays open.
 pub(crate) const FEED_POLL_DEADLINE: Duration = Duration::from_secs(30);
+/// How often a node reads a group whose lag it reports, if none of the group's commits comes its way.
+pub(crate) const GROUP_LAG_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// The shortest time between two of a node's commands to keep tombstones for its feeds.
 pub(crate) const TOMBSTONE_CLAIM_RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// The pause before an erasure asks an owner again, whose map may be ahead of the relay's or behind it.

@@ -9,10 +9,10 @@ use freshet_admission::Tenant;
 use freshet_core::cluster::Plan;
 use freshet_core::feed::{
     Assignment, CommitRequest, FeedError, FeedPosition, FeedQuery, FeedSigner, FeedStart,
-    GroupRecord, StreamChange, WorkerCommit,
+    GroupName, GroupRecord, GroupStatus, StreamChange, WorkerCommit, WorkerStatus,
 };
 use freshet_core::stream::{
-    Answer, Append, ContentType, Create, Expiry, Op, Retention, Settings, Start,
+    Answer, Append, ContentType, Create, Expiry, Op, Refusal, Retention, Settings, Start,
 };
 use freshet_core::{Bodies, Seq, StreamName, codec};
 use freshet_host::Event;
@@ -705,4 +705,36 @@ async fn a_feed_that_is_resumed_while_it_catches_up_at_many_owners_repeats_nothi
     let rest = catch_up(&nodes[1], first.position.clone()).await.summary();
     assert_eq!(rest.len(), 600);
     assert!(first.summary().keys().all(|name| !rest.contains_key(name)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_groups_lag_grows_while_nobody_commits_and_is_dropped_with_the_group() {
+    let rig = Rig::new();
+    let nodes = rig.start(2).await;
+    let group = StreamName::new("groups/1").unwrap();
+    let named = GroupName { group: group.clone(), prefix: PREFIX.to_owned() };
+    let status = async || nodes[0].streams(Tenant::DEFAULT).group_status(&named).await;
+    let reported_s = || Vec::from_iter(nodes[0].group_lags().iter().map(|it| it.1.as_secs()));
+    assert_eq!(status().await, Err(FeedError::Refused(Refusal::NotFound)));
+
+    create(&nodes[0], &name(0)).await;
+    let mut assignment = commit(&nodes[0], "a", None).await;
+    assert!(status().await.unwrap().first_pass);
+    work(&nodes[0], "a", &mut assignment).await;
+    let GroupStatus { lag_ms, first_pass, workers, .. } = status().await.unwrap();
+    assert!(lag_ms < 2000 && !first_pass, "{lag_ms}");
+    assert_eq!(workers, [WorkerStatus { name: "a".into(), share: 1.0, lag_ms: Some(lag_ms) }]);
+
+    append(&nodes[0], &name(0), 0, "waiting").await;
+    rig.host.sleep(Duration::from_secs(60)).await;
+    assert!(matches!(reported_s()[..], [60..=62]), "{:?}", reported_s());
+    let GroupStatus { lag_ms, position, workers, .. } = status().await.unwrap();
+    assert!((60_000..63_000).contains(&lag_ms) && workers.is_empty(), "{lag_ms}");
+    assert_eq!(catch_up(&nodes[0], position).await.summary(), summary([(0, "waiting")]));
+
+    // The first node hears of neither the commits at the second, nor the deletion.
+    work(&nodes[1], "a", &mut assignment).await;
+    rig.until("a short lag", async || matches!(reported_s()[..], [..20])).await;
+    nodes[1].call(group, Op::Delete).await.unwrap();
+    rig.until("no lag", async || reported_s().is_empty()).await;
 }

@@ -1,15 +1,19 @@
 //! `freshet feed` and `freshet export`.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::time::Duration;
 
+use freshet_fake_s3::{self as fake_s3, Conditions, Latency};
 use futures::future::join_all;
 use parquet::file::reader::SerializedFileReader;
-use parquet::record::RowAccessor;
+use parquet::record::reader::RowIter;
+use parquet::record::{Row, RowAccessor};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
 use crate::shell::{PATIENCE, Shell, finish, start, succeeded};
@@ -36,8 +40,8 @@ async fn an_export_is_whole_at_first_and_then_has_only_what_is_new() {
     succeeded(shell.feed("append orders/1 --create --type json", "{\"n\":\n1} 2").await);
     succeeded(shell.feed("append orders/2 --create --type binary", b"\xff").await);
     succeeded(shell.feed("append others/1 --create", "1").await);
-    assert_eq!(shell.json(&to_parquet).await, json!({"records": 3, "files": 1}));
-    assert_eq!(shell.json(&to_parquet).await, json!({"records": 0, "files": 0}));
+    assert_eq!(shell.json(&to_parquet).await, json!({"records": 3, "files": 1, "deletions": 0}));
+    assert_eq!(shell.json(&to_parquet).await, json!({"records": 0, "files": 0, "deletions": 0}));
     succeeded(shell.feed("append orders/1", "3").await);
     assert_eq!(shell.text(&to_parquet).await, "Exported 1 record to 1 file\n");
 
@@ -47,7 +51,7 @@ async fn an_export_is_whole_at_first_and_then_has_only_what_is_new() {
     assert_eq!(parquet_rows(&parquet.join("part-000001.parquet")), whole);
     assert_eq!(parquet_rows(&parquet.join("part-000002.parquet")), [row("orders/1", 2, b"3")]);
     shell.refuses(&format!("export --to {}", parquet.display()), 1, "has the prefix").await;
-    shell.refuses("export --to s3://bucket/orders", 2, "not a URL").await;
+    shell.refuses("export --to https://host/orders", 2, "give a directory").await;
 
     shell.text(&to_jsonl).await;
     let sorted_lines = |text: String| {
@@ -194,5 +198,64 @@ async fn a_group_gets_again_what_was_unread(reader: OwnedFd, writer: OwnedFd) {
     let mut lines = BufReader::new(successor.stdout.take().unwrap()).lines();
     let line = timeout(PATIENCE, lines.next_line()).await.expect("the record comes again");
     assert!(line.unwrap().unwrap().contains("orders/1"));
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_groups_status_shows_its_workers_and_the_streams_that_wait() {
+    let (cluster, shell) = start(1).await;
+    let status = "group status billing --prefix orders/";
+    shell.refuses(status, 3, "no such group").await;
+    succeeded(shell.feed("append orders/1 --create --type json", "1").await);
+    // The worker commits nothing that is still in its pipe.
+    let (_reader, writer) = std::io::pipe().unwrap();
+    let _worker = shell.spawn_into("feed orders/ --records --group billing --worker a", writer);
+    wait_for_commits(&shell, 2).await;
+    let shown = shell.json(status).await;
+    assert_eq!((&shown["changed_streams"], &shown["first_pass"]), (&json!(1), &json!(true)));
+    assert!(shell.text(status).await.contains("\na       100%"));
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn an_export_to_a_bucket_goes_on_from_there_and_has_each_deletion_once() {
+    let (cluster, mut shell) = start(1).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let conditions = Conditions { latency: Latency::Zero, put_failure_rate: 0.1, ..<_>::default() };
+    tokio::spawn(fake_s3::serve(listener, conditions));
+    shell.variables.extend(fake_s3::client_env(address));
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let get = async |key: &str| {
+        let url = format!("http://{address}/{}/out/{key}", fake_s3::BUCKET);
+        http.get(url).send().await.unwrap().error_for_status().unwrap().bytes().await.unwrap()
+    };
+    let export = format!("export orders/ --to s3://{}/out", fake_s3::BUCKET);
+    let append =
+        async |name| succeeded(shell.feed(&format!("append orders/{name} --create"), "1").await);
+    join_all(["deleted", "kept", "reused"].map(append)).await;
+    let mut deleted = Vec::new();
+    for name in ["orders/deleted", "orders/reused"] {
+        let id = shell.json(&format!("info {name}")).await["id"].as_str().unwrap().to_owned();
+        deleted.push((name.to_owned(), id));
+    }
+    assert_eq!(shell.json(&export).await, json!({"records": 3, "files": 1, "deletions": 0}));
+
+    shell.text("rm orders/deleted orders/reused").await;
+    append("reused").await;
+    assert_eq!(shell.text(&export).await, "Exported 1 record to 1 file, and 2 deletions\n");
+    assert_eq!(shell.json(&export).await, json!({"records": 0, "files": 0, "deletions": 0}));
+    let rows = SerializedFileReader::new(get("_deletions/part-000001.parquet").await).unwrap();
+    let text = |row: &Row, column| row.get_string(column).unwrap().clone();
+    let rows = RowIter::from_file_into(Box::new(rows))
+        .map(Result::unwrap)
+        .map(|row| (text(&row, 0), text(&row, 1)));
+    assert_eq!(BTreeSet::from_iter(rows), BTreeSet::from_iter(deleted));
+    let records = SerializedFileReader::new(get("part-000002.parquet").await).unwrap();
+    assert_eq!(RowIter::from_file_into(Box::new(records)).count(), 1);
+
+    let manifest = format!("http://{address}/{}/out/_export.manifest", fake_s3::BUCKET);
+    http.delete(manifest).send().await.unwrap().error_for_status().unwrap();
+    shell.refuses(&export, 1, "written twice").await;
     cluster.stop().await.unwrap();
 }

@@ -9,7 +9,9 @@ async fn a_buckets_url_that_has_lost_a_slash_is_no_directory() {
     let shell = Shell::default();
     shell.refuses("backup list --backups s3:/bucket/backups", 1, "two slashes").await;
     shell.refuses("check-store gs:/bucket", 1, "two slashes").await;
-    shell.refuses("export --to az:/bucket --server http://127.0.0.1:1", 2, "not a URL").await;
+    shell
+        .refuses("export --to az:/bucket --server http://127.0.0.1:1", 2, "as s3://bucket/prefix")
+        .await;
 }
 
 #[tokio::test]

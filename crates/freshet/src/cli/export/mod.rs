@@ -1,8 +1,10 @@
-//! `freshet export`: the records under a prefix, as files in a directory.
+//! `freshet export`: the records under a prefix, as files in a directory or a bucket.
 //!
-//! It reads the change feed, and keeps its position in the directory. So the first export is whole, and
-//! each later one adds files with what has been appended since.
+//! It reads the change feed, and keeps its position beside the files. So the first export is whole, and
+//! each later one adds files with what has been appended and deleted since.
 
+mod bucket;
+mod deletions;
 mod parquet;
 mod part;
 mod state;
@@ -10,28 +12,32 @@ mod state;
 use std::fs::{self, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use clap::builder::{PathBufValueParser, TypedValueParser};
-use freshet_client::{FeedEvent, FeedRequest};
+use freshet_client::{FeedEvent, FeedRequest, StreamChange};
 use futures::TryStreamExt;
 use serde_json::json;
 
-use self::part::{FileFormat, PartFile, publish_parts};
-use self::state::ExportState;
+use self::bucket::{ExportBucket, MANIFEST_KEY, MAX_FILE_BYTES};
+use self::deletions::check_suspects;
+use self::part::{DELETIONS_FOLDER, FileFormat, PartSeries};
+use self::state::{ExportProgress, ExportState, FILE_NAME};
 use super::connection::ConnectionFlags;
 use super::failure::CommandFailure;
 use super::output::{OutputFormat, count, progress};
+use crate::store::{has_bucket_scheme, open_bucket};
 
 #[derive(Args)]
 pub struct ExportFlags {
     /// Only the names that begin with this, such as orders/
     #[arg(default_value = "", hide_default_value = true)]
     prefix: String,
-    /// The directory. A new one gets every record, and a used one those since the last export to it
-    #[arg(long, value_name = "DIRECTORY", value_parser = PathBufValueParser::new().try_map(local_directory))]
-    to: PathBuf,
+    /// A directory, or a bucket such as s3://bucket/prefix. A new one gets every record, and a used one those since the last export to it
+    #[arg(long, value_name = "WHERE", value_parser = PathBufValueParser::new().try_map(parse_target))]
+    to: ExportTarget,
     #[arg(long = "format", value_name = "FORMAT", value_enum, default_value_t = FileFormat::Parquet)]
     file_format: FileFormat,
     /// Begin another file once one has about this much of records, before compression
@@ -43,80 +49,134 @@ pub struct ExportFlags {
     connection: ConnectionFlags,
 }
 
-fn local_directory(path: PathBuf) -> Result<PathBuf, &'static str> {
+#[derive(Clone)]
+enum ExportTarget {
+    Directory(PathBuf),
+    /// That of a bucket.
+    Url(String),
+}
+
+fn parse_target(path: PathBuf) -> Result<ExportTarget, &'static str> {
     let text = path.to_string_lossy();
-    match text.contains("://") || crate::store::has_bucket_scheme(&text) {
-        true => Err("give a directory on this machine, not a URL, and copy its files from there"),
-        false => Ok(path),
+    match (has_bucket_scheme(&text), text.contains("://")) {
+        (false, false) => Ok(ExportTarget::Directory(path)),
+        (true, true) => Ok(ExportTarget::Url(text.into_owned())),
+        _ => Err(
+            "give a directory, or a bucket as s3://bucket/prefix or the same with gs:// or az://",
+        ),
     }
 }
 
 pub async fn export(flags: ExportFlags) -> Result<()> {
     let client = flags.connection.open().await?;
-    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(&flags.to);
-    let directory = made.and_then(|()| File::open(&flags.to));
-    let directory = directory.with_context(|| format!("cannot use {}", flags.to.display()))?;
-    directory.try_lock().context("wait for the other export to this directory")?;
-    let mut state = ExportState::load(&flags.to, &flags.prefix)?;
-    ensure!(
-        state.progress.prefix == flags.prefix,
-        "use another directory: this one has the prefix {:?}",
-        state.progress.prefix
-    );
-
-    let files = publish_parts(&flags.to, state.progress.files)?;
-    ensure!(
-        state.progress.files > 0 || files == 0,
-        "the directory has exported files but not their _export.db, so their records would be \
-         written twice; put that back, or use another directory"
-    );
-    state.progress.files = files;
-
-    let from = state.progress.position.clone();
+    let mut export = Export::open(&flags).await?;
+    let from = export.state.progress.position.clone();
     let request =
         FeedRequest { prefix: flags.prefix, from, records: true, live: Some(false), limit: None };
     let mut events = client.feed_with_warnings(request);
     let bar = progress("{spinner} {human_pos} records", None);
-    let files_before = state.progress.files;
-    let mut open_part = None::<PartFile>;
+    let files_before = export.records.files;
     while let Some(event) = events.try_next().await.map_err(CommandFailure::from)? {
         match event {
-            FeedEvent::Change(mut change) => {
-                state.drop_repeats(&mut change)?;
-                if change.spans.is_empty() {
-                    continue;
-                }
-                let part = match &mut open_part {
-                    Some(part) => part,
-                    None => open_part.insert(PartFile::create(
-                        &flags.to,
-                        state.progress.files + 1,
-                        flags.file_format,
-                    )?),
-                };
-                part.write(&change)?;
-                bar.inc(change.next - change.first());
-            }
+            FeedEvent::Change(change) => export.write(change)?,
             FeedEvent::Position { position, up_to_date } => {
-                let is_full = open_part.as_ref().is_some_and(|it| it.bytes >= flags.file_size.0);
-                if !is_full && !up_to_date {
-                    continue;
+                if up_to_date || export.is_full(flags.file_size.0)? {
+                    check_suspects(&client, &export.state, &mut export.deletions).await?;
+                    export.save(position).await?;
                 }
-                if let Some(part) = open_part.take() {
-                    state.progress.files += 1;
-                    part.finish()?;
-                    directory.sync_all()?;
-                }
-                state.progress.position = position.into();
-                state.save()?;
-                publish_parts(&flags.to, state.progress.files)?;
             }
-            FeedEvent::DeletionsForgotten => {}
+            FeedEvent::DeletionsForgotten => export.state.suspect_all()?,
+        }
+        bar.set_position(export.records.rows);
+    }
+    drop(bar);
+    let (records, deletions) = (export.records.rows, export.deletions.rows);
+    let files = export.records.files - files_before;
+    let mut text = format!("Exported {} to {}", count(records, "record"), count(files, "file"));
+    if deletions > 0 {
+        text += &format!(", and {}", count(deletions, "deletion"));
+    }
+    flags.format.print(json!({"records": records, "files": files, "deletions": deletions}), text)
+}
+
+struct Export {
+    state: ExportState,
+    records: PartSeries,
+    deletions: PartSeries,
+    bucket: Option<ExportBucket>,
+    _locked_directory: File,
+}
+
+impl Export {
+    async fn open(flags: &ExportFlags) -> Result<Self> {
+        let (path, bucket) = match &flags.to {
+            ExportTarget::Directory(path) => (path.clone(), None),
+            ExportTarget::Url(url) => {
+                let open = async { ExportBucket::open(Arc::new(open_bucket(url).await?)).await };
+                let bucket = open.await.context("cannot use --to")?;
+                (bucket.directory().to_owned(), Some(bucket))
+            }
+        };
+        let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(&path);
+        let directory = made.and_then(|()| File::open(&path));
+        let directory = directory.with_context(|| format!("cannot use {}", path.display()))?;
+        directory.try_lock().context("wait for the other export to this directory")?;
+        let state = ExportState::load(&path, &flags.prefix)?;
+        let ExportProgress { prefix, files, deletion_files, .. } = &state.progress;
+        ensure!(
+            *prefix == flags.prefix,
+            "use another directory: this one has the prefix {prefix:?}"
+        );
+
+        let open = async |folder: &str, counted: u64| {
+            let mut series = PartSeries::open(path.join(folder), flags.file_format, counted)?;
+            if let Some(bucket) = &bucket {
+                series.files = series.files.max(bucket.highest_number(folder).await?);
+            }
+            anyhow::Ok(series)
+        };
+        let records = open("", *files).await?;
+        ensure!(
+            *files > 0 || records.files == 0,
+            "the directory has exported files but not their {}, so their records would be \
+             written twice; put that back, or use another directory",
+            if bucket.is_some() { MANIFEST_KEY } else { FILE_NAME }
+        );
+        let deletions = open(DELETIONS_FOLDER, *deletion_files).await?;
+        Ok(Self { state, records, deletions, bucket, _locked_directory: directory })
+    }
+
+    fn write(&mut self, mut change: StreamChange) -> Result<()> {
+        self.state.drop_repeats(&mut change)?;
+        if !change.spans.is_empty() {
+            self.records.write(&change)?;
+        }
+        self.state.note_name(&change.name, change.id)?;
+        if change.deleted && self.state.note_deletion(&change.name, change.id)? {
+            self.deletions.write_deletion(&change.name, change.id)?;
+        }
+        Ok(())
+    }
+
+    fn is_full(&self, record_bytes: u64) -> Result<bool> {
+        let disk_bytes = if self.bucket.is_some() { MAX_FILE_BYTES } else { u64::MAX };
+        Ok(self.records.is_full(record_bytes, disk_bytes)?
+            || self.deletions.is_full(record_bytes, disk_bytes)?)
+    }
+
+    /// Finishes the open files, which hold all that came before `position`.
+    async fn save(&mut self, position: String) -> Result<()> {
+        self.records.finish()?;
+        self.deletions.finish()?;
+        let progress = &mut self.state.progress;
+        (progress.files, progress.deletion_files) = (self.records.files, self.deletions.files);
+        progress.position = position.into();
+        self.state.save()?;
+        self.records.publish()?;
+        self.deletions.publish()?;
+        match &mut self.bucket {
+            Some(bucket) => bucket.save().await,
+            None => Ok(()),
         }
     }
-    let records = bar.position();
-    drop(bar);
-    let files = state.progress.files - files_before;
-    let text = format!("Exported {} to {}", count(records, "record"), count(files, "file"));
-    flags.format.print(json!({"records": records, "files": files}), text)
 }

@@ -1,9 +1,9 @@
-//! Writes records as Parquet, a row group at a time.
+//! Writes records or deletions as Parquet, a row group at a time.
 
 use std::fs::File;
 
 use anyhow::{Context, Result};
-use freshet_client::StreamChange;
+use freshet_client::{StreamChange, StreamId, StreamName};
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, Int64Type};
 use parquet::file::properties::WriterProperties;
@@ -14,7 +14,7 @@ use crate::cli::records::records;
 
 /// A record is in `text` if it is UTF-8, as JSON always is, and otherwise in `bytes`. Its `headers` are a
 /// JSON object.
-const SCHEMA: &str = "message record {
+const RECORD_SCHEMA: &str = "message record {
     required binary stream (STRING);
     required binary id (STRING);
     required int64 seq;
@@ -23,12 +23,24 @@ const SCHEMA: &str = "message record {
     optional binary bytes;
     required binary headers (STRING);
 }";
+const DELETION_SCHEMA: &str = "message deletion {
+    required binary stream (STRING);
+    required binary id (STRING);
+}";
 /// The memory of the rows that are gathered for one row group.
 const ROW_GROUP_BYTES: usize = 64 << 20;
 /// The memory of a row without its record.
 const ROW_BYTES: usize = 160;
 
+/// What a file holds.
+#[derive(Clone, Copy, PartialEq)]
+pub enum ParquetRows {
+    Records,
+    Deletions,
+}
+
 pub struct ParquetWriter {
+    holds: ParquetRows,
     file: SerializedFileWriter<File>,
     rows: RowGroup,
 }
@@ -47,22 +59,20 @@ struct RowGroup {
 }
 
 impl ParquetWriter {
-    pub fn new(file: File) -> Result<Self> {
+    pub fn new(file: File, holds: ParquetRows) -> Result<Self> {
+        let schema = if holds == ParquetRows::Records { RECORD_SCHEMA } else { DELETION_SCHEMA };
         let properties =
             WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
         let file = SerializedFileWriter::new(
             file,
-            parse_message_type(SCHEMA)?.into(),
+            parse_message_type(schema)?.into(),
             properties.build().into(),
         )?;
-        Ok(Self { file, rows: RowGroup::default() })
+        Ok(Self { holds, file, rows: RowGroup::default() })
     }
 
     pub fn write(&mut self, change: &StreamChange) -> Result<()> {
-        if self.rows.bytes >= ROW_GROUP_BYTES {
-            self.write_row_group()?;
-        }
-        let rows = &mut self.rows;
+        let rows = self.rows_with_room()?;
         let stream = ByteArray::from(change.name.as_str());
         let id = ByteArray::from(change.id.to_string().into_bytes());
         rows.bytes += stream.len();
@@ -82,9 +92,25 @@ impl ParquetWriter {
         Ok(())
     }
 
-    pub fn finish(mut self) -> Result<File> {
+    pub fn write_deletion(&mut self, name: &StreamName, id: StreamId) -> Result<()> {
+        let rows = self.rows_with_room()?;
+        rows.streams.push(name.as_str().into());
+        rows.ids.push(id.to_string().into_bytes().into());
+        rows.bytes += ROW_BYTES + name.as_str().len();
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<()> {
         self.write_row_group()?;
-        Ok(self.file.into_inner()?)
+        self.file.close()?;
+        Ok(())
+    }
+
+    fn rows_with_room(&mut self) -> Result<&mut RowGroup> {
+        if self.rows.bytes >= ROW_GROUP_BYTES {
+            self.write_row_group()?;
+        }
+        Ok(&mut self.rows)
     }
 
     fn write_row_group(&mut self) -> Result<()> {
@@ -95,11 +121,13 @@ impl ParquetWriter {
         let mut group = self.file.next_row_group()?;
         write_column::<ByteArrayType>(&mut group, &rows.streams, None)?;
         write_column::<ByteArrayType>(&mut group, &rows.ids, None)?;
-        write_column::<Int64Type>(&mut group, &rows.numbers, None)?;
-        write_column::<Int64Type>(&mut group, &rows.timestamps, None)?;
-        write_column::<ByteArrayType>(&mut group, &rows.texts, Some(&levels(true)))?;
-        write_column::<ByteArrayType>(&mut group, &rows.binaries, Some(&levels(false)))?;
-        write_column::<ByteArrayType>(&mut group, &rows.headers, None)?;
+        if self.holds == ParquetRows::Records {
+            write_column::<Int64Type>(&mut group, &rows.numbers, None)?;
+            write_column::<Int64Type>(&mut group, &rows.timestamps, None)?;
+            write_column::<ByteArrayType>(&mut group, &rows.texts, Some(&levels(true)))?;
+            write_column::<ByteArrayType>(&mut group, &rows.binaries, Some(&levels(false)))?;
+            write_column::<ByteArrayType>(&mut group, &rows.headers, None)?;
+        }
         group.close()?;
         Ok(())
     }

@@ -1,18 +1,24 @@
-//! One file of an export. It gets its name only once it is complete.
+//! The numbered files of an export. Each gets its name only once it is complete.
 //!
 //! The saved state is the commit point. A file is synced under a hidden name, then counted in the state,
 //! and only then renamed. So a file that has its name is never written again.
 
 use std::fs::{self, File};
-use std::io::BufWriter;
-use std::path::Path;
+use std::io::{BufWriter, Write};
+use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::ValueEnum;
-use freshet_client::StreamChange;
+use freshet_client::{StreamChange, StreamId, StreamName};
+use serde_json::json;
 
-use super::parquet::ParquetWriter;
+use super::parquet::{ParquetRows, ParquetWriter};
 use crate::cli::records::write_records;
+
+/// Deletions have other columns than records, and readers of the records skip a name with an underscore.
+pub const DELETIONS_FOLDER: &str = "_deletions";
+/// What a deletion counts towards the size of its file, besides its name.
+const DELETION_BYTES: u64 = 32;
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum FileFormat {
@@ -21,10 +27,22 @@ pub enum FileFormat {
     Jsonl,
 }
 
-pub struct PartFile {
+/// The files of one directory, which hold either records or deletions.
+pub struct PartSeries {
+    directory: PathBuf,
+    format: FileFormat,
+    /// The number of the last finished file.
+    pub files: u64,
+    /// The rows that this export has written.
+    pub rows: u64,
+    open: Option<PartFile>,
+}
+
+struct PartFile {
     writer: PartWriter,
+    file: File,
     /// The size of the records so far.
-    pub bytes: u64,
+    bytes: u64,
 }
 
 enum PartWriter {
@@ -32,57 +50,101 @@ enum PartWriter {
     Jsonl(BufWriter<File>),
 }
 
-impl PartFile {
-    pub fn create(directory: &Path, number: u64, format: FileFormat) -> Result<Self> {
-        let extension = match format {
-            FileFormat::Parquet => "parquet",
-            FileFormat::Jsonl => "jsonl",
-        };
-        let file = File::create(directory.join(format!("_part-{number:06}.{extension}.tmp")))?;
-        let writer = match format {
-            FileFormat::Parquet => PartWriter::Parquet(ParquetWriter::new(file)?.into()),
-            FileFormat::Jsonl => PartWriter::Jsonl(BufWriter::with_capacity(256 << 10, file)),
-        };
-        Ok(Self { writer, bytes: 0 })
+impl PartSeries {
+    /// Finishes the work of an earlier export whose state has `counted` files. The series goes on
+    /// behind any file that the state does not know.
+    pub fn open(directory: PathBuf, format: FileFormat, counted: u64) -> Result<Self> {
+        let made = fs::create_dir_all(&directory);
+        made.with_context(|| format!("cannot use {}", directory.display()))?;
+        let mut series = Self { directory, format, files: counted, rows: 0, open: None };
+        series.publish()?;
+        Ok(series)
     }
 
     pub fn write(&mut self, change: &StreamChange) -> Result<()> {
-        self.bytes += change.bodies().map(|body| body.len() as u64).sum::<u64>();
-        match &mut self.writer {
+        self.rows += change.next - change.first();
+        let part = self.part(ParquetRows::Records)?;
+        part.bytes += change.bodies().map(|body| body.len() as u64).sum::<u64>();
+        match &mut part.writer {
             PartWriter::Parquet(writer) => writer.write(change),
             PartWriter::Jsonl(out) => Ok(write_records(change, out)?),
         }
     }
 
-    pub fn finish(self) -> Result<()> {
-        let file = match self.writer {
+    pub fn write_deletion(&mut self, name: &StreamName, id: StreamId) -> Result<()> {
+        self.rows += 1;
+        let part = self.part(ParquetRows::Deletions)?;
+        part.bytes += DELETION_BYTES + name.as_str().len() as u64;
+        match &mut part.writer {
+            PartWriter::Parquet(writer) => writer.write_deletion(name, id),
+            PartWriter::Jsonl(out) => {
+                Ok(writeln!(out, "{}", json!({"stream": name, "id": id.to_string()}))?)
+            }
+        }
+    }
+
+    /// Whether the open file has so many bytes of records, or so many on the disk.
+    pub fn is_full(&self, record_bytes: u64, disk_bytes: u64) -> Result<bool> {
+        let Some(part) = &self.open else { return Ok(false) };
+        Ok(part.bytes >= record_bytes || part.file.metadata()?.len() >= disk_bytes)
+    }
+
+    /// Completes and counts the open file, if there is one. It stays hidden until [`Self::publish`].
+    pub fn finish(&mut self) -> Result<()> {
+        let Some(part) = self.open.take() else { return Ok(()) };
+        match part.writer {
             PartWriter::Parquet(writer) => writer.finish()?,
-            PartWriter::Jsonl(out) => out.into_inner()?,
+            PartWriter::Jsonl(mut out) => out.flush()?,
+        }
+        part.file.sync_all()?;
+        self.files += 1;
+        Ok(File::open(&self.directory)?.sync_all()?)
+    }
+
+    /// Names the hidden files that have been counted, and deletes the others.
+    pub fn publish(&mut self) -> Result<()> {
+        let counted = self.files;
+        for entry in fs::read_dir(&self.directory)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            self.files = self.files.max(part_number(&name).unwrap_or(0));
+            let Some(published) = name.strip_prefix('_').and_then(|it| it.strip_suffix(".tmp"))
+            else {
+                continue;
+            };
+            match part_number(published) {
+                Some(number) if number <= counted => {
+                    fs::rename(entry.path(), self.directory.join(published))?
+                }
+                Some(_) => fs::remove_file(entry.path())?,
+                None => {}
+            }
+        }
+        Ok(File::open(&self.directory)?.sync_all()?)
+    }
+
+    fn part(&mut self, rows: ParquetRows) -> Result<&mut PartFile> {
+        let part = self.open.take().map_or_else(|| self.create(rows), Ok)?;
+        Ok(self.open.insert(part))
+    }
+
+    fn create(&self, rows: ParquetRows) -> Result<PartFile> {
+        let extension = match self.format {
+            FileFormat::Parquet => "parquet",
+            FileFormat::Jsonl => "jsonl",
         };
-        Ok(file.sync_all()?)
+        let name = format!("_part-{:06}.{extension}.tmp", self.files + 1);
+        let file = File::create(self.directory.join(name))?;
+        let out = file.try_clone()?;
+        let writer = match self.format {
+            FileFormat::Parquet => PartWriter::Parquet(ParquetWriter::new(out, rows)?.into()),
+            FileFormat::Jsonl => PartWriter::Jsonl(BufWriter::with_capacity(256 << 10, out)),
+        };
+        Ok(PartFile { writer, file, bytes: 0 })
     }
 }
 
-/// Names the hidden files that are among the first `counted`, and deletes the others. Returns the highest
-/// number in use, which is above `counted` if the directory has files that its state does not know.
-pub fn publish_parts(directory: &Path, counted: u64) -> Result<u64> {
-    let number_in = |name: &str| name.strip_prefix("part-")?.split_once('.')?.0.parse::<u64>().ok();
-    let mut highest = counted;
-    for entry in fs::read_dir(directory)? {
-        let entry = entry?;
-        let name = entry.file_name().to_string_lossy().into_owned();
-        highest = highest.max(number_in(&name).unwrap_or(0));
-        let Some(published) = name.strip_prefix('_').and_then(|it| it.strip_suffix(".tmp")) else {
-            continue;
-        };
-        match number_in(published) {
-            Some(number) if number <= counted => {
-                fs::rename(entry.path(), directory.join(published))?
-            }
-            Some(_) => fs::remove_file(entry.path())?,
-            None => {}
-        }
-    }
-    File::open(directory)?.sync_all()?;
-    Ok(highest)
+/// The number in the name of a finished file.
+pub fn part_number(name: &str) -> Option<u64> {
+    name.strip_prefix("part-")?.split_once('.')?.0.parse().ok()
 }

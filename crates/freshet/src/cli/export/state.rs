@@ -1,5 +1,5 @@
 //! What a directory remembers from one export to the next: the feed's position, the number of finished
-//! files, and how far every stream has been exported.
+//! files, how far every stream has been exported, and which of those streams have been deleted.
 //!
 //! All of that is in one SQLite file, and changes in one transaction for each finished file. No time
 //! bounds how far back a feed may repeat records, so no stream's end is ever forgotten.
@@ -9,15 +9,19 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use freshet_client::{FeedStart, Seq, StreamChange, StreamId, Timestamp};
+use freshet_client::{FeedStart, Seq, StreamChange, StreamId, StreamName, Timestamp};
+use freshet_core::NodeEpoch;
 use rusqlite::{Connection, OptionalExtension, Row};
 use serde::{Deserialize, Serialize};
 
 /// Readers of a directory of Parquet files skip the names that begin with an underscore.
-const FILE_NAME: &str = "_export.db";
+pub const FILE_NAME: &str = "_export.db";
 /// Where release 0.1.0 kept its state.
 const JSON_FILE_NAME: &str = "_export.json";
 /// A commit is the deletion of the journal, which only `EXTRA` makes durable. The cache is 256 MiB.
+///
+/// Each stream in `ends` is either `live` or `deleted`, unless it has not changed since a release without
+/// those tables. `suspects` has the names under which a live stream may have been deleted.
 const OPEN: &str = "
     PRAGMA synchronous = EXTRA;
     PRAGMA cache_size = -262144;
@@ -26,7 +30,17 @@ const OPEN: &str = "
     CREATE TABLE IF NOT EXISTS ends (
         node INTEGER, serial INTEGER, next INTEGER NOT NULL, timestamp INTEGER NOT NULL,
         PRIMARY KEY (node, serial)
-    ) WITHOUT ROWID;";
+    ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS live (
+        name TEXT, node INTEGER, serial INTEGER, PRIMARY KEY (name, node, serial)
+    ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS deleted (
+        node INTEGER, serial INTEGER, PRIMARY KEY (node, serial)
+    ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS suspects (name TEXT PRIMARY KEY) WITHOUT ROWID;";
+/// Whether the stream `?2`, `?3` has exported records, and no exported deletion.
+const IS_LIVE: &str = "EXISTS (SELECT 1 FROM ends WHERE node = ?2 AND serial = ?3)
+    AND NOT EXISTS (SELECT 1 FROM deleted WHERE node = ?2 AND serial = ?3)";
 
 /// A transaction is always open, so whatever has not been [saved](Self::save) is undone.
 pub struct ExportState {
@@ -38,8 +52,10 @@ pub struct ExportState {
 pub struct ExportProgress {
     pub prefix: String,
     pub position: FeedStart,
-    /// How many files have been finished.
+    /// How many files of records have been finished.
     pub files: u64,
+    #[serde(default)]
+    pub deletion_files: u64,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -121,6 +137,55 @@ impl ExportState {
         self.set_last(change.id, LastRecord { next: span.end(), timestamp: span.timestamp })
     }
 
+    /// Notes that the feed has shown this stream under the name. Any other of the name becomes suspect.
+    pub fn note_name(&self, name: &StreamName, id: StreamId) -> Result<()> {
+        let known = self.live_ids(name)?;
+        if known.iter().any(|&other| other != id) {
+            let insert = "INSERT OR IGNORE INTO suspects VALUES (?)";
+            self.database.prepare_cached(insert)?.execute([name.as_str()])?;
+        }
+        if !known.contains(&id) {
+            self.execute(&format!("INSERT INTO live SELECT ?1, ?2, ?3 WHERE {IS_LIVE}"), name, id)?;
+        }
+        Ok(())
+    }
+
+    /// Notes a stream's deletion. Returns whether it is to be written: the stream has exported records,
+    /// and this is no repeat.
+    pub fn note_deletion(&self, name: &StreamName, id: StreamId) -> Result<bool> {
+        self.execute("DELETE FROM live WHERE name = ?1 AND node = ?2 AND serial = ?3", name, id)?;
+        Ok(self.execute(&format!("INSERT INTO deleted SELECT ?2, ?3 WHERE {IS_LIVE}"), name, id)?
+            > 0)
+    }
+
+    pub fn suspect_all(&self) -> Result<()> {
+        Ok(self.database.execute_batch("INSERT OR IGNORE INTO suspects SELECT name FROM live")?)
+    }
+
+    pub fn take_suspects(&self, limit: u32) -> Result<Vec<StreamName>> {
+        let take =
+            "DELETE FROM suspects WHERE name IN (SELECT name FROM suspects LIMIT ?) RETURNING name";
+        let mut take = self.database.prepare_cached(take)?;
+        let names = take.query_map([limit], |row| row.get::<_, String>(0))?;
+        names.map(|name| Ok(StreamName::new(&name?)?)).collect()
+    }
+
+    /// The streams of this name that have exported records, and no exported deletion.
+    pub fn live_ids(&self, name: &StreamName) -> Result<Vec<StreamId>> {
+        let mut select =
+            self.database.prepare_cached("SELECT node, serial FROM live WHERE name = ?")?;
+        let parse = |row: &Row| {
+            let column = |index: usize| row.get(index).map(i64::cast_unsigned);
+            Ok(StreamId { node: NodeEpoch(column(0)?), serial: column(1)? })
+        };
+        Ok(select.query_map([name.as_str()], parse)?.collect::<Result<_, _>>()?)
+    }
+
+    fn execute(&self, sql: &str, name: &StreamName, id: StreamId) -> Result<usize> {
+        let row = (name.as_str(), id.node.0.cast_signed(), id.serial.cast_signed());
+        Ok(self.database.prepare_cached(sql)?.execute(row)?)
+    }
+
     fn last(&self, id: StreamId) -> Result<Option<LastRecord>> {
         let select = "SELECT next, timestamp FROM ends WHERE node = ? AND serial = ?";
         let key = [id.node.0, id.serial].map(u64::cast_signed);
@@ -140,7 +205,7 @@ impl ExportState {
 
 #[cfg(test)]
 mod tests {
-    use freshet_client::{Bodies, Span, StreamName};
+    use freshet_client::{Bodies, Span};
     use tempfile::TempDir;
 
     use super::*;
@@ -195,6 +260,28 @@ mod tests {
         assert!(is_new(&state, 1, 5).unwrap());
         drop(state);
         assert!(is_new(&load(&directory), 1, 5).unwrap());
+    }
+
+    #[test]
+    fn a_deletion_is_written_once_and_another_id_of_a_name_only_makes_it_suspect() {
+        let directory = TempDir::new().unwrap();
+        let state = load(&directory);
+        let name = StreamName::new("orders/1").unwrap();
+        let [earlier, later, empty] = [1, 2, 3].map(|serial| StreamId { serial, ..<_>::default() });
+        // A feed that repeats itself goes back from the later stream.
+        for id in [later, earlier] {
+            assert!(
+                state.take_suspects(9).unwrap().is_empty() && is_new(&state, id.serial, 5).unwrap()
+            );
+            state.note_name(&name, id).unwrap();
+        }
+        assert_eq!(state.take_suspects(9).unwrap(), std::slice::from_ref(&name));
+        for is_repeat in [false, true] {
+            assert_eq!(state.note_deletion(&name, earlier).unwrap(), !is_repeat);
+            state.note_name(&name, earlier).unwrap();
+        }
+        assert!(!state.note_deletion(&name, empty).unwrap());
+        assert_eq!(state.live_ids(&name).unwrap(), [later]);
     }
 
     #[test]

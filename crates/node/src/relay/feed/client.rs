@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_admission::{MemoryPermit, Priority, Tenant};
 use freshet_core::cluster::Command;
@@ -12,6 +13,7 @@ use freshet_host::Instant;
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::lags::GroupLags;
 use crate::context::NodeContext;
 use crate::peer::feed_cursor::FeedResponse;
 use crate::relay::calls::CallTable;
@@ -41,6 +43,7 @@ pub(crate) struct FeedClient {
     pub(super) waiters: Mutex<BTreeMap<u64, PollWaiter>>,
     /// The groups for which a task of this node is writing a snapshot.
     pub(super) snapshotting: Mutex<BTreeSet<StreamName>>,
+    pub(super) lags: Mutex<GroupLags>,
     next_tombstone_claim: Mutex<Instant>,
 }
 
@@ -51,8 +54,14 @@ impl FeedClient {
             calls,
             waiters: Mutex::default(),
             snapshotting: Mutex::default(),
+            lags: Mutex::default(),
             next_tombstone_claim: Mutex::default(),
         })
+    }
+
+    /// The lag of each group whose commits or status this node has served.
+    pub fn group_lags(&self) -> Vec<(StreamName, Duration)> {
+        self.lags.lock().at(self.context.host.wall())
     }
 
     pub(super) fn signer<'a>(&self, prefix: &'a str) -> FeedSigner<'a> {

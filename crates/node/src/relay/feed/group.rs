@@ -1,12 +1,13 @@
 //! A worker's commit: appends it to its group's stream, and works out the group's state from that stream.
+//! A request for the group's status does only the second.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, cost};
 use freshet_core::feed::{
-    Assignment, CommitRequest, FeedError, FeedQuery, FeedSigner, FeedStart, Group, GroupRecord,
-    WorkerCommit,
+    Assignment, CommitRequest, FeedError, FeedQuery, FeedSigner, FeedStart, Group, GroupName,
+    GroupRecord, GroupStatus, WorkerCommit,
 };
 use freshet_core::stream::{
     Answer, Append, Chunk, ContentType, Create, Op, Outcome, Refusal, Settings, Shortage, Start,
@@ -18,6 +19,7 @@ use super::client::FeedClient;
 use super::reader::Feed;
 use crate::admission::{NORMAL, Requester};
 use crate::peer::wire::CallKind;
+use crate::timing::relay::GROUP_LAG_REFRESH_INTERVAL;
 
 const MEDIA_TYPE: &str = "application/vnd.freshet.feed-group";
 /// The commit whose record's number is a multiple of this has a snapshot written, and the stream trimmed.
@@ -35,11 +37,11 @@ const RECORDS_PER_TURN: usize = 256;
 /// About how many times larger a record's position and names are when decoded.
 const DECODED_GROWTH: usize = 4;
 
-/// The stream of the group that `request` names.
+/// The stream of a group.
 struct GroupStream<'a> {
     client: &'a Arc<FeedClient>,
     requester: Requester,
-    request: &'a CommitRequest,
+    name: &'a GroupName,
     signer: FeedSigner<'a>,
 }
 
@@ -70,18 +72,20 @@ pub(crate) async fn commit(
     requester: Requester,
     request: &CommitRequest,
 ) -> Result<Assignment, FeedError> {
-    let stream = GroupStream::new(client, requester, request);
+    let name = GroupName { group: request.group.clone(), prefix: request.prefix.clone() };
+    let stream = GroupStream::new(client, requester, &name);
     let signer = stream.signer;
     let record = GroupRecord::Commit(check(request, signer)?);
     let mut trigger = SnapshotTrigger { stream: &stream, is_armed: true };
     let number = match stream.append(&record).await {
         Err(FeedError::Refused(Refusal::NotFound)) => {
-            stream.create().await?;
+            stream.create(&request.from).await?;
             stream.append(&record).await?
         }
         appended => appended?,
     };
-    let GroupState { group, records } = stream.read().await?;
+    let GroupState { group, records } = stream.read_after_append().await?;
+    stream.note_lag(&group);
     trigger.is_armed = number.0.is_multiple_of(SNAPSHOT_EVERY)
         || records.end - records.start >= 2 * SNAPSHOT_EVERY;
     let workers = group.workers();
@@ -99,6 +103,45 @@ pub(crate) async fn commit(
         workers,
         rebalance,
     })
+}
+
+pub(crate) async fn group_status(
+    client: &Arc<FeedClient>,
+    requester: Requester,
+    name: &GroupName,
+) -> Result<GroupStatus, FeedError> {
+    let stream = GroupStream::new(client, requester, name);
+    let GroupState { group, .. } = stream.read().await?;
+    stream.note_lag(&group);
+    Ok(group.status(client.context.host.wall(), |it| stream.signer.write_position(it)))
+}
+
+/// Reads the groups of which this node has heard nothing lately, until none is left. Their workers may
+/// have moved to other nodes or died, or the group may have been deleted.
+async fn refresh_lags(client: Arc<FeedClient>) {
+    let host = &client.context.host;
+    loop {
+        let since = host.now();
+        host.sleep(GROUP_LAG_REFRESH_INTERVAL).await;
+        let unread = client.lags.lock().unread_since(since);
+        for (tenant, name) in unread {
+            let stream = GroupStream::new(&client, tenant.into(), &name);
+            match stream.read().await {
+                Ok(GroupState { group, .. }) => stream.note_lag(&group),
+                Err(
+                    FeedError::NotThisGroup | FeedError::Refused(Refusal::NotFound | Refusal::Gone),
+                ) => {
+                    client.lags.lock().forget(&name);
+                }
+                Err(_) => {}
+            }
+        }
+        let mut lags = client.lags.lock();
+        if lags.is_empty() {
+            lags.is_refreshed = false;
+            return;
+        }
+    }
 }
 
 fn check(request: &CommitRequest, signer: FeedSigner) -> Result<WorkerCommit, FeedError> {
@@ -125,25 +168,35 @@ fn content_type() -> ContentType {
 }
 
 impl<'a> GroupStream<'a> {
-    fn new(client: &'a Arc<FeedClient>, requester: Requester, request: &'a CommitRequest) -> Self {
-        let signer = client.signer(&request.prefix);
-        Self { client, requester, request, signer }
+    fn new(client: &'a Arc<FeedClient>, requester: Requester, name: &'a GroupName) -> Self {
+        let signer = client.signer(&name.prefix);
+        Self { client, requester, name, signer }
+    }
+
+    fn note_lag(&self, group: &Group) {
+        let host = &self.client.context.host;
+        let reached = group.reached().unwrap_or(host.wall());
+        let mut lags = self.client.lags.lock();
+        lags.note(self.requester.tenant, self.name, reached, host.now());
+        if !std::mem::replace(&mut lags.is_refreshed, true) {
+            host.detach(refresh_lags(self.client.clone()));
+        }
     }
 
     /// Starts a task for [`Self::snapshot_if_due`], unless this node is running one for the group. If
     /// that fails, a later commit starts another.
     fn start_snapshot(&self) {
         let mut groups = self.client.snapshotting.lock();
-        if groups.len() >= MAX_SNAPSHOT_TASKS || !groups.insert(self.request.group.clone()) {
+        if groups.len() >= MAX_SNAPSHOT_TASKS || !groups.insert(self.name.group.clone()) {
             return;
         }
         drop(groups);
         let client = self.client.clone();
         let requester = self.requester.tenant.into();
-        let request = self.request.clone();
+        let name = self.name.clone();
         self.client.context.host.detach(async move {
-            let _ = GroupStream::new(&client, requester, &request).snapshot_if_due().await;
-            client.snapshotting.lock().remove(&request.group);
+            let _ = GroupStream::new(&client, requester, &name).snapshot_if_due().await;
+            client.snapshotting.lock().remove(&name.group);
         });
     }
 
@@ -158,7 +211,7 @@ impl<'a> GroupStream<'a> {
     }
 
     async fn call(&self, op: Op) -> Outcome {
-        self.client.calls.submit(self.requester, self.request.group.clone(), CallKind::Do(op)).await
+        self.client.calls.submit(self.requester, self.name.group.clone(), CallKind::Do(op)).await
     }
 
     fn bodies(&self, record: &GroupRecord) -> Result<Bodies, FeedError> {
@@ -166,10 +219,10 @@ impl<'a> GroupStream<'a> {
     }
 
     /// Creates the stream with its first snapshot, unless another worker has just done so.
-    async fn create(&self) -> Result<(), FeedError> {
-        let query = FeedQuery { prefix: self.request.prefix.clone(), with_records: false };
+    async fn create(&self, from: &FeedStart) -> Result<(), FeedError> {
+        let query = FeedQuery { prefix: self.name.prefix.clone(), with_records: false };
         let open = |from| Feed::open(self.client.clone(), self.requester, query.clone(), from);
-        let mut position = open(self.request.from.clone()).await?.summary();
+        let mut position = open(from.clone()).await?.summary();
         if position.hashes() != HashRange::ALL {
             return Err(FeedError::BadPosition);
         }
@@ -199,7 +252,7 @@ impl<'a> GroupStream<'a> {
         // still shows that it is this group's.
         let content_type = ContentType::default();
         if outcome == Err(Refusal::WrongContentType { expected: content_type.clone() }) {
-            self.read().await?;
+            self.read_after_append().await?;
             outcome = self.call(Op::Append(Append { content_type, ..append })).await;
         }
         match outcome {
@@ -211,6 +264,14 @@ impl<'a> GroupStream<'a> {
             // A commit may be applied twice.
             Err(Refusal::Unknown) => Err(Refusal::Unavailable.into()),
             Err(refusal) => Err(refusal.into()),
+        }
+    }
+
+    /// Like [`Self::read`], for a commit. If the stream has been deleted meanwhile, its retry creates another.
+    async fn read_after_append(&self) -> Result<GroupState, FeedError> {
+        match self.read().await {
+            Err(FeedError::Refused(Refusal::NotFound)) => Err(Refusal::Unavailable.into()),
+            state => state,
         }
     }
 
@@ -239,7 +300,6 @@ impl<'a> GroupStream<'a> {
                     from = Start::At(next);
                     continue;
                 }
-                Err(Refusal::NotFound) => return Err(Refusal::Unavailable.into()),
                 Err(refusal) => return Err(refusal.into()),
             };
             memory.push(self.reserve_for(&chunk)?);

@@ -3,11 +3,12 @@
 
 mod client;
 mod group;
+mod lags;
 mod page;
 mod reader;
 mod turns;
 
 pub(crate) use self::client::FeedClient;
-pub(crate) use self::group::commit;
+pub(crate) use self::group::{commit, group_status};
 pub use self::page::{FeedPage, PageRest};
 pub use self::reader::Feed;
