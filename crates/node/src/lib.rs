@@ -49,7 +49,9 @@ pub use fatal::{Fatal, Mismatch};
 pub use node::{Environment, Gauges, Node};
 pub use peer::wire;
 pub use rebuild::{RebuildConsent, RebuildError, rebuild};
-pub use relay::{CallFuture, Feed, FeedPage, OrderedCalls, PageRest, Tail, TailSet};
+pub use relay::{
+    BatchedCall, CallFuture, Feed, FeedPage, OrderedCalls, OutcomesFuture, PageRest, Tail, TailSet,
+};
 pub use restore::{RestoreError, restore};
 pub use restore_streams::{
     ItemOutcome, RESTORED_HEADER, Rejection, StreamOutcome, StreamRestore, StreamSelection,

@@ -7,9 +7,9 @@ use freshet_admission::cost;
 use freshet_core::batch::Item;
 use freshet_core::stream::{Answer, Append, Op, Outcome, Refusal, Shortage, Terms};
 use freshet_core::{StreamName, StreamTag};
-use freshet_node::{CallFuture, Node};
-use futures::FutureExt;
+use freshet_node::{BatchedCall, Node, OutcomesFuture};
 use futures::future::join_all;
+use parking_lot::Mutex;
 
 use super::encoding::BatchEncoding;
 use crate::auth::Access;
@@ -19,12 +19,12 @@ use crate::transport::{EvictableMemory, RequestContext};
 /// The number of items that are submitted before other requests get the thread.
 const ITEMS_PER_YIELD: usize = 256;
 
-/// An item that has been submitted to the node, with the future of its outcome.
-pub enum SubmittedCall {
-    Read(CallFuture),
-    /// An append with `if_next`. Its result has an offset, which would only be a burden to other appends.
-    ConditionalAppend(CallFuture),
-    Other(CallFuture),
+/// The items that have been submitted to the node.
+pub struct SubmittedCalls {
+    parts: Vec<OutcomesFuture>,
+    /// The places of the appends with `if_next`. Their results have an offset, which would only be a burden
+    /// to other appends.
+    conditional_appends: Vec<usize>,
 }
 
 /// Submits the items in order, as the scheduler allows. Fails, before submitting any, if the wait
@@ -35,15 +35,17 @@ pub async fn submit(
     access: &Access,
     node: &Node,
     context: &RequestContext,
-) -> Result<Vec<SubmittedCall>, ApiError> {
+) -> Result<SubmittedCalls, ApiError> {
     let cost_of = |items: &[Item]| -> u32 {
         items.iter().map(|item| cost::BATCH_ITEM + cost::of_storing(item.op.bytes())).sum()
     };
     let mut work = context.begin_long_work(cost_of(&items))?;
-    let streams = node.streams(context.requester());
-    let ordered = streams.ordered_calls();
+    let ordered = node.streams(context.requester()).ordered_calls();
     let only_read = streams_only_read(&items);
-    let mut calls = Vec::with_capacity(items.len());
+    let is_conditional =
+        |&place: &usize| matches!(items[place].op, Op::Append(Append { if_next: Some(_), .. }));
+    let conditional_appends = (0..items.len()).filter(is_conditional).collect();
+    let mut parts = Vec::new();
     let mut items = items.into_iter();
     let mut terms = terms.into_iter();
     while items.len() > 0 {
@@ -51,23 +53,16 @@ pub async fn submit(
         work.acquire_cpu(cost_of(&items.as_slice()[..count])).await;
         match access.check_unexpired() {
             Ok(()) => {}
-            Err(error) if calls.is_empty() => return Err(error),
+            Err(error) if parts.is_empty() => return Err(error),
             Err(_) => break,
         }
-        calls.extend(items.by_ref().take(count).map(|Item { name, op }| {
-            let kind = match op {
-                Op::Read(_) => SubmittedCall::Read,
-                Op::Append(Append { if_next: Some(_), .. }) => SubmittedCall::ConditionalAppend,
-                _ => SubmittedCall::Other,
-            };
-            let terms = terms.next().unwrap_or_default();
-            kind(match only_read.contains(&name) {
-                true => streams.call_conditional(name, op, terms),
-                false => ordered.call_conditional(name, op, terms),
-            })
-        }));
+        parts.push(ordered.call_all(items.by_ref().take(count).map(|Item { name, op }| {
+            let (terms, is_ordered) =
+                (terms.next().unwrap_or_default(), !only_read.contains(&name));
+            BatchedCall { name, op, terms, is_ordered }
+        })));
     }
-    Ok(calls)
+    Ok(SubmittedCalls { parts, conditional_appends })
 }
 
 /// The streams that the items read or inspect, and do not change. Their reads need no place in the
@@ -84,42 +79,31 @@ fn streams_only_read(items: &[Item]) -> BTreeSet<StreamName> {
 /// Waits for the calls. Returns their outcomes in order, the tags of the conditional appends by their
 /// places, and the memory that accounts for the records in the outcomes.
 pub async fn collect(
-    mut calls: Vec<SubmittedCall>,
+    SubmittedCalls { parts, conditional_appends }: SubmittedCalls,
     encoding: BatchEncoding,
     context: &RequestContext,
-) -> (Vec<Outcome>, BTreeMap<usize, StreamTag>, Vec<Option<Arc<EvictableMemory>>>) {
+) -> (Vec<Outcome>, BTreeMap<usize, StreamTag>, Vec<Arc<EvictableMemory>>) {
     // Only a read can still be refused for lack of memory: a change has happened by the time that
     // it is answered.
-    let charge = |mut read: Outcome| match &mut read {
-        Ok(Answer::Read(chunk)) => match context.try_read_ahead(encoding.fit(chunk)) {
-            None => (Err(Refusal::Overloaded(Shortage::Memory)), None),
-            memory => (read, memory),
-        },
-        _ => (read, None),
+    let memory = Mutex::new(Vec::new());
+    let charge = |read: &mut Outcome| {
+        let Ok(Answer::Read(chunk)) = read else { return };
+        match context.try_read_ahead(encoding.fit(chunk)) {
+            Some(charged) => memory.lock().push(charged),
+            None => *read = Err(Refusal::Overloaded(Shortage::Memory)),
+        }
     };
-    // Reads are charged as they finish, and not in order. Otherwise uncounted chunks would pile up
-    // behind an item that waits.
-    let reads = calls.iter_mut().filter_map(|call| match call {
-        SubmittedCall::Read(read) => Some(read.map(charge)),
-        SubmittedCall::ConditionalAppend(_) | SubmittedCall::Other(_) => None,
-    });
-    let (reads, memory): (Vec<_>, _) =
-        join_all(reads.collect::<Vec<_>>()).await.into_iter().unzip();
-    let mut reads = reads.into_iter();
-    let mut outcomes = Vec::with_capacity(calls.len());
+    let parts = join_all(parts.into_iter().map(|part| part.all(&charge))).await;
+    let mut outcomes = Vec::with_capacity(parts.iter().map(ExactSizeIterator::len).sum());
+    let mut conditional_appends = conditional_appends.into_iter().peekable();
     let mut tags = BTreeMap::new();
-    for (index, call) in calls.into_iter().enumerate() {
-        outcomes.extend(match call {
-            SubmittedCall::Read(_) => reads.next(),
-            SubmittedCall::ConditionalAppend(mut call) => {
-                let (outcome, tag) = call.tagged().await;
-                tags.insert(index, tag);
-                Some(outcome)
-            }
-            SubmittedCall::Other(call) => Some(call.await),
-        });
+    for part in parts {
+        for (outcome, tag) in part {
+            tags.extend(conditional_appends.next_if_eq(&outcomes.len()).map(|place| (place, tag)));
+            outcomes.push(outcome);
+        }
     }
-    (outcomes, tags, memory)
+    (outcomes, tags, std::mem::take(&mut memory.lock()))
 }
 
 /// Refuses the reads of a batch whose token has ended while they waited, since their records may be

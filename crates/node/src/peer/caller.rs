@@ -1,30 +1,63 @@
 //! The owner's end of a link.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use freshet_admission::MemoryPermit;
-use freshet_core::StreamTag;
-use freshet_core::stream::Outcome;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::send_buffer::SendBuffer;
-use super::wire::{CallKey, PeerResponse};
+use super::wire::{CallAnswer, PeerResponse};
 
 /// The relay that made a call, as the owner sees it: where answers and updates go. Cheap to clone.
 #[derive(Clone)]
 pub(crate) enum Caller {
-    /// This node's own relay. The channel needs no bound of its own, because the relay limits its
-    /// calls, and the owner limits the WAL entries that updates come from.
+    Own(Arc<OwnRelay>),
+    /// The owner itself has made the call, and waits for the answer.
     Local(UnboundedSender<PeerResponse>),
     Remote(Arc<SendBuffer>),
     /// The owner itself has made the call, and needs no answer.
     Nobody,
 }
 
+/// This node's own relay. Answers that the owner gives under no lock reach it by a function call, on the
+/// owner's thread. All else goes through a channel, since the relay takes its own locks before the owner's.
+pub(crate) struct OwnRelay {
+    on_answers: Box<dyn Fn(Vec<CallAnswer>) + Send + Sync>,
+    /// It needs no bound of its own, because the relay limits its calls, and the owner limits the WAL entries
+    /// that updates come from.
+    channel: UnboundedSender<PeerResponse>,
+    /// How many responses in the channel turn a call away. No answer may overtake those, or the relay would
+    /// send such a call again behind a later one that has been applied.
+    queued_refusals: AtomicUsize,
+}
+
+impl OwnRelay {
+    pub fn new(
+        channel: UnboundedSender<PeerResponse>,
+        on_answers: impl Fn(Vec<CallAnswer>) + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        Arc::new(Self { on_answers: Box::new(on_answers), channel, queued_refusals: 0.into() })
+    }
+
+    fn send(&self, response: PeerResponse) {
+        if response.turns_call_away() {
+            self.queued_refusals.fetch_add(1, SeqCst);
+        }
+        drop(self.channel.send(response));
+    }
+
+    /// Notes that the relay has dealt with so many responses that turn a call away.
+    pub fn note_refusals_received(&self, count: usize) {
+        self.queued_refusals.fetch_sub(count, SeqCst);
+    }
+}
+
 impl Caller {
     /// Sends a response. While the owner is acknowledging a batch, responses are gathered.
     pub fn send(&self, response: PeerResponse) {
         match self {
+            Self::Own(relay) => relay.send(response),
             Self::Local(responses) => drop(responses.send(response)),
             Self::Remote(buffer) => match response.updated_stream() {
                 Some(stream) => buffer.send_update(&response, stream),
@@ -36,12 +69,16 @@ impl Caller {
 
     /// Sends many small answers at once, in their order. No lock of the owner may be held.
     #[allow(dead_code)]
-    pub fn send_answers(&self, answers: Vec<(CallKey, Outcome, StreamTag)>) {
-        let answers =
-            answers.into_iter().map(|(key, outcome, tag)| PeerResponse::Answer(key, outcome, tag));
+    pub fn send_answers(&self, answers: Vec<CallAnswer>) {
+        let response = |(key, outcome, tag)| PeerResponse::Answer(key, outcome, tag);
         match self {
-            Self::Remote(buffer) => buffer.send_all_gathered(answers),
-            Self::Local(_) | Self::Nobody => answers.for_each(|answer| self.send(answer)),
+            Self::Own(relay) if relay.queued_refusals.load(SeqCst) == 0 => {
+                (relay.on_answers)(answers)
+            }
+            Self::Remote(buffer) => {
+                buffer.send_all(answers.into_iter().map(|it| (response(it), false)))
+            }
+            _ => answers.into_iter().for_each(|answer| self.send(response(answer))),
         }
     }
 
@@ -52,7 +89,7 @@ impl Caller {
         match self {
             Self::Remote(buffer) if buffer.try_send_gathered(&response, bytes, stream) => {}
             Self::Remote(_) => return Some(response),
-            Self::Local(_) | Self::Nobody => self.send(response),
+            Self::Own(_) | Self::Local(_) | Self::Nobody => self.send(response),
         }
         None
     }
@@ -62,7 +99,7 @@ impl Caller {
     pub fn send_bulk(&self, response: PeerResponse, memory: MemoryPermit) {
         match self {
             Self::Remote(buffer) => buffer.send_bulk(&response, memory),
-            Self::Local(_) | Self::Nobody => self.send(response),
+            Self::Own(_) | Self::Local(_) | Self::Nobody => self.send(response),
         }
     }
 
@@ -70,7 +107,7 @@ impl Caller {
     pub fn quantum_bytes(&self) -> usize {
         match self {
             Self::Remote(buffer) => buffer.quantum_bytes(),
-            Self::Local(_) | Self::Nobody => usize::MAX,
+            Self::Own(_) | Self::Local(_) | Self::Nobody => usize::MAX,
         }
     }
 
@@ -78,7 +115,7 @@ impl Caller {
     pub fn max_read_bytes(&self) -> usize {
         match self {
             Self::Remote(buffer) => buffer.max_read_bytes(),
-            Self::Local(_) | Self::Nobody => usize::MAX,
+            Self::Own(_) | Self::Local(_) | Self::Nobody => usize::MAX,
         }
     }
 

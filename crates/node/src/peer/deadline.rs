@@ -34,7 +34,7 @@ impl OwnerTime {
 }
 
 /// What a relay knows of an owner's clock: a stamp, and when it was heard.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct OwnerClock(Option<(OwnerTime, Instant)>);
 
 impl OwnerClock {

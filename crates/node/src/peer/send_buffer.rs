@@ -269,14 +269,17 @@ impl SendBuffer {
         self.fill(|state| codec::encode(message, &mut state.unsent));
     }
 
-    /// Like [`Self::send_gathered`], for many messages under one lock.
-    pub fn send_all_gathered(&self, messages: impl Iterator<Item = impl Serialize>) {
+    /// Sends many messages under one lock. Each comes with whether it is urgent, or else may wait for others.
+    pub fn send_all(&self, mut messages: impl Iterator<Item = (impl Serialize, bool)>) {
         self.fill(|state| {
-            for message in messages {
+            for (message, is_urgent) in &mut messages {
                 state.cut_packet();
                 codec::encode(&message, &mut state.unsent);
+                state.has_urgent_message |= is_urgent;
             }
         });
+        // A closed buffer discards them.
+        messages.for_each(drop);
     }
 
     /// Like [`Self::send_gathered`], for a small update, which keeps its place among those of `stream`.
@@ -313,9 +316,9 @@ impl SendBuffer {
         fits
     }
 
-    /// Whether a call of this size has to be [sent as a large one](Self::send_large_call).
-    pub fn exceeds_window(&self, bytes: usize) -> bool {
-        bytes > MIN_WINDOW_BYTES && bytes > self.state.lock().peer_window_bytes()
+    /// The size above which a call has to be [sent as a large one](Self::send_large_call).
+    pub fn peer_window_bytes(&self) -> usize {
+        self.state.lock().peer_window_bytes()
     }
 
     /// Sends a call of about `bytes` in its order, once the owner has room for it. If the owner has none,

@@ -112,6 +112,12 @@ pub struct Call {
 }
 
 impl Call {
+    /// Whether the call keeps its place among its stream's calls. Every change does, and a read does if its
+    /// class says so.
+    pub(crate) fn is_ordered(&self) -> bool {
+        self.kind.is_change() || self.class.is_ordered
+    }
+
     /// A call that no client has made. It has no ID of its own, so it must create nothing.
     pub(crate) fn internal(name: StreamName, epoch: StreamEpoch, kind: CallKind) -> Self {
         let class = TrafficClass::default();
@@ -194,6 +200,9 @@ pub struct CallKey {
     pub serial: u64,
 }
 
+/// The contents of a [`PeerResponse::Answer`].
+pub(crate) type CallAnswer = (CallKey, Outcome, StreamTag);
+
 /// A message from an owner to a relay.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PeerResponse {
@@ -224,6 +233,11 @@ pub enum PeerResponse {
 }
 
 impl PeerResponse {
+    /// Whether the relay may send the call again that this is the response to.
+    pub(crate) fn turns_call_away(&self) -> bool {
+        matches!(self, Self::NotOwner(_) | Self::Answer(_, Err(Refusal::Overloaded(_)), _))
+    }
+
     /// The stream, if this is an update.
     pub(crate) fn updated_stream(&self) -> Option<&StreamName> {
         if let Self::Update(name, _) = self { Some(name) } else { None }

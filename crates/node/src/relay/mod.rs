@@ -8,10 +8,10 @@
 //! - [`forks`], [`list`] and [`feed`] serve the requests that involve more than one owner;
 //! - [`maintenance`] is the loop that keeps all of these in step with the cluster map.
 //!
-//! An append enters at [`CallTable::submit`], and its answer at [`CallTable::receive_answer`].
+//! An append enters at `CallTable::submit_all`, and its answer at [`CallTable::receive_answers`].
 //!
-//! Locks are taken in this order: subscriptions, calls, the pacer or the peer table, and then those
-//! of the local owner.
+//! Locks are taken in this order: subscriptions, the routes, a queue of calls, the pacer or the peer table,
+//! and then those of the local owner.
 
 mod calls;
 mod feed;
@@ -27,11 +27,11 @@ use std::sync::{Arc, Weak};
 use freshet_admission::Tenant;
 use freshet_core::stream::Refusal;
 use freshet_core::stream::fork::{ForkRefCheck, Lineage};
-use freshet_core::{NodeEpoch, StreamId};
+use freshet_core::{NodeEpoch, StreamId, StreamName};
 use freshet_host::{Network, Task, ThreadPool};
 use futures::future::BoxFuture;
 
-pub use self::calls::{CallFuture, OrderedCalls};
+pub use self::calls::{BatchedCall, CallFuture, OrderedCalls, OutcomesFuture};
 use self::calls::{CallTable, DeferredCalls};
 use self::feed::FeedClient;
 pub use self::feed::{Feed, FeedPage, PageRest};
@@ -45,7 +45,7 @@ use self::peers::{IsolationDetector, LinkObserver, PeerLink, PeerPool};
 use self::tails::Subscriptions;
 pub use self::tails::{Tail, TailSet};
 use crate::context::NodeContext;
-use crate::peer::wire::PeerResponse;
+use crate::peer::wire::{CallAnswer, PeerResponse, Update};
 
 /// Builds and starts the relay's parts, and hands each response from an owner to the right one.
 pub(crate) struct Relay {
@@ -132,21 +132,24 @@ impl Relay {
 }
 
 impl LinkObserver for Relay {
+    fn on_answers(&self, link: &Arc<PeerLink>, answers: Vec<CallAnswer>) {
+        let on_referral = |read, referral| self.inherited_reader.complete(read, referral);
+        self.calls.receive_answers(link, answers, on_referral);
+    }
+
+    fn on_updates(&self, link: &Arc<PeerLink>, updates: Vec<(StreamName, Update)>) {
+        drop(self.subscriptions.receive(link, updates));
+    }
+
     fn on_response(&self, link: &Arc<PeerLink>, response: PeerResponse) {
         match response {
-            PeerResponse::Answer(key, outcome, tag) => {
-                self.calls.receive_answer(link, key, outcome, tag, |read, referral| {
-                    self.inherited_reader.complete(read, referral);
-                });
-            }
             PeerResponse::NotOwner(key) => self.calls.receive_not_owner(link, key),
-            PeerResponse::Update(name, update) => {
-                drop(self.subscriptions.receive(link, [(name, update)]))
-            }
             PeerResponse::List(serial, response) => self.lists.receive(serial, response),
             PeerResponse::Feed(serial, response) => self.feeds.receive(serial, response),
             // The link's own task deals with these.
-            PeerResponse::Wal { .. }
+            PeerResponse::Answer(..)
+            | PeerResponse::Update(..)
+            | PeerResponse::Wal { .. }
             | PeerResponse::Map(_)
             | PeerResponse::Pong
             | PeerResponse::Unheard(_) => {}

@@ -7,10 +7,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use freshet_admission::Patience;
 use freshet_core::{NameHash, StreamEpoch};
 use freshet_host::Instant;
 
-use crate::peer::wire::CallKey;
+use crate::peer::wire::{Call, CallKey};
 use crate::timing::relay::{CATCH_UP_FIRST_STEP, CATCH_UP_MAX_DELAY};
 
 /// How fast the line moves, as a multiple of the pace at which its calls arrived, and the fewest calls
@@ -27,6 +28,17 @@ impl CatchUpPace {
     /// Otherwise. Most of a call's cost comes only after its stream has been loaded, so a higher speed
     /// would overshoot before any queue showed it.
     pub const IDLE: Self = Self { speed: 2.0, least_calls: 4 };
+}
+
+/// When a call `arrived`, if it takes its turn in a catch-up. A reader is owed its records at once, a
+/// client that gives up would not last, and a batch's other streams would wait with it.
+pub(super) fn place_in_catch_up(
+    call: &Call,
+    patience: Patience,
+    arrived: Option<Instant>,
+) -> Option<Instant> {
+    arrived
+        .filter(|_| call.kind.is_change() && patience == Patience::Waits && !call.class.is_ordered)
 }
 
 /// One tenant's changes that wait for their turn to go to one owner.

@@ -8,6 +8,7 @@ use freshet_host::yield_now;
 
 use super::pending::Deferral;
 use super::queue::CallQueue;
+use super::route::RouteTable;
 use super::table::CallTable;
 use crate::timing::relay::{MIN_CALL_TIME, PACER_ROUND};
 
@@ -32,7 +33,11 @@ impl DeferredCalls {
             host.sleep(PACER_ROUND).await;
             for keys in pacer.take_windows(host.now()).chunks(CALLS_PER_YIELD) {
                 for &key in keys {
-                    self.calls.with_call(key, |queue, index| self.send(queue, index));
+                    self.calls.with_queue(key.hash, |routes, queue| {
+                        if let Some(index) = queue.position(key.serial) {
+                            self.send(routes, queue, index);
+                        }
+                    });
                 }
                 yield_now().await;
             }
@@ -42,7 +47,7 @@ impl DeferredCalls {
     /// Sends a call that the pacer has released. An ordered one that the owner refused while later ones
     /// were in flight first waits for their answers. If any of them was applied, sending this one
     /// would break their order, so the client gets the refusal.
-    fn send(&self, queue: &mut CallQueue, index: usize) {
+    fn send(&self, routes: &RouteTable, queue: &mut CallQueue, index: usize) {
         let calls = &self.calls;
         let host = &calls.context.host;
         let pending = &queue.calls()[index];
@@ -59,7 +64,8 @@ impl DeferredCalls {
         match refused_on.filter(|_| queue.has_ordered_in_flight_after(index)) {
             Some(link) => queue.update(index, |it| calls.pacer.defer(it, hash, &link, shortage)),
             None => {
-                calls.dispatch(queue, index, &calls.route_of(&queue.calls()[index], hash), None)
+                let route = calls.route_of(routes, &queue.calls()[index], hash);
+                calls.dispatch(queue, index, &route, None)
             }
         }
     }

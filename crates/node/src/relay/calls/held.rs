@@ -14,7 +14,7 @@ use super::hold_signal::HoldReason;
 use super::in_doubt::{InDoubtWrites, WriteResolution};
 use super::pending::{RelayedCall, Successors};
 use super::queue::CallQueue;
-use super::route::CallRoute;
+use super::route::{CallRoute, RouteTable};
 use super::table::CallTable;
 use crate::relay::peers::IsolationDetector;
 
@@ -41,11 +41,14 @@ impl HeldCalls {
         let now = calls.context.host.now();
         let mut reason = HoldReason::None;
         let has_tail_links = calls.pool.table.has_tail_links();
+        calls.recall_flights_in_trouble(now, self.isolation.is_isolated());
         let is_due = |call: &RelayedCall| {
             call.is_held() || has_tail_links && call.is_tail() || self.is_overdue(call, now)
         };
         for hash in calls.find_queues(is_due) {
-            calls.with_queue(hash, |queue| reason = reason.max(self.scan_queue(queue, now)));
+            calls.with_queue(hash, |routes, queue| {
+                reason = reason.max(self.scan_queue(routes, queue, now))
+            });
         }
         self.in_doubt.end_scan();
         reason
@@ -62,8 +65,13 @@ impl HeldCalls {
                 && (pending.is_tail() || self.calls.pool.table.refused().is_empty())
     }
 
-    fn scan_queue(&mut self, queue: &mut CallQueue, now: Instant) -> HoldReason {
-        let route = self.calls.route(queue.hash);
+    fn scan_queue(
+        &mut self,
+        routes: &RouteTable,
+        queue: &mut CallQueue,
+        now: Instant,
+    ) -> HoldReason {
+        let route = routes.find(&self.calls.pool, queue.hash);
         let mut is_behind_waiting_call = false;
         for _ in 0..queue.calls().len() {
             let mut pending = queue.calls_mut().pop_front().expect("each is put back at most once");

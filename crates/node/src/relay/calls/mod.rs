@@ -1,17 +1,20 @@
 //! Calls on their way to an owner and back.
 //!
-//! Every call stays in the [`table`] until it has an outcome. Usually it is sent at once. If its
-//! owner cannot be reached, or its link is lost, it is [`held`]. If its owner is overloaded, it is
-//! [`deferred`], as are the changes of a shard that must [`catch_up`] after an outage. In every case,
+//! Every call stays in the [`table`] until it has an outcome. Usually it is sent at once, in a
+//! [flight](flights) with the others that its client has for the same owner. Otherwise it waits in its stream's
+//! [`queue`]. If its owner cannot be reached, or its link is lost, it is [`held`]. If its owner is overloaded,
+//! it is [`deferred`], as are the changes of a shard that must [`catch_up`] after an outage. In every case,
 //! changes to one stream are sent in the order of their submission.
 
 mod catch_up;
 mod deferred;
-mod future;
+mod flights;
+mod group;
 mod held;
 mod hold_signal;
 mod in_doubt;
 mod ordered;
+mod outcomes;
 mod pacer;
 mod pending;
 mod queue;
@@ -19,9 +22,9 @@ mod route;
 mod table;
 
 pub(super) use deferred::DeferredCalls;
-pub use future::CallFuture;
 pub(super) use held::HeldCalls;
 pub(super) use hold_signal::HoldReason;
-pub use ordered::OrderedCalls;
+pub use ordered::{BatchedCall, OrderedCalls};
+pub use outcomes::{CallFuture, OutcomesFuture};
 pub(super) use pending::RelayedCall;
 pub(super) use table::CallTable;

@@ -10,11 +10,21 @@ use std::sync::Arc;
 use freshet_core::StreamName;
 use freshet_core::stream::{Op, Terms};
 
-use super::future::CallFuture;
-use super::pending::OrderGroup;
-use super::table::CallTable;
+use super::group::OrderGroup;
+use super::outcomes::{CallFuture, OutcomesFuture};
+use super::table::{CallTable, NewCall};
 use crate::admission::Requester;
 use crate::peer::wire::CallKind;
+
+/// One of the calls that [`OrderedCalls::call_all`] makes.
+pub struct BatchedCall {
+    pub name: StreamName,
+    pub op: Op,
+    pub terms: Terms,
+    /// False for a read that needs no place in the order. It then does not wait for other clients' appends
+    /// to become durable.
+    pub is_ordered: bool,
+}
 
 /// Makes calls that are carried out on each stream in their order, or not at all, reads included.
 /// Only an append that waits at the owner for its producer's previous one can be overtaken.
@@ -26,7 +36,7 @@ pub struct OrderedCalls {
 
 impl OrderedCalls {
     pub(crate) fn new(calls: Arc<CallTable>, requester: Requester) -> Self {
-        Self { group: OrderGroup(calls.next_serial()), calls, requester }
+        Self { group: OrderGroup::new(calls.next_serial()), calls, requester }
     }
 
     /// Like [`Streams::call`](crate::Streams::call), but ordered after the earlier calls made here.
@@ -41,7 +51,18 @@ impl OrderedCalls {
         op: Op,
         terms: impl Into<Terms>,
     ) -> CallFuture {
-        let kind = CallKind::Do(op);
-        self.calls.submit_in_group(self.requester, name, kind, terms.into(), Some(self.group))
+        let call = BatchedCall { name, op, terms: terms.into(), is_ordered: true };
+        self.call_all([call].into_iter()).into_single()
+    }
+
+    /// Makes many calls at once. Each owner gets its part of them together.
+    pub fn call_all(&self, calls: impl ExactSizeIterator<Item = BatchedCall>) -> OutcomesFuture {
+        let calls = calls.map(|BatchedCall { name, op, terms, is_ordered }| NewCall {
+            name,
+            kind: CallKind::Do(op),
+            terms,
+            is_in_group: is_ordered,
+        });
+        self.calls.submit_all(self.requester, Some(&self.group), calls)
     }
 }

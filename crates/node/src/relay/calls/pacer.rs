@@ -20,9 +20,8 @@ use freshet_host::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::catch_up::{CatchUpLine, CatchUpPace};
-use super::pending::{Deferral, RelayedCall};
-use super::route::CallRoute;
+use super::catch_up::{CatchUpLine, CatchUpPace, place_in_catch_up};
+use super::pending::{CallOrigin, Deferral, RelayedCall};
 use crate::peer::wire::{Call, CallKey};
 use crate::relay::peers::PeerLink;
 use crate::timing::relay::{
@@ -73,14 +72,19 @@ impl CallPacer {
     }
 
     /// Why a new call should not go to its owner at once, if there is a reason.
-    pub fn backpressure(&self, route: &CallRoute, pending: &RelayedCall) -> Option<Shortage> {
-        let CallRoute::Open(link, epoch) = route else { return None };
-        let class = pending.call.class;
+    pub fn backpressure(
+        &self,
+        link: &PeerLink,
+        epoch: StreamEpoch,
+        call: &Call,
+        origin: &CallOrigin,
+    ) -> Option<Shortage> {
+        let class = call.class;
         let memory = self.admission.requests.memory();
         if link.is_backlogged() && !class.is_urgent && memory.is_heavy_user(class.tenant) {
             return Some(Shortage::Link);
         }
-        if pending.patience == Patience::GivesUp || !self.is_active.load(Relaxed) {
+        if origin.patience == Patience::GivesUp || !self.is_active.load(Relaxed) {
             return None;
         }
         // The call queues behind those that wait for a resource that it needs too. Every call needs
@@ -88,13 +92,14 @@ impl CallPacer {
         let owners = self.owners.lock();
         let PacedOwner { flows, catch_ups, .. } = owners.get(&link.peer)?;
         if let Some(catch_up) = catch_ups.get(&class.tenant)
-            && pending.place_in_catch_up().is_some_and(|arrived| catch_up.delays(*epoch, arrived))
+            && place_in_catch_up(call, origin.patience, origin.arrived)
+                .is_some_and(|arrived| catch_up.delays(epoch, arrived))
         {
             return Some(Shortage::Cpu);
         }
         [Shortage::Link, Shortage::Log]
             .into_iter()
-            .filter(|&shortage| shortage == Shortage::Link || pending.is_change())
+            .filter(|&shortage| shortage == Shortage::Link || call.kind.is_change())
             .find(|&shortage| flows.contains_key(&(class.tenant, shortage)))
     }
 
@@ -107,7 +112,10 @@ impl CallPacer {
         epoch: StreamEpoch,
         now: Instant,
     ) -> bool {
-        let Some(arrived) = pending.place_in_catch_up() else { return false };
+        let Some(arrived) = place_in_catch_up(&pending.call, pending.patience, pending.arrived)
+        else {
+            return false;
+        };
         if epoch < pending.call.epoch {
             return false;
         }

@@ -1,13 +1,14 @@
-//! A call that has been submitted, and has no outcome yet.
+//! A call that waits in its stream's queue, for its turn to be sent or for its outcome.
 
 use std::sync::Arc;
 
-use freshet_admission::{MemoryPermit, Patience};
+use freshet_admission::{MemoryPermit, MemoryPool, Patience};
 use freshet_core::stream::{Outcome, Refusal, Shortage};
 use freshet_core::{LogicalTime, StreamEpoch, StreamTag};
 use freshet_host::{Event, Host, Instant};
 
-use super::future::OutcomeSender;
+use super::group::{OrderGroup, OrderGroupId};
+use super::outcomes::OutcomeSender;
 use super::route::CallRoute;
 use crate::peer::wire::{Call, CallKind};
 use crate::relay::peers::{PeerLink, PeerPool};
@@ -16,6 +17,23 @@ use crate::timing::relay::CHANGE_LEASE;
 /// The most record bytes that a change with a [`CHANGE_LEASE`] has. A larger one may need all of its time to
 /// cross a slow link, and would have none left to be sent again.
 const MAX_LEASED_BYTES: usize = 1 << 20;
+
+/// From when no owner decides a change that is sent `now`. It is never after the call's `deadline`.
+pub(super) fn lease_end(call: &Call, now: Instant, deadline: Instant) -> Instant {
+    let is_large = call.kind.record_bytes() > MAX_LEASED_BYTES;
+    if is_large { deadline } else { deadline.min(now + CHANGE_LEASE) }
+}
+
+/// What the calls that are submitted together know of their client.
+#[derive(Clone)]
+pub(super) struct CallOrigin {
+    pub patience: Patience,
+    /// When the client's request arrived. `None` if the node makes the calls for itself.
+    pub arrived: Option<Instant>,
+    pub deadline: Instant,
+    /// The group of those calls whose class [is ordered](crate::admission::TrafficClass::is_ordered).
+    pub group: Option<OrderGroup>,
+}
 
 pub(crate) struct RelayedCall {
     /// What is sent. Its `epoch` is the earliest that the call may still be sent to.
@@ -40,10 +58,6 @@ pub(crate) struct RelayedCall {
     pub(super) _memory: MemoryPermit,
 }
 
-/// Identifies the calls made through one [`OrderedCalls`](super::OrderedCalls).
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct OrderGroup(pub u64);
-
 /// How far the later calls of a call's [`OrderGroup`] to the same stream have got. If any of them
 /// may have been decided, sending the call again could apply it out of order.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,16 +78,42 @@ pub(super) struct Deferral {
 }
 
 impl RelayedCall {
+    /// A call that has not been sent. It is charged to `memory`.
+    pub(super) fn new(
+        call: Call,
+        origin: &CallOrigin,
+        outcome: OutcomeSender,
+        memory: &Arc<MemoryPool>,
+    ) -> Self {
+        Self {
+            _memory: memory.charge(call.class.tenant, call.kind.bytes()),
+            sent: None,
+            group: origin.group.clone().filter(|_| call.class.is_ordered),
+            successors: Successors::None,
+            patience: origin.patience,
+            deferral: None,
+            arrived: origin.arrived,
+            first_epoch: None,
+            deadline: origin.deadline,
+            lease_end: Instant::default(),
+            tag: StreamTag::ANY,
+            outcome,
+            call,
+        }
+    }
+
+    pub(super) fn group_id(&self) -> Option<OrderGroupId> {
+        self.group.as_ref().map(|group| group.id)
+    }
+
     /// Sends the call to the owner in `epoch`, unless that owner has already turned it away.
     pub(super) fn send(&mut self, link: &Arc<PeerLink>, epoch: StreamEpoch, now: Instant) {
         if epoch >= self.call.epoch {
             self.call.epoch = epoch;
             self.first_epoch.get_or_insert(epoch);
             self.sent = Some((link.clone(), LogicalTime { epoch, batch: link.durable_prefix() }));
-            let is_large = self.call.kind.record_bytes() > MAX_LEASED_BYTES;
-            let lease_end = if is_large { self.deadline } else { now + CHANGE_LEASE };
-            self.lease_end = lease_end.min(self.deadline);
-            link.send_call(&self.call, self.is_change().then_some(self.lease_end));
+            self.lease_end = lease_end(&self.call, now, self.deadline);
+            link.send_calls([(&self.call, self.is_change().then_some(self.lease_end))]);
         }
     }
 
@@ -90,25 +130,15 @@ impl RelayedCall {
         if outcome == Err(Unknown) {
             host.note(Event::OutcomeUnknown);
         }
-        let _ = self.outcome.send((outcome, self.tag));
+        self.outcome.send((outcome, self.tag));
     }
 
     pub(super) fn is_change(&self) -> bool {
         self.call.kind.is_change()
     }
 
-    /// Whether the call keeps its place among its stream's calls. Every change does, and a read does
-    /// if it has an [`OrderGroup`].
     pub(super) fn is_ordered(&self) -> bool {
-        self.is_change() || self.group.is_some()
-    }
-
-    /// When the call arrived, if it takes its turn in a [catch-up](super::catch_up). A reader is owed
-    /// its records at once, a client that gives up would not last, and a batch's other streams would
-    /// wait with it.
-    pub(super) fn place_in_catch_up(&self) -> Option<Instant> {
-        let can_wait = self.is_change() && self.patience == Patience::Waits && self.group.is_none();
-        self.arrived.filter(|_| can_wait)
+        self.call.is_ordered()
     }
 
     pub(super) fn is_tail(&self) -> bool {

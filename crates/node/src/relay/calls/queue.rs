@@ -1,14 +1,19 @@
-//! The pending calls for one stream, and the order among them.
+//! The pending calls for one stream, and the order among them. A stream has a queue only while it has calls that
+//! could not be sent at once, or were [recalled](super::flights).
 //!
 //! A tenant can make thousands of calls wait in one queue, whose lock other tenants need. So no step
 //! of a single call goes through a long queue: that has a secondary index, by [`CallClass`].
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
-use freshet_core::NameHash;
 use freshet_core::stream::Shortage;
+use freshet_core::{NameHash, StreamEpoch};
 
-use super::pending::{OrderGroup, RelayedCall, Successors};
+use super::group::OrderGroupId;
+use super::pending::{RelayedCall, Successors};
+use crate::peer::wire::CallKey;
+use crate::relay::peers::PeerLink;
 
 /// How many of the nearest calls a search looks at before it turns to the index. So a queue whose calls
 /// are answered in their order needs none.
@@ -30,20 +35,25 @@ pub(super) struct CallQueue {
 enum CallClass {
     Ordered,
     OrderedInFlight,
-    Member(OrderGroup),
-    Deferred(OrderGroup),
+    OrderedUnsent,
+    Member(OrderGroupId),
+    Deferred(OrderGroupId),
     /// Its successors are [submitted](Successors::Submitted), and none is answered.
-    Followed(OrderGroup),
+    Followed(OrderGroupId),
 }
 
 /// The classes that a call is in now. Each has a fixed place, so that two states can be compared.
 fn classes_of(call: &RelayedCall) -> [Option<CallClass>; 5] {
+    let group = call.group_id();
     [
         call.is_ordered().then_some(CallClass::Ordered),
-        (call.is_ordered() && call.sent.is_some()).then_some(CallClass::OrderedInFlight),
-        call.group.map(CallClass::Member),
-        call.group.filter(|_| call.deferral.is_some()).map(CallClass::Deferred),
-        call.group.filter(|_| call.successors == Successors::Submitted).map(CallClass::Followed),
+        call.is_ordered().then_some(match call.sent {
+            Some(_) => CallClass::OrderedInFlight,
+            None => CallClass::OrderedUnsent,
+        }),
+        group.map(CallClass::Member),
+        group.filter(|_| call.deferral.is_some()).map(CallClass::Deferred),
+        group.filter(|_| call.successors == Successors::Submitted).map(CallClass::Followed),
     ]
 }
 
@@ -85,16 +95,30 @@ impl CallQueue {
         }
     }
 
-    /// Adds a new call, tells its predecessors that they have a successor, and returns its index.
-    pub fn push(&mut self, pending: RelayedCall) -> usize {
+    /// Adds a call, notes which calls of its group now have successors, and returns its index.
+    pub fn insert(&mut self, mut pending: RelayedCall) -> usize {
+        let serial = pending.call.id.serial;
+        let key = CallKey { hash: self.hash, serial };
+        let recalled_from = pending.group.as_ref().filter(|_| pending.sent.is_some());
+        if let Some(overtaker) = recalled_from.and_then(|it| it.answered().overtaker_of(key)) {
+            pending.successors = Successors::Answered;
+            self.last_applied_serial = self.last_applied_serial.max(overtaker);
+        }
+        let index = self.calls.partition_point(|it| it.call.id.serial < serial);
+        let is_followed = index < self.calls.len()
+            && pending.group_id().is_some_and(|group| {
+                self.last_before(self.calls.len(), CallClass::Member(group)) >= Some(index)
+            });
+        if is_followed && pending.successors == Successors::None {
+            pending.successors = Successors::Submitted;
+        }
         if let Some(by_class) = &mut self.by_class {
             by_class.extend(index_keys(&pending));
         }
-        let index = self.calls.len();
-        self.calls.push_back(Box::new(pending));
-        let mut earlier = self
-            .predecessor(index, CallClass::Member)
-            .filter(|&previous| !self.calls[index].is_next_append_after(&self.calls[previous]));
+        self.calls.insert(index, Box::new(pending));
+        let mut earlier = self.predecessor(index, CallClass::Member).filter(|&previous| {
+            is_followed || !self.calls[index].is_next_append_after(&self.calls[previous])
+        });
         while let Some(unmarked) = earlier
             && self.calls[unmarked].successors == Successors::None
         {
@@ -125,6 +149,9 @@ impl CallQueue {
         }
         let mut pending = self.remove(index);
         pending.sent = None;
+        if let Some(group) = &pending.group {
+            group.answered().note(CallKey { hash: self.hash, serial: pending.call.id.serial });
+        }
         pending
     }
 
@@ -152,6 +179,20 @@ impl CallQueue {
         Some(&self.calls[previous])
     }
 
+    /// Whether a new ordered call may go in a flight, of which this queue knows nothing. It may if it can
+    /// overtake none of these calls, and none of them has to learn when it is answered.
+    pub fn lets_fly(
+        &mut self,
+        link: &Arc<PeerLink>,
+        epoch: StreamEpoch,
+        group: Option<OrderGroupId>,
+    ) -> bool {
+        let mut last = |class| self.last_before(self.calls.len(), class);
+        last(CallClass::OrderedUnsent).is_none()
+            && group.is_none_or(|group| last(CallClass::Member(group)).is_none())
+            && last(CallClass::Ordered).is_none_or(|it| self.calls[it].is_in_flight_on(link, epoch))
+    }
+
     /// Whether an ordered call behind the one at `index` is in flight.
     pub fn has_ordered_in_flight_after(&mut self, index: usize) -> bool {
         self.last_before(self.calls.len(), CallClass::OrderedInFlight) > Some(index)
@@ -159,8 +200,8 @@ impl CallQueue {
 
     /// The latest call before the one at `index` that is for the same stream, and in this class of
     /// the same order group.
-    fn predecessor(&mut self, index: usize, class: fn(OrderGroup) -> CallClass) -> Option<usize> {
-        let class = class(self.calls[index].group?);
+    fn predecessor(&mut self, index: usize, class: fn(OrderGroupId) -> CallClass) -> Option<usize> {
+        let class = class(self.calls[index].group_id()?);
         let mut earlier = self.last_before(index, class)?;
         while self.calls[earlier].call.name != self.calls[index].call.name {
             earlier = self.last_before(earlier, class)?;

@@ -391,7 +391,7 @@ impl Erasure<'_> {
             match relatives(self.calls, self.requester, name, step.clone()).await {
                 Err(Refusal::NotFound) => return Ok(None),
                 // An owner erases nothing while fork references are being repaired.
-                Err(Refusal::Unavailable) if !self.calls.is_shut_down(context.hash(name)) => {
+                Err(Refusal::Unavailable) if !self.calls.is_shut_down() => {
                     context.host.sleep(ERASURE_RETRY_PAUSE).await;
                     context.map_watcher.wait_for(|map| map.ref_repair().is_none()).await;
                 }

@@ -20,7 +20,7 @@ use freshet_host::{Connection, Event};
 use tokio_util::io::{InspectReader, InspectWriter};
 
 use super::jam::JamDetector;
-use super::link::{LinkObserver, PeerLink, RemoteLink};
+use super::link::{LinkObserver, PeerLink, RemoteLink, ResponseRelay};
 use super::prober::ProbeStatus;
 use super::table::PeerTable;
 use crate::context::NodeContext;
@@ -221,6 +221,7 @@ impl PeerConnection {
         let on_packet = |responses: &mut dyn Iterator<Item = PeerResponse>| {
             let mut is_used = false;
             remote.unheard_ticks.store(0, Relaxed);
+            let mut passing = ResponseRelay::new(&*self.observer, &link);
             for response in responses {
                 match response {
                     PeerResponse::Wal { durable, cuts, stamp } => {
@@ -230,6 +231,8 @@ impl PeerConnection {
                             cuts.map(|cuts| cuts.to_schedule(host.now()));
                     }
                     PeerResponse::Pong => {
+                        // A pong ends a round of the pacer, which must have heard of the round's refusals.
+                        passing.flush();
                         let number = remote.pongs.fetch_add(1, Relaxed) + 1;
                         remote.gathering.lock().note_pong(number, host.now());
                         remote.ticks_since_pong.store(0, Relaxed);
@@ -243,10 +246,11 @@ impl PeerConnection {
                     }
                     response => {
                         is_used |= matches!(response, PeerResponse::Update(..));
-                        self.observer.on_response(&link, response);
+                        passing.pass(response);
                     }
                 }
             }
+            passing.flush();
             if is_used {
                 remote.was_used.store(true, Relaxed);
             }

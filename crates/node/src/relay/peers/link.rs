@@ -1,21 +1,23 @@
 //! The relay's end of a link to an owner. The node's own owner is reached over a link too, but with
 //! function calls in place of a connection.
 
+use std::iter::from_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 
-use freshet_core::{BatchNo, LogPosition, NodeEpoch};
+use freshet_core::{BatchNo, LogPosition, NodeEpoch, StreamName};
 use freshet_host::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::sync::mpsc::UnboundedSender;
 
 use super::gathering::GatheringTimer;
 use crate::owner::Owner;
-use crate::peer::Caller;
 use crate::peer::deadline::{OwnerClock, OwnerTime};
 use crate::peer::send_buffer::SendBuffer;
-use crate::peer::wire::{Call, CallKind, FeedPoll, ListRequest, PeerRequest, PeerResponse};
+use crate::peer::wire::{
+    Call, CallAnswer, CallKind, FeedPoll, ListRequest, PeerRequest, PeerResponse, Update,
+};
+use crate::peer::{Caller, OwnRelay};
 use crate::timing::relay::HOLD_CALLS_AFTER_TICKS;
 
 /// The number of unanswered pings at which a link is backlogged. A busy link gets a ping in each
@@ -26,12 +28,51 @@ const BACKLOGGED_PINGS: u64 = 4;
 /// Is told what happens on the links. The relay implements it, so that the links need not know the
 /// parts that are built on them.
 pub(crate) trait LinkObserver: Send + Sync {
+    /// Takes consecutive answers at once, which costs much less than each by itself.
+    fn on_answers(&self, link: &Arc<PeerLink>, answers: Vec<CallAnswer>);
+    /// The same for updates.
+    fn on_updates(&self, link: &Arc<PeerLink>, updates: Vec<(StreamName, Update)>);
     fn on_response(&self, link: &Arc<PeerLink>, response: PeerResponse);
     /// A link to `peer` has closed or been given up. Its calls may get no answer, and its subscriptions
     /// are over.
     fn on_link_lost(&self, peer: NodeEpoch);
     /// A link has come up, or an attempt to connect has ended.
     fn on_peer_changed(&self);
+}
+
+/// Hands a link's responses to its observer, with consecutive answers and updates in one go. Updates may
+/// overtake answers here, as they do large answers on the link. Otherwise the order is kept.
+pub(super) struct ResponseRelay<'a> {
+    observer: &'a dyn LinkObserver,
+    link: &'a Arc<PeerLink>,
+    answers: Vec<CallAnswer>,
+    updates: Vec<(StreamName, Update)>,
+}
+
+impl<'a> ResponseRelay<'a> {
+    pub fn new(observer: &'a dyn LinkObserver, link: &'a Arc<PeerLink>) -> Self {
+        Self { observer, link, answers: Vec::new(), updates: Vec::new() }
+    }
+
+    pub fn pass(&mut self, response: PeerResponse) {
+        match response {
+            PeerResponse::Answer(key, outcome, tag) => self.answers.push((key, outcome, tag)),
+            PeerResponse::Update(name, update) => self.updates.push((name, update)),
+            response => {
+                self.flush();
+                self.observer.on_response(self.link, response);
+            }
+        }
+    }
+
+    pub fn flush(&mut self) {
+        if !self.updates.is_empty() {
+            self.observer.on_updates(self.link, std::mem::take(&mut self.updates));
+        }
+        if !self.answers.is_empty() {
+            self.observer.on_answers(self.link, std::mem::take(&mut self.answers));
+        }
+    }
 }
 
 /// One link to an owner. Once closed it stays closed, and the next connection is a new link.
@@ -101,20 +142,35 @@ impl RemoteLink {
         self.pings.load(Relaxed) >= self.pongs.load(Relaxed) + BACKLOGGED_PINGS
     }
 
-    fn send_call(&self, call: &Call, deadline: Option<Instant>) {
+    fn send_calls<'a>(&self, calls: impl Iterator<Item = (&'a Call, Option<Instant>)>) {
         self.was_used.store(true, Relaxed);
-        if matches!(call.kind, CallKind::Subscribe(..)) {
-            self.carries_tails.store(true, Relaxed);
-        }
-        let deadline = deadline.map(|it| self.owner_clock.lock().translate(it));
-        let request = deadline.map_or(PeerRequest::Call(call), |it| PeerRequest::Change(call, it));
-        if self.send_buffer.exceeds_window(call.kind.bytes()) {
-            let substitute = PeerRequest::<Call>::Withdrawn(call.name.clone(), call.id.serial);
-            self.send_buffer.send_large_call(&request, call.kind.bytes(), &substitute)
-        } else if call.kind.can_wait_for_cut() {
-            self.send_buffer.send_gathered(&request)
-        } else {
-            self.send_buffer.send(&request)
+        let owner_clock = *self.owner_clock.lock();
+        let mut translate = remembering_last(|deadline| owner_clock.translate(deadline));
+        let mut request = |call: &'a Call, deadline: Option<Instant>| {
+            if matches!(call.kind, CallKind::Subscribe(..)) {
+                self.carries_tails.store(true, Relaxed);
+            }
+            deadline.map_or(PeerRequest::Call(call), |it| PeerRequest::Change(call, translate(it)))
+        };
+        let window_bytes = self.send_buffer.peer_window_bytes();
+        let mut calls = calls.peekable();
+        while calls.peek().is_some() {
+            let small = from_fn(|| calls.next_if(|(call, _)| call.kind.bytes() <= window_bytes));
+            self.send_buffer.send_all(
+                small.map(|(call, deadline)| {
+                    (request(call, deadline), !call.kind.can_wait_for_cut())
+                }),
+            );
+            if let Some((call, deadline)) =
+                calls.next_if(|(call, _)| call.kind.bytes() > window_bytes)
+            {
+                let substitute = PeerRequest::<Call>::Withdrawn(call.name.clone(), call.id.serial);
+                self.send_buffer.send_large_call(
+                    &request(call, deadline),
+                    call.kind.bytes(),
+                    &substitute,
+                )
+            }
         }
     }
 
@@ -124,9 +180,18 @@ impl RemoteLink {
     }
 }
 
+/// Nearly all calls that are sent together have the same deadline, so each is translated only once.
+fn remembering_last(translate: impl Fn(Instant) -> OwnerTime) -> impl FnMut(Instant) -> OwnerTime {
+    let mut last = None;
+    move |deadline| {
+        last.take_if(|(earlier, _)| *earlier != deadline);
+        last.get_or_insert_with(|| (deadline, translate(deadline))).1
+    }
+}
+
 impl PeerLink {
-    pub(super) fn local(owner: Arc<Owner>, responses: UnboundedSender<PeerResponse>) -> Arc<Self> {
-        Self::new(owner.epoch, LinkTransport::Local(owner, Caller::Local(responses)))
+    pub(super) fn local(owner: Arc<Owner>, relay: Arc<OwnRelay>) -> Arc<Self> {
+        Self::new(owner.epoch, LinkTransport::Local(owner, Caller::Own(relay)))
     }
 
     pub(super) fn remote(peer: NodeEpoch, remote: Arc<RemoteLink>) -> Arc<Self> {
@@ -137,14 +202,17 @@ impl PeerLink {
         Arc::new(Self { peer, transport, is_closed: AtomicBool::new(false) })
     }
 
-    /// Sends a call. If it has a `deadline`, the owner does not decide it from then on.
-    pub fn send_call(&self, call: &Call, deadline: Option<Instant>) {
+    /// Sends calls in their order. If one has a deadline, the owner does not decide it from then on.
+    pub fn send_calls<'a>(&self, calls: impl IntoIterator<Item = (&'a Call, Option<Instant>)>) {
+        let calls = calls.into_iter();
         match &self.transport {
             LinkTransport::Local(owner, caller) => {
-                let deadline = deadline.map(|it| OwnerTime::at(it, &owner.context.host));
-                owner.server.submit([(call.clone(), deadline)], caller)
+                let mut translate = remembering_last(|it| OwnerTime::at(it, &owner.context.host));
+                let calls =
+                    calls.map(|(call, deadline)| (call.clone(), deadline.map(&mut translate)));
+                owner.server.submit(calls, caller)
             }
-            LinkTransport::Remote(remote) => remote.send_call(call, deadline),
+            LinkTransport::Remote(remote) => remote.send_calls(calls),
         }
     }
 

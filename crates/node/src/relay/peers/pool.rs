@@ -1,6 +1,6 @@
 //! The pool of links to owners: it makes each link when it is first needed.
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::ClusterMap;
@@ -8,10 +8,11 @@ use freshet_host::{Network, ThreadPool};
 use tokio::sync::mpsc;
 
 use super::connection::PeerConnection;
-use super::link::{LinkObserver, PeerLink};
+use super::link::{LinkObserver, PeerLink, ResponseRelay};
 use super::table::PeerTable;
 use crate::context::NodeContext;
 use crate::owner::Owner;
+use crate::peer::OwnRelay;
 use crate::peer::handshake::Dialer;
 
 /// How many of the local owner's responses are received at a time. Tokio makes a task yield after
@@ -65,12 +66,28 @@ impl PeerPool {
     pub async fn run_local_link(&self, owner: Arc<Owner>) {
         let Some(observer) = self.table.observer.upgrade() else { return };
         let (sender, mut receiver) = mpsc::unbounded_channel();
-        let link = PeerLink::local(owner, sender);
+        let own_link = Arc::new(OnceLock::<Weak<PeerLink>>::new());
+        let relay = OwnRelay::new(sender, {
+            let (observer, link) = (self.table.observer.clone(), own_link.clone());
+            move |answers| {
+                if let Some((observer, link)) =
+                    observer.upgrade().zip(link.get().and_then(Weak::upgrade))
+                {
+                    observer.on_answers(&link, answers);
+                }
+            }
+        });
+        let link = PeerLink::local(owner, relay.clone());
+        own_link.get_or_init(|| Arc::downgrade(&link));
         let _guard = LocalLinkGuard { table: &self.table, epoch: link.peer };
         self.table.add_local(link.clone());
         let mut responses = Vec::new();
         while receiver.recv_many(&mut responses, LOCAL_RESPONSE_BATCH).await > 0 {
-            responses.drain(..).for_each(|response| observer.on_response(&link, response));
+            let refusals = responses.iter().filter(|it| it.turns_call_away()).count();
+            let mut passing = ResponseRelay::new(&*observer, &link);
+            responses.drain(..).for_each(|response| passing.pass(response));
+            passing.flush();
+            relay.note_refusals_received(refusals);
         }
     }
 

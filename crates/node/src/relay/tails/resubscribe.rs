@@ -44,9 +44,8 @@ async fn resubscribe(
         return None;
     }
     let name = reader.name.clone();
-    let hash = subscriptions.context.hash(&name);
     let mut tail = Tail::new(subscriptions.clone(), Tenant::DEFAULT.into(), name, Start::Last(0));
     let outcome = tail.next().await;
     let is_transient = matches!(outcome, Err(Refusal::Unavailable | Refusal::Overloaded(_)));
-    (is_transient && !subscriptions.calls.is_shut_down(hash)).then_some(reader)
+    (is_transient && !subscriptions.calls.is_shut_down()).then_some(reader)
 }

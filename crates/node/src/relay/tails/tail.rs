@@ -347,7 +347,7 @@ impl Tail {
             Ok(other) => unreachable!("a read was answered with {other:?}"),
             Err(Refusal::Unavailable | Refusal::Overloaded(_))
                 if self.info.is_some()
-                    && !calls.is_shut_down(self.hash)
+                    && !calls.is_shut_down()
                     && !isolation.is_isolated()
                     && !self.may_expire_unheard() =>
             {

@@ -1,0 +1,176 @@
+//! The outcomes of calls that were submitted together, on their way to whoever submitted them.
+//!
+//! The calls share one [`OutcomeBoard`], and the submitter is woken once, when the board is full.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
+
+use freshet_core::StreamTag;
+use freshet_core::stream::{Answer, Outcome, Refusal};
+use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
+
+/// An outcome, and the tag that makes offsets of its numbers. An acknowledgement or a refusal does not
+/// name its stream.
+pub type TaggedOutcome = (Outcome, StreamTag);
+
+/// A place for the outcome of each call, in the order of their submission.
+pub(super) struct OutcomeBoard(Mutex<BoardState>);
+
+pub(super) struct BoardState {
+    places: SmallVec<[Option<TaggedOutcome>; 1]>,
+    empty_places: usize,
+    /// The places that hold records which the submitter has yet to account for.
+    unseen_reads: SmallVec<[usize; 2]>,
+    submitter: Option<Waker>,
+    is_abandoned: bool,
+}
+
+impl OutcomeBoard {
+    pub fn new(calls: usize) -> (Arc<Self>, OutcomesFuture) {
+        let board = Arc::new(Self(Mutex::new(BoardState {
+            places: std::iter::repeat_with(|| None).take(calls).collect(),
+            empty_places: calls,
+            unseen_reads: SmallVec::new(),
+            submitter: None,
+            is_abandoned: false,
+        })));
+        (board.clone(), OutcomesFuture(board))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, BoardState> {
+        self.0.lock()
+    }
+
+    /// Fills one place, and wakes the submitter if it has anything to do.
+    pub fn post(&self, place: usize, outcome: TaggedOutcome) {
+        let mut state = self.lock();
+        state.fill(place, outcome);
+        let submitter = state.take_due_waker();
+        drop(state);
+        submitter.into_iter().for_each(Waker::wake);
+    }
+}
+
+impl BoardState {
+    pub fn fill(&mut self, place: usize, outcome: TaggedOutcome) {
+        if self.is_abandoned {
+            return;
+        }
+        if matches!(outcome.0, Ok(Answer::Read(_))) {
+            self.unseen_reads.push(place);
+        }
+        let earlier = self.places[place].replace(outcome);
+        assert!(earlier.is_none(), "a call must have only one outcome");
+        self.empty_places -= 1;
+    }
+
+    /// The submitter's waker, if it has anything to do.
+    pub fn take_due_waker(&mut self) -> Option<Waker> {
+        self.submitter.take_if(|_| self.empty_places == 0 || !self.unseen_reads.is_empty())
+    }
+
+    fn poll_full(&mut self, context: &Context<'_>) -> Poll<()> {
+        if self.empty_places == 0 {
+            return Poll::Ready(());
+        }
+        self.submitter = Some(context.waker().clone());
+        Poll::Pending
+    }
+}
+
+/// The right to fill one place of a board. If it is dropped unused, the outcome is unknown.
+pub(super) struct OutcomeSender {
+    board: Option<Arc<OutcomeBoard>>,
+    place: usize,
+}
+
+impl OutcomeSender {
+    pub fn new(board: &Arc<OutcomeBoard>, place: usize) -> Self {
+        Self { board: Some(board.clone()), place }
+    }
+
+    pub fn send(mut self, outcome: TaggedOutcome) {
+        self.board.take().expect("only this takes it").post(self.place, outcome);
+    }
+
+    /// Whether the submitter has stopped waiting.
+    pub fn is_closed(&self) -> bool {
+        self.board.as_ref().is_none_or(|board| board.lock().is_abandoned)
+    }
+}
+
+impl Drop for OutcomeSender {
+    fn drop(&mut self) {
+        if let Some(board) = &self.board {
+            board.post(self.place, (Err(Refusal::Unknown), StreamTag::ANY));
+        }
+    }
+}
+
+/// The outcomes of calls that were submitted together. Dropping it cancels those that have not been sent.
+pub struct OutcomesFuture(Arc<OutcomeBoard>);
+
+impl OutcomesFuture {
+    /// Waits for all of the outcomes, and returns them in order. `on_read` gets each outcome with records
+    /// as soon as it comes, so that those do not pile up uncounted behind a call that waits.
+    pub async fn all(
+        self,
+        mut on_read: impl FnMut(&mut Outcome),
+    ) -> impl ExactSizeIterator<Item = TaggedOutcome> {
+        let places = poll_fn(|context| {
+            loop {
+                let mut state = self.0.lock();
+                let Some(place) = state.unseen_reads.pop() else {
+                    ready!(state.poll_full(context));
+                    return Poll::Ready(std::mem::take(&mut state.places));
+                };
+                // Whoever fills other places holds a lock that many requests need, and must not wait for this.
+                let mut read = state.places[place].take().expect("a read's place is filled");
+                MutexGuard::unlocked(&mut state, || on_read(&mut read.0));
+                state.places[place] = Some(read);
+            }
+        });
+        places.await.into_iter().map(|place| place.expect("every place is filled"))
+    }
+
+    pub(super) fn into_single(self) -> CallFuture {
+        CallFuture(self)
+    }
+}
+
+impl Drop for OutcomesFuture {
+    fn drop(&mut self) {
+        let mut state = self.0.lock();
+        state.is_abandoned = true;
+        let unwanted = (std::mem::take(&mut state.places), state.submitter.take());
+        drop(state);
+        drop(unwanted);
+    }
+}
+
+/// Resolves to a call's outcome. Dropping it cancels the call, unless that has been sent.
+pub struct CallFuture(OutcomesFuture);
+
+impl CallFuture {
+    /// Also gives the outcome's tag.
+    pub fn tagged(&mut self) -> impl Future<Output = TaggedOutcome> + Send + Unpin {
+        poll_fn(|context| self.poll_tagged(context))
+    }
+
+    fn poll_tagged(&self, context: &Context<'_>) -> Poll<TaggedOutcome> {
+        let mut state = self.0.0.lock();
+        ready!(state.poll_full(context));
+        Poll::Ready(state.places[0].take().expect("a future is not polled after its end"))
+    }
+}
+
+impl Future for CallFuture {
+    type Output = Outcome;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Outcome> {
+        self.poll_tagged(context).map(|(outcome, _)| outcome)
+    }
+}
