@@ -417,6 +417,17 @@ class Plain(TestCase):
         with fails_with("rolled_back"):
             list(self.client.feed("", live=False))
 
+    def test_a_feed_fails_if_a_deleted_stream_comes_back_with_other_records(self):
+        stream = {"stream": "a", "id": "1.0", "closed": False}
+        write = {**stream, "first": 0, "next": 1, "records": [1], "deleted": False}
+        first, other = ({"change": {**write, "timestamps_ms": [ms]}} for ms in (5, 6))
+        deletion = {"change": {**stream, "next": 0, "deleted": True}}
+        end = {"position": "end", "up_to_date": True}
+        self.network.plan += [answer(200, first, deletion, again, end) for again in (first, other)]
+        self.assertEqual(len(list(self.client.feed("", live=False))), 2)
+        with fails_with("rolled_back"):
+            list(self.client.feed("", live=False))
+
     def test_a_proxys_answer_is_never_taken_for_a_nodes(self):
         client = self.connect(patience=0)
         client.create("proxied")

@@ -59,7 +59,7 @@ const FILTER_ENTRIES = 200_000;
 
 /** Drops what a feed repeats after a failure, for the streams that have changed most recently. */
 export class RepeatFilter {
-  // By name, the last change that was let through. By ID and name, the deletions.
+  // By name, the last change that was let through. By ID and name, what was last given of a deleted stream.
   #recent = new Map<string, SeenChange>();
   #older = new Map<string, SeenChange>();
 
@@ -70,8 +70,8 @@ export class RepeatFilter {
   news<T>(change: Change<T>): Change<T> | undefined {
     const { stream, id, next, closed, deleted } = change;
     const deletion = `${id}\n${stream}`;
-    if (this.#get(deletion)) return undefined;
-    const seen = this.#get(stream);
+    const whenDeleted = this.#get(deletion);
+    const seen = whenDeleted ?? this.#get(stream);
     const last = change.records.at(-1);
     let lastMs = last?.seq === next - 1 ? last.timestampMs : Infinity;
     if (seen?.id === id) {
@@ -80,6 +80,7 @@ export class RepeatFilter {
         const message = `${stream} has other records than the feed gave, so the cluster has been put back to an earlier state; follow it from the start`;
         throw new FreshetError({ code: "rolled_back", message });
       }
+      if (whenDeleted) return undefined;
       if (next === seen.next) lastMs = seen.lastMs;
       if (!(deleted || next > seen.next || (closed && !seen.closed))) return undefined;
       change.records = change.records.filter((record) => record.seq >= seen.next);
@@ -89,7 +90,7 @@ export class RepeatFilter {
       this.#recent = new Map();
     }
     this.#recent.set(stream, { id, next, closed, lastMs });
-    if (deleted) this.#recent.set(deletion, { id, next, closed, lastMs });
+    if (deleted) this.#recent.set(deletion, seen?.id === id ? seen : { id, next, closed, lastMs });
     return change;
   }
 

@@ -561,6 +561,18 @@ const cases = {
     await assert.rejects(values(client.feed("", { live: false })), { code: "rolled_back" });
   },
 
+  async "a feed fails if a deleted stream comes back with other records"({ client, plan }) {
+    const fields = { stream: "a", id: "1.0", first: 0, next: 1, records: [1] };
+    const at = (time) => ({ change: { ...fields, timestamps_ms: [time] } });
+    const deletion = { change: { stream: "a", id: "1.0", next: 0, deleted: true } };
+    const end = { position: "end", up_to_date: true };
+    plan.push(faults.lines(at(5), deletion, at(5), end), faults.lines(at(5), deletion, at(6), end));
+    const changes = [];
+    for await (const change of client.feed("", { live: false })) changes.push(change);
+    assert.equal(changes.length, 2);
+    await assert.rejects(values(client.feed("", { live: false })), { code: "rolled_back" });
+  },
+
   async "a proxy's answer is never taken for a node's"({ connect, plan }) {
     const client = connect({ patienceMs: 0 });
     await client.create("proxied");

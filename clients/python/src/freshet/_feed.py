@@ -61,7 +61,8 @@ class RepeatFilter:
     """Drops what a feed repeats after a failure, for the streams that have changed most recently."""
 
     def __init__(self) -> None:
-        # By name, the last change that was let through. By ID and name, the deletions.
+        # By name, the last change that was let through. By ID and name, what was last given of a
+        # deleted stream.
         self._recent: dict[str, _SeenChange] = {}
         self._older: dict[str, _SeenChange] = {}
 
@@ -71,11 +72,11 @@ class RepeatFilter:
         A repeat can go back to a stream that had the name earlier, and was never seen. The later
         stream is then given again, or the earlier would have the last word.
         """
-        if self._get(_deletion_key(change)):
-            return None
+        when_deleted = self._get(_deletion_key(change))
         last = change.records[-1] if change.records else None
         last_ms = last.timestamp_ms if last and last.seq == change.next - 1 else math.inf
-        if (seen := self._get(change.stream)) and seen.id == change.id:
+        seen = when_deleted or self._get(change.stream)
+        if seen and seen.id == change.id:
             # Timestamps never fall within a stream, so a newer record under an old number is no repeat.
             if any(it.seq < seen.next and it.timestamp_ms > seen.last_ms for it in change.records):
                 raise FreshetError(
@@ -83,7 +84,8 @@ class RepeatFilter:
                     f"{change.stream} has other records than the feed gave, so the cluster has been "
                     "put back to an earlier state; follow it from the start",
                 )
-            if not (change.deleted or change.next > seen.next or change.closed > seen.closed):
+            is_news = change.deleted or change.next > seen.next or change.closed > seen.closed
+            if when_deleted or not is_news:
                 return None
             last_ms = seen.last_ms if change.next == seen.next else last_ms
             change.records[:] = [record for record in change.records if record.seq >= seen.next]
@@ -92,7 +94,8 @@ class RepeatFilter:
             self._recent = {}
         self._recent[change.stream] = _SeenChange(change.id, change.next, change.closed, last_ms)
         if change.deleted:
-            self._recent[_deletion_key(change)] = self._recent[change.stream]
+            last_given = seen if seen and seen.id == change.id else self._recent[change.stream]
+            self._recent[_deletion_key(change)] = last_given
         return change
 
     def _get(self, key: str) -> _SeenChange | None:
