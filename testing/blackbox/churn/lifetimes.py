@@ -12,6 +12,7 @@ from rig.wire import in_seconds
 
 ABSENT = ("not_found", "gone")
 FAILOVER, CALL = 10, 10  # The seconds within which each is over.
+MAP_LAG = 0.3  # The seconds by which a healthy node's map may be behind.
 
 
 class Lifetimes(Workload):
@@ -54,6 +55,8 @@ class Lifetimes(Workload):
 
     async def conclude(self):
         await asyncio.gather(*(self.do("life", {"do": "read", "stream": s}, last=True, **terms) for s, terms in self.made))
+        for stream in [s for s, terms in self.made if terms["rule"] == "retention"]:
+            self.note("life_hash", stream=stream, hash=(await self.cluster.admin(0, f"/owner/{stream}")).json()["hash"])
 
 
 def lives(h, *rules):
@@ -80,16 +83,33 @@ def retention_keeps_a_record_for_its_time(h):
             yield unless(look["got"]["first"] <= write["got"]["first"], look, write)
 
 
-def counts_from(h, write):
-    """The latest start of a write's retention. A failover while it is kept may find it in a WAL, and renew it."""
-    due = write["t1"] + write["seconds"] * 17 / 16
-    ends = [fault["t1"] + FAILOVER for fault in h.fault if fault["t0"] < due]
-    return max([write["t1"]] + [end + CALL for end in ends if write["t0"] < end])
+def owner_of(h, write, hashes):
+    """The node epoch whose WAL has the write, or None if the maps around it do not tell."""
+    before = [m for m in h.owners if m["t1"] < write["t0"]][-1:]
+    after = [m for m in h.owners if m["t1"] > write["t1"] + MAP_LAG][:1]
+    shards = {tuple(max(s for s in m["shards"] if s[0] <= hashes[write["stream"]])) for m in before + after}
+    return shards.pop()[2] if before and after and len(shards) == 1 else None
+
+
+def renewed_until(h, write, hashes):
+    """The latest start of a write's retention. Only a failover of its own owner, while it is kept, may renew it."""
+    due, owner = write["t1"] + write["seconds"] * 17 / 16, owner_of(h, write, hashes)
+    faults = [fault for fault in h.fault if fault["t0"] < due and write["t0"] < fault["t1"] + FAILOVER]
+    if owner is not None:
+        ended = next((m["t1"] for m in h.owners if m["t1"] > write["t0"] and owner not in m["live"]), h.owners[-1]["t1"])
+        faults = [fault for fault in faults if ended < fault["t1"] + FAILOVER]
+    return max([0] + [fault["t1"] + FAILOVER + CALL for fault in faults])
 
 
 def no_read_or_fork_gets_a_record_a_sixteenth_after_its_retention(h):
+    """A stream's later records stay for as long as a renewed one does."""
+    hashes, renewals = {e["stream"]: e["hash"] for e in h.life_hash}, {}
+    for birth, rest in lives(h, "retention"):
+        until = 0
+        for write in [birth] + [e for e in rest if e["op"]["do"] == "append"]:
+            renewals[write["t1"]] = until = max(until, renewed_until(h, write, hashes))
     for look, write in ages(h):
-        if look["t0"] > counts_from(h, write) + write["seconds"] * 17 / 16:
+        if look["t0"] > max(write["t1"], renewals[write["t1"]]) + write["seconds"] * 17 / 16:
             yield unless(look["got"]["first"] >= write["got"]["next"], look, write)
 
 

@@ -15,7 +15,7 @@ def a_while(longest):
 
 class Upheaval:
     def __init__(self, cluster, recorder):
-        self.cluster, self.note = cluster, recorder.note
+        self.cluster, self.note, self.position = cluster, recorder.note, 0
 
     async def run(self, seconds):
         """Every fault has its turn before any has a second one."""
@@ -54,8 +54,16 @@ class Upheaval:
             if answer.status == 200 and (members := answer.json()["nodes"]):
                 shard = random.choice(answer.json()["shards"])
                 self.note("map", epochs=[shard["stream_epoch"] for shard in answer.json()["shards"]])
+                self.note_owners(answer.json())
                 to = random.choice(members)["epoch"]
                 await self.order(f"/unpin/{shard['start']}" if shard["pin"] else f"/pin/{shard['start']}/{to}")
+
+    def note_owners(self, cluster):
+        """A node that is cut off shows an old map, which tells nothing of the present."""
+        if cluster["position"] >= self.position:
+            self.position = cluster["position"]
+            shards = [(shard["start"], shard["stream_epoch"], shard["owner"]) for shard in cluster["shards"]]
+            self.note("owners", shards=shards, live=[member["epoch"] for member in cluster["nodes"] if not member["sealed"]])
 
     async def rotate_shards(self):
         """Every shard is sent on to the next node, again and again."""
