@@ -9,8 +9,8 @@ use aws_lc_rs::digest::{self, SHA256};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use freshet_admission::Tenant;
-use freshet_core::StreamName;
 use freshet_core::stream::{Append, Expiry, Op, ProducerId, Retention, Settings};
+use freshet_core::{StreamName, erasure_log};
 use http::header::{CACHE_CONTROL, VARY};
 use http::{HeaderValue, Response, StatusCode};
 use tokio::time::sleep;
@@ -115,6 +115,13 @@ impl PresentedToken {
     }
 }
 
+/// No token may do more to the erasure log than read it or trim it. A restore notices a trim, but would take a
+/// log that was deleted, or has expired, for that of a cluster which has erased nothing.
+fn erasure_log_is_kept() -> ApiError {
+    let why = "keeps restores from bringing back what was erased; it can only be read or trimmed";
+    ApiError::new(StatusCode::FORBIDDEN, format_args!("{} {why}", erasure_log::NAME))
+}
+
 /// The permissions of one request. It is cheap to clone. Each `may_…` method fails with a 403 that
 /// says which permission is missing.
 #[derive(Clone)]
@@ -143,6 +150,9 @@ impl Access {
         if right != Right::Read && name.as_str().starts_with(StreamName::SYSTEM_PREFIX) {
             let what = format_args!("use the admin port, since {name} is the cluster's own");
             self.require(|rights| rights.admin, what)?;
+            if right != Right::Trim && name.as_str() == erasure_log::NAME {
+                return Err(erasure_log_is_kept());
+            }
         }
         if right == Right::Read {
             self.may_read_states_under(name.as_str())?;
@@ -251,6 +261,9 @@ impl Access {
                 StreamName::SYSTEM_PREFIX
             );
             self.require(|rights| rights.admin, what)?;
+            if erasure_log::name().is_within(prefix) {
+                return Err(erasure_log_is_kept());
+            }
         }
         let allows = |rights: &Permissions| {
             rights.scopes(Right::Delete).any(|it| it.covers_all_with(prefix))

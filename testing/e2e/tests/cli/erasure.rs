@@ -78,3 +78,15 @@ async fn a_prefix_that_ends_inside_a_segment_erases_nothing() {
     assert_eq!(shell.text("ls").await, "users/4/chat\n");
     cluster.stop().await.unwrap();
 }
+
+#[tokio::test]
+async fn no_command_removes_the_log_of_erasures() {
+    let (_cluster, shell) = start(1).await;
+    let kept = "can only be read or trimmed";
+    shell.refuses("create _freshet/erasures --ttl 1s", 5, kept).await;
+    shell.text("erase --prefix users/1/").await;
+    for line in ["rm _freshet/erasures", "erase _freshet/erasures", "erase --prefix _freshet/"] {
+        shell.refuses(line, 5, kept).await;
+    }
+    assert!(shell.text("ls _freshet/").await.contains("_freshet/erasures"));
+}
