@@ -8,7 +8,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 
 - [Carry](carry.md): each WAL object repeats the batches that are not yet durable, so one slow PUT delays no append.
 - [The WAL in rings](wal-rings.md): each batch replaces a key that exists, and is acknowledged once two objects hold it. Receipts and their checks are gone.
-- [Sealing a ring](sealing-a-ring.md): one table of cases serves every reader of a WAL. It excuses one hole, fences none, and lists nothing in a failover.
+- [Sealing a ring](sealing-a-ring.md): one table of cases serves every reader of a WAL. It excuses one hole, and fences none.
 - [A log in three zones](three-zones.md): an object counts in two of three fast buckets, and a bucket only if its cookie is found afterwards. Carry and the fixed interval stay.
 - [A model of the commit protocol](sealing-model.md): the node's own writer and sealer, in every interleaving.
 - [Holes in the starting design](holes-in-the-design.md): each upload attempt has its own key, each commit states a floor for garbage collection, and other safeguards that the design lacked.
@@ -55,7 +55,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 ## Stores
 
 - [Other stores, and their contract](other-stores.md): one suite tests every store, nodes repeat its essential test, and uploads to every provider have a checksum.
-- [Bug 253](bug-253-a-proxys-404.md): a proxy's plain 404 passed for an absent object, and made every node exit. Its notice with an `ETag` still does (open).
+- [Bug 253](bug-253-a-proxys-404.md): a proxy's plain 404 passed for an absent object, and made every node exit. So did its notice with an `ETag`.
 - [Bug 251](bug-251-console-understated-the-cost.md): the console's cost counted only the WALs' PUTs.
 - [Bug 241](bug-241-purge-on-a-bucket-with-versions.md): a purge was confirmed although the bucket kept old versions.
 - [Proving uploads by listings](proving-uploads.md): how checkpoints and compactions know their bucket (bug 26), and why a failover's checkpoint does not yet.
@@ -193,6 +193,12 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 245](bug-245-restarts-starved-an-erasure.md): a repair and a purge report each shard as it finishes.
 - [Bug 270](bug-270-killed-restore-and-an-erasure.md), partly open: an erasure misses the empty forks that a killed restore has just created.
 - [Bug 271](bug-271-late-erasure-hides-newer-streams.md): a repeated erasure kept newer streams out of a restore.
+- [Bug 272](bug-272-copy-that-lacked-keys.md): `adopt-copy` ended a WAL without a report at keys that the copy had missed.
+- [Bug 273](bug-273-offsets-after-a-whole-restore.md), open: a restored cluster accepts offsets from after its backup.
+- [Bug 274](bug-274-deleted-erasure-log.md): the erasure log could be deleted, and a restore then brought back what was erased.
+- [Bug 275](bug-275-first-keys-without-a-witness.md): the loss of every key of a WAL was silent just after a first adoption.
+- [Bugs 7 and 276](listing-a-sealed-ring.md): a listing beside each seal finds long runs of forgotten writes, and tells whether a silent key may be passed over.
+- [Bug 277](bug-277-one-copy-after-a-slow-spell.md): batches had one copy for seconds after a slow spell.
 - [Bug 227](bug-227-note-with-another-key.md): an untrusted record of a note ends no restore, and hides none.
 - [Bug 228](bug-228-verify-missed-the-secret.md): `backup verify` reads the secret too.
 - [Bug 220](bug-220-hang-after-the-note.md): an overwrite releases its hold before it ends its note.

@@ -47,7 +47,8 @@ Now only an adopted database without a marker waits again, which `Pairing::adopt
 
 **Tests.** `a_node_that_is_cut_from_the_store_gives_no_stale_read_after_another_database_took_over`, and the four that follow it.
 
-**What is left.** A node whose store's address leads to an empty bucket finds no later claim there either. A second GET would show that, but would double an idle cluster's requests.
+**An empty bucket** has no later claim either, so a node whose store's address led to one renewed its lease for ever. A renewal now needs a second GET, beside the first, to find the node's own claim:
+`a_node_whose_store_leads_to_an_empty_bucket_gives_no_stale_read_after_a_rebuild`. That doubles an idle cluster's requests, to $6 a month. Renewing only every 5 s would have cost a fifth of that, but reads would then outlast an outage by only 25 s.
 
 **An independent check.** Two real nodes were cut from the store, and `rebuild` or `adopt-database` was killed after 9 s and run again. No node started in between.
 The old nodes' last answers of eight kinds, listings and feeds among them, were to requests 29.6 s after the cut. The first new append came after 54 s.

@@ -24,4 +24,5 @@ It would have to name a batch of each owner's WAL and its history, and the clust
 The tests are named "a feed fails if a new record has the number of one that it has given". A feed without records, or a new one from a saved position, has no timestamp to compare.
 
 **An independent check.** No feed or export took kills, pauses, partitions, skewed clocks, forks, a retention or `restore --overwrite` for a rollback, and all three noticed a real one.
-One case goes unnoticed: if the rollback revives a stream whose deletion a running TypeScript or Python feed has given, that feed drops the stream's new records. A deletion has no timestamp to compare them with.
+A rollback can also revive a stream whose deletion a running TypeScript or Python feed has given. The filters now keep that stream's last timestamp, and fail if a record has an old number and a newer time.
+A record under a number that the feed never gave is still dropped. A feed may join a stream's last records into its deletion, and repeat them later, and a deletion has no time in the released encoding. So the two look the same.

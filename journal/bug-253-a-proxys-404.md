@@ -28,6 +28,14 @@ after a pause would only have outlasted a shorter fault.
 **An independent check** killed one of three nodes under load, while a proxy answered all requests itself for 4 s, and then three in ten. A plain 404, a web page, an empty 200 and JSON without a tag did no harm.
 A notice in plain text with an `ETag` passed for a stored PUT, and three acknowledged records were lost without a sign. The answer to a PUT must now be empty or XML, and two more runs lost nothing.
 
-## What is left
+## A notice in place of an object
 
-Such a notice still passes for an object's bytes. The claim then does not match, so nodes exit. Refusing by content type was not risked, since a store or a copying tool may give an object any type.
+Such a notice also passed for an object's bytes. The claim then did not match, so nodes exited. And since every later generation seemed to exist, a node could follow the chain of claims without end.
+
+| Sign | Why it is not enough alone |
+|---|---|
+| The content type is not that of plain bytes | A store or a copying tool may give an object any type. |
+| The body is text, which the front of no object is | Damage may take any form, and must be reported, not retried. |
+
+A read fails if it shows both: `a_proxys_notice_with_a_tag_passes_for_no_object`. A notice may come as plain bytes too. So an unsound claim counts only once generation 0, which is never written, is absent:
+`a_node_outlasts_a_notice_that_takes_the_place_of_every_claim`. Neither costs a healthy request anything. For other objects such a notice still counts as damage, which ends with the notice.

@@ -34,7 +34,7 @@ batch, which looks like an earlier lap. So every statement of a prefix says how 
 
 **One hole of any kind is excused.** The design excused only a missing key. The reason, that an acknowledged batch's other object would show, holds for an unreadable key too, and
 for one that does not answer. The last matters: a free slot whose GETs failed could be fenced unread before, and would now have held up the failover for ever.
-It is given 3 s. The price is that a key which is silent for that long, together with a forgotten write of the same batch, loses that batch if no heartbeat has told of it.
+It is given 3 s. Together with a forgotten write of the same batch, that lost the batch, so [a listing must now show the key unwritten](listing-a-sealed-ring.md).
 
 Two recoveries of one bucket can therefore differ on an unacknowledged batch, as they could in three. So a relay now always waits for the new owner before it tells what became of an in-doubt write.
 
@@ -46,8 +46,8 @@ Nor would they stop a paused writer that is further on than the holes let the se
 So `earlier.rs` has only their format. Their receipts are listed and no longer fenced, since the upgrade stops all nodes.
 
 **A copy's end is ragged.** A copy of the old WAL was a prefix, fixed by the tool's listing. In a copy of a ring, a key that was copied early can hold an earlier lap while the next states
-a later prefix, which is a gap. `adopt-copy` therefore ends the WAL at the first missing batch beyond the copied heartbeat. The price: if a copy of a *stopped* cluster really lacks both
-objects of a batch that is newer than its writer's last heartbeat, that batch and the later ones are dropped without a report.
+a later prefix, which is a gap. `adopt-copy` therefore ends the WAL at the first missing batch beyond the copied heartbeat. That also hid keys which the copy of a *stopped* cluster
+really lacked: [bug 272](bug-272-copy-that-lacked-keys.md).
 
 ## What it costs
 

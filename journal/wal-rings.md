@@ -43,7 +43,7 @@ marker. Otherwise a database that lost its last commits could take a WAL in ring
 **A standby has no keys.** The first plan gave each standby two keys, and a window of two until its first batch was acknowledged. A model showed that three near
 variants of that rule lose data. It also saves no time, since slot 0 needs a whole window of keys anyway. Instead each statement says how far keys are ready, as three buckets
 need in any case. Keys are made from when a shard is planned for the node, beside the recovery or the handoff. The cost: for a moment after a first adoption, only the
-objects themselves say that keys exist, so the loss of all of them would go unnoticed. A commit and a marker end that moment.
+objects themselves say that keys exist, so the loss of all of them would go unnoticed. That was [bug 275](bug-275-first-keys-without-a-witness.md).
 
 **A purge leaves the ring.** The first plan filled a lap with empty batches, and checked each key's header: 1,382 PUTs and GETs, over 28 s. A new ring needs only
 the 132 slots whose keys are chosen, and a listing shows that the old one is gone, as it did before. A late PUT cannot bring a record back, because `If-Match` fails on a missing key.

@@ -7,6 +7,7 @@
 
 use freshet_core::Generation;
 use freshet_core::codec::Versioned;
+use freshet_host::Backoff;
 use freshet_meta::BucketClaim;
 
 use crate::store::retrying::READS_BEFORE_DAMAGE;
@@ -63,9 +64,14 @@ pub(crate) async fn read(bucket: &RetryingStore, generation: Generation) -> Opti
     // A failover waits for this read, so it must not queue behind WAL recovery's reads and fences.
     let bucket = bucket.with_priority(StorePriority::Load);
     let key = keys::claim(generation);
+    let mut backoff = Backoff::new(bucket.host(), "a read of the bucket's claim");
     for _ in 0..READS_BEFORE_DAMAGE {
         if let Some(payload) = frame::read(&bucket.get(&key, 0).await?) {
             return Some(LastClaim { generation, claim: BucketClaim::from_bytes(&payload).ok() });
+        }
+        // A proxy's notice would pass for another bucket's claim, and for a torn one at every later generation.
+        while bucket.get(&keys::claim(Generation(0)), 0).await.is_some() {
+            backoff.wait("a key that is never written has an answer, which may be a proxy's").await;
         }
     }
     Some(LastClaim { generation, claim: None })

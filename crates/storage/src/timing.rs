@@ -43,8 +43,11 @@ pub const LAST_PROGRESS_REPORT_WAIT: Duration = Duration::from_millis(200);
 /// How long the stop of a damaged WAL's shards waits for its gap report to be saved.
 pub const GAP_REPORT_PATIENCE: Duration = Duration::from_secs(3);
 /// How long one key of a WAL is waited for, once all others have answered, before it is taken to fail for
-/// good. Several attempts fit in. Doing without the key is safe unless the store has lost a write as well.
+/// good. Several attempts fit in.
 pub const SILENT_KEY_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a seal gives the listing of its WAL, from the first read on. A healthy store needs less time for
+/// the two pages than for the reads and the fences beside them.
+pub const WAL_LISTING_PATIENCE: Duration = Duration::from_secs(1);
 
 // Log buckets
 
@@ -112,6 +115,8 @@ pub const LONGEST_DELAY_SAMPLE: Duration = Duration::from_millis(1500);
 /// The time in which the carry limit grows from nothing to its usual value. It spans about two
 /// checkpoints, so the limit stays low if each checkpoint meets congestion.
 pub const CARRY_REGROWTH: Duration = Duration::from_secs(9);
+/// After this long without a cut of the carry limit, the store has shown that it is not narrow.
+pub const CARRY_CALM: Duration = CARRY_REGROWTH.saturating_mul(2);
 
 // The contract's tests
 

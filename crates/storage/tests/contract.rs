@@ -198,7 +198,7 @@ async fn memory_and_a_directory_keep_the_contract_and_are_left_as_they_were() {
         store.put("checks/7", vec!["a node's".into()], Put::IfAbsent).await.unwrap();
         assert_eq!(broken_rules(store.clone(), None).await, []);
         let left = store.list("checks/", "".."~").await.unwrap();
-        assert_eq!(left, [ListedObject { key: "checks/7".into(), bytes: 8 }]);
+        assert_eq!(Vec::from_iter(left.iter().map(|it| (&*it.key, it.bytes))), [("checks/7", 8)]);
     }
 }
 

@@ -185,12 +185,23 @@ async fn a_proxys_notice_with_a_tag_confirms_no_upload() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 253")]
 async fn a_proxys_notice_with_a_tag_passes_for_no_object() {
-    let s3 = Provider::s3().await;
-    let notice = s3.answer_with(200, "content-type: text/plain\r\netag: \"1\"\r\n", "Back soon");
-    let (_, outcome) = tokio::join!(notice, s3.store.get("key", None));
-    assert!(outcome.is_err(), "bug 253: {outcome:?}");
+    for provider in Provider::all().await {
+        for (kind, body, is_object) in [
+            ("text/plain", "Back soon", false),
+            ("application/json", r#"{"up":false}"#, false),
+            ("application/xml", "<status>Zurück in Kürze</status>\n", false),
+            ("text/plain", "\x01\0\0\0a frame that a copying tool has called text", true),
+        ] {
+            let headers = format!(
+                "content-type: {kind}\r\netag: \"1\"\r\nx-goog-generation: 1\r\n\
+                 last-modified: Fri, 02 Jan 1970 00:00:01 GMT\r\n"
+            );
+            let answer = provider.answer_with(200, &headers, body);
+            let (_, outcome) = tokio::join!(answer, provider.store.get("key", None));
+            assert_eq!(outcome.is_ok(), is_object, "{outcome:?} from {body}");
+        }
+    }
 }
 
 #[tokio::test]

@@ -290,12 +290,12 @@ async fn a_run_of_lost_objects_of_any_length_is_damage_for_every_sealer_without_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_run_of_forgotten_objects_shows_to_the_sealer_or_else_to_the_audit() {
-    for (survivor, is_within_reach) in [(32, true), (300, false)] {
+async fn a_run_of_forgotten_objects_shows_to_the_sealer_and_to_the_audit() {
+    for survivor in [32, 80, 300] {
         let mut writer = Writer::new(0).await;
         writer.write_many(survivor + 1).await;
         writer.roll_back(1..survivor).await;
-        assert_eq!(writer.seal(0).await, (vec![0], is_within_reach));
+        assert_eq!(writer.seal(0).await, (vec![0], true));
         let (node, window, log_buckets) = (LOG.node, LOG.window, Default::default());
         let finished = FinishedLog { node, window, log_buckets, end: BatchNo(1) };
         let loss = audit(&writer.buckets(), &finished, writer.steps.known().rings).await.unwrap();
@@ -356,19 +356,23 @@ async fn an_accepted_loss_stops_a_writer_that_is_beyond_the_gap_and_leaves_the_g
 
 #[tokio::test(start_paused = true)]
 async fn a_copy_ends_at_the_first_key_that_was_copied_too_early_unless_the_database_knows_better() {
-    for (stated, is_missing) in [(8, false), (8, true), (11, false), (11, true)] {
+    // The heartbeat of prefix 8 tells of the keys up to slot 55, so only later ones can have been missed.
+    let cases = [(10, 8, false), (60, 8, true), (10, 11, false), (10, 11, true), (10, 8, true)];
+    for (hole, stated, is_missing) in cases {
         let mut writer = Writer::shaped(TWO_OBJECTS, CARRY).await;
-        writer.write_many(150).await;
-        if is_missing {
-            writer.lose(10..13).await
-        } else {
-            writer.roll_back(10..60).await
-        }
+        writer.write_many(stated).await;
         let known = writer.witnessed(stated);
+        writer.write_many(150 - stated).await;
+        if is_missing {
+            writer.lose(hole..hole + 3).await
+        } else {
+            writer.roll_back(hole..hole + 50).await
+        }
         end_copied_wal(&writer.bucket, &RecoveryBudget::new(ROOMY), known.clone()).await;
+        let is_damaged = stated > hole || is_missing && hole < known.rings.ready[0].0;
         let (known, _) = add_stored_witnesses(&writer.bucket, &writer.buckets(), known).await;
         let found = finish(writer.recovery(ROOMY, known).await).await;
-        assert_eq!(found, ((0..10).collect(), stated > 10));
+        assert_eq!(found, ((0..hole).collect(), is_damaged), "{hole}, {stated}, {is_missing}");
     }
 }
 

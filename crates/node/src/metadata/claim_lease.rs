@@ -42,7 +42,8 @@ impl ClaimLease {
         self.renewal_wanted.notified().await
     }
 
-    /// Records that a GET, sent at this uptime or later, has found no claim after the database's.
+    /// Records that a GET, sent at this uptime or later, has found no claim after the database's, and another
+    /// has found that claim itself.
     pub(super) fn renew(&self, sent: Duration) {
         self.end.send_modify(|end| *end = (sent + CLAIM_LEASE).max(*end));
     }

@@ -170,10 +170,13 @@ impl BucketClaims {
     /// lease. Returns whether it had.
     async fn reclaim_if_superseded(&self, generation: Generation) -> bool {
         let sent = self.host.uptime();
-        let is_superseded = claim::is_superseded(&self.bucket, generation).await;
+        // An empty bucket has no later claim either, so a renewal must also find the node's own.
+        let may_renew = claim::is_in(&self.bucket, self.claim());
+        let (is_superseded, may_renew) =
+            join(claim::is_superseded(&self.bucket, generation), may_renew).await;
         if is_superseded {
             self.claim_bucket(Claimant::Running).await;
-        } else {
+        } else if may_renew {
             self.lease.renew(sent);
         }
         is_superseded

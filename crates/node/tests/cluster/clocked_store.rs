@@ -73,7 +73,10 @@ impl Store for ClockedStore {
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
-        self.inner.list(folder, keys).await
+        let mut listed = self.inner.list(folder, keys).await?;
+        let times = self.written_at.lock();
+        listed.iter_mut().for_each(|it| it.written_at = times.get(&it.key).copied());
+        Ok(listed)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

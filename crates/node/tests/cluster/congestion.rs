@@ -14,6 +14,7 @@ use futures::future::join_all;
 
 use crate::rig::{Rig, create, impatient, name, name_at, owns};
 use crate::short_store::{Limits, ShortStore};
+use crate::wal::{WalObject, wal_objects};
 
 const STREAMS: usize = 600;
 const APPENDS_PER_S: u32 = 500;
@@ -244,6 +245,42 @@ async fn a_failover_takes_under_ten_seconds_on_a_store_that_serves_few_requests(
         futures::join!(cluster.load_from(Requester::default(), requests(120), 20), kill);
     let slowest = short.latencies[short.latencies.len() - 1];
     assert!(slowest < Duration::from_secs(10) && short.refused == 0, "{slowest:?}");
+}
+
+/// What the writers send in each lull must not make the next stall worse.
+#[tokio::test(start_paused = true)]
+async fn a_store_that_stalls_again_and_again_gets_every_append() {
+    let cluster = Cluster::start(Floor::TwoObjects).await;
+    let stalls = async {
+        for _ in 0..4 {
+            for (limits, seconds) in [(Limits::default(), 2), (requests(100), 3)] {
+                *cluster.store.limits.lock() = limits;
+                cluster.rig.host.sleep(Duration::from_secs(seconds)).await;
+            }
+        }
+    };
+    let (stalled, ()) =
+        futures::join!(cluster.load_from(Requester::default(), Limits::default(), 20), stalls);
+    assert!(stalled.p99() < Duration::from_secs(5) && stalled.refused == 0, "{:?}", stalled.p99());
+    cluster.recovers().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_batch_has_two_copies_again_a_second_after_a_slow_spell() {
+    let cluster = Cluster::start(Floor::TwoObjects).await;
+    let spell = Limits { extra_latency: Duration::from_millis(600), ..Limits::default() };
+    cluster.load_from(Requester::default(), spell, 6).await;
+    cluster.load(Limits::default(), 1).await;
+    let before = wal_objects(&*cluster.rig.store).await;
+    cluster.load(Limits::default(), 3).await;
+    let objects = wal_objects(&*cluster.rig.store).await;
+    let copies = |of: &WalObject| {
+        objects.iter().filter(|it| it.node == of.node && it.batches.contains(&of.slot)).count()
+    };
+    let new =
+        Vec::from_iter(objects.iter().filter(|it| it.has_new_entries() && !before.contains(it)));
+    let alone = new.iter().filter(|it| copies(it) < 2).count();
+    assert!(new.len() > 100 && alone == 0, "{alone} of {} batches have one copy", new.len());
 }
 
 /// A burst of deletions can stall a store that serves few requests for seconds.

@@ -313,7 +313,8 @@ async fn an_idle_relay_has_the_new_claim_before_it_needs_it_for_a_handshake() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_idle_cluster_asks_the_store_for_the_next_claim_three_times_a_second_and_nothing_else() {
+async fn an_idle_cluster_asks_the_store_for_its_claim_and_the_next_three_times_a_second_and_nothing_else()
+ {
     let (rig, mut nodes) = (Rig::new(), Vec::new());
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
     for _ in 0..8 {
@@ -326,7 +327,7 @@ async fn an_idle_cluster_asks_the_store_for_the_next_claim_three_times_a_second_
     };
     let before = count();
     rig.host.sleep(Duration::from_secs(20)).await;
-    assert_eq!(count(), (before.0 + 60, before.1 + 60));
+    assert_eq!(count(), (before.0 + 120, before.1 + 120));
 }
 
 #[tokio::test(start_paused = true)]
@@ -614,4 +615,39 @@ async fn no_node_starts_after_a_killed_adopt_copy_until_that_has_been_run_again(
         copy.adopt(&copy, Adoption::Copies).await.unwrap();
         production.assert_served_by(&copy.start(1).await[0]).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_store_leads_to_an_empty_bucket_gives_no_stale_read_after_a_rebuild() {
+    let rig = Rig::new();
+    let faults = Faults::new(rig.store.clone(), rig.empty_beside().database);
+    let old = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    create(&old, &name(0)).await;
+    append(&old, &name(0), 0, "old").await;
+    rig.host.sleep(Duration::from_secs(20)).await;
+    let _peers_cut = rig.intercept(&old, "hidden");
+    faults.swap_store(rig.empty_beside().store);
+
+    try_rebuild(&rig, REPLACE).await.unwrap();
+    append(&rig.try_start().await.unwrap(), &name(0), 1, "new").await;
+    let read = rig.host.timeout(Duration::from_secs(20), read_all(&old, &name(0))).await;
+    assert_ne!(read, Some(Ok(vec!["old".to_owned()])), "a stale read");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_outlasts_a_notice_that_takes_the_place_of_every_claim() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let (proxy, claims) = (rig.empty_beside().store, rig.keys(keys::CLAIMS).await);
+    for generation in 0..5 {
+        let key = keys::claim(Generation(generation));
+        proxy.put(&key, vec!["Back soon".into()], Put::Overwrite).await.unwrap();
+    }
+    faults.divert(keys::CLAIMS, proxy);
+    rig.host.sleep(Duration::from_secs(3)).await;
+    faults.divert(keys::CLAIMS, rig.store.clone());
+    append(&node, &name(0), 0, "a").await;
+    rig.until_trimmed().await;
+    assert_eq!(rig.keys(keys::CLAIMS).await, claims);
 }

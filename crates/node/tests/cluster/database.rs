@@ -31,7 +31,7 @@ async fn neither_the_database_nor_a_start_grows_with_the_streams() {
         let (_relay, faults) = rig.start_faulty().await;
         let read_back = faults.calls("put marks/").remove(0).replace("put", "get");
         assert_eq!(faults.calls("get marks/"), [read_back]);
-        assert_eq!((faults.calls("get claims/").len(), faults.calls("get").len()), (5, 6));
+        assert_eq!((faults.calls("get claims/").len(), faults.calls("get").len()), (6, 7));
         (snapshot.end.0, snapshot.tables.iter().map(|row| row.table.len()).sum::<usize>())
     };
     let (few, many) = (footprint(500).await, footprint(10_000).await);

@@ -323,12 +323,23 @@ async fn a_checkpoint_is_not_committed_if_the_bucket_is_swapped_for_its_put_alon
     upload.caught(1).await;
     rig.host.sleep(Duration::from_millis(10)).await;
 
-    faults.divert("runs/", empty_store());
+    let before = faults.calls("").len();
+    faults.swap_store(empty_store());
     drop(upload);
     answer.caught(1).await;
-    faults.divert("runs/", rig.store.clone());
+    faults.swap_store(rig.store.clone());
+    let astray = faults.calls("").split_off(before);
     drop(answer);
-    rig.until_trimmed().await;
+    // A look for the claim can fall into the same instant, and a node that finds another bucket must stop.
+    tokio::select! {
+        biased;
+        fatal = node.stopped() => {
+            assert!(is_wrong_bucket(fatal));
+            assert!(astray.iter().any(|call| call.starts_with("get claims/")), "{astray:?}");
+            println!("stopped by {astray:?}");
+        }
+        () = rig.until_trimmed() => {}
+    }
     drop(node);
     assert_eq!(read_all(&rig.start(1).await[0], &name).await.unwrap(), ["paid"]);
 }

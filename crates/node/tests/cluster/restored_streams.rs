@@ -675,3 +675,20 @@ async fn a_copy_that_another_client_has_cut_short_accepts_no_offset_among_that_o
     append(node, &renamed(0), 0, "another client's").await;
     assert_eq!(accepted_up_to(node, renamed(0), end_of(node, name(0)).await).await, Some(1));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 273")]
+async fn a_restored_cluster_refuses_the_originals_offsets_from_after_the_backup() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    append(node, &name(0), 0, "the original's").await;
+    let saved = end_of(node, name(0)).await;
+
+    let (_rig, restored) = vault.restore(&backup).await;
+    append(&restored, &name(0), 0, "another").await;
+    let read = restored.call(name(0), Op::read(saved.into())).await;
+    assert!(read.is_err(), "bug 273: {read:?}");
+}

@@ -6,7 +6,8 @@ use std::time::Duration;
 use freshet_core::cluster::Command;
 use freshet_core::stream::Refusal;
 use freshet_node::Node;
-use freshet_storage::Put;
+use freshet_storage::{Put, StoreError};
+use futures::FutureExt;
 use futures::future::join_all;
 
 use crate::backups::Vault;
@@ -243,4 +244,90 @@ async fn a_recovery_finds_the_rings_that_a_writer_began_without_the_database_or_
     }
     drop(node);
     assert_eq!(read_after_failover(&rig).await.unwrap().len() as u64, records);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_every_key_is_noticed_however_soon_after_a_first_adoption_it_comes() {
+    let rig = Rig::new();
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let blanks = faults.hold("put log/");
+    let node = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    rig.until("the adoption", async || node.is_balanced()).await;
+    let _outage = faults.hold("sql");
+    drop(blanks);
+    create(&node, &name(0)).await;
+    drop(node);
+    rig.store.delete(&rig.keys("log/").await).await.unwrap();
+    let read = read_after_failover(&rig).await;
+    assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
+}
+
+/// The two objects of one append, whose writer dies at the answer. No heartbeat tells of it.
+async fn append_once_and_die(rig: &Rig, node: Node, faults: &Faults) -> [WalObject; 2] {
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let before = WalMark::now(&*rig.store, node.epoch().unwrap()).await;
+    std::mem::forget((faults.hold("sql"), faults.hold("put progress/")));
+    append(&node, &name(0), 0, "paid").await;
+    drop(node);
+    before.later_objects(&*rig.store).await.try_into().ok().expect("two objects")
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_waits_for_a_silent_key_that_has_the_only_copy_which_is_not_forgotten() {
+    for silent in [0, 1] {
+        let (rig, node, faults, first_lap) = start_second_lap().await;
+        let holders = append_once_and_die(&rig, node, &faults).await;
+        roll_back(&rig, &holders[1 - silent], &first_lap).await;
+        let faults = Faults::new(rig.store.clone(), rig.database.clone());
+        faults.fail_reads(&holders[silent].key, StoreError::Failed("500".to_owned()));
+        let new_owner = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+        assert_eq!(read_all(&new_owner, &name(0)).await, Err(Refusal::Unavailable));
+        faults.mend_reads();
+        assert_eq!(read_all(&new_owner, &name(0)).await.unwrap(), ["paid"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_key_that_holds_an_earlier_lap_does_not_hold_up_a_failover() {
+    for ahead in [1, 20] {
+        let (rig, node, faults, _) = start_second_lap().await;
+        let rings = node.map().rings(node.epoch().unwrap());
+        let [_, last] = append_once_and_die(&rig, node, &faults).await;
+        let earlier_slot = last.slot.0 + ahead - u64::from(rings.size());
+        let objects = wal_objects(&*rig.store).await;
+        let earlier = objects.iter().find(|it| it.slot.0 == earlier_slot).unwrap();
+        let faults = Faults::new(rig.store.clone(), rig.database.clone());
+        faults.fail_reads(&earlier.key, StoreError::Failed("500".to_owned()));
+        let new_owner = rig.try_start_with(faults.clone(), faults).await.unwrap();
+        assert_eq!(read_all(&new_owner, &name(0)).await.unwrap(), ["paid"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_of_forgotten_writes_of_any_length_stops_the_shards_before_they_are_served() {
+    for (is_second_lap, appends) in [(false, 40), (true, 40), (false, 900), (true, 400)] {
+        let (rig, node, faults, first_lap) = match is_second_lap {
+            true => start_second_lap().await,
+            false => start().map(|(rig, node, faults)| (rig, node, faults, Vec::new())).await,
+        };
+        let before = WalMark::now(&*rig.store, node.epoch().unwrap()).await;
+        let _silence = (faults.hold("sql"), faults.hold("put progress/"));
+        for counter in 0..appends {
+            append(&node, &name(0), counter, "paid").await;
+        }
+        drop(node);
+        let mut forgotten = before.later_objects(&*rig.store).await;
+        forgotten.pop();
+        for object in &forgotten {
+            match first_lap.iter().any(|it| it.key == object.key) {
+                true => roll_back(&rig, object, &first_lap).await,
+                false => object.harm(&*rig.store, Harm::Forgotten).await,
+            }
+        }
+        let faults = Faults::new(rig.store.clone(), rig.database.clone());
+        let new_owner = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+        let read = read_all(&new_owner, &name(0)).await;
+        assert!(matches!(read, Err(Refusal::Damaged(_))), "{appends}: {read:?}");
+        assert_eq!(faults.calls("sql finish"), [""; 0], "only the audit has found the loss");
+    }
 }

@@ -29,6 +29,8 @@ pub struct Limits {
     pub requests_per_s: Option<u32>,
     /// How long the GETs of one in eight WAL objects are stuck before they are served.
     pub log_gets_stuck_for: Option<Duration>,
+    /// What each request takes beyond the usual, however few there are.
+    pub extra_latency: Duration,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -72,7 +74,8 @@ impl ShortStore {
         });
         let _ = transferred.await;
         let latency = Duration::from_millis(30) + self.host.part_of(Duration::from_millis(120));
-        self.host.sleep(latency).await;
+        let extra = self.limits.lock().extra_latency;
+        self.host.sleep(latency + extra).await;
     }
 
     /// How long until one more request has been served, if the store serves one at a time.

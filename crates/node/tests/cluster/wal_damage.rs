@@ -1069,3 +1069,30 @@ async fn a_fork_whose_source_is_gone_is_restored_with_what_it_inherits_from_furt
     let copy = StreamName::new(&revived.as_str().replace("streams/", "again/")).unwrap();
     assert_eq!(history(&node, &copy).await, history(&node, &revived).await);
 }
+
+/// The writer is paused with both of its objects stored. The store forgets them, and the recovery fences their keys.
+/// The writer has the same answers on their way as one whose objects were kept, and recovered.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 25")]
+async fn a_writer_that_wakes_up_acknowledges_nothing_of_which_both_copies_were_forgotten() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let before = WalMark::now(&*rig.store, node.epoch().unwrap()).await;
+    let _cut_off = (faults.hold("sql"), faults.hold("get seals/"), rig.intercept(&node, "hidden"));
+    let pause = faults.hold_answers("put log/");
+    let fail_over = async {
+        rig.host.sleep(Duration::from_millis(50)).await;
+        let hedges = faults.hold("put log/");
+        before.harm_later_objects(&*rig.store, Harm::Forgotten).await;
+        rig.seal(node.epoch().unwrap()).await;
+        let new_owner = rig.try_start().await.unwrap();
+        assert_eq!(read_all(&new_owner, &name(0)).await, Ok(Vec::new()));
+        drop(pause);
+        (new_owner, hedges)
+    };
+    let (answer, _running) = tokio::join!(node.call(name(0), stamped(0, "paid")), fail_over);
+    assert!(answer.is_err(), "bug 25: {answer:?}");
+}

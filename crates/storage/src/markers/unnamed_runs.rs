@@ -26,7 +26,7 @@ pub struct UnnamedRuns {
 impl UnnamedRuns {
     /// Reads the labels of the run objects that the `known` roots do not name.
     pub async fn read(bucket: &RetryingStore, known: &Roots) -> Self {
-        let read = async |ListedObject { key, bytes }| {
+        let read = async |ListedObject { key, bytes, .. }| {
             let object = keys::parse_run_object(&key).filter(|&it| bytes > 0 && !known.name(it))?;
             let last = bytes.saturating_sub(LABEL_BYTES)..bytes;
             let last = bucket.try_get_range(&key, last.end - last.start, Some(last)).await;

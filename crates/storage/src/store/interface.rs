@@ -142,6 +142,8 @@ pub struct Tagged {
 pub struct ListedObject {
     pub key: String,
     pub bytes: u64,
+    /// By the store's own clock, and perhaps only to the second. `None` if the store does not say.
+    pub written_at: Option<Timestamp>,
 }
 
 /// Why one attempt at a request did not succeed.

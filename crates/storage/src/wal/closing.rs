@@ -4,8 +4,9 @@ use freshet_core::BatchNo;
 use futures::{StreamExt, stream};
 
 use super::earlier::parse_receipt;
+use super::known_log::KnownLog;
 use super::object::fence_body;
-use super::reader::{KnownLog, WalReader};
+use super::reader::WalReader;
 use super::sealer::{ReadPurpose, slots};
 use super::survey::{PARALLEL_KEYS, WalSurvey, written_slots};
 use super::visit::{KeyAnswer, SMALLEST_READ, SlotKey};
@@ -37,8 +38,9 @@ pub async fn fence_all_keys(buckets: &WalBuckets, log: WalKeys, trim: BatchNo) {
 /// Makes the copy of a running WAL, in the main `store`, end at the first batch that it lacks.
 ///
 /// A bucket is not copied at one moment. A key that was copied early may hold an earlier lap, or be missing,
-/// while one that was copied late tells of batches beyond it. That is no loss, unless it lies before the
-/// prefix that is `known` from the copy of the database, which was made first. Such a gap is left to show.
+/// while one that was copied late tells of batches beyond it. That is no loss, unless it contradicts what is
+/// `known` from the copy of the database, which was made first. So a gap is left to show if it lies before the
+/// known prefix, or if the copy lacks keys there that the writer had made by then.
 pub async fn end_copied_wal(store: &RetryingStore, budget: &RecoveryBudget, known: KnownLog) {
     let (buckets, log) = (WalBuckets::main(store), known.log);
     if known.rings.is_earlier() {
@@ -65,10 +67,16 @@ pub async fn end_copied_wal(store: &RetryingStore, budget: &RecoveryBudget, know
             }
         };
         let listed = store.list_all(&log.folder()).await;
-        let window = slots(end..end + u64::from(log.window));
-        let mut missing =
-            Vec::from_iter(window.filter_map(|it| Some(log.key(reader.rings().key(it)?))));
-        missing.retain(|key| !listed.iter().any(|listed| listed.key == *key));
+        let missing_before = |limit: BatchNo| {
+            let window = slots(end..limit.min(end + u64::from(log.window)));
+            let keys = window.filter_map(|it| Some(log.key(reader.rings().key(it)?)));
+            Vec::from_iter(keys.filter(|key| !listed.iter().any(|listed| listed.key == *key)))
+        };
+        let lost = missing_before(known.rings.ready[0]);
+        if lost.len() > usize::from(known.rings.has_two_objects) {
+            return;
+        }
+        let missing = missing_before(BatchNo(u64::MAX));
         let later = written_slots(store, listed).await.split_off(&end).into_values();
         let fences = Vec::from_iter(later.chain(missing).map(fence_if_later));
         stream::iter(fences).buffer_unordered(PARALLEL_KEYS).count().await;

@@ -13,6 +13,8 @@ mod budget;
 mod closing;
 mod earlier;
 mod gap_report;
+mod known_log;
+mod listing;
 mod log_stores;
 mod notice;
 mod object;
@@ -31,6 +33,7 @@ pub use budget::RecoveryBudget;
 pub use closing::{end_copied_wal, fence_all_keys};
 pub(crate) use earlier::parse_receipt;
 pub use gap_report::{GapReport, add_stored_witnesses};
+pub use known_log::KnownLog;
 pub use log_stores::{LogFolder, LogStores, StoreOpener};
 pub use notice::{has_seal_notice, post_seal_notice};
 pub use object::{
@@ -39,7 +42,7 @@ pub use object::{
 };
 pub use progress::{ProgressReport, REPORT_KEYS, UncommittedCheckpoint};
 pub use protocol::{CutSlot, PendingBatch, WalShape, WriterProtocol};
-pub use reader::{BatchRange, KnownLog, WalReader};
+pub use reader::{BatchRange, WalReader};
 pub use ring_store::{Landing, RingStore};
 pub use sealer::{Awaited, KeyAction, KeyFinding, KeyRequest, ReadPurpose, Sealer, WalEnding};
 pub(crate) use survey::latest_adoptions;

@@ -8,23 +8,29 @@
 //! There are no rounds: a key is fenced as soon as it has been read, so a slow request holds up no other.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::BatchNo;
-use freshet_core::cluster::{FinishedLog, Rings, WalGap};
+use freshet_core::cluster::{Rings, WalGap};
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::{Entry, renew_replayed};
 use freshet_host::{Event, Instant, Task, ThreadPool};
+use futures::FutureExt;
+use futures::future::Shared;
 use futures::stream::FuturesUnordered;
 use tokio::sync::mpsc;
 
 use super::WalBuckets;
 use super::budget::{RecoveryBudget, RecoveryReservation};
+use super::known_log::KnownLog;
+use super::listing::WalListing;
 use super::object::decode_batch;
 use super::sealer::{Awaited, KeyAction, KeyFinding, KeyRequest, ReadPurpose, Sealer, WalEnding};
+use super::survey::WalSurvey;
 use super::visit::{KeyAnswer, SMALLEST_READ, SlotKey};
 use crate::keys::WalKeys;
-use crate::{Tag, Unreadable, timing};
+use crate::{StorePriority, Tag, Unreadable, timing};
 
 /// How many slots beyond the final window are read. With that window they cover the writer's
 /// [reach](WalKeys::reach).
@@ -35,34 +41,6 @@ const LARGEST_FIRST_READ: u64 = 2 << 20;
 const LARGEST_READ_AHEAD: u64 = 64 << 10;
 /// First reads share the free memory with at least so many others, since more will follow them.
 const LEAST_SHARERS: usize = 32;
-
-/// What is known of a WAL before it is read.
-#[derive(Clone, Debug)]
-pub struct KnownLog {
-    pub log: WalKeys,
-    /// The batch to begin with. Every one before it is in a checkpoint, or is not wanted.
-    pub trim: BatchNo,
-    /// The highest prefix that the writer has told a witness. The WAL cannot end before it.
-    pub stated: BatchNo,
-    /// Those that the writer has named with either.
-    pub rings: Rings,
-}
-
-impl KnownLog {
-    /// A recovered WAL, `from` one of its batches on, with the `rings` that the cluster map names.
-    pub fn finished(finished: &FinishedLog, rings: Rings, from: BatchNo) -> Self {
-        let FinishedLog { node, window, ref log_buckets, end } = *finished;
-        let rings = rings.with_committed(end, window, log_buckets.len());
-        Self { log: WalKeys { node, window }, trim: from, stated: end, rings }
-    }
-
-    /// Adds what one more witness tells.
-    pub fn witnessed(mut self, stated: BatchNo, rings: &Rings) -> Self {
-        self.stated = self.stated.max(stated);
-        self.rings.merge(rings);
-        self
-    }
-}
 
 /// Consecutive batches of a WAL, for one checkpoint.
 #[derive(Debug, PartialEq, Eq)]
@@ -80,6 +58,8 @@ pub struct WalReader {
     sealer: Sealer,
     buckets: WalBuckets,
     log: WalKeys,
+    /// The batch that the reading began with.
+    first: BatchNo,
     memory: RecoveryReservation,
     visits: BTreeMap<Place, Visit>,
     /// Each visit sends one answer, with its number. So their count bounds the queue.
@@ -99,6 +79,8 @@ pub struct WalReader {
     foreign_version: Option<u8>,
     /// Since when a conclusion has stood at this end, but for the answers that it can do without.
     concluded: Option<(BatchNo, Instant)>,
+    /// A seal's listing, until it has been compared with the end. It is empty if it was too slow.
+    listing: Option<Shared<Task<Arc<[WalListing]>>>>,
     has_fenced: bool,
     /// Whether a range has been handed out early, to be checkpointed while the fences go in.
     has_cut_early: bool,
@@ -138,6 +120,7 @@ impl WalReader {
         purpose: ReadPurpose,
     ) -> Self {
         let (answer_sender, answers) = mpsc::unbounded_channel();
+        let has_listing = purpose == ReadPurpose::Seal && !rings.is_earlier();
         let mut reader = Self {
             sealer: Sealer::new(
                 purpose,
@@ -150,6 +133,7 @@ impl WalReader {
             ),
             buckets: buckets.clone(),
             log,
+            first: trim,
             memory: budget.reserve().await,
             visits: BTreeMap::new(),
             answers,
@@ -162,6 +146,7 @@ impl WalReader {
             denials: BTreeMap::new(),
             foreign_version: None,
             concluded: None,
+            listing: has_listing.then(|| begin_listing(buckets, log).shared()),
             has_fenced: false,
             has_cut_early: false,
         };
@@ -248,17 +233,17 @@ impl WalReader {
     pub async fn advance(&mut self) -> bool {
         self.begin_visits();
         let host = self.buckets.host().clone();
-        let answer = match self.sealer.conclusion().map(|(_, awaited)| awaited) {
-            Some(Awaited::Nothing) => None,
-            Some(awaited) => {
-                let patience = match awaited {
-                    Awaited::SilentKey => timing::SILENT_KEY_PATIENCE,
-                    _ => timing::LOG_BUCKET_DOWN_AFTER,
-                };
+        let answer = match self.sealer.conclusion() {
+            Some((_, Awaited::Nothing)) => None,
+            Some((ending, awaited)) => {
                 self.concluded.take_if(|(end, _)| *end != self.sealer.end());
                 let (_, since) = *self.concluded.get_or_insert((self.sealer.end(), host.now()));
-                let left = patience.saturating_sub(host.now() - since);
-                host.timeout(left, self.answers.recv()).await.flatten()
+                let excused = self.until_excused(ending, awaited, since);
+                tokio::select! {
+                    biased;
+                    answer = self.answers.recv() => answer,
+                    () = excused => None,
+                }
             }
             None if self.visits.is_empty() => {
                 assert!(
@@ -274,12 +259,57 @@ impl WalReader {
             }
             None => self.answers.recv().await,
         };
-        let Some(answer) = answer else { return false };
+        let Some(answer) = answer else { return self.look_beyond_end().await };
         self.absorb(answer);
         if !self.absorb_ready() {
             self.begin_visits();
         }
         true
+    }
+
+    /// Returns once a conclusion, which has stood `since` then, can do without the `awaited` answers.
+    fn until_excused(
+        &self,
+        ending: WalEnding,
+        awaited: Awaited,
+        since: Instant,
+    ) -> impl Future<Output = ()> + use<> {
+        let (buckets, log) = (self.buckets.clone(), self.log);
+        let (patience, silent_key) = match awaited {
+            Awaited::SilentKey(slot) => (timing::SILENT_KEY_PATIENCE, self.rings().key(slot)),
+            _ => (timing::LOG_BUCKET_DOWN_AFTER, None),
+        };
+        async move {
+            buckets.host().sleep(since + patience - buckets.host().now()).await;
+            if let (WalEnding::Ends(_), Some(key)) = (ending, silent_key) {
+                let listings = WalListing::of_each_bucket(buckets, log).await;
+                if !listings.iter().all(|it| it.shows_unwritten(&log.key(key))) {
+                    std::future::pending().await
+                }
+            }
+        }
+    }
+
+    /// Surveys the WAL if its listing suggests that it goes on beyond the end that has been found. Returns
+    /// whether it did.
+    async fn look_beyond_end(&mut self) -> bool {
+        let (Some((WalEnding::Ends(end), _)), Some(listing)) =
+            (self.sealer.conclusion(), self.listing.clone())
+        else {
+            return false;
+        };
+        let read = self.first..end + u64::from(self.log.window) + LOOK_AHEAD;
+        let listings = listing.await;
+        let is_suspect =
+            listings.iter().any(|it| it.may_go_beyond(self.rings(), read.clone(), end));
+        if is_suspect {
+            let known =
+                KnownLog { log: self.log, trim: end, stated: end, rings: self.rings().clone() };
+            let survey = WalSurvey::of(&self.buckets, &known, StorePriority::Recovery).await;
+            self.sealer.witnessed(survey.stated, &survey.rings);
+        }
+        self.listing = None;
+        is_suspect
     }
 
     /// The end of the WAL, or else what is wrong with it. Ask when there are no more batches.
@@ -521,4 +551,13 @@ impl WalReader {
         };
         self.batches.insert(batch, buffered);
     }
+}
+
+/// Lists a WAL beside its first reads. A listing may be slow on a healthy store, and is then left to the audit.
+fn begin_listing(buckets: &WalBuckets, log: WalKeys) -> Task<Arc<[WalListing]>> {
+    let (host, listings) =
+        (buckets.host().clone(), WalListing::of_each_bucket(buckets.clone(), log));
+    buckets.host().spawn(ThreadPool::Store, async move {
+        host.timeout(timing::WAL_LISTING_PATIENCE, listings).await.unwrap_or_default().into()
+    })
 }

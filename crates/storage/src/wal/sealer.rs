@@ -29,7 +29,7 @@
 //! | The next batch | The final window | Conclusion |
 //! |---|---|---|
 //! | Is the end | Has only written and closed slots | The WAL ends there. |
-//! | Is the end | Has one hole or silent slot, and the writer waits for two objects | The same: the other object would have shown. |
+//! | Is the end | Has one hole, or one [silent slot](Awaited::SilentKey) that is known to be unwritten, and the writer waits for two objects | The same: the other object would have shown. |
 //! | Is the end | Has more holes than that | A gap: they may have held it. |
 //! | Lies before a stated prefix, and was looked for since | | A gap. |
 //!
@@ -111,8 +111,9 @@ pub enum Awaited {
     Nothing,
     /// Those to the last of several buckets, or for slots beyond the final window.
     Stragglers,
-    /// The one for a slot of the final window, which is excused like a hole.
-    SilentKey,
+    /// The one for this slot of the final window. It may hold the only copy that the store has not
+    /// forgotten, so an end needs some other proof that the key lacks the slot's object.
+    SilentKey(BatchNo),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -289,8 +290,13 @@ impl Sealer {
             self.forget_slot(slot);
             self.written.insert(slot);
         }
-        self.rings.merge(&rings);
         self.batches.extend(batches.into_iter().filter(|&batch| batch >= self.next));
+        self.witnessed(stated, &rings);
+    }
+
+    /// Takes a prefix that the writer has stated, and the rings that it has named with that.
+    pub fn witnessed(&mut self, stated: BatchNo, rings: &Rings) {
+        self.rings.merge(rings);
         self.stated = self.stated.max(stated);
         self.end = self.end.max(stated);
         while self.batches.contains(&self.end) {
@@ -320,8 +326,9 @@ impl Sealer {
         };
 
         let is_unsettled = |slot| (0..self.buckets).any(|bucket| self.is_pending(slot, bucket));
-        let awaited = if silent > 0 {
-            Awaited::SilentKey
+        let is_silent = |&slot: &BatchNo| self.status(slot) == SlotStatus::Silent;
+        let awaited = if let Some(slot) = slots(self.final_window()).find(is_silent) {
+            Awaited::SilentKey(slot)
         } else if self.wanted_slots().filter(|&slot| self.is_decisive(slot)).any(is_unsettled) {
             Awaited::Stragglers
         } else {

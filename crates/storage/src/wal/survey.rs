@@ -2,7 +2,7 @@
 //!
 //! A [`Sealer`](super::Sealer) looks only a little beyond the end that it finds, so a long run of writes
 //! that the store has forgotten can pass for that end. A survey finds whatever lies further on. It costs a
-//! GET for each key, and listings can be slow, so an ordinary failover leaves it to the [`audit`].
+//! GET for each key, so a failover makes one only if [its listing](super::listing) gives cause. The [`audit`] always does.
 
 use std::collections::BTreeMap;
 
@@ -13,8 +13,8 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 
 use super::earlier::{self, parse_receipt};
+use super::known_log::KnownLog;
 use super::object::{BLANK_BYTES, FENCE_BYTES, Preamble, WalHeader, WalObjectKind};
-use super::reader::KnownLog;
 use super::visit::{SMALLEST_READ, SlotKey};
 use super::{WalBucket, WalBuckets};
 use crate::keys::{self, WalKeys};
@@ -119,7 +119,7 @@ pub(super) async fn written_slots(
     store: &RetryingStore,
     listed: Vec<ListedObject>,
 ) -> BTreeMap<BatchNo, String> {
-    let slot_of = async |ListedObject { key, bytes }| {
+    let slot_of = async |ListedObject { key, bytes, .. }| {
         if let Some((_, slot)) = WalKeys::parse_slot(&key) {
             return (bytes > 0).then_some((slot, key));
         } else if [BLANK_BYTES, FENCE_BYTES].contains(&bytes) {

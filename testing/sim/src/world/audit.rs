@@ -25,6 +25,8 @@ use super::stale::StaleAudit;
 /// What the store and the database hold.
 pub struct Audit {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
+    /// The second of each key's last PUT, for listings.
+    pub written_at: Mutex<BTreeMap<String, freshet_core::Timestamp>>,
     pub memory: MemoryDatabase,
     /// Without one, the store tells no time, like a directory.
     pub store_clock: OnceLock<Clock>,
@@ -53,6 +55,7 @@ impl Audit {
         let state = State { roots: Some(RootAudit::default()), ..State::default() };
         Arc::new(Self {
             objects: Mutex::default(),
+            written_at: Mutex::default(),
             memory,
             store_clock: OnceLock::new(),
             state: state.into(),

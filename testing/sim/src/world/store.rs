@@ -123,6 +123,7 @@ fn apply_put(
     if let Some(current) = &current {
         audit.removing(key, current, false);
     }
+    audit.written_at.lock().insert(key.to_owned(), Timestamp(executor::now().as_secs() * 1000));
     let can_tear = !(current.is_some() && *mode == Put::Overwrite) && body.len() > 1;
     if can_tear && dice::befalls(mishaps.torn, Fault::TornUpload) {
         audit.objects.lock().insert(key.to_owned(), body.slice(..1 + dice::below(body.len() - 1)));
@@ -192,6 +193,7 @@ impl Store for RetryingStore {
                 let listed = |(key, body): (&String, &Bytes)| ListedObject {
                     key: key[prefix_bytes..].to_owned(),
                     bytes: body.len() as u64,
+                    written_at: audit.written_at.lock().get(key).copied(),
                 };
                 Ok(found.take(most).map(listed).collect::<Vec<_>>())
             };
@@ -216,6 +218,7 @@ impl Store for RetryingStore {
                 let removed = audit.objects.lock().remove(&key);
                 if let Some(old) = removed {
                     tracing::trace!(key, "deleted");
+                    audit.written_at.lock().remove(&key);
                     audit.removing(&key, &old, true);
                     audit.changed(&key);
                 }

@@ -53,7 +53,9 @@ impl ProgressReporter {
             return self.last.serial < self.clean_at;
         }
         let reported_end = self.last.checkpoints.last().map(|it| it.batches.end);
-        self.wal.durable() > self.last.durable || self.checkpointer.uncommitted_end() > reported_end
+        self.wal.rings.lacks_witness()
+            || self.wal.durable() > self.last.durable
+            || self.checkpointer.uncommitted_end() > reported_end
     }
 
     async fn report(&mut self) {
@@ -63,9 +65,12 @@ impl ProgressReporter {
         if !checkpoints.is_empty() {
             self.clean_at = serial + REPORT_KEYS;
         }
-        let durable = self.wal.durable();
+        let (durable, tells_of_first_keys) = (self.wal.durable(), self.wal.rings.lacks_witness());
         self.last =
             ProgressReport { serial, durable, checkpoints, rings: self.wal.rings.current() };
         self.last.save(&self.context.bucket, self.wal.keys.node).await;
+        if tells_of_first_keys {
+            self.wal.rings.note_witnessed();
+        }
     }
 }

@@ -32,14 +32,16 @@ impl RingUpkeep {
     }
 
     /// Tells the database and a marker that the first keys exist, unless the first adoption could say so
-    /// already. From then on the loss of the whole WAL cannot pass for a WAL that was never begun.
+    /// already. The WAL's first slot waits for the database, or else for a progress report.
     async fn announce_keys(&self) {
         let mut sets = self.shards.subscribe();
         while sets.borrow_and_update().shards.is_empty() {
             sets.changed().await;
         }
         self.rings.until_ready().await;
-        if self.committer.lock().await.name_rings(|| self.rings.current()).await {
+        let is_news = self.committer.lock().await.name_rings(|| self.rings.current()).await;
+        self.rings.note_witnessed();
+        if is_news {
             self.gc.save_marker().await;
         }
     }

@@ -111,7 +111,8 @@ impl CommitGuard<'_> {
     /// made. Returns whether it did. This must precede each commit that moves the trim point.
     pub async fn name_rings(&mut self, current: impl FnOnce() -> Rings) -> bool {
         let rings = current();
-        let begun = |rings: &Rings| rings.ready.map(|ready| ready > BatchNo(0));
+        let window = BatchNo(self.committer.context.config.tuning.window.into());
+        let begun = |rings: &Rings| rings.ready.map(|ready| ready > window);
         let is_alike = |it: &Rings| it.firsts() == rings.firsts() && begun(it) == begun(&rings);
         if self.committer.named_rings.lock().as_ref().is_some_and(is_alike) {
             return false;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -46,6 +47,8 @@ pub(crate) struct WalRings {
     milestones: watch::Sender<RingMilestones>,
     /// A node that has never been about to own a shard has no keys.
     is_wanted: watch::Sender<bool>,
+    /// Whether the database or a progress report has been told that the first keys exist.
+    is_witnessed: AtomicBool,
     /// For each bucket, when it was asked for the oldest key that it is still making.
     making_since: Mutex<Vec<Option<Instant>>>,
     /// The writer cuts batches, if only empty ones, until those before this one are durable.
@@ -87,6 +90,7 @@ impl WalRings {
             keys_wanted: watch::Sender::default(),
             milestones: watch::Sender::default(),
             is_wanted: watch::Sender::default(),
+            is_witnessed: AtomicBool::new(false),
             fill_until: Mutex::default(),
             unblocked: Notify::new(),
             adoptions: Adoptions::encode(&[]).into(),
@@ -130,6 +134,23 @@ impl WalRings {
     /// Waits until the writer has the keys for its next slot.
     pub async fn until_ready(&self) {
         until(&self.milestones, |it| it.has_keys.then_some(())).await
+    }
+
+    /// Whether the next slot may be cut. The first waits until a witness knows that its keys exist. Otherwise
+    /// a WAL that had lost every key would pass for one that was never begun.
+    pub(super) fn may_cut(&self) -> bool {
+        self.is_witnessed.load(Relaxed) && self.read(WriterProtocol::may_cut)
+    }
+
+    /// Whether the first keys exist, and no witness knows that yet.
+    pub fn lacks_witness(&self) -> bool {
+        !self.is_witnessed.load(Relaxed) && self.read(WriterProtocol::has_keys)
+    }
+
+    /// Notes that a witness has been told of the rings as they were once the first keys existed.
+    pub fn note_witnessed(&self) {
+        self.is_witnessed.store(true, Relaxed);
+        self.unblocked.notify_one();
     }
 
     /// Puts blanks into new keys as they are chosen. Each bucket goes at its own pace.

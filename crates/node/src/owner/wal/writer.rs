@@ -254,7 +254,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
     /// started yet.
     fn next_cut(&self, conditions: &WriterConditions) -> Option<(Instant, CutReason)> {
         let rings = &self.wal.rings;
-        if !rings.read(WriterProtocol::may_cut) {
+        if !rings.may_cut() {
             return None;
         }
         let scheduled = self.schedule.next_cut;

@@ -6,6 +6,9 @@
 use http::Method;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
+use object_store::{Attribute, Attributes};
+
+use crate::StoreError;
 
 /// The ends of the listings of S3 and Google, and of Azure.
 const ENDS_OF_LISTINGS: [&[u8]; 2] = [b"ListBucketResult>", b"EnumerationResults>"];
@@ -61,6 +64,21 @@ pub async fn unless_foreign(
         return Err(foreign("no confirmation of an upload"));
     }
     Ok(HttpResponse::from_parts(head, body.into()))
+}
+
+/// Refuses the answer to a read from an object's first byte on, if it is text and says so. Neither sign is
+/// enough alone: a tool that copies a bucket may give an object any type, and damage may take any form.
+pub fn unless_notice(attributes: &Attributes, body: &[u8]) -> Result<(), StoreError> {
+    let kind = attributes.get(&Attribute::ContentType);
+    let is_binary = |byte: &u8| byte.is_ascii_control() && !byte.is_ascii_whitespace();
+    // A torn upload may be one byte, which can be any.
+    if kind.is_some_and(|it| !it.contains("octet-stream"))
+        && body.len() > 1
+        && !body.iter().any(is_binary)
+    {
+        return Err(StoreError::Failed(foreign("text").to_string()));
+    }
+    Ok(())
 }
 
 fn foreign(what: &str) -> HttpError {

@@ -22,7 +22,10 @@ use object_store::azure::MicrosoftAzureBuilder;
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::memory::InMemory;
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload};
+use object_store::{
+    Attributes, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
+    PutPayload,
+};
 use tokio::runtime::Handle;
 
 use self::old_versions::{VersionListing, VersionSearch};
@@ -111,6 +114,12 @@ impl ObjectStoreBackend {
     }
 }
 
+/// The client gives the Unix epoch if the store has named no time.
+fn time_of(object: &ObjectMeta) -> Option<Timestamp> {
+    let millis = u64::try_from(object.last_modified.timestamp_millis()).ok();
+    millis.filter(|&millis| millis > 0).map(Timestamp)
+}
+
 #[async_trait]
 impl Store for ObjectStoreBackend {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
@@ -146,13 +155,18 @@ impl Store for ObjectStoreBackend {
                     if !errors::is_throttling(&error) =>
                 {
                     let object = objects.head(&path).await.ok().filter(|it| it.size <= start);
-                    Ok((object.ok_or(error)?, Bytes::new()))
+                    Ok((object.ok_or(error)?, Attributes::new(), Bytes::new()))
                 }
                 (Err(error), _) => Err(error),
-                (Ok(found), _) => Ok((found.meta.clone(), found.bytes().await?)),
+                (Ok(found), _) => {
+                    Ok((found.meta.clone(), found.attributes.clone(), found.bytes().await?))
+                }
             }
         };
-        let (object, body) = self.run(get.map_err(errors::of_request)).await?;
+        let (object, attributes, body) = self.run(get.map_err(errors::of_request)).await?;
+        if start.unwrap_or(0) == 0 {
+            answers::unless_notice(&attributes, &body)?;
+        }
         let tag = self.tags.of_answer(object.e_tag, object.version)?;
         Ok(Tagged { body, size: object.size, tag })
     }
@@ -176,7 +190,11 @@ impl Store for ObjectStoreBackend {
         let start = keys.start.to_owned();
         let end = keys.end.to_owned();
         let found = found
-            .map_ok(|object| ListedObject { key: object.location.into(), bytes: object.size })
+            .map_ok(|object| ListedObject {
+                written_at: time_of(&object),
+                key: object.location.into(),
+                bytes: object.size,
+            })
             .try_take_while(move |listed| {
                 future::ok(stop_at.as_ref().is_none_or(|it| listed.key < *it))
             })
@@ -200,10 +218,7 @@ impl Store for ObjectStoreBackend {
                 found => found,
             }
         };
-        let object = self.run(head.map_err(errors::of_request)).await?;
-        // The client gives the Unix epoch if the store has named no time.
-        let millis = u64::try_from(object.last_modified.timestamp_millis()).ok();
-        Ok(millis.filter(|&millis| millis > 0).map(Timestamp))
+        Ok(time_of(&self.run(head.map_err(errors::of_request)).await?))
     }
 
     async fn date(&self, key: &str) -> Result<Option<Timestamp>, StoreError> {

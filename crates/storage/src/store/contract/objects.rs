@@ -60,7 +60,11 @@ pub async fn ranges(scratch: &ScratchSpace) -> Result<String, BrokenRule> {
 /// A listing has exactly the objects between its two keys, in order and with their sizes.
 pub async fn listing(scratch: &ScratchSpace) -> Result<String, BrokenRule> {
     let key = |number: usize| scratch.key(format_args!("list-{number:04}"));
-    let object = |number: usize| ListedObject { key: key(number), bytes: number as u64 % 3 };
+    let object = |number: usize| ListedObject {
+        key: key(number),
+        bytes: number as u64 % 3,
+        written_at: None,
+    };
     let objects = Vec::from_iter((0..LISTED_OBJECTS).map(object));
     let put = async |object: &ListedObject| {
         scratch.put(&object.key, &scratch.random_bytes(object.bytes as usize)).await
@@ -68,12 +72,16 @@ pub async fn listing(scratch: &ScratchSpace) -> Result<String, BrokenRule> {
     // They are written backwards, in case the store lists in the order of writing.
     concurrently(objects.iter().rev().map(put)).await?;
 
-    let all = scratch.list(&scratch.key("list-"), &key(LISTED_OBJECTS)).await?;
+    let untimed = |mut listed: Vec<ListedObject>| {
+        listed.iter_mut().for_each(|object| object.written_at = None);
+        listed
+    };
+    let all = untimed(scratch.list(&scratch.key("list-"), &key(LISTED_OBJECTS)).await?);
     let otherwise = format!("{LISTED_OBJECTS} new objects were listed wrongly, as {}", all.len());
     require(all == objects, otherwise)?;
-    let some = scratch.list(&key(500), &key(600)).await?;
+    let some = untimed(scratch.list(&key(500), &key(600)).await?);
     require(some == objects[501..600], "the objects between two keys were listed wrongly")?;
-    let page = scratch.list_first(&key(500), 99).await?;
+    let page = untimed(scratch.list_first(&key(500), 99).await?);
     require(page == some, "the first objects after a key were listed wrongly")?;
     Ok(format!("{LISTED_OBJECTS} new objects are listed at once, and from any key"))
 }

@@ -16,9 +16,11 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use freshet_core::Timestamp;
 use tokio::runtime::Handle;
 
 use self::missing::unless_missing;
@@ -117,9 +119,9 @@ impl DirectoryFiles {
                 found.extend(self.list(&format!("{key}/"), keys.start..end, limit)?);
             } else if keys.start < key.as_str()
                 && key.as_str() < end
-                && let Some(bytes) = listed_size(folder, &entry)?
+                && let Some(listed) = describe(folder, key, &entry)?
             {
-                found.push(ListedObject { key, bytes });
+                found.push(listed);
             }
             while found.len() > limit {
                 found.pop();
@@ -159,11 +161,13 @@ fn sync_folder(folder: &Path) -> io::Result<()> {
 ///
 /// A listing of the progress markers must have each marker or the one that replaces it, and needs no
 /// sizes. The names alone are read in one system call, and so at one moment.
-fn listed_size(folder: &str, entry: &fs::DirEntry) -> io::Result<Option<u64>> {
+fn describe(folder: &str, key: String, entry: &fs::DirEntry) -> io::Result<Option<ListedObject>> {
     if folder == keys::MARKERS {
-        return Ok(Some(0));
+        return Ok(Some(ListedObject { key, bytes: 0, written_at: None }));
     }
-    Ok(unless_missing(entry.metadata())?.map(|file| file.len()))
+    let Some(file) = unless_missing(entry.metadata())? else { return Ok(None) };
+    let written_at = file.modified()?.duration_since(UNIX_EPOCH).ok().map(|it| Timestamp(0) + it);
+    Ok(Some(ListedObject { key, bytes: file.len(), written_at }))
 }
 
 #[async_trait]

@@ -82,6 +82,7 @@ impl Store for CountingStore {
         let describe = |(key, body): (&String, &Bytes)| ListedObject {
             key: key.clone(),
             bytes: body.len() as u64,
+            written_at: None,
         };
         let listed = Vec::from_iter(found.map(describe));
         let mut usage = self.usage.lock();

@@ -4,6 +4,10 @@
 //! the rate of appends, and does not grow when the store slows down. The limit is halved on
 //! congestion, and grows back with the cube of the time since, as CUBIC's window does: it stays low
 //! while a narrow store keeps cutting it, and is soon whole once that is over.
+//!
+//! A store that is slow for a while delays its requests just as a narrow one does, and a batch that is not
+//! carried has only one copy. So the first cuts after a calm are *undone* once PUTs are prompt again, as TCP
+//! undoes those of a spurious timeout. A store that is really narrow has the limit cut anew, and those cuts stand.
 
 use freshet_host::Instant;
 
@@ -14,14 +18,18 @@ use crate::timing;
 const USUAL_BATCHES: f64 = 4.0;
 
 #[derive(Default)]
-pub(super) struct CarryLimit(Option<LimitCut>);
+pub(super) struct CarryLimit {
+    cut: Option<LimitCut>,
+    /// Whether no cut has been undone since the last calm.
+    may_undo: bool,
+}
 
 impl CarryLimit {
     pub fn batches(&self, now: Instant) -> f64 {
         let growth = |cut: LimitCut| {
             USUAL_BATCHES * (now - cut.at).div_duration_f64(timing::CARRY_REGROWTH).powi(3)
         };
-        self.0.map_or(f64::INFINITY, |cut| cut.to + growth(cut))
+        self.cut.map_or(f64::INFINITY, |cut| cut.to + growth(cut))
     }
 
     /// From 0 while there is no carry, to 1 when there is as much as usual.
@@ -30,10 +38,18 @@ impl CarryLimit {
     }
 
     pub fn was_cut_recently(&self, now: Instant) -> bool {
-        self.0.is_some_and(|cut| cut.is_recent(now))
+        self.cut.is_some_and(|cut| cut.is_recent(now))
     }
 
     pub fn halve(&mut self, now: Instant) {
-        self.0 = Some(LimitCut { at: now, to: self.batches(now).min(USUAL_BATCHES) / 2.0 });
+        self.may_undo |= self.cut.is_none_or(|cut| now - cut.at > timing::CARRY_CALM);
+        self.cut = Some(LimitCut { at: now, to: self.batches(now).min(USUAL_BATCHES) / 2.0 });
+    }
+
+    /// Notes a round in which the log's PUTs were prompt.
+    pub fn note_prompt(&mut self, now: Instant) {
+        if self.batches(now) < 1.0 && std::mem::take(&mut self.may_undo) {
+            self.cut = self.cut.map(|cut| LimitCut { to: f64::INFINITY, ..cut });
+        }
     }
 }

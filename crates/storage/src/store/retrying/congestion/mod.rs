@@ -236,6 +236,11 @@ impl CongestionState {
         let is_congested = |priority| congested[priority as usize];
         let Some(most_important) = StorePriority::ALL.into_iter().find(|&it| is_congested(it))
         else {
+            if self.class(StorePriority::Log).signal.is_mostly_prompt()
+                && !self.is_log_backed_up(now)
+            {
+                self.carry.note_prompt(now);
+            }
             return false;
         };
         // Carry is given up first. The classes that appends wait for yield only once it is gone.

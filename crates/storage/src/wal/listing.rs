@@ -1,0 +1,77 @@
+//! What a listing tells of a WAL without any read: which keys hold objects, and which were written last.
+//!
+//! A [`Sealer`](super::Sealer) concludes from the keys that it reads. A listing is its second opinion on the two
+//! kinds of key that it does not read:
+//!
+//! | The key | The listing shows | The reader |
+//! |---|---|---|
+//! | Lies far beyond the end | An object that is newer than those at the end | Surveys the WAL, since the store may have forgotten the writes in between. |
+//! | Is in the final window, and does not answer | A blank, a fence or an earlier lap | Does without it. Otherwise it waits, since the store may have forgotten the other copy. |
+//!
+//! The times are the store's own, and are only compared with each other.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use freshet_core::cluster::Rings;
+use freshet_core::{BatchNo, Timestamp};
+
+use super::object::{BLANK_BYTES, FENCE_BYTES};
+use super::sealer::slots;
+use super::{WalBucket, WalBuckets};
+use crate::keys::WalKeys;
+use crate::{ListedObject, StorePriority, timing};
+
+/// How many windows of slots before the end may have been written in the same second as the end, which is
+/// all that a store's times can tell. A writer that is quicker still costs its sealer a survey.
+const WINDOWS_IN_A_SECOND: u64 = 8;
+
+/// The objects with batches that one bucket has of one WAL.
+pub(super) struct WalListing {
+    log: WalKeys,
+    objects: Vec<ListedObject>,
+}
+
+impl WalListing {
+    /// Lists a quorum of the buckets, and the last one too if it is prompt.
+    pub async fn of_each_bucket(buckets: WalBuckets, log: WalKeys) -> Vec<Self> {
+        let list = move |bucket: WalBucket| async move {
+            let store = bucket.store.with_priority(StorePriority::Recovery);
+            let mut objects = store.list_all_unless_deleted(&log.folder()).await;
+            objects.retain(|it| ![BLANK_BYTES, FENCE_BYTES].contains(&it.bytes));
+            Self { log, objects }
+        };
+        buckets.ask_all(timing::LAST_LOG_BUCKET_WAIT, list).await
+    }
+
+    /// Whether the writer may have gone on far beyond `end`: an object is no older than all of those in the
+    /// slots that the sealer has `read`.
+    pub fn may_go_beyond(&self, rings: &Rings, read: Range<BatchNo>, end: BatchNo) -> bool {
+        let keys_from = |first: BatchNo| {
+            let keys = slots(first..read.end).filter_map(|slot| rings.key(slot));
+            BTreeSet::from_iter(keys.map(|key| self.log.key(key)))
+        };
+        // In a small ring, the key of a slot just before the end is also that of one soon after it.
+        let second = u64::from(self.log.window) * WINDOWS_IN_A_SECOND;
+        let behind = second.min(u64::from(rings.size()).saturating_sub(second));
+        let last = keys_from(read.start);
+        let recent = keys_from(read.start.min(BatchNo(end.0.saturating_sub(behind))));
+        let ended_at = self.times().filter(|(key, _)| last.contains(*key)).map(|it| it.1).max();
+        self.times()
+            .any(|(key, at)| Some(at) > ended_at || Some(at) == ended_at && !recent.contains(key))
+    }
+
+    /// Whether `key`, which is that of a slot in the final window, lacks that slot's object.
+    ///
+    /// The object would have been cut once all slots up to a window before it were durable. So only the two
+    /// windows of slots around it can have been written later, and a key with more newer ones has an earlier lap.
+    pub fn shows_unwritten(&self, key: &str) -> bool {
+        let Some(object) = self.objects.iter().find(|it| it.key == key) else { return true };
+        let is_newer = |(_, at): &(&str, Timestamp)| object.written_at.is_some_and(|it| *at > it);
+        self.times().filter(is_newer).count() > 2 * usize::from(self.log.window)
+    }
+
+    fn times(&self) -> impl Iterator<Item = (&str, Timestamp)> {
+        self.objects.iter().filter_map(|it| Some((it.key.as_str(), it.written_at?)))
+    }
+}

@@ -1,0 +1,15 @@
+# Bug 277: batches had one copy for seconds after a slow spell
+
+**How it showed.** PUTs took 700 ms for 6 s, on a store with bandwidth to spare. For the next 6 to 8 s no batch of over 2 KiB was carried. The loss of one would have been reported, but a second copy would have prevented it.
+
+**The cause.** A slow store delays requests just as a narrow one does. So carry was halved in every round, and then grew back as slowly as a narrow store needs.
+
+| Option | |
+|---|---|
+| Always send the second copy | It halves what a narrow store can take. |
+| Raise the 2 KiB | That only moves the line. |
+| **Undo the cuts once PUTs are prompt, but only once between two calms of 18 s** | Built. A narrow store pays with one more bout of congestion at the start of a shortage. |
+
+**The test** is `every_batch_has_two_copies_again_a_second_after_a_slow_spell`.
+
+**What is left.** During the spell, and after a second one within 18 s, the store counts as short of bandwidth.

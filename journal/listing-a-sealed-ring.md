@@ -1,0 +1,44 @@
+# A listing beside the seal: bugs 7 and 276
+
+**The problem.** A sealer concludes from the keys that it reads. Two losses hid in keys that it does not read:
+
+- **Bug 7.** The store forgets 64 or more writes in a row, keeps a later one, and no heartbeat or report tells of them. The shards were served without those records until the audit.
+- **Bug 276.** The store forgets one copy of a batch, and the key with the other does not answer for 3 s. That key was excused like a lost one, and the batch was dropped without a report.
+  One forgotten write thus lost an acknowledged record, which the rings promise that it does not.
+
+## The options
+
+| For bug 7 | Cost to a failover | Finds |
+|---|---|---|
+| A survey before each commit | Up to 1,382 GETs, in 11 round trips, and a listing that may take half a minute | All |
+| Reading every key that the writer had chosen | 68 more GETs | Runs of up to 2.6 s |
+| Reading every 16th key | 86 more GETs | Not the likeliest case, in which the writer dies just after the store has stopped forgetting |
+| A survey if the last heartbeat is old | A survey after every pause or cut | All, if the writer keeps its usual pace |
+| **A listing beside the reads, and a survey if it shows a newer object than those at the end** | One listing of two pages, beside the reads and the fences | All, if the listing comes within 1 s |
+
+| For bug 276 | |
+|---|---|
+| Wait for every key | Safe, and less code. But an unused key that keeps failing would hold up the failover for ever, which was [bug 56](bug-56-shards-that-stayed-away.md). |
+| Let the audit read the key later | It cannot tell an acknowledged batch from one that had a single copy. |
+| Excuse the key if a listing gives it a blank's size | That works only in a ring's first lap. |
+| **Excuse it if a listing shows a blank, a fence, or an object older than 64 others** | Built. Only an earlier lap can be that old. |
+
+These figures are counts from the code. Nothing was timed. So listings now give each object's time, and `wal/listing.rs` has both rules.
+
+## What failed
+
+A store's times are whole seconds, so the 256 slots before the end may tie with it. They were first passed over whatever the ring's size. In a ring of 182 keys that hid every survivor.
+
+## The tests
+
+`a_run_of_forgotten_writes_of_any_length_stops_the_shards_before_they_are_served`, `a_recovery_waits_for_a_silent_key_that_has_the_only_copy_which_is_not_forgotten` and
+`a_silent_key_that_holds_an_earlier_lap_does_not_hold_up_a_failover`. The audit's tests hold up the listings, and so still reach it.
+
+## What is left
+
+- **A listing that takes over 1 s** leaves a long run to the audit. A writer without a database begins rings at slots that no sealer can know, so only a listing can find them, and the failover has 10 s.
+  The wait could be longer, but then every slow listing would delay a healthy failover by as much.
+- A failover now waits for a silent key that holds the writer's last object, even an empty one.
+- With three buckets, one that is down is not waited for: surviving that is their purpose. If another forgets its last writes then, what answers is all that a store without those writes would answer.
+- A lost key beside a forgotten write is the loss of both copies, and looks like a lost unused key.
+- A store's clock that steps back hides a survivor from the listing, and can make a new object pass for an earlier lap.
