@@ -302,14 +302,11 @@ fn add_conditions(
     }
 }
 
-/// Whether the op closes, trims or deletes a stream or skips its numbers, and stores no record in it.
+/// Whether the op closes, claims, configures, trims or deletes a stream or skips its numbers, and stores no record in it.
 fn is_destructive(op: &Op) -> bool {
     match op {
         Op::Append(append) => append.bodies.is_empty(),
-        op => matches!(
-            op,
-            Op::Trim { .. } | Op::Skip(_) | Op::Delete | Op::DeleteUnlessForked | Op::Replace(_)
-        ),
+        op => op.logs_anonymously(),
     }
 }
 
@@ -323,9 +320,17 @@ fn is_stamped_append(op: &Op) -> bool {
 fn is_idempotent(op: &Op) -> bool {
     match op {
         Op::Create(create) => create.bodies.is_empty(),
-        Op::Import(_) | Op::Skip(_) | Op::Read(_) | Op::Inspect | Op::LookUp => true,
+        Op::Import(_) | Op::Skip(_) | Op::Read(_) | Op::Inspect | Op::LookUp | Op::LookUpName => {
+            true
+        }
+        // A claim without a condition could fence a later holder as a late copy.
+        Op::Claim { if_epoch } => if_epoch.is_some(),
         Op::Append(append) => append.stamp.is_some(),
-        Op::Trim { .. } | Op::Delete | Op::DeleteUnlessForked | Op::Replace(_) => false,
+        Op::Trim { .. }
+        | Op::Delete
+        | Op::DeleteUnlessForked
+        | Op::Replace(_)
+        | Op::Configure(_) => false,
     }
 }
 

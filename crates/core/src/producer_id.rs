@@ -5,6 +5,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::StreamId;
+
+/// The ID of a stream's claims is this, followed by the stream's ID.
+const CLAIM_PREFIX: &str = "freshet-claim:";
+
 /// The name that a client gives an idempotent producer. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub struct ProducerId(Arc<str>);
@@ -22,6 +27,15 @@ impl ProducerId {
 
     pub fn new(id: &str) -> Result<Self, BadProducerId> {
         (1..=Self::MAX_BYTES).contains(&id.len()).then(|| Self::intern(id)).ok_or(BadProducerId)
+    }
+
+    /// The producer as which the holders of this stream's claims append.
+    pub fn of_claims(stream: StreamId) -> Self {
+        Self(format!("{CLAIM_PREFIX}{stream}").into())
+    }
+
+    pub fn is_of_claims(&self) -> bool {
+        self.0.starts_with(CLAIM_PREFIX)
     }
 
     /// Makes an ID, which shares the memory of this thread's previous one if the two are equal. A

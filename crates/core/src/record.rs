@@ -229,6 +229,19 @@ impl Span {
         })
     }
 
+    /// The records with these numbers, if there are any.
+    pub fn within(self, records: &Range<Seq>) -> Option<Self> {
+        let (first, end) = (records.start.max(self.first), records.end.min(self.end()));
+        if first >= end {
+            None
+        } else if (first, end) == (self.first, self.end()) {
+            Some(self)
+        } else {
+            let bodies = self.bodies.part(first - self.first..end - self.first);
+            Some(Self { first, bodies, ..self })
+        }
+    }
+
     /// The records before `end`, if there are any.
     pub fn ending_at(self, end: Seq) -> Option<Self> {
         if end >= self.end() {

@@ -165,7 +165,9 @@ fn response_for(refusal: &Refusal, tag: StreamTag) -> ResponseBuilder {
         Refusal::StaleProducer { epoch } => {
             ResponseBuilder::new(StatusCode::FORBIDDEN).number(PRODUCER_EPOCH, epoch)
         }
-        Refusal::TooManyForks | Refusal::TimeStepped => conflict(),
+        Refusal::TooManyForks | Refusal::TimeStepped | Refusal::NoRetention => conflict(),
+        Refusal::Unpinned { id } => ResponseBuilder::new(StatusCode::PRECONDITION_REQUIRED)
+            .text(FRESHET_STREAM_ID, id.to_string()),
         Refusal::Gone => absent(StatusCode::GONE),
         Refusal::EpochStartsLate | Refusal::BeyondRecord | Refusal::ForkTooDeep => {
             ResponseBuilder::new(StatusCode::BAD_REQUEST)
@@ -173,9 +175,12 @@ fn response_for(refusal: &Refusal, tag: StreamTag) -> ResponseBuilder {
         Refusal::ProducerGap { expected, received } => conflict()
             .number(PRODUCER_EXPECTED_SEQ, expected)
             .number(PRODUCER_RECEIVED_SEQ, received),
-        Refusal::Trimmed { first } | Refusal::Lost { next: first, .. } => {
+        Refusal::Trimmed { first } => {
             absent(StatusCode::GONE).offset(FRESHET_FIRST_OFFSET, tag.at(first))
         }
+        Refusal::Lost { first, next } => absent(StatusCode::GONE)
+            .offset(FRESHET_FIRST_OFFSET, tag.at(next))
+            .offset(FRESHET_PAGE_OFFSET, tag.at(first)),
         Refusal::BeyondTail { next } => {
             ResponseBuilder::new(StatusCode::BAD_REQUEST).offset(STREAM_NEXT_OFFSET, tag.at(next))
         }

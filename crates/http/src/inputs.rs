@@ -19,12 +19,15 @@ const OWN_PARAMETERS: &[&str] = &[
     "format",
     "limit",
     "before",
+    "max_bytes",
+    "backwards",
     "prefix",
     "after",
     "from",
     "ttl",
     "expires_at",
     "retention",
+    "keep_last",
     "if_next",
     "last_deletion",
     "stream_seq",
@@ -38,7 +41,6 @@ const FAMILIAR_PARAMETERS: &[&str] = &[
     "seq",
     "count",
     "max",
-    "max_bytes",
     "skip",
     "page",
     "page_size",
@@ -62,8 +64,13 @@ const MIN_MISSPELT_BYTES: usize = 5;
 /// The headers of the protocol and of Freshet begin with these.
 const OWN_HEADER_PREFIXES: &[&str] = &["stream-", "producer-", "freshet-"];
 /// They say how a stream would be created, so a client may send them with all of its requests for streams.
-const CREATION_HEADERS: &[&str] =
-    &["freshet-create", "stream-ttl", "stream-expires-at", "freshet-retention"];
+const CREATION_HEADERS: &[&str] = &[
+    "freshet-create",
+    "stream-ttl",
+    "stream-expires-at",
+    "freshet-retention",
+    "freshet-keep-last",
+];
 const APPEND_HEADERS: &[&str] = &[
     "producer-id",
     "producer-epoch",
@@ -71,6 +78,17 @@ const APPEND_HEADERS: &[&str] = &[
     "stream-seq",
     "stream-closed",
     "freshet-if-next",
+    "freshet-last-deletion",
+    "freshet-trim",
+];
+const CLAIM_HEADERS: &[&str] = &["freshet-claim", "freshet-if-epoch", "freshet-last-deletion"];
+const PATCH_HEADERS: &[&str] = &[
+    "stream-ttl",
+    "stream-expires-at",
+    "freshet-retention",
+    "freshet-keep-last",
+    "freshet-stream-id",
+    "freshet-last-deletion",
 ];
 const PUT_HEADERS: &[&str] = &[
     "stream-closed",
@@ -94,14 +112,30 @@ impl RouteInputs {
     pub const LIST: Self = Self { parameters: &["prefix", "after", "limit"], ..Self::NONE };
     pub const ERASURE: Self = Self { parameters: &["stream", "prefix", "after"], ..Self::NONE };
 
-    pub fn of_stream(method: &Method) -> Self {
+    pub fn of_stream(head: &Parts) -> Self {
         // What an append's headers ask for does not concern a read.
         let read = Self { headers: &[APPEND_HEADERS, CREATION_HEADERS], ..Self::NONE };
-        match *method {
+        match head.method {
+            Method::POST if head.headers.contains_key("freshet-claim") => {
+                Self { headers: &[CLAIM_HEADERS], ..Self::NONE }
+            }
+            Method::PATCH => Self { headers: &[PATCH_HEADERS], ..Self::NONE },
             Method::POST => Self { headers: &[APPEND_HEADERS, CREATION_HEADERS], ..Self::BODY },
             Method::PUT => Self { headers: &[PUT_HEADERS, CREATION_HEADERS], ..Self::BODY },
             Method::GET => Self {
-                parameters: &["offset", "live", "cursor", "last", "since", "format", "limit"],
+                parameters: &[
+                    "offset",
+                    "live",
+                    "cursor",
+                    "last",
+                    "since",
+                    "format",
+                    "limit",
+                    "before",
+                    "until",
+                    "max_bytes",
+                    "backwards",
+                ],
                 ..read
             },
             Method::DELETE => {

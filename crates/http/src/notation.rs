@@ -2,10 +2,12 @@
 //! send instead.
 
 use std::borrow::Cow;
+use std::num::NonZeroU64;
 
 use freshet_core::batch::MAX_NUMBER;
 use freshet_core::cluster::Moment;
-use freshet_core::{LogicalTime, Offset, Timestamp};
+use freshet_core::stream::Retention;
+use freshet_core::{LogicalTime, Offset, StreamId, Timestamp};
 
 use crate::error::ApiError;
 
@@ -19,6 +21,36 @@ pub fn last_deletion(what: &str, text: &[u8]) -> Result<LogicalTime, ApiError> {
     str::from_utf8(text).ok().and_then(LogicalTime::parse).ok_or_else(|| {
         ApiError::bad_request(format_args!("give {what} as a node has written it, or 0.0 at first"))
     })
+}
+
+pub fn stream_id(what: &str, text: &[u8]) -> Result<StreamId, ApiError> {
+    str::from_utf8(text).ok().and_then(StreamId::parse).ok_or_else(|| {
+        ApiError::bad_request(format_args!("give {what} as a node has written it, such as 3.17"))
+    })
+}
+
+/// Checks a limit on a page.
+pub fn limit(what: &str, number: u64) -> Result<NonZeroU64, ApiError> {
+    NonZeroU64::new(number)
+        .ok_or_else(|| ApiError::bad_request(format_args!("give a {what} of at least 1")))
+}
+
+/// Checks the number of last records to keep.
+pub fn keep_last(number: u64) -> Result<u32, ApiError> {
+    number.try_into().map_err(|_| {
+        ApiError::bad_request(format_args!("keep at most the last {} records", u32::MAX))
+    })
+}
+
+/// Checks the retention of a new stream, with the number of last records that it spares.
+pub fn retention(seconds: Option<u64>, last: Option<u64>) -> Result<Option<Retention>, ApiError> {
+    let last = keep_last(last.unwrap_or(0))?;
+    match seconds.map(Retention::from_secs).transpose().map_err(ApiError::bad_request)? {
+        None if last > 0 => Err(ApiError::bad_request(
+            "give a retention too, which spares the last records; with one of 1 s, only those are kept",
+        )),
+        retention => Ok(retention.map(|it| it.keeping_last(last))),
+    }
 }
 
 /// Parses a whole number, which has only one accepted spelling.

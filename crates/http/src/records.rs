@@ -6,7 +6,7 @@ use std::iter::once;
 
 use bytes::Bytes;
 use freshet_core::batch::Invalid;
-use freshet_core::stream::{Chunk, ContentType, Op};
+use freshet_core::stream::{Chunk, ContentType, Op, Page};
 use freshet_core::{BadHeaders, Bodies, Headers, Record, RecordTooLarge, Span};
 use serde::Deserializer;
 use serde::de::{SeqAccess, Visitor};
@@ -163,6 +163,11 @@ pub fn shorten(chunk: &mut Chunk) -> bool {
         count = fitting.count().max(1);
     }
     truncate(chunk, count as u64)
+}
+
+/// Like [`shorten`], but keeps the records at the page's near end.
+pub fn shorten_page(page: &mut Page) {
+    page.shorten(MAX_NUMBERED_RECORDS as u64, MAX_NUMBERED_BYTES as u64);
 }
 
 /// Drops all but the chunk's first `count` records, and returns whether it had more.

@@ -103,7 +103,7 @@ impl ParsedRequest {
     fn check_inputs(&self, head: &Parts) -> Result<(), ApiError> {
         use streams::ErasureRequest::{EraseRoots, LinkForks};
         let inputs = match self {
-            Self::Stream(_) => RouteInputs::of_stream(&head.method),
+            Self::Stream(_) => RouteInputs::of_stream(head),
             Self::Batch(batch::BatchCall::Tail(..)) => RouteInputs::TAIL,
             Self::List(_) => RouteInputs::LIST,
             Self::Erasure(EraseRoots { .. } | LinkForks) => RouteInputs::BODY,

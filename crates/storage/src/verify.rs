@@ -79,7 +79,7 @@ async fn check(
     match head.origin {
         Origin::Created { .. } => findings.streams = (!head.is_soft_deleted()).into(),
         Origin::Deleted { .. } => return Ok(findings),
-        Origin::Earlier | Origin::Continued { .. } => {
+        Origin::Earlier | Origin::Continued { .. } | Origin::Configured { .. } => {
             findings.problems.push(format!("{name} was never created"))
         }
     }

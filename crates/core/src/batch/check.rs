@@ -4,7 +4,9 @@
 use serde::de::IgnoredAny;
 
 use super::{Item, MAX_READS};
-use crate::stream::{Append, BadProducerId, ContentType, Create, Expiry, Op, ProducerId};
+use crate::stream::{
+    Append, BadProducerId, Configure, ContentType, Create, Expiry, Op, ProducerId, Read, Start,
+};
 use crate::{BadHeaders, Bodies, Record, RecordTooLarge, Timestamp};
 
 /// The largest number in the protocol: JavaScript's `Number.MAX_SAFE_INTEGER`.
@@ -53,6 +55,12 @@ pub enum Invalid {
          {MAX_IMPORTED_SEQ}"
     )]
     Import,
+    #[error("give an append that trims before itself at least one record")]
+    TrimWithoutRecords,
+    #[error("give at least one setting to change")]
+    NoSetting,
+    #[error("read the last records before a time backwards, with a limit")]
+    LastUntil,
 }
 
 /// Validates a batch. An error gives the index of the first invalid item.
@@ -82,8 +90,17 @@ pub fn check_op(op: &Op) -> Result<(), Invalid> {
             check_append(append)
         }
         Op::Skip(numbers) => require(numbers.end.0 <= MAX_IMPORTED_SEQ, Invalid::Import),
+        Op::Configure(Configure { expiry: None, retention: None, keep_last: None, .. }) => {
+            Err(Invalid::NoSetting)
+        }
+        Op::Configure(change) => change.expiry.map_or(Ok(()), check_expiry),
+        Op::Read(Read { from: Start::Last(_), paging: Some(paging), .. }) => {
+            require(paging.until.is_none(), Invalid::LastUntil)
+        }
         Op::Read(_)
         | Op::Inspect
+        | Op::LookUpName
+        | Op::Claim { .. }
         | Op::LookUp
         | Op::Trim { .. }
         | Op::Delete
@@ -101,6 +118,7 @@ fn check_append(append: &Append) -> Result<(), Invalid> {
         require((1..=MAX_WRITER_SEQ_BYTES).contains(&writer_seq.len()), Invalid::WriterSeq)?;
     }
     require(append.or_create.is_some() || append.retention.is_none(), Invalid::UnusedRetention)?;
+    require(!append.trim || !append.bodies.is_empty(), Invalid::TrimWithoutRecords)?;
     append.or_create.map_or(Ok(()), check_expiry)?;
     check_bodies(&append.bodies, &append.content_type)
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fork::{Fork, ForkReply};
 use super::{ContentType, Info};
-use crate::{LogicalTime, Offset, Record, Seq, Span, StreamEpoch, Timestamp};
+use crate::{LogicalTime, Offset, Record, Seq, Span, StreamEpoch, StreamId, Timestamp};
 
 /// The result of an [`Op`](super::Op).
 pub type Outcome = Result<Answer, Refusal>;
@@ -16,7 +16,7 @@ pub type Outcome = Result<Answer, Refusal>;
 pub enum Answer {
     /// A create made the stream.
     Created(Info),
-    /// The stream's state after an inspect, a trim, or a create that found the same stream there.
+    /// The stream's state after an inspect, a trim, a change of settings, or a create that found the same stream there.
     Found(Info),
     Appended(Ack),
     Read(Chunk),
@@ -26,6 +26,25 @@ pub enum Answer {
     LookedUp {
         last_deletion: LogicalTime,
     },
+    /// The answer to a read with [`Paging`](super::Paging).
+    Page(Box<Page>),
+    /// The claim's holder appends with this epoch, as [the stream's producer of
+    /// claims](super::ProducerId::of_claims). No earlier holder has a record from `info.next` on.
+    Claimed {
+        epoch: u64,
+        info: Info,
+    },
+}
+
+impl Answer {
+    /// The records of a read, with or without paging.
+    pub fn chunk(&self) -> Option<&Chunk> {
+        match self {
+            Self::Read(chunk) => Some(chunk),
+            Self::Page(page) => Some(&page.chunk),
+            _ => None,
+        }
+    }
 }
 
 impl From<ForkReply> for Answer {
@@ -94,6 +113,53 @@ impl Chunk {
     }
 }
 
+/// The answer to a read with [`Paging`](super::Paging).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    pub chunk: Chunk,
+    pub backwards: bool,
+    /// Whether the range goes on beyond the page. If its far end is a time, the next page may be empty.
+    pub more: bool,
+}
+
+impl Page {
+    /// The position of the first record: the `before` of the next page backwards.
+    pub fn first_offset(&self) -> Offset {
+        self.chunk.info.offset(self.chunk.start)
+    }
+
+    /// Keeps the records at the near end that are within both limits, and at least one.
+    pub fn shorten(&mut self, records: u64, bytes: u64) {
+        let Chunk { start, spans, .. } = &mut self.chunk;
+        let sizes = spans.iter().flat_map(|span| span.bodies.records()).map(|it| it.size() as u64);
+        let (count, mut total) = sizes.clone().fold((0, 0), |(n, sum), size| (n + 1, sum + size));
+        let fitting = if self.backwards {
+            // Packed records can only be walked forwards, so this counts those that must go.
+            let is_excess = |size: &u64| {
+                total -= size;
+                total + size > bytes
+            };
+            count - sizes.take_while(is_excess).count() as u64
+        } else {
+            let sums = sizes.scan(0, |sum, size| {
+                *sum += size;
+                Some(*sum)
+            });
+            sums.take_while(|&sum| sum <= bytes).count() as u64
+        };
+        let kept = fitting.min(records).max(1);
+        if kept >= count {
+            return;
+        }
+        if self.backwards {
+            *start = *start + (count - kept);
+        }
+        let kept = *start..*start + kept;
+        *spans = spans.drain(..).filter_map(|span| span.within(&kept)).collect();
+        self.more = true;
+    }
+}
+
 /// Why an op failed. Every refusal but `Unknown` is definite: the op has had no effect and never
 /// will.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -157,6 +223,10 @@ pub enum Refusal {
          this one from its start"
     )]
     OtherStream,
+    #[error("a change that shortens must say which stream it is for; this one has the ID {id}")]
+    Unpinned { id: StreamId },
+    #[error("give the stream a retention too, since without one it keeps all of its records")]
+    NoRetention,
 }
 
 /// The resource that an overloaded node is short of.

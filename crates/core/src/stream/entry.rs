@@ -11,7 +11,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::encoding::NamedFields;
 use super::fork::{ForkRef, Lineage, StreamAncestry};
-use super::{CohortChoice, ProducerId, ProducerState, Retention, Settings, Stamp, TailState};
+use super::{
+    CohortChoice, Cohorts, ProducerId, ProducerState, Retention, Settings, Stamp, TailState,
+};
 use crate::{LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
 
 /// One change to one stream, as the WAL stores it.
@@ -101,6 +103,23 @@ pub enum Change {
     /// Repeats a fork's lineage, so that it outlasts the loss of the creation. It may name more of the distant
     /// ancestors than that did.
     ExtendLineage(Box<Lineage>),
+    /// Gives the stream's claims a new epoch, which fences their earlier holders.
+    Claim {
+        epoch: u64,
+        at: Timestamp,
+    },
+    Configure(Box<Reconfiguration>),
+}
+
+/// A stream's new settings, and what follows from them. It counts as a use of the stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reconfiguration {
+    pub settings: Settings,
+    /// These replace all of the stream's cohorts.
+    pub cohorts: Cohorts,
+    /// Replaces what the head says of the stream's readers, unless it is [`TailState::No`].
+    pub tailed: TailState,
+    pub at: Timestamp,
 }
 
 /// An atomic change that may create the stream, append records and close the stream, in that order.
@@ -185,6 +204,8 @@ impl Change {
                 | Self::AddRef { .. }
                 | Self::Skip { .. }
                 | Self::ExtendLineage(_)
+                | Self::Claim { .. }
+                | Self::Configure(_)
         )
     }
 
@@ -206,6 +227,14 @@ impl Entry {
         let fixed = size_of::<Self>() + self.name.as_str().len();
         let write = match &self.change {
             Change::Write(write) => write,
+            Change::Configure(change) => {
+                let cohorts = change.cohorts.starts_and_deadlines().map(|it| size_of_val(&it));
+                let content_type = change.settings.content_type.as_str().len();
+                return fixed
+                    + size_of::<Reconfiguration>()
+                    + content_type
+                    + cohorts.sum::<usize>();
+            }
             Change::NarrowRef { fork_ref, .. } => return fixed + fork_ref.bytes(),
             Change::ExtendLineage(lineage) => {
                 let source = lineage.source.as_str().len();

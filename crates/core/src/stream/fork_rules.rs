@@ -12,9 +12,7 @@ use super::{
     Answer, Change, CohortChoice, ContentType, Context, Create, Creation, Decision, Info, Op, Read,
     Refusal, Settings, Start, StreamHead, Write,
 };
-use crate::{
-    BatchNo, LogPosition, LogicalTime, Offset, Seq, Span, StreamId, StreamName, Timestamp,
-};
+use crate::{LogPosition, LogicalTime, Offset, Seq, Span, StreamId, StreamName, Timestamp};
 
 /// Decides one step of creating, reading or cleaning up after a fork, as [`decide`]
 /// does for a client's op.
@@ -85,8 +83,7 @@ fn relatives(head: &StreamHead, after: Option<StreamId>, limit: usize) -> ForkRe
 }
 
 fn probe(head: &StreamHead, context: &Context) -> Decision {
-    let LogicalTime { epoch, batch } = context.after;
-    match (head.info(epoch), head.lineage()) {
+    match (head.info(context.after.epoch), head.lineage()) {
         _ if head.is_soft_deleted() => refuse(Refusal::Gone),
         _ if let Err(refusal) = check_last_deletion(head, context) => refuse(refusal),
         (Some(_), _) if context.required_offset().is_some_and(|it| !head.accepts(it)) => {
@@ -94,12 +91,7 @@ fn probe(head: &StreamHead, context: &Context) -> Decision {
         }
         (Some(info), Some(lineage)) => answer_with(ForkReply::Taken(info, lineage.clone())),
         (Some(_), None) => refuse(Refusal::Exists),
-        // The time is from before the open batch, so that even a deletion in that batch counts as
-        // later.
-        (None, _) => answer_with(ForkReply::Vacant(LogicalTime {
-            epoch,
-            batch: BatchNo(batch - BatchNo(1)),
-        })),
+        (None, _) => answer_with(ForkReply::Vacant(context.before_open_batch())),
     }
 }
 
@@ -290,22 +282,30 @@ fn drop_ref(head: &StreamHead, id: StreamId, context: &Context) -> Decision {
 /// Allows a read on behalf of a fork, as far as the records are readable or fork references keep them.
 fn read_source(
     head: &StreamHead,
-    SourceRange { stream, records, since, .. }: SourceRange,
+    SourceRange { stream, records, since, paging, .. }: SourceRange,
     context: &Context,
 ) -> Decision {
     let is_all_kept =
         !head.is_soft_deleted() && head.first <= records.start && records.end <= head.next
             || head.fork_refs().any(|(_, fork_ref)| fork_ref.covers(&records));
-    let first_kept = match is_all_kept {
-        true => Some(records.clone()),
-        false => head.kept().within(&(records.start..records.end.min(head.next))).next(),
+    let backwards = paging.is_some_and(|paging| paging.backwards);
+    let stored = records.start..records.end.min(head.next);
+    let nearest_kept = match (is_all_kept, backwards) {
+        (true, _) => Some(records.clone()),
+        (false, false) => head.kept().within(&stored).next(),
+        (false, true) => head.kept().within(&stored).last(),
     };
-    match (head.stored_info(context.after.epoch), first_kept) {
-        (Some(info), Some(kept)) if kept.start == records.start => {
-            let read = Read { from: Start::Time(since), stream: Some(stream) };
+    match (head.stored_info(context.after.epoch), nearest_kept) {
+        (Some(_), Some(kept)) if backwards && kept.end < records.end => {
+            refuse(Refusal::BeyondTail { next: kept.end })
+        }
+        (Some(_), Some(kept)) if !backwards && kept.start > records.start => {
+            refuse(Refusal::Trimmed { first: kept.start })
+        }
+        (Some(info), Some(kept)) => {
+            let read = Read { from: Start::Time(since), stream: Some(stream), paging };
             Decision::Read(read, Info { first: kept.start, next: kept.end, ..info })
         }
-        (Some(_), Some(kept)) => refuse(Refusal::Trimmed { first: kept.start }),
         _ => refuse(Refusal::NotFound),
     }
 }

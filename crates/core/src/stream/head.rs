@@ -71,6 +71,11 @@ pub enum Origin {
     Continued {
         cleared: LogicalTime,
     },
+    /// Like `Continued`, with new settings. They and the delta's cohorts replace the earlier ones.
+    Configured {
+        settings: Settings,
+        cleared: LogicalTime,
+    },
 }
 
 impl StreamHead {
@@ -124,6 +129,19 @@ impl StreamHead {
                 at
             }
             &Change::Touch { at } => at,
+            &Change::Claim { epoch, at } => {
+                let holder = ProducerId::of_claims(entry.stream);
+                self.producers.update(&holder, ProducerState::claimed(epoch));
+                at
+            }
+            Change::Configure(change) => {
+                self.replace_settings(change.settings.clone());
+                self.add_cohorts(change.cohorts.clone());
+                if change.tailed != TailState::No {
+                    self.tailed = change.tailed;
+                }
+                change.at
+            }
             Change::Skip { numbers, at } => {
                 self.next = numbers.end;
                 *at
@@ -177,6 +195,9 @@ impl StreamHead {
         }
         self.id = newer.id;
         self.note_cleared(newer.cleared().unwrap_or_default());
+        if let Origin::Configured { settings, .. } = newer.origin {
+            self.replace_settings(settings);
+        }
         self.first = self.first.max(newer.first);
         self.next = self.next.max(newer.next);
         self.closed |= newer.closed;
@@ -202,9 +223,20 @@ impl StreamHead {
         }
     }
 
+    fn replace_settings(&mut self, settings: Settings) {
+        let cleared = self.cleared().unwrap_or_default();
+        self.origin = match self.origin {
+            Origin::Created { .. } => Origin::Created { settings, cleared },
+            Origin::Deleted { .. } => return,
+            _ => Origin::Configured { settings, cleared },
+        };
+        self.cohorts = Cohorts::default();
+    }
+
     fn add_cohorts(&mut self, newer: Cohorts) {
         self.cohorts.absorb(newer, self.is_fresh_start());
         self.cohorts.trim(self.first);
+        self.cohorts.merge_overdue(self.touched);
     }
 
     /// The delta that stands in for whatever changes to this stream have been lost. It skips every
@@ -242,7 +274,15 @@ impl StreamHead {
     pub(super) fn stored_settings(&self) -> Option<&Settings> {
         match &self.origin {
             Origin::Created { settings, .. } => Some(settings),
-            Origin::Earlier | Origin::Continued { .. } | Origin::Deleted { .. } => None,
+            _ => None,
+        }
+    }
+
+    /// The settings in the delta's creation, or in its latest change of them.
+    pub fn latest_settings(&self) -> Option<&Settings> {
+        match &self.origin {
+            Origin::Configured { settings, .. } => Some(settings),
+            _ => self.stored_settings(),
         }
     }
 
@@ -266,7 +306,8 @@ impl StreamHead {
         match self.origin {
             Origin::Created { cleared, .. }
             | Origin::Deleted { cleared }
-            | Origin::Continued { cleared } => Some(cleared),
+            | Origin::Continued { cleared }
+            | Origin::Configured { cleared, .. } => Some(cleared),
             Origin::Earlier => None,
         }
     }
@@ -314,7 +355,7 @@ impl StreamHead {
 
     /// When the stream expires, judging by its logged uses. Only its owner knows of later ones.
     pub fn deadline(&self) -> Option<Timestamp> {
-        match self.settings()?.expiry {
+        match self.latest_settings().filter(|_| !self.is_soft_deleted())?.expiry {
             Expiry::Never => None,
             Expiry::At(deadline) => Some(deadline),
             Expiry::Idle { seconds } => Some(Ttl::from_secs(seconds).deadline(self.last_use())),
@@ -329,8 +370,16 @@ impl StreamHead {
     pub(super) fn trim_due(&self) -> Option<Timestamp> {
         // A salvage that loses the creation loses the retention, but not the later deltas' cohorts.
         let keeps_all = self.stored_settings().is_some_and(|it| it.retention.is_none());
-        let has_records = self.first < self.next && !self.is_soft_deleted();
-        self.cohorts.due().filter(|_| has_records && !keeps_all)
+        // A change of settings has cohorts only if there are records, which may all be in earlier deltas.
+        let has_records =
+            self.first < self.first_spared() || matches!(self.origin, Origin::Configured { .. });
+        self.cohorts.due().filter(|_| has_records && !keeps_all && !self.is_soft_deleted())
+    }
+
+    /// The first of the last records, which the retention spares whatever their age.
+    pub(super) fn first_spared(&self) -> Seq {
+        let retention = self.stored_settings().and_then(|it| it.retention);
+        Seq(self.next.0.saturating_sub(retention.map_or(0, |it| it.keep_last().into())))
     }
 
     /// Makes up for a lost delta between this one and `later`, which has a write. The lost one may

@@ -10,6 +10,9 @@
 //! A head is only ever changed by applying entries, so replaying the WAL rebuilds it exactly.
 
 mod answer;
+mod claim;
+mod configure;
+mod decision;
 mod encoding;
 mod entry;
 mod expiry;
@@ -22,22 +25,25 @@ mod producer;
 mod replay;
 mod retention;
 mod rules;
+mod selection;
 mod settings;
 mod skipped_time;
 mod terms;
 mod ttl;
 
-pub use answer::{Ack, Answer, Chunk, Outcome, Refusal, Shortage};
-pub use entry::{Change, Creation, Entry, Write};
+pub use answer::{Ack, Answer, Chunk, Outcome, Page, Refusal, Shortage};
+pub use decision::{Context, Decision};
+pub use entry::{Change, Creation, Entry, Reconfiguration, Write};
 pub use expiry::{StreamUsage, Use, due_expiry_change};
 pub use fork_rules::decide_fork_step;
 pub use head::{Origin, StreamHead};
 pub use info::{Activity, Info};
-pub use op::{Append, Create, Op, Read, Start};
+pub use op::{Append, Configure, Create, Op, Paging, Read, Start};
 pub use producer::{ProducerState, Producers, Stamp};
 pub use replay::renew_replayed;
 pub use retention::{BadRetention, CohortChoice, Cohorts, Retention};
-pub use rules::{Context, Decision, decide, due_renewals, due_retention_trim, import};
+pub use rules::{decide, due_renewals, due_retention_trim, import};
+pub use selection::{PageBudget, Selection};
 pub use settings::{BadContentType, ContentType, Expiry, Settings};
 pub use skipped_time::SkippedTime;
 pub use terms::{OffsetTerm, Terms};

@@ -1,9 +1,10 @@
 //! The operations on a stream.
 
+use std::num::{NonZeroU32, NonZeroU64};
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::{ContentType, Expiry, ProducerId, Retention, Settings, Stamp};
 use crate::{Bodies, Offset, Record, Seq, StreamId, StreamTag, Timestamp};
@@ -36,6 +37,14 @@ pub enum Op {
     /// A [`DeleteUnlessForked`](Self::DeleteUnlessForked) and then an [`Import`](Self::Import), of which
     /// both are done or neither. No other op comes between them.
     Replace(Append),
+    /// Like [`LookUp`](Self::LookUp), but also for a name that is free. An append that creates the stream, and
+    /// is conditional on the answer, may be repeated: it never undoes a deletion.
+    LookUpName,
+    /// Fences the holders of all earlier claims, if the latest has the epoch `if_epoch`, which is 0 at first.
+    Claim {
+        if_epoch: Option<u64>,
+    },
+    Configure(Configure),
 }
 
 /// Creates a stream, with its first records. It also succeeds if the same stream already exists.
@@ -47,7 +56,7 @@ pub struct Create {
 }
 
 /// Adds records, closes the stream, or both.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Append {
     /// Must be the stream's, unless there are no records.
     pub content_type: ContentType,
@@ -64,14 +73,114 @@ pub struct Append {
     /// The retention of the stream, if this append creates it.
     pub retention: Option<Retention>,
     pub close: bool,
+    /// If the append is stored, trim all records before it, in the same commit.
+    pub trim: bool,
+}
+
+/// The bits of an append's last byte.
+const CLOSE: u8 = 1;
+const TRIM: u8 = 2;
+
+impl Serialize for Append {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { content_type, bodies, stamp, writer_seq, if_next, or_create, retention, .. } =
+            self;
+        let flags = u8::from(self.close) * CLOSE + u8::from(self.trim) * TRIM;
+        (content_type, bodies, stamp, writer_seq, if_next, or_create, retention, flags)
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Append {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (content_type, bodies, stamp, writer_seq, if_next, or_create, retention, flags) =
+            <(_, _, _, _, _, _, _, u8)>::deserialize(deserializer)?;
+        if flags & !(CLOSE | TRIM) != 0 {
+            return Err(de::Error::custom("an append has an unknown flag"));
+        }
+        let (close, trim) = (flags & CLOSE != 0, flags & TRIM != 0);
+        Ok(Self {
+            content_type,
+            bodies,
+            stamp,
+            writer_seq,
+            if_next,
+            or_create,
+            retention,
+            close,
+            trim,
+        })
+    }
+}
+
+/// Changes some of a stream's settings. A field that is `None` leaves its setting as it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Configure {
+    /// Change only this stream, and not a later one of the same name. A change that shortens the life of
+    /// the stream or of its records needs this, or a [last deletion](super::Terms::last_deletion).
+    pub stream: Option<StreamId>,
+    pub expiry: Option<Expiry>,
+    /// The retention in seconds. `Some(None)` keeps all records.
+    pub retention: Option<Option<NonZeroU32>>,
+    /// The number of newest records that the retention spares.
+    pub keep_last: Option<u32>,
 }
 
 /// Reads one chunk of records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedRead", into = "EncodedRead")]
 pub struct Read {
     pub from: Start,
     /// Read only this stream, and not a later one of the same name.
     pub stream: Option<StreamId>,
+    /// With this, the answer is a [`Page`](super::Page).
+    pub paging: Option<Paging>,
+}
+
+/// A read without paging is encoded as its start and an optional stream.
+#[derive(Serialize, Deserialize)]
+struct EncodedRead(Start, ReadScope);
+
+#[derive(Serialize, Deserialize)]
+enum ReadScope {
+    AnyStream,
+    Stream(StreamId),
+    Paged(Option<StreamId>, Paging),
+}
+
+impl From<Read> for EncodedRead {
+    fn from(Read { from, stream, paging }: Read) -> Self {
+        match paging {
+            None => Self(from, stream.map_or(ReadScope::AnyStream, ReadScope::Stream)),
+            Some(paging) => Self(from, ReadScope::Paged(stream, paging)),
+        }
+    }
+}
+
+impl From<EncodedRead> for Read {
+    fn from(EncodedRead(from, scope): EncodedRead) -> Self {
+        let (stream, paging) = match scope {
+            ReadScope::AnyStream => (None, None),
+            ReadScope::Stream(stream) => (Some(stream), None),
+            ReadScope::Paged(stream, paging) => (stream, Some(paging)),
+        };
+        Self { from, stream, paging }
+    }
+}
+
+/// Where a read's range ends, and how much of the range one page holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Paging {
+    /// The range ends before this record, or at the tail if that is earlier.
+    pub before: Option<Offset>,
+    /// The range ends before the first record with this timestamp or a later one.
+    pub until: Option<Timestamp>,
+    /// The most records in the page.
+    pub limit: Option<NonZeroU64>,
+    /// The most bytes of bodies and headers in the page. A larger record gets a page of its own.
+    pub max_bytes: Option<NonZeroU64>,
+    /// Whether the page is the newest part of the range. Its records are oldest first all the same.
+    pub backwards: bool,
 }
 
 /// Where a read begins.
@@ -81,7 +190,7 @@ pub enum Start {
     Oldest,
     /// The record with this number, in whichever stream has the name.
     At(Seq),
-    /// This many records before the tail; 0 is the tail itself.
+    /// This many records before the tail, or before the [end](Paging::before) of a paged read.
     Last(u64),
     /// The first record with this timestamp or a later one.
     Time(Timestamp),
@@ -97,12 +206,21 @@ impl From<Offset> for Start {
 
 impl Op {
     pub fn read(from: Start) -> Self {
-        Self::Read(Read { from, stream: None })
+        Self::Read(Read { from, stream: None, paging: None })
+    }
+
+    pub fn page(from: Start, paging: Paging) -> Self {
+        Self::Read(Read { from, stream: None, paging: Some(paging) })
     }
 
     /// Whether the op may change what a reader sees.
     pub fn is_change(&self) -> bool {
-        !matches!(self, Self::Read(_) | Self::Inspect | Self::LookUp)
+        !matches!(self, Self::Read(_) | Self::Inspect | Self::LookUp | Self::LookUpName)
+    }
+
+    /// Whether the op may log an entry that does not name its call, so that a WAL cannot show what became of it.
+    pub fn logs_anonymously(&self) -> bool {
+        self.is_change() && !matches!(self, Self::Create(_) | Self::Append(_) | Self::Import(_))
     }
 
     /// Whether the op is idempotent: on the same stream, sending it twice has the effect and the
@@ -110,6 +228,8 @@ impl Op {
     pub fn is_repeatable(&self) -> bool {
         match self {
             Self::Append(append) => append.stamp.is_some() || append.bodies.is_empty(),
+            // A second attempt could undo a change that another client has made since the first.
+            Self::Configure(_) => false,
             _ => true,
         }
     }

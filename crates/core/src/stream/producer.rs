@@ -41,6 +41,9 @@ impl StampCheck {
     pub(super) fn of(stamp: &Stamp, known: Option<&ProducerState>) -> Self {
         match known {
             Some(known) if stamp.epoch < known.epoch => Self::Stale { epoch: known.epoch },
+            Some(known) if stamp.epoch == known.epoch && known.latest.is_empty() => {
+                if stamp.counter == 0 { Self::Next } else { Self::OutOfOrder { expected: 0 } }
+            }
             Some(known) if stamp.epoch == known.epoch => {
                 match stamp.counter.checked_sub(known.counter) {
                     None | Some(0) => Self::Duplicate {
@@ -79,7 +82,8 @@ impl AppendStreak {
 pub struct ProducerState {
     epoch: u64,
     counter: u64,
-    /// The latest appends, oldest first, ending with `counter`. A lone writer needs one streak.
+    /// The latest appends, oldest first, ending with `counter`. A lone writer needs one streak. There are
+    /// none between a claim and its holder's first append.
     latest: SmallVec<[AppendStreak; 1]>,
 }
 
@@ -89,6 +93,15 @@ impl ProducerState {
         let records = (span.end() - span.first) as u32;
         let latest = [AppendStreak { first: span.first, records, appends: 1 }].into();
         Self { epoch: stamp.epoch, counter: stamp.counter, latest }
+    }
+
+    /// The state that a claim leaves.
+    pub(super) fn claimed(epoch: u64) -> Self {
+        Self { epoch, counter: 0, latest: SmallVec::new() }
+    }
+
+    pub(super) fn epoch(&self) -> u64 {
+        self.epoch
     }
 
     fn records_of(&self, counter: u64) -> Option<Range<Seq>> {

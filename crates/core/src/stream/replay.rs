@@ -7,7 +7,7 @@
 
 #[cfg(doc)]
 use super::due_renewals;
-use super::{Change, Entry, TailState, Write};
+use super::{Change, Entry, Reconfiguration, TailState, Write};
 use crate::Timestamp;
 use crate::timing::CALL_ENDS_WITHIN;
 
@@ -27,6 +27,16 @@ pub fn renew_replayed(entries: Vec<Entry>, now: Timestamp) -> Vec<Entry> {
                 // A write does not say whether its stream has a TTL. A stream without one ignores its readers.
                 let in_use = Change::Tailed { at, tailed: TailState::Now };
                 renewals = [Some(in_use), retain(write, call_end(at))];
+            }
+            // Its cohorts replace the renewals of the writes before it, whose calls may not have ended.
+            Change::Configure(change) => {
+                let Reconfiguration { settings, cohorts, at, .. } = &**change;
+                let began = Timestamp(at.0.saturating_sub(CALL_ENDS_WITHIN.as_millis() as u64));
+                let retain = settings.retention.and_then(|retention| {
+                    let from = cohorts.first_after(began, retention)?;
+                    Some(Change::Retain { from, at: call_end(*at), retention })
+                });
+                renewals = [Some(Change::Tailed { at: *at, tailed: TailState::Now }), retain];
             }
             // As the owner logged them, these two would undo the renewals of the writes before them.
             Change::Retain { at, .. } => *at = call_end(*at),

@@ -8,10 +8,38 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Seq, Timestamp};
 
+/// The number of cohorts beyond which those that are overdue are merged.
+const MANY_COHORTS: usize = 32;
+
 /// How long a stream keeps its records, in seconds. A record may stay readable for up to a
 /// sixteenth longer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Retention(NonZeroU32);
+#[serde(try_from = "u64", into = "u64")]
+pub struct Retention {
+    seconds: NonZeroU32,
+    keep_last: u32,
+}
+
+impl From<NonZeroU32> for Retention {
+    fn from(seconds: NonZeroU32) -> Self {
+        Self { seconds, keep_last: 0 }
+    }
+}
+
+/// The encoded form has `keep_last` in its upper half, so that a plain retention is just its seconds.
+impl From<Retention> for u64 {
+    fn from(retention: Retention) -> Self {
+        Self::from(retention.keep_last) << 32 | retention.as_secs()
+    }
+}
+
+impl TryFrom<u64> for Retention {
+    type Error = BadRetention;
+
+    fn try_from(encoded: u64) -> Result<Self, BadRetention> {
+        Ok(Self::from_secs(encoded & u64::from(u32::MAX))?.keeping_last((encoded >> 32) as u32))
+    }
+}
 
 /// The error for a retention that is out of range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,11 +48,24 @@ pub struct BadRetention;
 
 impl Retention {
     pub fn from_secs(seconds: u64) -> Result<Self, BadRetention> {
-        seconds.try_into().ok().and_then(NonZeroU32::new).map(Self).ok_or(BadRetention)
+        seconds.try_into().ok().and_then(NonZeroU32::new).map(Self::from).ok_or(BadRetention)
+    }
+
+    /// The same retention, but one that spares the stream's last `keep_last` records, whatever their age.
+    pub fn keeping_last(self, keep_last: u32) -> Self {
+        Self { keep_last, ..self }
+    }
+
+    pub fn keep_last(self) -> u32 {
+        self.keep_last
+    }
+
+    pub fn seconds(self) -> NonZeroU32 {
+        self.seconds
     }
 
     pub fn as_secs(self) -> u64 {
-        self.0.get().into()
+        self.seconds.get().into()
     }
 
     pub(super) fn duration(self) -> Duration {
@@ -80,6 +121,32 @@ impl Cohorts {
     /// One cohort, which begins with the record `first` at `time`.
     pub(super) fn one(first: Seq, time: Timestamp, retention: Retention) -> Self {
         Self(vec![Cohort { first, due: time + retention.duration() * 17 / 16 }])
+    }
+
+    /// The same cohorts, once the retention has changed from `old` to `new` at this time. A record that was
+    /// due `old` after some moment is due `new` after it, and none is kept for longer than a new record.
+    pub(super) fn rescheduled(&self, old: Retention, new: Retention, at: Timestamp) -> Self {
+        let is_shorter = new.seconds < old.seconds;
+        let latest = if is_shorter { at + new.duration() * 17 / 16 } else { Timestamp(u64::MAX) };
+        let reschedule = |cohort: &Cohort| {
+            let due = (cohort.due + new.duration()).0.saturating_sub(old.as_secs() * 1000);
+            Cohort { due: Timestamp(due).min(latest), ..*cohort }
+        };
+        Self(self.0.iter().map(reschedule).collect())
+    }
+
+    /// The first record of the oldest cohort that may hold a record from after this time.
+    pub(super) fn first_after(&self, time: Timestamp, retention: Retention) -> Option<Seq> {
+        self.kept_at(time + retention.duration())
+    }
+
+    /// Merges the oldest cohorts while there are many, and they were due by `now`. The last records that
+    /// a retention spares could otherwise each keep a cohort in the head.
+    pub(super) fn merge_overdue(&mut self, now: Timestamp) {
+        while self.0.len() > MANY_COHORTS && self.0[1].due <= now {
+            let second = self.0.remove(1);
+            self.0[0].due = self.0[0].due.max(second.due);
+        }
     }
 
     /// Adds the cohorts of a later delta, each in place of any that began among its records.

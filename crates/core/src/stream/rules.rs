@@ -6,84 +6,15 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use super::claim::{check_holder, claim};
+use super::configure::configure;
 use super::fork::StreamAncestry;
 use super::producer::StampCheck;
 use super::{
-    Ack, Answer, Append, Change, CohortChoice, Create, Creation, Info, OffsetTerm, Op, Outcome,
-    ProducerState, Read, Refusal, Retention, Settings, SkippedTime, Start, StreamHead, Write,
+    Ack, Answer, Append, Change, CohortChoice, Context, Create, Creation, Decision, Info,
+    OffsetTerm, Op, Read, Refusal, Retention, Settings, Start, StreamHead, Write,
 };
-use crate::{LogPosition, LogicalTime, Offset, Seq, Span, StreamId, Timestamp};
-
-/// Everything that a decision depends on besides the head and the op.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Context<'a> {
-    pub now: Timestamp,
-    /// What steps of the clock have skipped. It matters only to a head with a deadline that has passed.
-    pub skipped: SkippedTime,
-    /// By how much the owner's earliest clock is behind `now`. It too matters only once a deadline has passed.
-    pub clock_lag: Duration,
-    /// The earliest time that a change may be given, which the owner may have promised to a change feed.
-    pub floor: Timestamp,
-    /// The first logical time after any change that is decided now.
-    pub after: LogicalTime,
-    /// A logical time after every deletion whose tombstone compaction has dropped from the shard.
-    pub forgotten: LogicalTime,
-    /// For a step of a fork: the [last loss](crate::cluster::ClusterMap::last_loss) in the owner's map.
-    pub last_loss: Option<LogPosition>,
-    /// The call's ID, which becomes the ID of any stream that the call creates. A resent op has the
-    /// same ID, so a resent create recognizes the stream that its first attempt made.
-    pub call: StreamId,
-    /// For a change that a relay has resent: a logical time no later than its first attempt.
-    pub first_sent: Option<LogicalTime>,
-    /// The last deletion of the name that the client knows of, if the op is conditional on there being
-    /// no later one.
-    pub last_deletion: Option<LogicalTime>,
-    pub offsets: Option<&'a OffsetTerm>,
-    /// The most producers that a head holds inline. Owners need not agree on it.
-    pub inline_producers: usize,
-    /// The row of the append's producer, if it has one. The caller must have looked for it wherever
-    /// [`StreamHead::may_have_row_for`] says so.
-    pub producer_row: Option<&'a ProducerState>,
-}
-
-impl Context<'_> {
-    /// The time of a change that is decided now, under the name whose state is `head`.
-    pub(super) fn timestamp(&self, head: &StreamHead) -> Timestamp {
-        self.now.max(self.floor).max(head.touched).max(head.changed)
-    }
-
-    /// The offset that the stream must accept.
-    pub(super) fn required_offset(&self) -> Option<Offset> {
-        if let Some(&OffsetTerm::Requires(offset)) = self.offsets { Some(offset) } else { None }
-    }
-}
-
-/// What the owner is to do with an op.
-#[derive(Debug, PartialEq, Eq)]
-pub enum Decision {
-    /// Log this change to the stream with this ID, then give the answer.
-    Log(StreamId, Change, Answer),
-    /// Log this deletion of the stream with this ID, and then [`import`] the append.
-    Replace(StreamId, Change, Append),
-    /// Give this outcome. Nothing changes.
-    Answer(Outcome),
-    /// Read the records, and answer with them.
-    Read(Read, Info),
-    /// The append has arrived before its producer's previous one. Hold it in the reorder buffer,
-    /// and give this refusal if the previous one does not arrive in time.
-    OutOfOrder(Append, Refusal),
-}
-
-impl Decision {
-    /// The stream that the answer is about, if the `call` was decided against `head`.
-    pub fn stream(&self, head: &StreamHead, call: StreamId) -> StreamId {
-        match self {
-            Self::Log(id, ..) => *id,
-            Self::Replace(..) => call,
-            Self::Answer(_) | Self::Read(..) | Self::OutOfOrder(..) => head.id,
-        }
-    }
-}
+use crate::{LogicalTime, Seq, Span, Timestamp};
 
 /// The trim that the stream's retention calls for now, to be logged after
 /// [`due_expiry_change`](super::due_expiry_change).
@@ -101,6 +32,7 @@ pub fn due_retention_trim(
         context.skipped.discount(context.now, retention.map_or(Duration::MAX, Retention::duration));
     head.trim_due().filter(|&due| due <= now)?;
     let before = head.cohorts.kept_at(now).unwrap_or(head.next).min(acknowledged);
+    let before = before.min(head.first_spared());
     (before > head.first || acknowledged == head.next)
         .then_some(Change::Trim { before, at: head.changed })
 }
@@ -135,6 +67,7 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
         Op::Read(Read { from: Start::Offset(offset), .. }) => Some(offset),
         _ => context.required_offset(),
     };
+    let end = if let Op::Read(read) = &op { read.paging.and_then(|it| it.before) } else { None };
     match (op, head.info(context.after.epoch)) {
         (Op::Read(read), _) if read.stream.is_some_and(|id| id != head.id) => {
             refuse(Refusal::NotFound)
@@ -142,9 +75,16 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
         (_, None) if head.is_soft_deleted() => refuse(Refusal::Gone),
         // The offset's stream is gone, so the op must not create another.
         (_, None) if offset.is_some() => refuse(Refusal::NotFound),
-        _ if offset.is_some_and(|it| !head.accepts(it)) => refuse(Refusal::OtherStream),
-        (Op::LookUp, Some(_)) => {
+        (_, Some(_)) if offset.into_iter().chain(end).any(|it| !head.accepts(it)) => {
+            refuse(Refusal::OtherStream)
+        }
+        (Op::LookUp | Op::LookUpName, Some(_)) => {
             Decision::Answer(Ok(Answer::LookedUp { last_deletion: cleared(head, context) }))
+        }
+        // With the present time, the condition also survives the dropping of other names' older tombstones.
+        (Op::LookUpName, None) => {
+            let last_deletion = cleared(head, context).max(context.before_open_batch());
+            Decision::Answer(Ok(Answer::LookedUp { last_deletion }))
         }
         (Op::Create(create), None) => self::create(head, create, context),
         (Op::Create(create), Some(info)) if info.id == context.call => {
@@ -172,6 +112,10 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
         (Op::Read(read), Some(info)) => Decision::Read(read, info),
         (Op::Inspect, Some(info)) => Decision::Answer(Ok(Answer::Found(info))),
         (Op::Trim { before }, Some(info)) => trim(info, before, context.timestamp(head)),
+        (Op::Claim { if_epoch }, Some(info)) => claim(head, info, if_epoch, context),
+        (Op::Configure(change), Some(info)) => {
+            configure(head, info, change, context).unwrap_or_else(refuse)
+        }
         (Op::Skip(numbers), Some(info)) => skip(info, numbers, context.timestamp(head)),
         (Op::DeleteUnlessForked | Op::Replace(_), Some(info)) if head.has_fork_refs() => {
             Decision::Answer(Ok(Answer::Found(info)))
@@ -286,6 +230,9 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
     let received = append.stamp.as_ref().map(|stamp| stamp.counter);
     let inline = append.stamp.as_ref().and_then(|stamp| head.producers.get(&stamp.producer));
     let known = inline.or(context.producer_row);
+    if let Some(Err(refusal)) = append.stamp.as_ref().map(|stamp| check_holder(stamp, inline)) {
+        return refuse(refusal);
+    }
     let stamp_check = append.stamp.as_ref().map(|stamp| StampCheck::of(stamp, known));
     let has_other_end = append.if_next.is_some_and(|wanted| wanted != next);
     match stamp_check {
@@ -321,8 +268,9 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
     if has_other_end {
         return refuse(Refusal::NotNext { next });
     }
-    let Append { bodies, stamp, writer_seq, close, .. } = append;
-    let span = Span { first: next, timestamp: context.timestamp(head), bodies };
+    let Append { bodies, stamp, writer_seq, close, trim, .. } = append;
+    let at = context.timestamp(head);
+    let span = Span { first: next, timestamp: at, bodies };
     let ack = Ack {
         records: Some(next..span.end()),
         duplicate: false,
@@ -348,7 +296,12 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
         cohort,
         ..Write::of(span, settings, context.call)
     };
-    Decision::Log(head.id, Change::Write(write), Answer::Appended(ack))
+    let (write, answer) = (Change::Write(write), Answer::Appended(ack));
+    if trim && head.first < next {
+        Decision::LogWithTrim(head.id, write, Box::new(Change::Trim { before: next, at }), answer)
+    } else {
+        Decision::Log(head.id, write, answer)
+    }
 }
 
 fn skip(info: Info, numbers: Range<Seq>, at: Timestamp) -> Decision {

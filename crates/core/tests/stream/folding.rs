@@ -1,13 +1,16 @@
 //! Checkpoints cut a log into deltas anywhere, and compactions combine them in any grouping. The
 //! resulting head must be the same.
 
-use freshet_core::stream::{Append, Change, Expiry, Op, Retention, Start, StreamHead};
+use freshet_core::stream::{
+    Append, Change, Configure, Entry, Expiry, Op, Retention, Start, StreamHead,
+};
 use freshet_core::{Seq, Timestamp, codec};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use serde::Serialize;
 
+use crate::claims::held;
 use crate::forks::{drop_ref, fork_ref};
 use crate::owner::{INLINE_PRODUCERS, Owner, Rows, create, records, stamped};
 
@@ -24,6 +27,11 @@ enum Action {
         producer: usize,
     },
     Ask(Op),
+    Configure(Configure),
+    /// The latest claim's holder appends.
+    Hold {
+        counter: u64,
+    },
     AddRef(u64),
     DropRef(u64),
     /// The clock may also go back.
@@ -67,6 +75,17 @@ fn history(actions: Vec<Action>) -> Owner {
             }
             Action::Restart { producer } => producers[producer] = (producers[producer].0 + 1, 0),
             Action::Ask(op) => drop(owner.ask(op)),
+            Action::Configure(change) => {
+                drop(owner.ask(Op::Configure(Configure { stream: Some(owner.head.id), ..change })))
+            }
+            Action::Hold { counter } => {
+                let claims = owner.log.iter().rev().map(|entry| &entry.change);
+                let epoch = { claims }.find_map(|it| match it {
+                    Change::Claim { epoch, .. } => Some(*epoch),
+                    _ => None,
+                });
+                drop(owner.append(held((owner.head.id, epoch.unwrap_or(0)), counter)));
+            }
             Action::AddRef(fork) => drop(owner.take(fork_ref(owner.head.id, fork))),
             Action::DropRef(fork) => drop(owner.take(drop_ref(fork))),
             Action::Wait { ms } => owner.now_ms = owner.now_ms.saturating_add_signed(ms),
@@ -90,6 +109,27 @@ fn stored_and_loaded(head: &StreamHead) -> StreamHead {
     loaded
 }
 
+/// Cuts the log into deltas, and joins those until one is left.
+fn folded(log: &[Entry], cuts_and_joins: &[(Index, Index)]) -> Vec<(StreamHead, Rows)> {
+    let cuts: Vec<_> = cuts_and_joins.iter().map(|(cut, _)| cut.index(log.len())).collect();
+    let mut deltas = Vec::new();
+    for (at, entry) in log.iter().enumerate() {
+        if at == 0 || cuts.contains(&at) {
+            deltas.push((StreamHead::default(), Rows::default()));
+        }
+        let (head, rows) = deltas.last_mut().unwrap();
+        head.apply(entry);
+        rows.apply(entry);
+    }
+    for (_, join) in cuts_and_joins.iter().take(deltas.len() - 1) {
+        let older = join.index(deltas.len() - 1);
+        let (head, rows) = deltas.remove(older + 1);
+        deltas[older].1.absorb(rows, head.is_fresh_start());
+        deltas[older].0.absorb(stored_and_loaded(&head));
+    }
+    deltas
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 
@@ -99,23 +139,7 @@ proptest! {
         cuts_and_joins in vec(any::<(Index, Index)>(), 0..30),
     ) {
         let Owner { head, rows, log, .. } = history(actions);
-        let cuts: Vec<_> = cuts_and_joins.iter().map(|(cut, _)| cut.index(log.len())).collect();
-        let mut deltas = Vec::new();
-        for (at, entry) in log.iter().enumerate() {
-            if at == 0 || cuts.contains(&at) {
-                deltas.push((StreamHead::default(), Rows::default()));
-            }
-            let (head, rows) = deltas.last_mut().unwrap();
-            head.apply(entry);
-            rows.apply(entry);
-        }
-        for (_, join) in cuts_and_joins.iter().take(deltas.len() - 1) {
-            let older = join.index(deltas.len() - 1);
-            let (head, rows) = deltas.remove(older + 1);
-            deltas[older].1.absorb(rows, head.is_fresh_start());
-            deltas[older].0.absorb(stored_and_loaded(&head));
-        }
-        prop_assert_eq!(deltas, [(head, rows)]);
+        prop_assert_eq!(folded(&log, &cuts_and_joins), [(head, rows)]);
     }
 
     #[test]
@@ -158,4 +182,34 @@ fn fork_refs_that_come_and_go_within_a_delta_leave_nothing_in_it() {
         head
     };
     assert_eq!(stretch_after_creation(100), stretch_after_creation(1));
+}
+
+fn setting_action() -> impl Strategy<Value = Action> {
+    use proptest::option::of;
+    let expiry = prop_oneof![Just(Expiry::Never), Just(IDLE)];
+    let retention = (0u32..20).prop_map(std::num::NonZeroU32::new);
+    let configure =
+        (of(expiry), of(retention), of(0u32..50)).prop_map(|(expiry, retention, keep_last)| {
+            Configure { stream: None, expiry, retention, keep_last }
+        });
+    prop_oneof![
+        10 => action(),
+        3 => configure.prop_map(Action::Configure),
+        1 => Just(Action::Ask(Op::Claim { if_epoch: None })),
+        2 => (0u64..2).prop_map(|counter| Action::Hold { counter }),
+        1 => Just(Action::Ask(Op::Append(Append { trim: true, ..records(1) }))),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn claims_and_changes_of_settings_add_up_alike_in_any_grouping(
+        actions in vec(setting_action(), 0..40),
+        cuts_and_joins in vec(any::<(Index, Index)>(), 0..30),
+    ) {
+        let Owner { head, rows, log, .. } = history(actions);
+        prop_assert_eq!(folded(&log, &cuts_and_joins), [(head, rows)]);
+    }
 }

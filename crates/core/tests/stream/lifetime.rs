@@ -35,7 +35,7 @@ fn a_name_that_is_used_again_inherits_nothing() {
     let mut owner = Owner::with_stream(Expiry::Never);
     let append = Append { writer_seq: Some("z".into()), close: true, ..stamped(0, 3, 0, 2) };
     owner.append(append).unwrap();
-    let old = Op::Read(Read { from: Start::Oldest, stream: Some(owner.head.id) });
+    let old = Op::Read(Read { from: Start::Oldest, stream: Some(owner.head.id), paging: None });
     assert_eq!(owner.ask(Op::Delete), Ok(Answer::Deleted));
     assert_eq!(owner.ask(Op::Delete), Err(Refusal::NotFound));
 

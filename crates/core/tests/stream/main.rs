@@ -1,5 +1,7 @@
 //! The rules of a stream, and the heads that they read.
 
+mod claims;
+mod configuring;
 mod folding;
 mod forks;
 mod lifetime;

@@ -83,6 +83,11 @@ impl Owner {
                 self.log(stream, change);
                 Ok(answer)
             }
+            Decision::LogWithTrim(stream, write, trim, answer) => {
+                self.log(stream, write);
+                self.log(stream, *trim);
+                Ok(answer)
+            }
             Decision::Answer(outcome) => outcome,
             Decision::Read(_, info) => Ok(Answer::Found(info)),
             Decision::OutOfOrder(_, refusal) => Err(refusal),

@@ -191,9 +191,12 @@ impl Access {
         self.may(Right::needed_for(op), name)?;
         match op {
             Op::Create(create) => self.may_create_with(name, &create.settings),
-            Op::Append(append) | Op::Import(append) => self.may_create_by(name, append),
+            Op::Append(append) | Op::Import(append) => self.may_append_with(name, append),
+            Op::Configure(change) => {
+                self.may_limit_life(name, change.expiry.unwrap_or_default(), None)
+            }
             Op::Replace(append) => {
-                self.may(Right::Append, name).and(self.may_create_by(name, append))
+                self.may(Right::Append, name).and(self.may_append_with(name, append))
             }
             _ => Ok(()),
         }
@@ -204,8 +207,15 @@ impl Access {
         self.may_limit_life(name, settings.expiry, settings.retention)
     }
 
-    /// Requires the rights for the settings of the stream that an append may create.
-    pub fn may_create_by(&self, name: &StreamName, append: &Append) -> Result<(), ApiError> {
+    /// Requires the rights for all that an append may do besides appending.
+    pub fn may_append_with(&self, name: &StreamName, append: &Append) -> Result<(), ApiError> {
+        if append.trim {
+            self.may(Right::Trim, name)?;
+        }
+        // Any other right would move the producer into the subject's namespace, where no claim fences it.
+        if append.stamp.as_ref().is_some_and(|stamp| stamp.producer.is_of_claims()) {
+            self.may(Right::Write, name)?;
+        }
         append
             .or_create
             .map_or(Ok(()), |expiry| self.may_limit_life(name, expiry, append.retention))

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use freshet_core::batch::{self, Bounded, ConditionalItem, Delivery, Follow, Invalid, Item};
 use freshet_core::codec::DecodeError;
 use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest, GroupName};
-use freshet_core::stream::{Chunk, Outcome, Refusal, Terms};
+use freshet_core::stream::{Answer, Chunk, Outcome, Refusal, Terms};
 use freshet_core::{BadHeaders, Record, StreamName, StreamTag};
 use http::StatusCode;
 use http::header::CONTENT_TYPE;
@@ -100,6 +100,20 @@ impl BatchEncoding {
         // Only the length is charged to the client, so the buffer must have no spare capacity.
         bytes.shrink_to_fit();
         bytes
+    }
+
+    /// Like [`Self::fit`], for the answer to a read with or without paging. Gives `None` for any other.
+    pub fn fit_read(self, answer: &mut Answer) -> Option<usize> {
+        match answer {
+            Answer::Read(chunk) => Some(self.fit(chunk)),
+            Answer::Page(page) => {
+                if matches!(self, Self::Json) {
+                    records::shorten_page(page);
+                }
+                Some(self.fit(&mut page.chunk))
+            }
+            _ => None,
+        }
     }
 
     /// Truncates the chunk if it has too many records for one result, and returns an upper bound on

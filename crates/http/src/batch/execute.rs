@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use freshet_admission::cost;
 use freshet_core::batch::Item;
-use freshet_core::stream::{Answer, Append, Op, Outcome, Refusal, Shortage, Terms};
+use freshet_core::stream::{Append, Op, Outcome, Refusal, Shortage, Terms};
 use freshet_core::{StreamName, StreamTag};
 use freshet_node::{BatchedCall, Node, OutcomesFuture};
 use futures::future::join_all;
@@ -87,8 +87,8 @@ pub async fn collect(
     // it is answered.
     let memory = Mutex::new(Vec::new());
     let charge = |read: &mut Outcome| {
-        let Ok(Answer::Read(chunk)) = read else { return };
-        match context.try_read_ahead(encoding.fit(chunk)) {
+        let Some(bytes) = read.as_mut().ok().and_then(|it| encoding.fit_read(it)) else { return };
+        match context.try_read_ahead(bytes) {
             Some(charged) => memory.lock().push(charged),
             None => *read = Err(Refusal::Overloaded(Shortage::Memory)),
         }
@@ -109,6 +109,7 @@ pub async fn collect(
 /// Refuses the reads of a batch whose token has ended while they waited, since their records may be
 /// newer than that. The changes have happened, so the client is still told of them.
 pub fn withhold_records(outcomes: &mut [Outcome]) {
-    let reads = outcomes.iter_mut().filter(|outcome| matches!(outcome, Ok(Answer::Read(_))));
+    let reads =
+        outcomes.iter_mut().filter(|outcome| outcome.as_ref().is_ok_and(|it| it.chunk().is_some()));
     reads.for_each(|read| *read = Err(Refusal::Unavailable));
 }

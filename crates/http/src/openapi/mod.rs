@@ -70,11 +70,13 @@ mod tests {
     #[test]
     fn every_status_of_a_refusal_is_among_the_answers_to_an_append() {
         let (_, refusals) = include_str!("../error.rs").split_once("match *refusal").unwrap();
-        let answers = &document()["paths"]["/v1/stream/{name}"]["post"]["responses"];
+        let stream = &document()["paths"]["/v1/stream/{name}"];
         for status in (400..600).map(|code| http::StatusCode::from_u16(code).unwrap()) {
             let Some(reason) = status.canonical_reason() else { continue };
             let constant = format!("StatusCode::{}", reason.to_uppercase().replace(' ', "_"));
-            let is_listed = answers.get(status.as_str()).is_some();
+            // Only a change of settings has to name its stream.
+            let method = if status == 428 { "patch" } else { "post" };
+            let is_listed = stream[method]["responses"].get(status.as_str()).is_some();
             assert!(is_listed || !refusals.contains(&constant), "{status}");
         }
     }

@@ -13,12 +13,14 @@ use super::schemas::Schemas;
 use crate::batch::json::{self, JsonFeedLine, JsonItem, JsonRead, JsonResult, JsonTailLine};
 use crate::streams::format::NumberedRecord;
 
-const SETTINGS: &str = "Stream-TTL Stream-Expires-At Freshet-Retention Stream-Closed";
+const SETTINGS: &str = "Stream-TTL Stream-Expires-At Freshet-Retention Freshet-Keep-Last \
+    Stream-Closed";
 const STATE: &str = "Stream-Next-Offset Freshet-First-Offset Freshet-Stream-Epoch \
     Freshet-Stream-Id \
-    Stream-TTL Stream-Expires-At Freshet-Retention Stream-Closed";
+    Stream-TTL Stream-Expires-At Freshet-Retention Freshet-Keep-Last Stream-Closed";
 const RECORDS: &str = "Freshet-First-Seq Freshet-Record-Count";
 const PLACE: &str = "Stream-Next-Offset Stream-Up-To-Date Stream-Closed Stream-Cursor";
+const PAGE: &str = "Freshet-More Freshet-Page-Offset";
 const RECEIPT: &str = "Stream-Next-Offset Stream-Closed Freshet-Stream-Epoch \
     Producer-Epoch Producer-Seq";
 
@@ -37,7 +39,7 @@ const ERRORS: &[(u16, &str, &str)] = &[
     (
         410,
         "The offset is trimmed or lost, or the stream is deleted and has forks.",
-        "Freshet-First-Offset Freshet-Outcome",
+        "Freshet-First-Offset Freshet-Page-Offset Freshet-Outcome",
     ),
     (
         412,
@@ -47,6 +49,7 @@ const ERRORS: &[(u16, &str, &str)] = &[
     (413, "The body, or a record, is too large.", ""),
     (415, "The body is compressed, or of the wrong type.", ""),
     (421, "The node is of another cluster than `Freshet-Cluster` names.", ""),
+    (428, "The change shortens, so it must name its stream.", "Freshet-Stream-Id"),
     (
         429,
         "The node is overloaded, or the subject is at a limit.",
@@ -65,6 +68,7 @@ pub fn paths(schemas: &mut Schemas) -> Value {
             "post": append().0,
             "get": read(schemas).0,
             "head": inspect().0,
+            "patch": configure().0,
             "delete": delete().0,
         },
         "/v1/streams": {"get": list(schemas).0},
@@ -89,11 +93,18 @@ fn create() -> Operation {
 }
 
 fn append() -> Operation {
-    let conditions = "Producer-Id Producer-Epoch Producer-Seq Stream-Seq Freshet-If-Next";
-    let summary = "Append a record, or one for each element of a JSON array, or close the stream";
-    Operation::new("append", summary, &[conditions, "Freshet-Create", SETTINGS])
+    let conditions = "Producer-Id Producer-Epoch Producer-Seq Stream-Seq Freshet-If-Next \
+        Freshet-Last-Deletion";
+    let claim = "Freshet-Claim Freshet-If-Epoch";
+    let summary =
+        "Append a record, or one for each element of a JSON array, or close or claim the stream";
+    Operation::new("append", summary, &[conditions, "Freshet-Create Freshet-Trim", SETTINGS, claim])
         .takes(json!({"*/*": {}}), false)
-        .answers(200, "A producer's records are durable.", &[RECEIPT, RECORDS])
+        .answers(
+            200,
+            "A producer's records, or a claim, are durable.",
+            &[RECEIPT, RECORDS, STATE, "Producer-Id"],
+        )
         .answers(204, "Durable. To a producer: it was already.", &[RECEIPT, RECORDS])
         .fails(&[404, 408, 409, 410, 412, 413, 415, 507])
 }
@@ -101,14 +112,14 @@ fn append() -> Operation {
 fn read(schemas: &mut Schemas) -> Operation {
     let numbered = schemas.response::<Vec<NumberedRecord>>();
     let either = json!({"anyOf": [numbered["schema"], {"type": "array"}]});
-    let parameters = "offset last since live cursor format limit If-None-Match Last-Event-ID \
-        Accept-Encoding";
+    let parameters = "offset last since live cursor format limit max_bytes before until backwards \
+        If-None-Match Last-Event-ID Accept-Encoding";
     let meaning = "Records: as a JSON array, end to end, numbered, or in server-sent events.";
     Operation::new("read", "Read records, or wait for them", &[parameters])
-        .answers(200, meaning, &[PLACE, RECORDS, "ETag Stream-SSE-Data-Encoding"])
+        .answers(200, meaning, &[PLACE, PAGE, RECORDS, "ETag Stream-SSE-Data-Encoding"])
         .with(json!({json::MEDIA_TYPE: {"schema": either}, "text/event-stream": {}, "*/*": {}}))
         .answers(204, "A long-poll found no record.", &[PLACE])
-        .answers(304, "Nothing has changed.", &[PLACE, "ETag"])
+        .answers(304, "Nothing has changed.", &[PLACE, PAGE, "ETag"])
         .fails(&[404, 410])
 }
 
@@ -116,6 +127,14 @@ fn inspect() -> Operation {
     Operation::new("inspect", "Get a stream's state", &[])
         .answers(200, "The state.", &[STATE, "Freshet-Bytes Freshet-Changed-At"])
         .fails(&[404, 410])
+}
+
+fn configure() -> Operation {
+    let settings = "newTtl newExpiresAt newRetention newKeepLast";
+    let conditions = "Freshet-Stream-Id Freshet-Last-Deletion";
+    Operation::new("configure", "Change a stream's expiry or retention", &[settings, conditions])
+        .answers(204, "The new state.", &[STATE])
+        .fails(&[404, 409, 410, 412, 428])
 }
 
 fn delete() -> Operation {

@@ -25,7 +25,14 @@ const QUERY: &[Definition] = &[
     ("live", OneOf(&["long-poll", "sse"]), "Wait for records. Needs a start."),
     ("cursor", Text, "The latest `Stream-Cursor`."),
     ("format", OneOf(&["records"]), "Give each record with its number and time, in JSON."),
-    ("before", Offset, "Trim the records before this offset, and keep the stream."),
+    (
+        "before",
+        Text,
+        "An offset: a trim or a page ends there. A page also takes a record's number.",
+    ),
+    ("until", Time, "End the page before the first record stored then or later."),
+    ("max_bytes", Limit, "The most bytes of records in the page. It has at least one record."),
+    ("backwards", Flag, "Give the newest part of the range. Its records are still oldest first."),
     ("stream", Text, "The name of one stream."),
     ("prefix", Text, "What the names begin with. A token must cover all such names."),
     ("planned", Text, "The `planned` of the page that had the streams of the body."),
@@ -48,11 +55,31 @@ const REQUEST_HEADERS: &[Definition] = &[
     ("Freshet-Cluster", Text, "The cluster that is meant, as its map names it."),
     ("Freshet-Create", Flag, "Create the stream if it does not exist."),
     ("Freshet-If-Next", Offset, "Append only if the stream ends here."),
-    ("Freshet-Last-Deletion", Text, "Fork only if the name has had no later deletion than this."),
+    ("Freshet-Last-Deletion", Text, "Act only if the name has had no later deletion than this."),
+    ("Freshet-Stream-Id", Text, "Change only the stream with this ID."),
+    ("Freshet-Keep-Last", Number, "The retention spares this many of the newest records."),
+    ("Freshet-Trim", Flag, "If the append is stored, trim all records before it."),
+    ("Freshet-Claim", Flag, "Append nothing, but get an epoch that fences all earlier holders."),
+    (
+        "Freshet-If-Epoch",
+        Number,
+        "Claim only if the latest claim has this epoch, or with 0 if none.",
+    ),
     ("Freshet-Retention", Number, "A stream that this creates trims records at this many seconds."),
     ("If-None-Match", Text, "The ETag of an earlier response."),
     ("Last-Event-ID", Text, "With `live=sse`: go on after the event with this `id`."),
     ("Accept-Encoding", Text, "With `zstd` or `gzip`, a large response may be compressed."),
+];
+
+/// The headers of a PATCH, each with the name by which an operation refers to it.
+const NEW_SETTINGS: &[(&str, Definition)] = &[
+    ("newTtl", ("Stream-TTL", Text, "The new TTL in seconds, or `none` for no expiry.")),
+    ("newExpiresAt", ("Stream-Expires-At", Text, "The new time of expiry, or `none` for none.")),
+    ("newRetention", ("Freshet-Retention", Text, "The new retention in seconds, or `none`.")),
+    (
+        "newKeepLast",
+        ("Freshet-Keep-Last", Text, "The number of records that it spares, or `none`."),
+    ),
 ];
 
 const RESPONSE_HEADERS: &[Definition] = &[
@@ -64,8 +91,8 @@ const RESPONSE_HEADERS: &[Definition] = &[
     ("Stream-Up-To-Date", Flag, "No later record exists yet."),
     ("Stream-Closed", Flag, "No later record ever will."),
     ("Stream-Cursor", Text, "Send it as `cursor` with the next live read."),
-    ("Stream-TTL", Number, "As the stream was created."),
-    ("Stream-Expires-At", Time, "As the stream was created."),
+    ("Stream-TTL", Number, "The stream's TTL in seconds."),
+    ("Stream-Expires-At", Time, "When the stream expires."),
     ("Stream-SSE-Data-Encoding", OneOf(&["base64"]), "For a stream that is not text or JSON."),
     ("Producer-Epoch", Number, "The producer's current epoch."),
     ("Producer-Seq", Number, "The highest that has been accepted."),
@@ -78,7 +105,11 @@ const RESPONSE_HEADERS: &[Definition] = &[
     ("Freshet-Last-Deletion", Text, "The name has had no later deletion than this."),
     ("Freshet-Bytes", Number, "The size of all records that were appended, even if trimmed."),
     ("Freshet-Changed-At", Time, "When a client last wrote or trimmed the stream."),
-    ("Freshet-Retention", Number, "As the stream was created."),
+    ("Freshet-Retention", Number, "The stream's retention in seconds."),
+    ("Freshet-Keep-Last", Number, "How many of the newest records the retention spares."),
+    ("Freshet-More", Flag, "Whether the page's range goes on, in the direction of reading."),
+    ("Freshet-Page-Offset", Offset, "Where the page or the loss begins: the next `before`."),
+    ("Producer-Id", Text, "The producer as which a claim's holder appends."),
     ("Freshet-Stream-Epoch", Number, "Rises whenever the stream gets a new owner."),
     ("Freshet-Stream-Id", Text, "The stream's ID, which differs if its name is used again."),
     ("Freshet-Outcome", OneOf(&["refused", "unknown"]), "Whether anything may have changed."),
@@ -111,15 +142,17 @@ impl ValueKind {
 pub fn parameters() -> Value {
     let path: &[Definition] = &[("name", Text, "The stream's name. Its slashes need no escaping.")];
     let places = [("path", path), ("query", QUERY), ("header", REQUEST_HEADERS)];
-    Value::from_iter(places.into_iter().flat_map(|(place, words)| {
-        words.iter().map(move |&(name, kind, description)| {
-            let parameter = json!({
-                "name": name, "in": place, "required": place == "path",
-                "description": description, "schema": kind.schema(),
-            });
-            (name, parameter)
+    let parameter = |place, &(name, kind, description): &Definition| {
+        json!({
+            "name": name, "in": place, "required": place == "path",
+            "description": description, "schema": kind.schema(),
         })
-    }))
+    };
+    let by_name = places
+        .into_iter()
+        .flat_map(|(place, words)| words.iter().map(move |it| (it.0, parameter(place, it))));
+    let new_settings = NEW_SETTINGS.iter().map(|(key, it)| (*key, parameter("header", it)));
+    Value::from_iter(by_name.chain(new_settings))
 }
 
 pub fn response_headers() -> Value {

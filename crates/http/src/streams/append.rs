@@ -1,7 +1,8 @@
 //! `POST /v1/stream/{name}`: appends records to a stream, or closes it.
 
+use freshet_core::batch::Invalid;
 use freshet_core::stream::{Ack, Answer, Append, Expiry, Op, Terms};
-use freshet_core::{Offset, StreamName, StreamTag};
+use freshet_core::{StreamName, StreamTag};
 use freshet_node::Node;
 use http::StatusCode;
 
@@ -20,7 +21,7 @@ pub struct AppendRequest {
     /// Whether the request has a valid `Content-Type`. A request that only closes the stream needs
     /// none.
     has_content_type: bool,
-    if_next: Option<Offset>,
+    terms: Terms,
 }
 
 impl AppendRequest {
@@ -29,14 +30,14 @@ impl AppendRequest {
         fields: &WriteHeaders,
         access: &Access,
     ) -> Result<Self, ApiError> {
-        if fields.fork != [None; 4] {
+        if fields.fork != [None; 3] {
             return Err(ApiError::bad_request("fork a stream with PUT"));
         }
         let (expiry, retention) = (fields.expiry()?, fields.retention()?);
         let or_create = (fields.creates()? == Some(true)).then_some(expiry);
         if or_create.is_none() && (expiry != Expiry::Never || retention.is_some()) {
             return Err(ApiError::bad_request(
-                "an append changes no expiry or retention, and takes one only with Freshet-Create",
+                "an append takes an expiry or a retention only with Freshet-Create; PATCH changes one",
             ));
         }
         let content_type = match fields.content_type() {
@@ -54,21 +55,23 @@ impl AppendRequest {
             or_create,
             retention,
             close: fields.closes(),
+            trim: fields.trims()?,
         };
-        access.may_create_by(name, &append)?;
-        Ok(Self { append, has_content_type, if_next })
+        access.may_append_with(name, &append)?;
+        let terms = Terms { last_deletion: fields.last_deletion()?, ..Terms::requiring(if_next) };
+        Ok(Self { append, has_content_type, terms })
     }
 
     /// Reads the body, appends its records, and responds once they are durable.
     pub async fn respond(
-        self,
+        mut self,
         name: StreamName,
         upload: Upload,
         access: &Access,
         node: &Node,
         context: &RequestContext,
     ) -> Result<ResponseBuilder, ApiError> {
-        let terms = Terms::requiring(self.if_next);
+        let terms = std::mem::take(&mut self.terms);
         let append = self
             .with_body(&receive(upload, access, context).await?, node.config().max_record_bytes)?;
         let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
@@ -88,6 +91,7 @@ impl AppendRequest {
     fn with_body(self, body: &[u8], record_bytes: usize) -> Result<Append, ApiError> {
         let Self { append, has_content_type, .. } = self;
         match body {
+            [] if append.trim => Err(Invalid::TrimWithoutRecords.into()),
             [] if append.close => Ok(append),
             [] => {
                 Err(ApiError::bad_request("send a body to append, or Stream-Closed: true to close"))

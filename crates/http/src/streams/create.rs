@@ -1,8 +1,8 @@
 //! `PUT /v1/stream/{name}`: creates a stream, or forks another.
 
-use freshet_core::StreamName;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Create, Op, Refusal, Settings};
+use freshet_core::{LogicalTime, StreamName};
 use freshet_node::Node;
 use http::header::{HOST, LOCATION};
 use http::request::Parts;
@@ -22,6 +22,7 @@ use crate::transport::{RequestContext, Upload};
 pub struct CreateRequest {
     settings: Settings,
     closed: bool,
+    last_deletion: Option<LogicalTime>,
     location: Vec<u8>,
     fork: Option<Box<Fork>>,
 }
@@ -44,6 +45,7 @@ impl CreateRequest {
         Ok(Self {
             settings,
             closed: fields.closes(),
+            last_deletion: fields.last_deletion()?,
             location: location(head, is_encrypted),
             fork: fork::parse(&fields, access)?,
         })
@@ -57,7 +59,7 @@ impl CreateRequest {
         node: &Node,
         context: &RequestContext,
     ) -> Result<ResponseBuilder, ApiError> {
-        let Self { settings, closed, location, fork } = self;
+        let Self { settings, closed, last_deletion, location, fork } = self;
         let is_fork = fork.is_some();
         let streams = node.streams(context.requester());
         let body = receive(upload, access, context).await?;
@@ -68,7 +70,8 @@ impl CreateRequest {
                 let bodies =
                     records::split(&body, &settings.content_type, node.config().max_record_bytes)?;
                 drop(body);
-                streams.call(name, Op::Create(Create { settings, bodies, closed })).tagged().await
+                let create = Op::Create(Create { settings, bodies, closed });
+                streams.call_conditional(name, create, last_deletion.into()).tagged().await
             }
         };
         match outcome {

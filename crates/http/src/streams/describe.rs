@@ -1,4 +1,4 @@
-//! A stream's state as response headers, with which a create, a HEAD and a trim are answered.
+//! A stream's state as response headers, with which a create, a HEAD, a claim, a PATCH and a trim are answered.
 
 use freshet_core::stream::{Expiry, Info};
 use http::StatusCode;
@@ -18,6 +18,9 @@ pub fn describe(status: StatusCode, info: &Info) -> ResponseBuilder {
         .text(FRESHET_STREAM_ID, info.id.to_string())
         .flag(STREAM_CLOSED, info.closed);
     let response = match info.settings.retention {
+        Some(retention) if retention.keep_last() > 0 => response
+            .number(FRESHET_RETENTION, retention.as_secs())
+            .number(FRESHET_KEEP_LAST, retention.keep_last().into()),
         Some(retention) => response.number(FRESHET_RETENTION, retention.as_secs()),
         None => response,
     };

@@ -15,18 +15,16 @@ use crate::{notation, records};
 /// Parses the headers that ask for a fork, if there are any. The body's records are added by
 /// [`create`].
 pub fn parse(fields: &WriteHeaders, access: &Access) -> Result<Option<Box<Fork>>, ApiError> {
-    let (source, offset, sub_offset, last_deletion) = match fields.fork {
-        [None, None, None, None] => return Ok(None),
+    let (source, offset, sub_offset) = match fields.fork {
+        [None, None, None] => return Ok(None),
         [None, ..] => return Err(ApiError::bad_request("name the source in Stream-Forked-From")),
-        [Some(source), offset, sub_offset, deletion] => (source, offset, sub_offset, deletion),
+        [Some(source), offset, sub_offset] => (source, offset, sub_offset),
     };
     let source = source_name(source)?;
     access.may(Right::Read, &source)?;
     // A fork keeps its source's records and name from being removed, which no mere reader may do.
     access.may(Right::Fork, &source)?;
     let sub_offset = sub_offset.map(|text| notation::number("Stream-Fork-Sub-Offset", text));
-    let last_deletion =
-        last_deletion.map(|it| notation::last_deletion("Freshet-Last-Deletion", it));
     let offset = offset.map(|text| notation::offset("Stream-Fork-Offset", text)).transpose()?;
     Ok(Some(Box::new(Fork {
         offset: offset.map(|offset| offset.seq),
@@ -36,7 +34,7 @@ pub fn parse(fields: &WriteHeaders, access: &Access) -> Result<Option<Box<Fork>>
         expiry: Some(fields.expiry()?).filter(|expiry| *expiry != Expiry::Never),
         retention: fields.retention()?,
         closed: fields.closes(),
-        last_deletion: last_deletion.transpose()?,
+        last_deletion: fields.last_deletion()?,
         ..Fork::of(source)
     })))
 }

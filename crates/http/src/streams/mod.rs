@@ -4,6 +4,8 @@
 //! is read. Then `respond` reads the body, calls the node and builds the response.
 
 mod append;
+mod claim;
+mod configure;
 mod create;
 mod cursor;
 mod describe;
@@ -20,8 +22,8 @@ mod write;
 use std::sync::Arc;
 
 use freshet_admission::cost;
-use freshet_core::stream::{Answer, Op, Terms};
-use freshet_core::{Offset, StreamName};
+use freshet_core::StreamName;
+use freshet_core::stream::{Answer, Op, ProducerId, Terms};
 use freshet_node::Node;
 use http::request::Parts;
 use http::{Method, StatusCode};
@@ -33,12 +35,13 @@ pub use self::path::name_in;
 use self::write::WriteHeaders;
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
+use crate::header::{PRODUCER_EPOCH, PRODUCER_ID};
 use crate::notation;
 use crate::response::ResponseBuilder;
 use crate::transport::{RequestContext, Upload};
 
 /// The methods that a stream's path takes.
-pub const METHODS: &str = "GET, HEAD, POST, PUT, DELETE, OPTIONS";
+pub const METHODS: &str = "GET, HEAD, POST, PUT, PATCH, DELETE, OPTIONS";
 
 /// A validated and authorized request for one stream, without its body.
 pub struct StreamRequest {
@@ -50,9 +53,14 @@ enum StreamOperation {
     Create(create::CreateRequest),
     Append(append::AppendRequest),
     Read(read::ReadRequest),
-    Inspect,
-    Trim { before: Offset },
-    Delete,
+    /// An op that takes no body.
+    Bare(Box<(Op, Terms)>),
+}
+
+impl StreamOperation {
+    fn bare(op: Op, terms: Terms) -> Self {
+        Self::Bare(Box::new((op, terms)))
+    }
 }
 
 impl StreamRequest {
@@ -68,7 +76,16 @@ impl StreamRequest {
         let operation = match head.method {
             Method::POST => {
                 let fields = WriteHeaders::of(&head.headers)?;
-                StreamOperation::Append(append::AppendRequest::parse(&name, &fields, access)?)
+                match claim::parse(&fields)? {
+                    Some(claim) => StreamOperation::bare(claim, fields.last_deletion()?.into()),
+                    None => StreamOperation::Append(append::AppendRequest::parse(
+                        &name, &fields, access,
+                    )?),
+                }
+            }
+            Method::PATCH => {
+                let fields = WriteHeaders::of(&head.headers)?;
+                StreamOperation::bare(configure::parse(&fields)?, fields.last_deletion()?.into())
             }
             Method::GET => StreamOperation::Read(read::ReadRequest::parse(head)?),
             Method::PUT => StreamOperation::Create(create::CreateRequest::parse(
@@ -77,13 +94,20 @@ impl StreamRequest {
                 access,
                 is_encrypted,
             )?),
-            Method::HEAD => StreamOperation::Inspect,
+            Method::HEAD => StreamOperation::bare(Op::Inspect, Terms::default()),
             Method::DELETE => match head.uri.query() {
-                Some(query) => StreamOperation::Trim { before: query::trim_point(query)? },
-                None => StreamOperation::Delete,
+                Some(query) => {
+                    let before = query::trim_point(query)?;
+                    let trim = Op::Trim { before: before.seq };
+                    StreamOperation::bare(trim, Terms::requiring(Some(before)))
+                }
+                None => StreamOperation::bare(Op::Delete, Terms::default()),
             },
             _ => return Err(ApiError::MethodNotAllowed { allowed: METHODS }),
         };
+        if let StreamOperation::Bare(call) = &operation {
+            access.may_perform(&name, &call.0)?;
+        }
         Ok(Self { name, operation })
     }
 
@@ -94,7 +118,7 @@ impl StreamRequest {
         node: &Node,
         context: &Arc<RequestContext>,
     ) -> Result<ResponseBuilder, ApiError> {
-        let (op, offset) = match self.operation {
+        let (op, terms) = match self.operation {
             StreamOperation::Create(create) => {
                 return create.respond(self.name, upload, access, node, context).await;
             }
@@ -105,16 +129,18 @@ impl StreamRequest {
                 upload.ignore(cost::REQUEST, context).await;
                 return read.respond(self.name, access, node, context).await;
             }
-            StreamOperation::Inspect => (Op::Inspect, None),
-            StreamOperation::Trim { before } => (Op::Trim { before: before.seq }, Some(before)),
-            StreamOperation::Delete => (Op::Delete, None),
+            StreamOperation::Bare(call) => *call,
         };
         let status = if op.is_change() { StatusCode::NO_CONTENT } else { StatusCode::OK };
         // A body of undeclared length may say what to trim, and then the stream must not be deleted.
         upload.read(0, context).await?;
         access.check_unexpired()?;
         let streams = node.streams(context.requester());
-        match streams.call_conditional(self.name, op, Terms::requiring(offset)).await? {
+        let (outcome, tag) = streams.call_conditional(self.name, op, terms).tagged().await;
+        match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {
+            Answer::Claimed { epoch, info } => Ok(describe::describe(StatusCode::OK, &info)
+                .text(PRODUCER_ID, ProducerId::of_claims(info.id).as_str())
+                .number(PRODUCER_EPOCH, epoch)),
             Answer::Found(info) => Ok(describe::describe(status, &info)),
             Answer::Deleted => Ok(ResponseBuilder::new(status)),
             _ => Err(ApiError::unexpected_answer()),
@@ -127,6 +153,7 @@ fn right_needed_for(head: &Parts) -> Right {
         Method::POST => Right::Append,
         Method::PUT if head.headers.contains_key("stream-forked-from") => Right::Fork,
         Method::PUT => Right::Append,
+        Method::PATCH => Right::Trim,
         Method::DELETE if head.uri.query().is_some() => Right::Trim,
         Method::DELETE => Right::Delete,
         _ if head.method.is_safe() => Right::Read,

@@ -1,7 +1,8 @@
 //! The query strings of a read and of a trim.
 
-use freshet_core::Offset;
-use freshet_core::stream::Start;
+use freshet_core::batch::check_op;
+use freshet_core::stream::{Op, Paging, Start};
+use freshet_core::{Offset, Seq};
 
 use super::format::ReadFormat;
 use crate::error::ApiError;
@@ -15,8 +16,8 @@ pub struct ReadQuery {
     pub from: Start,
     pub live: Option<LiveMode>,
     pub format: ReadFormat,
-    /// The most records in the response.
-    pub limit: Option<u64>,
+    /// A long-poll has only a limit.
+    pub paging: Option<Paging>,
     /// The `Stream-Cursor` that the client was given last.
     pub cursor: Option<u64>,
 }
@@ -32,14 +33,16 @@ impl ReadQuery {
         let mut from = None;
         let mut live = None;
         let mut cursor = None;
-        let mut limit = None;
+        let mut paging = None::<Paging>;
         let mut format = ReadFormat::Plain;
         for pair in query.split('&') {
             let (key, value) = pair.split_once('=').unwrap_or((pair, ""));
             let repeated = match key {
                 "offset" | "last" | "since" => from.replace(start(key, value)?).is_some(),
                 "live" => live.replace(mode(value)?).is_some(),
-                "limit" => limit.replace(notation::number(key, value.as_bytes())?).is_some(),
+                "limit" | "max_bytes" | "before" | "until" | "backwards" => {
+                    set_paging(paging.get_or_insert_default(), key, value)?
+                }
                 "cursor" => {
                     // Cursors are opaque to clients, and another server's may look different.
                     cursor = value.parse().ok();
@@ -56,7 +59,7 @@ impl ReadQuery {
             };
             if repeated {
                 return Err(ApiError::bad_request(
-                    "give one of offset, last and since, and live and limit only once",
+                    "give one of offset, last and since, and every other parameter only once",
                 ));
             }
         }
@@ -65,13 +68,41 @@ impl ReadQuery {
                 "give a live read an offset: -1 for the start, or now",
             ));
         }
-        if limit.is_some_and(|limit| limit == 0 || live == Some(LiveMode::Sse)) {
-            return Err(ApiError::bad_request(
-                "give a limit of at least 1, and none with live=sse",
-            ));
+        let from = from.unwrap_or(Start::Oldest);
+        match (paging, live) {
+            (None, _) => {}
+            (Some(paging), None) => check_op(&Op::page(from, paging))?,
+            (Some(paging), Some(LiveMode::LongPoll))
+                if paging == (Paging { limit: paging.limit, ..Paging::default() }) => {}
+            (Some(_), Some(_)) => {
+                return Err(ApiError::bad_request(
+                    "give a live read no before, until, max_bytes or backwards, and live=sse no limit",
+                ));
+            }
         }
-        Ok(Self { from: from.unwrap_or(Start::Oldest), live, format, limit, cursor })
+        Ok(Self { from, live, format, paging, cursor })
     }
+}
+
+/// Sets one field, and returns whether it had been set before.
+fn set_paging(paging: &mut Paging, key: &str, value: &str) -> Result<bool, ApiError> {
+    let value = notation::unescape(value)?;
+    let number = || notation::number(key, value.as_bytes());
+    Ok(match key {
+        "limit" => paging.limit.replace(notation::limit(key, number()?)?).is_some(),
+        "max_bytes" => paging.max_bytes.replace(notation::limit(key, number()?)?).is_some(),
+        "until" => paging.until.replace(notation::time(key, value.as_bytes())?).is_some(),
+        "before" if value.contains('_') => {
+            paging.before.replace(notation::offset("`before`", value.as_bytes())?).is_some()
+        }
+        "before" => paging.before.replace(Seq(number()?).into()).is_some(),
+        _ => {
+            let backwards = value.parse();
+            let backwards =
+                backwards.map_err(|_| ApiError::bad_request("set backwards to true or false"))?;
+            std::mem::replace(&mut paging.backwards, backwards)
+        }
+    })
 }
 
 fn start(key: &str, value: &str) -> Result<Start, ApiError> {

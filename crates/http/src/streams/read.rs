@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_core::stream::{Answer, Chunk, Op, Refusal, Start};
+use freshet_core::stream::{Answer, Chunk, Op, Read, Refusal, Start};
 use freshet_core::{Offset, StreamName};
 use freshet_host::Host;
 use freshet_node::{Node, Tail};
@@ -57,7 +57,9 @@ impl ReadRequest {
         node: &Node,
         context: &Arc<RequestContext>,
     ) -> Result<ResponseBuilder, ApiError> {
-        if self.query.from == Start::Oldest && self.resumes.is_none() {
+        let ReadQuery { from, paging, format, cursor, .. } = self.query;
+        if from == Start::Oldest && self.resumes.is_none() && paging.is_none_or(|it| !it.backwards)
+        {
             context.admit_replay()?;
         }
         if self.query.live.is_some() {
@@ -66,10 +68,16 @@ impl ReadRequest {
         let streams = node.streams(context.requester());
         let Some(mode) = self.query.live else {
             loop {
-                let (outcome, tag) =
-                    streams.call(name.clone(), Op::read(self.query.from)).tagged().await;
+                let read = Op::Read(Read { from, stream: None, paging });
+                let (outcome, tag) = streams.call(name.clone(), read).tagged().await;
                 let response = match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {
-                    Answer::Read(chunk) => self.render(chunk, node.host(), context).await,
+                    Answer::Read(chunk) => self.render(chunk, None, node.host(), context).await,
+                    Answer::Page(mut page) => {
+                        if format == ReadFormat::Records {
+                            records::shorten_page(&mut page);
+                        }
+                        self.render(page.chunk, Some(page.more), node.host(), context).await
+                    }
                     _ => Err(ApiError::unexpected_answer()),
                 };
                 if response.is_ok() || !context.wait_for_room().await {
@@ -82,7 +90,6 @@ impl ReadRequest {
         if let Some(offset) = self.resumes {
             tail.resume_at(offset);
         }
-        let ReadQuery { format, cursor, .. } = self.query;
         match mode {
             LiveMode::LongPoll => self.respond_to_poll(tail, access, node.host(), context).await,
             LiveMode::Sse => sse::respond(tail, format, cursor, access, node, context).await,
@@ -102,13 +109,15 @@ impl ReadRequest {
                 error = access.invalidated() => return Err(error),
                 chunk = long_poll(&mut tail, context) => chunk,
             };
-            let chunk = chunk.map_err(|refusal| ApiError::Refused(refusal, tail.tag()))?;
+            let mut chunk = chunk.map_err(|refusal| ApiError::Refused(refusal, tail.tag()))?;
             if chunk.spans.is_empty() {
                 break position_headers(StatusCode::NO_CONTENT, &chunk)
                     .static_header(CACHE_CONTROL, "no-store");
             }
             let start = chunk.start;
-            let response = self.render(chunk, host, context).await;
+            let limit = self.query.paging.and_then(|paging| paging.limit);
+            records::truncate(&mut chunk, limit.map_or(u64::MAX, u64::from));
+            let response = self.render(chunk, None, host, context).await;
             if response.is_ok() || !context.wait_for_room().await {
                 break response?;
             }
@@ -117,30 +126,36 @@ impl ReadRequest {
         Ok(response.number(STREAM_CURSOR, cursor::after(self.query.cursor, host)))
     }
 
-    /// Builds the response for a chunk, or a 304.
+    /// Builds the response for a chunk, or a 304. A page also says whether there is `more`.
     ///
     /// Caches must always revalidate it. A chunk at the tail is outdated by the next append, and
     /// any other chunk by deleting the stream and creating it again.
     async fn render(
         &self,
         mut chunk: Chunk,
+        more: Option<bool>,
         host: &Host,
         context: &RequestContext,
     ) -> Result<ResponseBuilder, ApiError> {
-        let ReadQuery { from, live, format, limit, .. } = self.query;
-        records::truncate(&mut chunk, limit.unwrap_or(u64::MAX));
+        let ReadQuery { from, live, format, .. } = self.query;
         format.shorten(&mut chunk);
         let size = format.size(&chunk);
         let varies =
             size >= if live.is_some() { MIN_COMPRESSED_LIVE_BYTES } else { MIN_COMPRESSED_BYTES };
         let compresses = varies && self.coding != ContentCoding::Identity;
-        let tag = (from != NOW).then(|| entity_tag(&chunk));
+        let tag = (from != NOW).then(|| entity_tag(&chunk, more));
         let is_cached = tag.as_ref().is_some_and(|tag| self.has_cached(tag));
 
         let response = position_headers(
             if is_cached { StatusCode::NOT_MODIFIED } else { StatusCode::OK },
             &chunk,
         );
+        let response = match more {
+            Some(more) => response
+                .static_header(FRESHET_MORE, if more { "true" } else { "false" })
+                .offset(FRESHET_PAGE_OFFSET, chunk.info.offset(chunk.start)),
+            None => response,
+        };
         let response = if varies { vary(response) } else { response };
         let caching = if tag.is_none() || chunk.spans.is_empty() { "no-store" } else { "no-cache" };
         let response = match tag {
@@ -204,12 +219,13 @@ fn position_headers(status: StatusCode, chunk: &Chunk) -> ResponseBuilder {
 /// The `ETag` of a chunk. It covers the headers too, since a 304 cannot remove a cached
 /// `Stream-Up-To-Date`. The time of the last record tells apart the streams of two clusters that
 /// have had the same address.
-fn entity_tag(chunk: &Chunk) -> String {
+fn entity_tag(chunk: &Chunk, more: Option<bool>) -> String {
     let written = chunk.spans.last().map_or(0, |span| span.timestamp.0);
     let state = match (chunk.is_final(), chunk.is_up_to_date()) {
         (true, _) => 'c',
         (false, true) => 'u',
         (false, false) => 'p',
     };
-    format!("\"{}:{}:{}:{written:x}:{state}\"", chunk.info.id, chunk.start, chunk.end())
+    let more = if more == Some(true) { "+" } else { "" };
+    format!("\"{}:{}:{}:{written:x}:{state}{more}\"", chunk.info.id, chunk.start, chunk.end())
 }

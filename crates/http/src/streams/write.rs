@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use freshet_core::batch::MAX_WRITER_SEQ_BYTES;
 use freshet_core::stream::{ContentType, Expiry, ProducerId, Retention, Stamp};
-use freshet_core::{Bodies, Offset};
+use freshet_core::{Bodies, LogicalTime, Offset};
 use http::HeaderMap;
 
 use crate::auth::Access;
@@ -11,7 +11,7 @@ use crate::error::ApiError;
 use crate::notation;
 use crate::transport::{ReceivedBody, RequestContext, Upload};
 
-/// The raw values of the headers of a create or an append, gathered in one pass. Each method parses
+/// The raw values of the headers of a change, gathered in one pass. Each method parses
 /// one setting.
 #[derive(Default)]
 pub struct WriteHeaders<'a> {
@@ -21,14 +21,19 @@ pub struct WriteHeaders<'a> {
     producer_seq: Option<&'a [u8]>,
     writer_seq: Option<&'a [u8]>,
     closed: Option<&'a [u8]>,
-    ttl: Option<&'a [u8]>,
-    expires_at: Option<&'a [u8]>,
-    retention: Option<&'a [u8]>,
+    pub ttl: Option<&'a [u8]>,
+    pub expires_at: Option<&'a [u8]>,
+    pub retention: Option<&'a [u8]>,
+    pub keep_last: Option<&'a [u8]>,
+    pub stream_id: Option<&'a [u8]>,
+    pub claim: Option<&'a [u8]>,
+    pub if_epoch: Option<&'a [u8]>,
+    last_deletion: Option<&'a [u8]>,
+    trim: Option<&'a [u8]>,
     create: Option<&'a [u8]>,
     if_next: Option<&'a [u8]>,
-    /// `Stream-Forked-From`, `Stream-Fork-Offset`, `Stream-Fork-Sub-Offset` and
-    /// `Freshet-Last-Deletion`.
-    pub fork: [Option<&'a [u8]>; 4],
+    /// `Stream-Forked-From`, `Stream-Fork-Offset` and `Stream-Fork-Sub-Offset`.
+    pub fork: [Option<&'a [u8]>; 3],
 }
 
 impl<'a> WriteHeaders<'a> {
@@ -50,7 +55,12 @@ impl<'a> WriteHeaders<'a> {
                 "stream-forked-from" => &mut fields.fork[0],
                 "stream-fork-offset" => &mut fields.fork[1],
                 "stream-fork-sub-offset" => &mut fields.fork[2],
-                "freshet-last-deletion" => &mut fields.fork[3],
+                "freshet-last-deletion" => &mut fields.last_deletion,
+                "freshet-keep-last" => &mut fields.keep_last,
+                "freshet-stream-id" => &mut fields.stream_id,
+                "freshet-claim" => &mut fields.claim,
+                "freshet-if-epoch" => &mut fields.if_epoch,
+                "freshet-trim" => &mut fields.trim,
                 _ => continue,
             };
             if field.replace(value.as_bytes()).is_some() {
@@ -73,12 +83,16 @@ impl<'a> WriteHeaders<'a> {
     }
 
     pub fn creates(&self) -> Result<Option<bool>, ApiError> {
-        match self.create {
-            None => Ok(None),
-            Some(value) if value.eq_ignore_ascii_case(b"true") => Ok(Some(true)),
-            Some(value) if value.eq_ignore_ascii_case(b"false") => Ok(Some(false)),
-            Some(_) => Err(ApiError::bad_request("set Freshet-Create to true or false")),
-        }
+        flag("Freshet-Create", self.create)
+    }
+
+    pub fn trims(&self) -> Result<bool, ApiError> {
+        Ok(flag("Freshet-Trim", self.trim)? == Some(true))
+    }
+
+    pub fn last_deletion(&self) -> Result<Option<LogicalTime>, ApiError> {
+        let parse = |text| notation::last_deletion("Freshet-Last-Deletion", text);
+        self.last_deletion.map(parse).transpose()
     }
 
     pub fn expiry(&self) -> Result<Expiry, ApiError> {
@@ -91,9 +105,9 @@ impl<'a> WriteHeaders<'a> {
     }
 
     pub fn retention(&self) -> Result<Option<Retention>, ApiError> {
-        let Some(text) = self.retention else { return Ok(None) };
-        let seconds = notation::number("Freshet-Retention", text)?;
-        Retention::from_secs(seconds).map(Some).map_err(ApiError::bad_request)
+        let seconds = self.retention.map(|text| notation::number("Freshet-Retention", text));
+        let keep_last = self.keep_last.map(|text| notation::number("Freshet-Keep-Last", text));
+        notation::retention(seconds.transpose()?, keep_last.transpose()?)
     }
 
     /// The headers of an idempotent producer, if there are any.
@@ -130,6 +144,16 @@ impl<'a> WriteHeaders<'a> {
 
     pub fn if_next(&self) -> Result<Option<Offset>, ApiError> {
         self.if_next.map(|text| notation::offset("Freshet-If-Next", text)).transpose()
+    }
+}
+
+/// Parses the header `name`, if it has been given.
+pub fn flag(name: &str, value: Option<&[u8]>) -> Result<Option<bool>, ApiError> {
+    match value {
+        None => Ok(None),
+        Some(value) if value.eq_ignore_ascii_case(b"true") => Ok(Some(true)),
+        Some(value) if value.eq_ignore_ascii_case(b"false") => Ok(Some(false)),
+        Some(_) => Err(ApiError::bad_request(format_args!("set {name} to true or false"))),
     }
 }
 

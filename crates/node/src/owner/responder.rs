@@ -49,7 +49,7 @@ impl Responder {
             return caller.send(PeerResponse::Answer(key, outcome, tag));
         }
         let memory = memory.expect("a large answer is sent only with its memory reserved");
-        if matches!(outcome, Ok(Answer::Read(_))) && !caller.has_room_for(&memory) {
+        if outcome.as_ref().is_ok_and(|it| it.chunk().is_some()) && !caller.has_room_for(&memory) {
             let refusal = Refusal::Overloaded(Shortage::Memory);
             return caller.send(PeerResponse::Answer(key, Err(refusal), tag));
         }
@@ -75,11 +75,13 @@ impl Responder {
 fn bulk_bytes(answer: &Answer) -> usize {
     match answer {
         Answer::Read(chunk) => chunk.spans.iter().map(Span::memory_bytes).sum(),
+        Answer::Page(page) => page.chunk.spans.iter().map(Span::memory_bytes).sum(),
         Answer::Fork(reply) => fork_reply_bytes(reply),
         Answer::Created(_)
         | Answer::Found(_)
         | Answer::Appended(_)
         | Answer::Deleted
+        | Answer::Claimed { .. }
         | Answer::LookedUp { .. } => 0,
     }
 }

@@ -365,6 +365,7 @@ impl StreamCopy {
             writer_seq: head.writer_seq.clone().filter(|_| takes_writer_seq),
             if_next: Some(first),
             retention: settings.retention,
+            trim: false,
             close: written.has_closed,
         })
     }

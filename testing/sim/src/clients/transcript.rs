@@ -156,7 +156,9 @@ impl Transcript {
             Op::Inspect => Request::Inspect,
             Op::Trim { before } => Request::Trim { before: before.0 },
             Op::Delete => Request::Delete,
-            Op::LookUp => unreachable!("no workload has a conditional append"),
+            Op::LookUp | Op::LookUpName | Op::Claim { .. } | Op::Configure(_) => {
+                unreachable!("no workload has this op")
+            }
             Op::Import(_) | Op::Skip(_) | Op::DeleteUnlessForked | Op::Replace(_) => {
                 unreachable!("no workload imports a stream")
             }
@@ -219,10 +221,21 @@ impl Transcript {
                 Reply::Records { start: chunk.start.0, marks, view: view(&chunk.info) }
             }
             Ok(Answer::Deleted) => Reply::Deleted,
-            Ok(word @ (Answer::Fork(_) | Answer::LookedUp { .. })) => {
+            Ok(
+                word @ (Answer::Fork(_)
+                | Answer::LookedUp { .. }
+                | Answer::Page(_)
+                | Answer::Claimed { .. }),
+            ) => {
                 panic!("a client was told {word:?}")
             }
-            Err(Refusal::DeletedSince { .. } | Refusal::TimeStepped | Refusal::OtherStream) => {
+            Err(
+                Refusal::DeletedSince { .. }
+                | Refusal::TimeStepped
+                | Refusal::OtherStream
+                | Refusal::Unpinned { .. }
+                | Refusal::NoRetention,
+            ) => {
                 panic!("a call without a condition has failed it")
             }
             Err(Refusal::Gone) => Reply::Gone,

@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::fork_ref::ForkRef;
+use crate::stream::Paging;
 use crate::stream::encoding::NamedFields;
 use crate::{Seq, StreamId, StreamName, Timestamp};
 
@@ -45,6 +46,8 @@ pub struct SourceRange {
     pub records: Range<Seq>,
     /// Records with an earlier timestamp are skipped.
     pub since: Timestamp,
+    /// What a page still needs. The answer is a plain chunk, which the relay cuts.
+    pub paging: Option<Paging>,
     /// Whether the read is made ahead of its turn. It is then refused unless it is
     /// [small](Self::PREFETCH_BYTES).
     pub is_prefetch: bool,
@@ -55,7 +58,7 @@ impl SourceRange {
     pub const PREFETCH_BYTES: usize = 16 << 10;
 
     pub fn new(stream: StreamId, records: Range<Seq>, since: Timestamp) -> Self {
-        Self { stream, records, since, is_prefetch: false }
+        Self { stream, records, since, paging: None, is_prefetch: false }
     }
 }
 

@@ -4,12 +4,12 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use freshet_core::batch::{Bounded, ConditionalItem, Follow, Item};
 use freshet_core::stream::{
-    Append, ContentType, Create, Expiry, OffsetTerm, Op, ProducerId, Retention, Settings, Stamp,
-    Start,
+    Append, Configure, ContentType, Create, Expiry, OffsetTerm, Op, Paging, ProducerId, Read,
+    Retention, Settings, Stamp, Start,
 };
 use freshet_core::{Bodies, StreamName};
 use schemars::JsonSchema;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 
 use super::position::JsonPosition;
 use crate::error::ApiError;
@@ -23,12 +23,36 @@ use crate::{notation, records};
 pub enum JsonItem<'a> {
     Create(#[serde(borrow)] JsonWrite<'a>),
     Append(#[serde(borrow)] JsonWrite<'a>),
-    Close { stream: StreamName, last_deletion: Option<String> },
-    Read(JsonRead),
-    Inspect { stream: StreamName },
-    LookUp { stream: StreamName },
-    Trim { stream: StreamName, before: JsonPosition, last_deletion: Option<String> },
-    Delete { stream: StreamName, last_deletion: Option<String> },
+    Close {
+        stream: StreamName,
+        last_deletion: Option<String>,
+    },
+    Read(JsonPagedRead),
+    Inspect {
+        stream: StreamName,
+    },
+    LookUp {
+        stream: StreamName,
+        /// Also answer if the name is free, with the `last_deletion` for an append that creates the stream.
+        #[serde(default)]
+        create: bool,
+    },
+    Claim {
+        stream: StreamName,
+        /// Claim only if the latest claim has this epoch, which is 0 at first.
+        if_epoch: Option<u64>,
+        last_deletion: Option<String>,
+    },
+    Configure(JsonConfigure),
+    Trim {
+        stream: StreamName,
+        before: JsonPosition,
+        last_deletion: Option<String>,
+    },
+    Delete {
+        stream: StreamName,
+        last_deletion: Option<String>,
+    },
 }
 
 /// The arguments of a create or an append.
@@ -56,10 +80,15 @@ pub struct JsonWrite<'a> {
     ttl: Option<u64>,
     expires_at: Option<String>,
     retention: Option<u64>,
-    /// Create the stream if it does not exist. This, `producer`, `stream_seq` and `if_next` are for
+    /// The number of newest records that the retention spares.
+    keep_last: Option<u64>,
+    /// Create the stream if it does not exist. This, `trim`, `producer`, `stream_seq` and `if_next` are for
     /// appends only.
     #[serde(default)]
     create: bool,
+    /// If the append is stored, trim all records before it, in the same commit.
+    #[serde(default)]
+    trim: bool,
     producer: Option<JsonProducer>,
     stream_seq: Option<String>,
     if_next: Option<JsonPosition>,
@@ -88,6 +117,51 @@ pub struct JsonRead {
     since: Option<String>,
 }
 
+/// A read. With any of `before`, `until`, `limit`, `max_bytes` and `backwards`, its result is a page.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(rename = "PagedReading")]
+pub struct JsonPagedRead {
+    stream: StreamName,
+    from: Option<JsonPosition>,
+    last: Option<u64>,
+    since: Option<String>,
+    /// End before this record.
+    before: Option<JsonPosition>,
+    /// End before the first record that was stored at this time or later.
+    until: Option<String>,
+    limit: Option<u64>,
+    max_bytes: Option<u64>,
+    /// Give the newest part of the range. The records are oldest first all the same.
+    backwards: Option<bool>,
+}
+
+/// A change of settings. A field that is absent leaves its setting as it is, and null removes it.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(rename = "Configuring")]
+pub struct JsonConfigure {
+    stream: StreamName,
+    #[serde(default, deserialize_with = "present")]
+    ttl: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "present")]
+    expires_at: Option<Option<String>>,
+    #[serde(default, deserialize_with = "present")]
+    retention: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "present")]
+    keep_last: Option<Option<u64>>,
+    /// The stream's ID. A change that shortens needs this or `last_deletion`.
+    id: Option<String>,
+    last_deletion: Option<String>,
+}
+
+/// Tells a field that is null from one that is absent.
+fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    field: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(field).map(Some)
+}
+
 pub fn items(body: &[u8]) -> Result<Vec<ConditionalItem>, ApiError> {
     list(body, JsonItem::item)
 }
@@ -111,6 +185,8 @@ impl JsonItem<'_> {
         let last_deletion = match &self {
             Self::Create(write) | Self::Append(write) => write.last_deletion.as_ref(),
             Self::Close { last_deletion, .. }
+            | Self::Claim { last_deletion, .. }
+            | Self::Configure(JsonConfigure { last_deletion, .. })
             | Self::Trim { last_deletion, .. }
             | Self::Delete { last_deletion, .. } => last_deletion.as_ref(),
             Self::Read(_) | Self::Inspect { .. } | Self::LookUp { .. } => None,
@@ -129,9 +205,12 @@ impl JsonItem<'_> {
             Self::Close { stream, .. } => {
                 (Op::Append(Append { close: true, ..Append::default() }), stream)
             }
-            Self::Read(read) => read.follow().map(|it| (Op::read(it.from), it.name))?,
+            Self::Read(read) => (Op::Read(read.read()?), read.stream),
             Self::Inspect { stream } => (Op::Inspect, stream),
-            Self::LookUp { stream } => (Op::LookUp, stream),
+            Self::LookUp { stream, create: false } => (Op::LookUp, stream),
+            Self::LookUp { stream, create: true } => (Op::LookUpName, stream),
+            Self::Claim { stream, if_epoch, .. } => (Op::Claim { if_epoch }, stream),
+            Self::Configure(change) => (Op::Configure(change.configure()?), change.stream),
             Self::Trim { stream, before, .. } => (Op::Trim { before: before.0.seq }, stream),
             Self::Delete { stream, .. } => (Op::Delete, stream),
         };
@@ -142,9 +221,9 @@ impl JsonItem<'_> {
 impl JsonWrite<'_> {
     fn create(&self) -> Result<Create, ApiError> {
         let conditional = self.stream_seq.is_some() || self.if_next.is_some();
-        if self.create || self.producer.is_some() || conditional {
+        if self.create || self.trim || self.producer.is_some() || conditional {
             return Err(ApiError::bad_request(
-                "only an append takes create, producer, stream_seq or if_next",
+                "only an append takes create, trim, producer, stream_seq or if_next",
             ));
         }
         let settings = Settings {
@@ -172,6 +251,7 @@ impl JsonWrite<'_> {
             or_create: self.create.then_some(expiry),
             retention: self.retention()?,
             close: self.close,
+            trim: self.trim,
         })
     }
 
@@ -184,16 +264,11 @@ impl JsonWrite<'_> {
     }
 
     fn expiry(&self) -> Result<Expiry, ApiError> {
-        match (self.ttl, &self.expires_at) {
-            (None, None) => Ok(Expiry::Never),
-            (Some(seconds), None) => Ok(Expiry::Idle { seconds }),
-            (None, Some(at)) => notation::time("expires_at", at.as_bytes()).map(Expiry::At),
-            _ => Err(ApiError::bad_request("give ttl or expires_at, not both")),
-        }
+        expiry(self.ttl, self.expires_at.as_ref())
     }
 
     fn retention(&self) -> Result<Option<Retention>, ApiError> {
-        self.retention.map(Retention::from_secs).transpose().map_err(ApiError::bad_request)
+        notation::retention(self.retention, self.keep_last)
     }
 
     fn bodies(&self, content_type: &ContentType) -> Result<Bodies, ApiError> {
@@ -233,13 +308,61 @@ impl JsonProducer {
 
 impl JsonRead {
     fn follow(self) -> Result<Follow, ApiError> {
-        let from = match (self.from, self.last, self.since) {
-            (None, None, None) => Start::Oldest,
-            (Some(JsonPosition(offset)), None, None) => offset.into(),
-            (None, Some(count), None) => Start::Last(count),
-            (None, None, Some(time)) => Start::Time(notation::time("since", time.as_bytes())?),
-            _ => return Err(ApiError::bad_request("give only one of from, last and since")),
+        Ok(Follow { from: start(self.from, self.last, self.since.as_ref())?, name: self.stream })
+    }
+}
+
+impl JsonPagedRead {
+    fn read(&self) -> Result<Read, ApiError> {
+        let until = self.until.as_ref().map(|time| notation::time("until", time.as_bytes()));
+        let paging = Paging {
+            before: self.before.map(|position| position.0),
+            until: until.transpose()?,
+            limit: self.limit.map(|it| notation::limit("limit", it)).transpose()?,
+            max_bytes: self.max_bytes.map(|it| notation::limit("max_bytes", it)).transpose()?,
+            backwards: self.backwards.unwrap_or(false),
         };
-        Ok(Follow { name: self.stream, from })
+        let is_paged = paging != Paging::default() || self.backwards.is_some();
+        let from = start(self.from, self.last, self.since.as_ref())?;
+        Ok(Read { from, stream: None, paging: is_paged.then_some(paging) })
+    }
+}
+
+impl JsonConfigure {
+    fn configure(&self) -> Result<Configure, ApiError> {
+        let expiry = (self.ttl.is_some() || self.expires_at.is_some())
+            .then(|| expiry(self.ttl.flatten(), self.expires_at.as_ref().and_then(Option::as_ref)));
+        let retention = self.retention.map(|seconds| notation::retention(seconds, None));
+        let keep_last = self.keep_last.map(|count| notation::keep_last(count.unwrap_or(0)));
+        let stream = self.id.as_ref().map(|id| notation::stream_id("id", id.as_bytes()));
+        Ok(Configure {
+            stream: stream.transpose()?,
+            expiry: expiry.transpose()?,
+            retention: retention.transpose()?.map(|it| it.map(Retention::seconds)),
+            keep_last: keep_last.transpose()?,
+        })
+    }
+}
+
+fn expiry(ttl: Option<u64>, expires_at: Option<&String>) -> Result<Expiry, ApiError> {
+    match (ttl, expires_at) {
+        (None, None) => Ok(Expiry::Never),
+        (Some(seconds), None) => Ok(Expiry::Idle { seconds }),
+        (None, Some(at)) => notation::time("expires_at", at.as_bytes()).map(Expiry::At),
+        _ => Err(ApiError::bad_request("give ttl or expires_at, not both")),
+    }
+}
+
+fn start(
+    from: Option<JsonPosition>,
+    last: Option<u64>,
+    since: Option<&String>,
+) -> Result<Start, ApiError> {
+    match (from, last, since) {
+        (None, None, None) => Ok(Start::Oldest),
+        (Some(JsonPosition(offset)), None, None) => Ok(offset.into()),
+        (None, Some(count), None) => Ok(Start::Last(count)),
+        (None, None, Some(time)) => notation::time("since", time.as_bytes()).map(Start::Time),
+        _ => Err(ApiError::bad_request("give only one of from, last and since")),
     }
 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use freshet_core::stream::{Ack, Answer, Chunk, ContentType, Expiry, Info, Outcome, Refusal};
+use freshet_core::stream::{
+    Ack, Answer, Chunk, ContentType, Expiry, Info, Outcome, ProducerId, Refusal,
+};
 use freshet_core::{Headers, Seq, Span, StreamEpoch, StreamName, StreamTag, Timestamp};
 use schemars::JsonSchema;
 use serde::{Serialize, Serializer};
@@ -23,12 +25,25 @@ pub enum JsonResult<'a> {
     Appended(JsonReceipt),
     Read(JsonPage<'a>),
     Deleted {},
+    Claimed {
+        /// The holder's appends name this producer, with a `seq` from 0 on.
+        producer: JsonHolder,
+        #[serde(flatten)]
+        state: JsonStreamState<'a>,
+    },
     LookedUp {
         last_deletion: String,
     },
-    /// A failure, with a `code`, a `message`, and `next`, `first`, `epoch`, `expected` or
+    /// A failure, with a `code`, a `message`, and `next`, `first`, `epoch`, `expected`, `id` or
     /// `last_deletion` where they help.
     Error(Value),
+}
+
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "Holder")]
+pub struct JsonHolder {
+    id: String,
+    epoch: u64,
 }
 
 /// A stream's settings and extent.
@@ -43,6 +58,8 @@ pub struct JsonStreamState<'a> {
     expires_at: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     retention: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    keep_last: Option<u32>,
     first: Seq,
     next: Seq,
     /// `next` in the form to save, since no later stream of the name accepts it.
@@ -85,6 +102,13 @@ pub struct JsonPage<'a> {
     next_offset: JsonPosition,
     #[serde(flatten)]
     records: JsonRecordList<'a>,
+    /// Only for a page: `first` in the form to give as `before`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<String>")]
+    first_offset: Option<JsonPosition>,
+    /// Only for a page: whether its range goes on, in the direction of reading.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    more: Option<bool>,
     up_to_date: bool,
     closed: bool,
 }
@@ -133,6 +157,15 @@ pub fn write_results(outcomes: &[Outcome], tags: &BTreeMap<usize, StreamTag>, by
         Ok(Answer::Found(info)) => JsonResult::Found(state(info)),
         Ok(Answer::Appended(ack)) => JsonResult::Appended(receipt(ack, tags.get(&index).copied())),
         Ok(Answer::Read(chunk)) => JsonResult::Read(page(chunk)),
+        Ok(Answer::Page(paged)) => JsonResult::Read(JsonPage {
+            first_offset: Some(JsonPosition(paged.first_offset())),
+            more: Some(paged.more),
+            ..page(&paged.chunk)
+        }),
+        Ok(Answer::Claimed { epoch, info }) => {
+            let id = ProducerId::of_claims(info.id).as_str().to_owned();
+            JsonResult::Claimed { producer: JsonHolder { id, epoch: *epoch }, state: state(info) }
+        }
         Ok(Answer::Deleted) => JsonResult::Deleted {},
         Ok(Answer::LookedUp { last_deletion }) => {
             JsonResult::LookedUp { last_deletion: last_deletion.to_string() }
@@ -187,6 +220,7 @@ fn state(info: &Info) -> JsonStreamState<'_> {
         ttl,
         expires_at,
         retention: info.settings.retention.map(|retention| retention.as_secs()),
+        keep_last: info.settings.retention.map(|it| it.keep_last()).filter(|&count| count > 0),
         first: info.first,
         next: info.next,
         next_offset: JsonPosition(info.offset(info.next)),
@@ -216,6 +250,8 @@ fn page(chunk: &Chunk) -> JsonPage<'_> {
         next: chunk.end(),
         next_offset: JsonPosition(chunk.next_offset()),
         records: JsonRecordList::of(&chunk.spans, chunk.info.settings.content_type.is_json()),
+        first_offset: None,
+        more: None,
         up_to_date: chunk.is_up_to_date(),
         closed: chunk.is_final(),
     }
@@ -232,6 +268,8 @@ pub(super) fn error(refusal: &Refusal) -> Value {
             json!({"code": "deleted_since", "last_deletion": last_deletion.to_string()})
         }
         Refusal::TimeStepped => json!({"code": "time_stepped"}),
+        Refusal::Unpinned { id } => json!({"code": "unpinned", "id": id.to_string()}),
+        Refusal::NoRetention => json!({"code": "no_retention"}),
         Refusal::Exists => json!({"code": "exists"}),
         Refusal::Closed { next } => json!({"code": "closed", "next": next}),
         Refusal::WrongContentType { expected } => {

@@ -139,7 +139,9 @@ impl Sequencer {
         }
         match decision {
             // An erasure must work on a full disk, and writes its log first.
-            Decision::Log(_, Change::Write(_), _) | Decision::Replace(..)
+            Decision::Log(_, Change::Write(_), _)
+            | Decision::LogWithTrim(..)
+            | Decision::Replace(..)
                 if self.context.bucket.space().is_low && name.as_str() != erasure_log::NAME =>
             {
                 responder.send(Err(Refusal::StoreFull));
@@ -150,6 +152,13 @@ impl Sequencer {
                 self.add_to_wal(stream, &mut batch, id, change);
                 batch.charge(class.tenant, &name, batch.entry_bytes() - bytes_before, cost);
                 batch.add_answer(responder, Ok(answer));
+            }
+            Decision::LogWithTrim(id, write, trim, appended) => {
+                let bytes_before = batch.entry_bytes();
+                self.add_to_wal(stream, &mut batch, id, write);
+                self.add_to_wal(stream, &mut batch, id, *trim);
+                batch.charge(class.tenant, &name, batch.entry_bytes() - bytes_before, cost);
+                batch.add_answer(responder, Ok(appended));
             }
             // The two entries are in one WAL batch, so no crash comes between them either.
             Decision::Replace(id, deletion, append) => {
@@ -191,7 +200,7 @@ impl Sequencer {
                 // The read is decided again without its terms, so it must stay with the stream that met them.
                 let read = Read { stream: terms.offsets.map(|_| info.id).or(read.stream), ..read };
                 let retry = read_source_step.map_or(CallKind::Do(Op::Read(read)), CallKind::Fork);
-                return self.reader.read(shard, stream, read.from, info, retry, responder);
+                return self.reader.read(shard, stream, &read, info, retry, responder);
             }
             Decision::OutOfOrder(_, gap) if reorder_waits_left == 0 => {
                 self.answer_without_entry(stream, &mut batch, responder, Err(gap))
@@ -252,6 +261,7 @@ impl Sequencer {
                 responder.reserve_for(answer, &self.waiting_memory)
             }
             Decision::Answer(Err(_))
+            | Decision::LogWithTrim(..)
             | Decision::Replace(..)
             | Decision::Read(..)
             | Decision::OutOfOrder(..) => true,
@@ -366,7 +376,7 @@ impl Sequencer {
 
 /// Whether the call only finds a stream that exists.
 fn is_opening(kind: &CallKind, head: &StreamHead) -> bool {
-    matches!(kind, CallKind::Do(Op::LookUp | Op::Create(_)))
+    matches!(kind, CallKind::Do(Op::LookUp | Op::LookUpName | Op::Create(_)))
         && kind.record_bytes() == 0
         && head.settings().is_some()
 }

@@ -17,6 +17,7 @@ mod presence;
 mod producer_cache;
 mod read;
 mod read_barrier;
+mod recent_records;
 mod reorder;
 mod resident;
 mod server;

@@ -62,9 +62,9 @@ pub(super) fn usage(
             return StreamUsage { call: Use::Tail, tailed: TailState::Now };
         }
         CallKind::Subscribe(..) => Use::Tail,
-        CallKind::Do(Op::Inspect | Op::LookUp) | CallKind::Fork(_) | CallKind::Unsubscribe => {
-            Use::None
-        }
+        CallKind::Do(Op::Inspect | Op::LookUp | Op::LookUpName)
+        | CallKind::Fork(_)
+        | CallKind::Unsubscribe => Use::None,
         CallKind::Do(_) => Use::Once,
     };
     StreamUsage { call, tailed: outage.tailed(stream, now) }

@@ -65,7 +65,10 @@ impl ResidentStreams {
                 stream.notify_subscribers(&Update::Ended);
                 stream.subscribers.clear();
             }
+            // The readers read again, and so learn of the new expiry.
+            Change::Configure(_) => stream.notify_subscribers(&Update::Ended),
             Change::Trim { .. }
+            | Change::Claim { .. }
             | Change::Touch { .. }
             | Change::Retain { .. }
             | Change::Tailed { .. }

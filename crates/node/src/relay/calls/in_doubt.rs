@@ -69,7 +69,7 @@ struct WalSuffix {
     first_batch: BatchNo,
     /// By stream and call ID, which is the order in which each relay submitted them.
     writes: BTreeMap<(StreamName, StreamId), LoggedWrite>,
-    /// The batch of each stream's latest trim, skip or deletion. Those entries carry no call ID, so they
+    /// The batch of each stream's latest trim, skip, claim, configuration or deletion. Those entries carry no call ID, so they
     /// may be from any call.
     removals: BTreeMap<StreamName, BatchNo>,
 }
@@ -194,6 +194,8 @@ impl WalSuffix {
                 }
                 Change::Trim { .. }
                 | Change::Skip { .. }
+                | Change::Claim { .. }
+                | Change::Configure(_)
                 | Change::Delete { .. }
                 | Change::SoftDelete { .. } => {
                     self.removals.insert(name, batch);
@@ -209,16 +211,7 @@ impl WalSuffix {
         let last_call = StreamId { node: own_epoch.max(call.id.node), serial: u64::MAX };
         let key = |id| (call.name.clone(), id);
         let was_removed = self.removals.get(&call.name).is_some_and(|&batch| batch >= sent.batch);
-        let is_removal = matches!(
-            call.kind,
-            CallKind::Do(
-                Op::Trim { .. }
-                    | Op::Skip(_)
-                    | Op::Delete
-                    | Op::DeleteUnlessForked
-                    | Op::Replace(_)
-            )
-        );
+        let is_removal = matches!(&call.kind, CallKind::Do(op) if op.logs_anonymously());
         match self.writes.range(key(call.id)..=key(last_call)).next() {
             Some(((_, id), LoggedWrite { records, closed })) if *id == call.id => {
                 WriteResolution::Stored(Ack {

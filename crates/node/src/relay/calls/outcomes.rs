@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
 use freshet_core::StreamTag;
-use freshet_core::stream::{Answer, Outcome, Refusal};
+use freshet_core::stream::{Outcome, Refusal};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
@@ -59,7 +59,7 @@ impl BoardState {
         if self.is_abandoned {
             return;
         }
-        if matches!(outcome.0, Ok(Answer::Read(_))) {
+        if outcome.0.as_ref().is_ok_and(|answer| answer.chunk().is_some()) {
             self.unseen_reads.push(place);
         }
         let earlier = self.places[place].replace(outcome);

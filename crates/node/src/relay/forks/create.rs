@@ -194,7 +194,8 @@ impl ForkCreator {
             }
             Some(offset) => offset,
         };
-        let read = Op::Read(Read { from: Start::At(offset), stream: Some(source.id) });
+        let read =
+            Op::Read(Read { from: Start::At(offset), stream: Some(source.id), paging: None });
         let answer = self.calls.submit(requester, fork.source.clone(), CallKind::Do(read)).await?;
         let Answer::Read(chunk) = answer else { return Err(Refusal::Unavailable) };
         let Record { headers, body } = chunk.records().next().unwrap_or_default();

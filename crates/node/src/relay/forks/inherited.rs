@@ -5,7 +5,7 @@
 //! joins the records into one chunk. Records never change, so however long that takes, the chunk
 //! shows the fork as its owner described it in the first answer.
 //!
-//! Each ancestor may have to be loaded from the store. So if the oldest does not fill the chunk, all the
+//! Each ancestor may have to be loaded from the store. So if the first does not fill the chunk, all the
 //! others are asked at once, each for a little.
 
 use std::ops::Range;
@@ -13,13 +13,13 @@ use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, Tenant};
 use freshet_core::stream::fork::{ForkReply, ForkStep, SourceRange};
-use freshet_core::stream::{Answer, Chunk, Info, Outcome, Refusal};
+use freshet_core::stream::{Answer, Chunk, Info, Op, Outcome, Paging, Read, Refusal, Selection};
 use freshet_core::{Seq, Span, StreamName};
 use freshet_host::Event;
 
 use super::requests::inspect;
 use crate::admission::NORMAL;
-use crate::peer::wire::Call;
+use crate::peer::wire::{Call, CallKind};
 use crate::relay::calls::{CallFuture, CallTable, RelayedCall};
 
 pub(crate) struct InheritedReader {
@@ -33,10 +33,55 @@ struct UnreadRange {
     prefetch: Option<CallFuture>,
 }
 
-impl From<(StreamName, SourceRange)> for UnreadRange {
-    fn from((stream, range): (StreamName, SourceRange)) -> Self {
-        Self { stream, range, prefetch: None }
+/// What is still to be read.
+struct UnreadRanges {
+    backwards: bool,
+    /// The range to read next is on top.
+    stack: Vec<UnreadRange>,
+}
+
+impl UnreadRanges {
+    fn push(&mut self, stream: StreamName, range: SourceRange) {
+        if !range.records.is_empty() {
+            self.stack.push(UnreadRange { stream, range, prefetch: None });
+        }
     }
+
+    /// Adds a range of a fork, whose older part is in these `sources`, nearest first.
+    fn add_referral(
+        &mut self,
+        fork: StreamName,
+        range: SourceRange,
+        sources: Vec<(StreamName, SourceRange)>,
+    ) -> Result<(), Refusal> {
+        let (_, nearest) = sources.first().ok_or(Refusal::Unavailable)?;
+        let added = self.stack.len();
+        self.push(fork, SourceRange { records: nearest.records.end..range.records.end, ..range });
+        sources.into_iter().for_each(|(source, range)| self.push(source, range));
+        if self.backwards {
+            self.stack[added..].reverse();
+        }
+        Ok(())
+    }
+
+    /// Returns the part of the range that the `answered` info covers. The stream has lost the rest, which is
+    /// added again: a read by time must meet that loss, even if it has no record yet.
+    fn set_aside_rest(
+        &mut self,
+        stream: &StreamName,
+        range: &SourceRange,
+        answered: &Info,
+    ) -> Range<Seq> {
+        let Range { start, end } = range.records;
+        let records = if self.backwards { start..answered.first } else { answered.next..end };
+        self.push(stream.clone(), SourceRange { records, ..range.clone() });
+        answered.first..answered.next
+    }
+}
+
+/// Whether the chunk has all of these records that its read wants, up to their far end.
+fn reaches_far_end(chunk: &Chunk, records: &Range<Seq>, backwards: bool) -> bool {
+    if backwards { chunk.start <= records.start } else { chunk.end() >= records.end }
 }
 
 impl InheritedReader {
@@ -53,8 +98,11 @@ impl InheritedReader {
         let this = self.clone();
         host.detach(async move {
             let host = &this.calls.context.host;
-            let Call { name, class, .. } = &pending.call;
-            let read = this.read(class.tenant, name, info, sources);
+            let Call { name, class, kind, .. } = &pending.call;
+            let (CallKind::Do(Op::Read(read)) | CallKind::Subscribe(read, _)) = kind else {
+                unreachable!("only a read is answered with a referral")
+            };
+            let read = this.read(class.tenant, name, read, info, sources);
             let outcome = host.timeout(pending.deadline - host.now(), read).await;
             // The fork existed when the read had its turn, so a later call has deleted it.
             let is_overtaken =
@@ -64,67 +112,66 @@ impl InheritedReader {
         });
     }
 
-    /// Reads one chunk of `fork`, which `info` describes, starting with the last of `sources`.
+    /// Reads one chunk or page of `fork`, which `info` describes. `sources` have its inherited records.
     async fn read(
         &self,
         tenant: Tenant,
         fork: &StreamName,
+        read: &Read,
         info: Info,
         sources: Vec<(StreamName, SourceRange)>,
     ) -> Outcome {
         let context = &self.calls.context;
         context.host.note(Event::InheritedRead);
-        let (_, nearest) = sources.first().ok_or(Refusal::Unavailable)?;
-        let own_range = SourceRange::new(info.id, nearest.records.end..info.next, nearest.since);
-        // A stack of what is still to be read, with the oldest records on top.
-        let mut unread = Vec::<UnreadRange>::new();
-        unread.extend((!own_range.records.is_empty()).then(|| (fork.clone(), own_range).into()));
-        unread.extend(sources.into_iter().map(UnreadRange::from));
+        let selection = Selection::resolve(read, &info)?;
+        let backwards = selection.is_backwards();
+        let mut unread = UnreadRanges { backwards, stack: Vec::new() };
+        let whole = SourceRange::new(info.id, selection.records.clone(), selection.since);
+        unread.add_referral(fork.clone(), whole, sources)?;
+        let mut budget = selection.budget(context.config.chunk_bytes() / 2);
         let mut spans = Vec::<Span>::new();
-        let mut total_bytes = 0;
         let mut permits = Vec::new();
-        while let Some(UnreadRange { stream, range, prefetch }) = unread.pop() {
-            let end = range.records.end;
-            let read = match self.read_range(tenant, &stream, &range, prefetch).await {
-                Ok(Answer::Read(chunk)) => {
-                    // The stream has lost the rest. A read by time must meet that, even if it has no record yet.
-                    let rest = SourceRange { records: chunk.info.next..end, ..range };
-                    unread.extend((!rest.records.is_empty()).then(|| (stream, rest).into()));
-                    chunk.spans
-                }
+        while let Some(UnreadRange { stream, range, prefetch }) = unread.stack.pop() {
+            let range = SourceRange { paging: budget.rest(), ..range };
+            let Range { start, end } = range.records;
+            let chunk = match self.read_range(tenant, &stream, &range, prefetch).await {
+                Ok(Answer::Read(chunk)) => chunk,
                 Ok(Answer::Fork(reply)) => {
-                    let ForkReply::Inherited { sources, .. } = *reply else {
+                    let ForkReply::Inherited { info, sources } = *reply else {
                         return Err(Refusal::Unavailable);
                     };
-                    let (_, nearest) = sources.first().ok_or(Refusal::Unavailable)?;
-                    let rest = SourceRange { records: nearest.records.end..end, ..range };
-                    unread.extend((!rest.records.is_empty()).then(|| (stream, rest).into()));
-                    unread.extend(sources.into_iter().map(UnreadRange::from));
+                    let kept = unread.set_aside_rest(&stream, &range, &info);
+                    unread.add_referral(stream, SourceRange { records: kept, ..range }, sources)?;
                     continue;
                 }
                 // The client gets what has been read, and meets the failure in its next read.
                 _ if !spans.is_empty() => break,
-                Err(refusal @ (Refusal::NotFound | Refusal::Trimmed { .. })) => {
-                    let next = if let Refusal::Trimmed { first } = refusal { first } else { end };
-                    let missing = range.records.start..next;
+                Err(refusal) => {
+                    let missing = match refusal {
+                        Refusal::NotFound => start..end,
+                        Refusal::Trimmed { first } => start..first,
+                        Refusal::BeyondTail { next } => next..end,
+                        refusal => return Err(refusal),
+                    };
                     return Err(self.explain_missing(tenant, fork, &info, &stream, missing).await);
                 }
-                Err(refusal) => return Err(refusal),
                 Ok(_) => return Err(Refusal::Unavailable),
             };
-            let memory_bytes = read.iter().map(Span::memory_bytes).sum();
-            total_bytes += read.iter().map(Span::bytes).sum::<usize>();
-            spans.extend(read.into_iter().filter_map(|span| span.ending_at(end)));
-            let is_cut_short = spans.last().is_some_and(|last| last.end() < end);
+            let kept = unread.set_aside_rest(&stream, &range, &chunk.info);
+            let is_cut_short = !reaches_far_end(&chunk, &kept, backwards);
+            let memory_bytes = chunk.spans.iter().map(Span::memory_bytes).sum();
+            let read = Vec::from_iter(chunk.spans.into_iter().filter_map(|it| it.within(&kept)));
+            read.iter().for_each(|it| budget.spend(it.bodies.count(), it.bytes(), it.timestamp));
+            let at = if backwards { 0 } else { spans.len() };
+            spans.splice(at..at, read);
             match self.calls.memory().try_take(tenant, memory_bytes, NORMAL) {
-                _ if is_cut_short || total_bytes >= context.config.chunk_bytes() / 2 => break,
+                _ if is_cut_short || budget.is_spent() => break,
                 None if !spans.is_empty() => break,
                 permit => permits.extend(permit),
             }
-            permits.extend(self.prefetch(tenant, &mut unread));
+            permits.extend(self.prefetch(tenant, &mut unread.stack, &selection, budget.rest()));
         }
-        let start = spans.first().map_or(info.next, |span| span.first);
-        Ok(Answer::Read(Chunk { info, start, spans }))
+        Ok(selection.answer(info, spans))
     }
 
     /// Takes the prefetch's answer if it has the whole range, and otherwise reads the range.
@@ -135,25 +182,39 @@ impl InheritedReader {
         range: &SourceRange,
         prefetch: Option<CallFuture>,
     ) -> Outcome {
+        let backwards = range.paging.is_some_and(|paging| paging.backwards);
         if let Some(prefetch) = prefetch
             && let Ok(Answer::Read(chunk)) = prefetch.await
-            && chunk.end() >= range.records.end
+            && reaches_far_end(&chunk, &range.records, backwards)
         {
             return Ok(Answer::Read(chunk));
         }
         self.calls.submit(tenant, stream.clone(), ForkStep::ReadSource(range.clone()).into()).await
     }
 
-    /// Starts a prefetch of each range that has none, if there are several and there is memory for the answers.
-    fn prefetch(&self, tenant: Tenant, unread: &mut [UnreadRange]) -> Option<MemoryPermit> {
-        let wanted = Vec::from_iter(unread.iter_mut().rev().filter(|it| it.prefetch.is_none()));
+    /// Starts a prefetch of each range that has none and that the selection can reach, if there are several
+    /// and there is memory for the answers.
+    fn prefetch(
+        &self,
+        tenant: Tenant,
+        unread: &mut [UnreadRange],
+        selection: &Selection,
+        paging: Option<Paging>,
+    ) -> Option<MemoryPermit> {
+        let reach = selection.reach();
+        let is_wanted = |it: &&mut UnreadRange| {
+            let Range { start, end } = it.range.records;
+            it.prefetch.is_none() && start < reach.end && reach.start < end
+        };
+        let wanted = Vec::from_iter(unread.iter_mut().rev().filter(is_wanted));
         if wanted.len() < 2 {
             return None;
         }
         let bytes = wanted.len() * SourceRange::PREFETCH_BYTES;
         let permit = self.calls.memory().try_take(tenant, bytes, NORMAL)?;
         for UnreadRange { stream, range, prefetch } in wanted {
-            let step = ForkStep::ReadSource(SourceRange { is_prefetch: true, ..range.clone() });
+            let range = SourceRange { is_prefetch: true, paging, ..range.clone() };
+            let step = ForkStep::ReadSource(range);
             *prefetch = Some(self.calls.submit(tenant, stream.clone(), step.into()));
         }
         Some(permit)

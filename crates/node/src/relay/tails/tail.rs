@@ -317,7 +317,7 @@ impl Tail {
     fn subscribe(&mut self, from: Start) -> CallFuture {
         self.subscriptions.listen(&self.name, self.hash, self.index);
         self.is_caught_up = false;
-        let read = Read { from, stream: self.info.as_ref().map(|info| info.id) };
+        let read = Read { from, stream: self.info.as_ref().map(|info| info.id), paging: None };
         let as_of = self.records_before.as_deref().filter(|_| matches!(from, Start::Time(_)));
         let kind = CallKind::Subscribe(read, as_of.map(|&(_, moment)| moment));
         let requester = Requester { arrived: self.requester.arrived.take(), ..self.requester };

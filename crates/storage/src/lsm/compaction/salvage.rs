@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::pin::pin;
 
 use freshet_core::stream::fork::KeptRecords;
-use freshet_core::stream::{Origin, Settings, StreamHead};
+use freshet_core::stream::{Origin, StreamHead};
 use freshet_core::{LogicalTime, Seq, Timestamp};
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -128,13 +128,14 @@ fn repair_head(stream: &mut ScannedStream, doubt: LostRowEffects, now: Timestamp
     if !head.is_fresh_start() {
         // A time later than the true one would tell the stream's producers that it has been deleted.
         let cleared = head.cleared().unwrap_or(doubt.cleared);
-        head.origin = Origin::Created { settings: Settings::default(), cleared };
+        let settings = head.latest_settings().cloned();
+        losses.extend(settings.is_none().then(|| "lost its settings".to_owned()));
+        head.origin = Origin::Created { settings: settings.unwrap_or_default(), cleared };
         // A fork's later rows have its lineage, but not its first record, and perhaps not its length.
         if let Some(inherited) = head.lineage().map(|it| it.fork_ref.records.clone()) {
             head.first = head.first.max(inherited.start);
             head.next = head.next.max(inherited.end);
         }
-        losses.push("lost its settings".to_owned());
     }
     // A fork shows how long its source was, even if the source's last writes are lost.
     head.next =

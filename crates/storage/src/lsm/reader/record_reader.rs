@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_admission::{Flow, Tenant};
+use freshet_core::stream::Selection;
 use freshet_core::{NameHash, Seq, Span, StreamId, StreamName, Timestamp, portion};
 use futures::future::try_join_all;
 
@@ -22,6 +23,7 @@ const MOST_BLOCKS: usize = 64;
 /// Reads that return no more than this are a flow of their own, or they would wait behind replays.
 const SHORT_BYTES: usize = 256 << 10;
 
+#[derive(Clone)]
 pub struct RecordReader<'a> {
     pub tenant: Tenant,
     pub manifest: &'a Manifest,
@@ -43,13 +45,8 @@ impl<'a> RecordReader<'a> {
     pub async fn read(&self, run_reader: &RunReader) -> Result<Vec<Span>, ReadError> {
         let mut extents = self.locate(run_reader).await?;
         extents.retain(|(_, extent)| extent.latest >= self.since);
-        if let Some(at) = extents.iter().position(|(_, extent)| extent.is_lost()) {
-            let lost = &extents[at].1.records;
-            if at == 0 {
-                let Range { start, end } = self.records;
-                return Err(ReadError::Lost(lost.start.max(start)..lost.end.min(end)));
-            }
-            extents.truncate(at);
+        if let Some(loss) = self.cut_at_loss(&mut extents).filter(|_| extents.is_empty()) {
+            return Err(loss);
         }
         let (now, later) = extents.split_at(prefix(&extents, self.bytes).min(MOST_BLOCKS));
         let addresses = self.addresses(now);
@@ -71,6 +68,93 @@ impl<'a> RecordReader<'a> {
             spans.append(&mut self.wanted_spans(extent, &block)?);
         }
         Ok(spans)
+    }
+
+    /// Those of the records that the page of this `selection` needs, oldest first. It reads nothing ahead.
+    /// There are none only if all lie before the time at the page's near end.
+    pub async fn read_page(
+        &self,
+        run_reader: &RunReader,
+        selection: &Selection,
+    ) -> Result<Vec<Span>, ReadError> {
+        let selection = Selection { records: self.records.clone(), ..selection.clone() };
+        // A page that is read backwards needs one record that is too old, to know that it is the last.
+        let since = if selection.is_backwards() { Timestamp(0) } else { self.since };
+        let reach = Self { records: selection.reach(), since, ..self.clone() };
+        let mut extents = match selection.is_backwards() {
+            true => reach.locate_backwards(run_reader, &selection).await?,
+            false => reach.locate(run_reader).await?,
+        };
+        extents.retain(|(_, extent)| extent.latest >= since);
+        let loss = self.cut_at_loss(&mut extents);
+
+        let mut budget = selection.budget(self.bytes);
+        let mut needed = Vec::new();
+        for (table, extent) in extents.into_iter().take(MOST_BLOCKS) {
+            let Range { start, end } = extent.records;
+            let is_partial = start < reach.records.start || reach.records.end < end;
+            // The nearest extent may have few of the page's records, or none.
+            match needed.is_empty() && (is_partial || selection.begins_by_time()) {
+                true => budget.spend(0, 0, extent.latest),
+                false => budget.spend(end - start, extent.bytes(), extent.latest),
+            }
+            needed.push((table, extent));
+            if budget.is_spent() {
+                break;
+            }
+        }
+        needed.sort_by_key(|(_, extent)| extent.records.start);
+        let addresses = self.addresses(&needed);
+        let _memory = self.wait_for_memory(run_reader, &needed, &addresses).await?;
+        let fetches = run_reader.blocks(self.tenant, &addresses, StorePriority::Replay);
+        let mut spans = Vec::new();
+        for ((_, extent), block) in needed.iter().zip(try_join_all(fetches).await?) {
+            spans.append(&mut reach.wanted_spans(extent, &block)?);
+        }
+        let spans = selection.enough(spans, self.bytes);
+        loss.filter(|_| spans.is_empty()).map_or(Ok(spans), Err)
+    }
+
+    /// Drops the extents from the first lost one on, and returns the error for that one.
+    fn cut_at_loss(&self, extents: &mut Vec<Located>) -> Option<ReadError> {
+        let at = extents.iter().position(|(_, extent)| extent.is_lost())?;
+        let (_, Extent { records: lost, .. }) = extents.drain(at..).next()?;
+        Some(ReadError::Lost(lost.start.max(self.records.start)..lost.end.min(self.records.end)))
+    }
+
+    /// Where the last of the records before the selection's end are, newest first.
+    ///
+    /// A directory can only be searched forwards. So if the records have too many extents, the search
+    /// begins again nearer to their end, by as many records as the extents that it has found hold.
+    async fn locate_backwards(
+        &self,
+        run_reader: &RunReader,
+        selection: &Selection,
+    ) -> Result<Vec<Located<'a>>, ReadError> {
+        let Range { start: oldest, mut end } = self.records;
+        let mut pivot = end;
+        if let Some(until) = selection.until() {
+            let later = Self { since: until, ..self.clone() }.locate(run_reader).await?;
+            if let Some((_, first)) = later.iter().find(|(_, extent)| extent.latest >= until) {
+                (pivot, end) = (first.records.start, first.records.end.min(end));
+            }
+        }
+        let mut start = oldest.max(Seq(pivot.0.saturating_sub(selection.records_to_fetch())));
+        let mut extents = Vec::new();
+        while start < end {
+            let found = Self { records: start..end, ..self.clone() }.locate(run_reader).await?;
+            let reached = found.last().map_or(end, |(_, extent)| extent.records.end);
+            let nearer = Seq(pivot.0.saturating_sub(reached - start));
+            if found.len() >= MOST_EXTENTS && reached < nearer {
+                extents.clear();
+                start = nearer;
+            } else {
+                extents.extend(found);
+                start = reached;
+            }
+        }
+        extents.reverse();
+        Ok(extents)
     }
 
     /// The wanted spans of an extent. Whoever holds them is charged only for their own size, so

@@ -1,0 +1,36 @@
+//! `PATCH /v1/stream/{name}`: changes a stream's expiry or retention.
+
+use freshet_core::batch::check_op;
+use freshet_core::stream::{Configure, Expiry, Op, Retention};
+
+use super::write::WriteHeaders;
+use crate::error::ApiError;
+use crate::notation;
+
+/// The value of a header that removes its setting.
+const NONE: &[u8] = b"none";
+
+pub fn parse(fields: &WriteHeaders) -> Result<Op, ApiError> {
+    let expiry = match (fields.ttl, fields.expires_at) {
+        (None, None) => None,
+        (Some(NONE), None) | (None, Some(NONE)) => Some(Expiry::Never),
+        _ => Some(fields.expiry()?),
+    };
+    let number = |what, text| (text != NONE).then(|| notation::number(what, text)).transpose();
+    let retention = fields.retention.map(|text| {
+        let retention = notation::retention(number("Freshet-Retention", text)?, None)?;
+        Ok::<_, ApiError>(retention.map(Retention::seconds))
+    });
+    let keep_last = fields
+        .keep_last
+        .map(|text| notation::keep_last(number("Freshet-Keep-Last", text)?.unwrap_or(0)));
+    let stream = fields.stream_id.map(|text| notation::stream_id("Freshet-Stream-Id", text));
+    let op = Op::Configure(Configure {
+        stream: stream.transpose()?,
+        expiry,
+        retention: retention.transpose()?,
+        keep_last: keep_last.transpose()?,
+    });
+    check_op(&op)?;
+    Ok(op)
+}
