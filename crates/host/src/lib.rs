@@ -10,6 +10,7 @@ mod host;
 mod machine;
 mod network;
 mod newcomers;
+mod parallel;
 mod real;
 mod task;
 mod timing;
@@ -21,6 +22,7 @@ pub use host::Host;
 pub use machine::{Instant, Machine, ThreadPool};
 pub use network::{Connection, Duplex, Network, Tcp};
 pub use newcomers::Newcomers;
+pub use parallel::map_in_parallel;
 pub use real::RealMachine;
 pub use task::Task;
 /// Lets the other tasks that are ready run first. Outside tokio, as in a simulation, it only wakes

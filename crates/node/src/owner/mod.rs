@@ -10,10 +10,11 @@
 //! - [`jobs`] runs in the background: checkpoints, compaction, garbage collection, and the handoff
 //!   and adoption of shards.
 //!
-//! Locks are taken in this order: the commit lock, the set of shards, a stripe of streams, the open
-//! batch.
+//! Locks are taken in this order: the commit lock, the set of shards, a [lane's](lanes) streams, and
+//! that lane's part of the open batch.
 
 mod jobs;
+mod lanes;
 mod responder;
 mod serve;
 mod shards;
@@ -113,10 +114,7 @@ impl Owner {
         let host = &context.host;
         let on_durable = {
             let server = server.clone();
-            move |key, entry: &_| {
-                serve::renew_deadlines(&server, key, entry);
-                server.streams.notify_subscribers(key, entry);
-            }
+            move |part: &_| serve::finish_durable(&server, part)
         };
         let checkpoints =
             jobs::run_checkpoint_loop(context.clone(), checkpointer.clone(), handoff.clone());

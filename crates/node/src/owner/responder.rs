@@ -41,11 +41,16 @@ impl Responder {
         self.memory.is_some()
     }
 
+    /// Whether the outcome is of a kind that can be large, and so must be sent by itself.
+    pub fn is_large(outcome: &Outcome) -> bool {
+        outcome.as_ref().is_ok_and(|answer| bulk_bytes(answer) > 0)
+    }
+
     /// Sends the answer. If the link has become congested, a tenant that holds much memory gets a
     /// refusal in place of its records.
     pub fn send(self, outcome: Outcome) {
         let Self { caller, key, tag, is_tail, memory, .. } = self;
-        if !outcome.as_ref().is_ok_and(|answer| bulk_bytes(answer) > 0) {
+        if !Self::is_large(&outcome) {
             return caller.send(PeerResponse::Answer(key, outcome, tag));
         }
         let memory = memory.expect("a large answer is sent only with its memory reserved");

@@ -68,7 +68,6 @@ impl Caller {
     }
 
     /// Sends many small answers at once, in their order. No lock of the owner may be held.
-    #[allow(dead_code)]
     pub fn send_answers(&self, answers: Vec<CallAnswer>) {
         let response = |(key, outcome, tag)| PeerResponse::Answer(key, outcome, tag);
         match self {
@@ -136,6 +135,7 @@ impl PartialEq for Caller {
     fn eq(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Remote(a), Self::Remote(b)) => Arc::ptr_eq(a, b),
+            (Self::Local(a), Self::Local(b)) => a.same_channel(b),
             _ => std::mem::discriminant(self) == std::mem::discriminant(other),
         }
     }

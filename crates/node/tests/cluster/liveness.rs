@@ -9,9 +9,8 @@ use freshet_core::stream::{Create, Op, Refusal, Start};
 use freshet_host::{Event, Host, Instant, Machine, Network, ThreadPool, watch};
 use freshet_node::Node;
 use freshet_storage::Store;
-use futures::future::{BoxFuture, join_all};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::future::{BoxFuture, join_all, try_join_all};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::faults::Faults;
 use crate::rig::{Rig, append, create, name, name_at, owns, read_all, stamped, wait_for};
@@ -433,15 +432,27 @@ async fn held_calls_go_on_oldest_first() {
     let gate = rig.intercept(&owner, "owner");
     rig.config.weight = 0;
     let relay = rig.try_start().await.unwrap();
-    let call = |number| relay.call(name(number), stamped(0, "a")).map(move |_| number);
-    let answered = FuturesUnordered::from_iter((0..20).map(call)).collect::<Vec<_>>();
+    let body = |number| format!("<call {number}>");
+    let answered = try_join_all((0..20).map(|it| relay.call(name(it), stamped(0, &body(it)))));
 
-    let (mut near, mut far) = (gate.accept().await.unwrap(), gate.connect("owner").await.unwrap());
+    // The owner answers different streams in any order, so the order is taken from the link.
+    let (near, far) = (gate.accept().await.unwrap(), gate.connect("owner").await.unwrap());
+    let ((mut from_relay, mut to_relay), (mut from_owner, mut to_owner)) =
+        (tokio::io::split(near), tokio::io::split(far));
+    let mut sent = Vec::new();
+    let record = async {
+        while let Ok(count @ 1..) = from_relay.read_buf(&mut sent).await {
+            to_owner.write_all(&sent[sent.len() - count..]).await.unwrap();
+        }
+    };
     tokio::select! {
         biased;
-        order = answered => assert_eq!(order, Vec::from_iter(0..20)),
-        _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("the link broke"),
+        answers = answered => drop(answers.unwrap()),
+        () = record => panic!("the link broke"),
+        _ = tokio::io::copy(&mut from_owner, &mut to_relay) => panic!("the link broke"),
     }
+    let sent = String::from_utf8_lossy(&sent);
+    assert!((0..20).map(|number| sent.find(&body(number)).unwrap()).is_sorted());
 }
 
 #[tokio::test(start_paused = true)]

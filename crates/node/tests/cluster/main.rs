@@ -22,6 +22,7 @@ mod handoffs;
 mod http;
 mod http_reads;
 mod in_doubt_writes;
+mod lanes;
 mod large_records;
 mod links;
 mod listing;

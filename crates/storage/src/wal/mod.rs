@@ -37,8 +37,8 @@ pub use known_log::KnownLog;
 pub use log_stores::{LogFolder, LogStores, StoreOpener};
 pub use notice::{has_seal_notice, post_seal_notice};
 pub use object::{
-    BLANK_BYTES, Contents, FENCE_BYTES, PREAMBLE_BYTES, Preamble, SlotObject, WalHeader,
-    WalObjectKind, blank_body, decode_batch, encode_batch, fence_body,
+    BLANK_BYTES, BatchPiece, Contents, FENCE_BYTES, PREAMBLE_BYTES, Preamble, SlotObject,
+    WalHeader, WalObjectKind, blank_body, decode_batch, encode_batch, fence_body,
 };
 pub use progress::{ProgressReport, REPORT_KEYS, UncommittedCheckpoint};
 pub use protocol::{CutSlot, PendingBatch, WalShape, WriterProtocol};

@@ -221,16 +221,40 @@ impl Contents {
     }
 }
 
+/// Consecutive entries of a batch, compressed by themselves, so that several threads can encode one batch.
+pub struct BatchPiece {
+    raw_bytes: usize,
+    compressed: Vec<u8>,
+}
+
+impl BatchPiece {
+    /// Encodes `entries`, which take about `expected_bytes` or fewer.
+    pub fn encode<'a>(entries: impl Iterator<Item = &'a Entry>, expected_bytes: usize) -> Self {
+        let mut raw = Vec::with_capacity(expected_bytes);
+        entries.for_each(|entry| codec::encode(entry, &mut raw));
+        let mut compressed = Vec::new();
+        compress(&raw, &mut compressed);
+        Self { raw_bytes: raw.len(), compressed }
+    }
+
+    /// The frame of the batch that consists of these pieces. zstd reads them as one, so a reader
+    /// need not know where they meet.
+    pub fn join(pieces: &[Self]) -> Bytes {
+        let mut size = Vec::new();
+        codec::encode(&pieces.iter().map(|it| it.raw_bytes).sum::<usize>(), &mut size);
+        let stored: usize = pieces.iter().map(|it| it.compressed.len()).sum();
+        let mut batch = Vec::with_capacity(frame::HEADER_BYTES + size.len() + stored);
+        frame::write(&mut batch, |bytes| {
+            bytes.extend(size);
+            pieces.iter().for_each(|piece| bytes.extend_from_slice(&piece.compressed));
+        });
+        batch.into()
+    }
+}
+
 /// The frame of a batch, compressed once however many objects carry it.
 pub fn encode_batch(entries: &[Entry]) -> Bytes {
-    let mut raw = Vec::with_capacity(entries.iter().map(Entry::bytes).sum());
-    entries.iter().for_each(|entry| codec::encode(entry, &mut raw));
-    let mut batch = Vec::new();
-    frame::write(&mut batch, |bytes| {
-        codec::encode(&raw.len(), bytes);
-        compress(&raw, bytes);
-    });
-    batch.into_boxed_slice().into()
+    BatchPiece::join(&[BatchPiece::encode(entries.iter(), entries.iter().map(Entry::bytes).sum())])
 }
 
 /// The entries in the payload of a batch's frame.
@@ -239,4 +263,25 @@ pub fn decode_batch(mut batch: &[u8]) -> Result<Vec<Entry>, DecodeError> {
     let raw = (raw_bytes <= LARGEST_BATCH_BYTES).then(|| decompress(batch, raw_bytes)).flatten();
     let mut rest = raw.as_deref().ok_or(DecodeError::Malformed)?;
     std::iter::from_fn(|| (!rest.is_empty()).then(|| codec::take(&mut rest))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_core::stream::Change;
+    use freshet_core::{StreamId, StreamName, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn a_batch_that_was_encoded_in_pieces_is_read_whole_and_in_order() {
+        let entry = |at| {
+            let change = Change::Touch { at: Timestamp(at) };
+            Entry::new(StreamName::new("a").unwrap(), StreamId::default(), change)
+        };
+        let entries = Vec::from_iter((0..1000).map(entry));
+        let pieces =
+            [0..1, 1..1, 1..700, 700..1000].map(|it| BatchPiece::encode(entries[it].iter(), 0));
+        let payload = frame::read(&BatchPiece::join(&pieces)).unwrap();
+        assert_eq!(decode_batch(&payload), Ok(entries));
+    }
 }

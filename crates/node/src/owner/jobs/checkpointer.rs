@@ -157,7 +157,7 @@ impl Checkpointer {
         };
         let is_handoff = self.shards.current().shards.iter().any(|it| it.is_closing);
         let priority = if is_handoff { StorePriority::Recovery } else { StorePriority::Checkpoint };
-        let write = || checkpoint.write_as(priority, &context.bucket, &lease, &input.batches);
+        let write = || checkpoint.write_as(priority, &context.bucket, &lease, &input.parts);
         let (written, late_proof) = loop {
             let written = context.bucket_check.check_during(write()).await;
             let mut proof = start_proof(context, &self.shards, &lease, priority);
@@ -176,11 +176,11 @@ impl Checkpointer {
     /// must have been installed.
     pub(super) fn install(
         &self,
-        WrittenCheckpoint { mut input, tables, keeps_room, late_proof, lease }: WrittenCheckpoint,
+        WrittenCheckpoint { input, tables, keeps_room, late_proof, lease }: WrittenCheckpoint,
     ) -> InstalledCheckpoint {
         let Self { context, wal, shards, server, .. } = self;
         let batches = shards.current().checkpointed..input.end;
-        let covered_end = batches.start + input.batches.len() as u64;
+        let covered_end = batches.start + input.batch_count as u64;
         assert_eq!(covered_end, input.end, "checkpoints must leave out no batch");
         let rows = tables.iter().map(|it| it.table.row(it.table.hashes.start)).collect();
         self.uncommitted.lock().push(UncommittedCheckpoint {
@@ -196,8 +196,9 @@ impl Checkpointer {
             }
         });
         let oldest_durable_at = input.oldest_durable_at;
-        server.streams.free_checkpointed(&mut input.keys, input.end);
-        let mut kept_room = Some(wal.free_checkpointed(input));
+        let (parts, room) = wal.release_checkpointed(input);
+        server.streams.free_checkpointed(parts, batches.end);
+        let mut kept_room = Some(room);
         if let Some(room) = kept_room.take_if(|_| !keeps_room) {
             wal.give_back(room);
         }

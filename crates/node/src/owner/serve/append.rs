@@ -2,7 +2,7 @@
 //!
 //! The rules themselves are [`stream::decide`]. This file carries out their decision: a change is
 //! applied to the stream in memory and added to the WAL's open batch, along with its answer. The
-//! stream's lock is held throughout and nothing here waits, so a stream's calls have one order.
+//! lane's lock is held throughout and nothing here waits, so a stream's calls have one order.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,10 +12,10 @@ use freshet_core::cluster::ClusterMap;
 use freshet_core::erasure_log;
 use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::{
-    self, Answer, Change, Context, Decision, Entry, Op, Outcome, Read, Refusal, Shortage,
-    SkippedTime, Stamp, StreamHead, TailState,
+    self, Answer, Append, Change, Context, Decision, Entry, Info, Op, Outcome, Read, Refusal,
+    Shortage, SkippedTime, Stamp, StreamHead, TailState,
 };
-use freshet_core::{LogicalTime, StreamId, StreamTag};
+use freshet_core::{LogicalTime, StreamId, StreamTag, Timestamp};
 use freshet_host::Event;
 
 use super::fork_ref_memory::ForkRefMemory;
@@ -26,6 +26,7 @@ use super::read::{RunRead, StreamReader};
 use super::read_barrier::ReadBarrier;
 use super::reorder::ReorderDeadlines;
 use super::stream::ResidentStream;
+use super::turn::Turn;
 use crate::admission::SPECULATIVE;
 use crate::context::NodeContext;
 use crate::owner::responder::Responder;
@@ -45,187 +46,281 @@ pub(super) struct Sequencer {
     pub relay_outage: RelayOutage,
 }
 
+/// What carrying out a decision needs to know of the call's kind, which the rules consume.
+struct CallTraits {
+    /// The memory that the call takes while it waits.
+    bytes: usize,
+    /// What its change costs its tenant in the WAL.
+    cost: usize,
+    is_inspect: bool,
+    is_subscribe: bool,
+    wants_no_forks: bool,
+    /// The step itself, if the call reads a fork's source.
+    read_source: Option<Box<ForkStep>>,
+}
+
+impl CallTraits {
+    fn of(kind: &CallKind) -> Self {
+        let is_create =
+            matches!(kind, CallKind::Do(Op::Create(_) | Op::Import(_) | Op::Replace(_)));
+        Self {
+            bytes: kind.bytes(),
+            cost: kind.record_bytes() + if is_create { CREATE_COST } else { 0 },
+            is_inspect: matches!(kind, CallKind::Do(Op::Inspect)),
+            is_subscribe: matches!(kind, CallKind::Subscribe(..)),
+            wants_no_forks: matches!(kind, CallKind::Do(Op::DeleteUnlessForked | Op::Replace(_))),
+            read_source: match kind {
+                CallKind::Fork(step) if matches!(**step, ForkStep::ReadSource(_)) => {
+                    Some(step.clone())
+                }
+                _ => None,
+            },
+        }
+    }
+}
+
 impl Sequencer {
     /// Decides one call. The stream's head, and the row of the call's producer, must be in memory.
     /// If the call is a read that needs the runs, returns that read for the caller to start.
     #[must_use]
     pub fn decide(
         &self,
+        turn: &mut Turn,
         shard: &OwnedShard,
         stream: &mut ResidentStream,
-        pending: PendingCall,
+        mut pending: PendingCall,
     ) -> Option<RunRead> {
-        let host = &self.context.host;
+        if pending.is_unsubscribe() {
+            stream.unsubscribe(&pending.responder.caller, turn.wall);
+            return None;
+        }
+        if let Err(shortage) = Self::admit(turn, shard, stream, &pending) {
+            pending.responder.send_overloaded(shortage, &self.context.host);
+            return None;
+        }
+        let kind = pending.take_kind();
+        let traits = CallTraits::of(&kind);
+        let now = turn.wall;
+        let batch = turn.batch(pending.hash());
+        let context = self.context_of(&pending.call, shard, &stream.head, batch, now);
+        if stream.head.next_deadline().is_some() {
+            self.apply_expiry_and_retention(stream, batch, &kind, &context);
+        }
+
+        let decision = self.apply_rules(stream, kind, &context);
+        pending.responder.tag = StreamTag::of(decision.stream(&stream.head, context.call));
+        if !self.reserve_memory(stream, &mut pending.responder, &decision) {
+            pending.responder.send_overloaded(Shortage::Memory, &self.context.host);
+            return None;
+        }
+        let (entry_bytes, answer) = match decision {
+            Decision::Log(_, Change::Write(_), _)
+            | Decision::LogWithTrim(..)
+            | Decision::Replace(..)
+                if self.lacks_space_for(stream) =>
+            {
+                pending.responder.send(Err(Refusal::StoreFull));
+                return None;
+            }
+            // An accepted append takes this arm.
+            Decision::Log(id, change, answer) => {
+                (self.add_to_wal(stream, batch, id, change), answer)
+            }
+            Decision::LogWithTrim(id, write, trim, appended) => {
+                let bytes = self.add_to_wal(stream, batch, id, write);
+                (bytes + self.add_to_wal(stream, batch, id, *trim), appended)
+            }
+            Decision::Replace(id, deletion, append) => {
+                self.replace(stream, batch, id, deletion, append, &context)
+            }
+            Decision::Answer(outcome) => {
+                self.answer(turn, stream, pending.responder, outcome, &traits);
+                return None;
+            }
+            Decision::Read(read, info) => {
+                turn.unlock_batch();
+                return self.read(shard, stream, pending, read, info, traits);
+            }
+            Decision::OutOfOrder(append, gap) => {
+                self.wait_or_refuse(batch, stream, pending, append, gap, traits.bytes);
+                return None;
+            }
+        };
+        batch.charge(pending.tenant(), &stream.name, entry_bytes, traits.cost);
+        batch.add_answer(pending.responder, Ok(answer));
+        None
+    }
+
+    /// Counts the call towards its shard's load, and says what keeps it from being decided, if anything.
+    fn admit(
+        turn: &mut Turn,
+        shard: &OwnedShard,
+        stream: &ResidentStream,
+        pending: &PendingCall,
+    ) -> Result<(), Shortage> {
         // Every wait is over here, and whatever is decided later comes after this call in the WAL.
-        if pending.is_abandoned(host) {
-            pending.responder.send_overloaded(Shortage::Link, host);
-            return None;
+        if pending.is_abandoned(turn.uptime) {
+            return Err(Shortage::Link);
         }
-        let PendingCall { call, deadline, mut responder, reorder_waits_left, has_prefetched } =
-            pending;
-        let Call { id, name, epoch, first_sent, terms, class, kind } = call;
-        if matches!(kind, CallKind::Unsubscribe) {
-            stream.unsubscribe(&responder.caller, host.wall());
-            return None;
-        }
-        if is_opening(&kind, &stream.head) {
+        let kind = &pending.call.kind;
+        if is_opening(kind, &stream.head) {
             shard.meter.count_opening();
         } else {
             shard.meter.count_call(kind.record_bytes());
         }
-        let mut now = host.wall();
+        if kind.is_change()
+            && turn.batch(pending.hash()).refuses(pending.tenant(), kind.record_bytes())
+        {
+            return Err(Shortage::Log);
+        }
+        Ok(())
+    }
+
+    /// What the rules need besides the head, for a call that goes into `batch` at the time `now`.
+    fn context_of<'a>(
+        &self,
+        call: &'a Call,
+        shard: &OwnedShard,
+        head: &StreamHead,
+        batch: &mut OpenBatch,
+        mut now: Timestamp,
+    ) -> Context<'a> {
         let mut skipped = SkippedTime::default();
         let mut clock_lag = Duration::ZERO;
-        if stream.head.next_deadline().is_some_and(|deadline| deadline <= now) {
+        if head.next_deadline().is_some_and(|deadline| deadline <= now) {
             (now, skipped) = self.context.clock.now_and_skipped();
             clock_lag = self.context.clock.largest_lag();
         }
-        let mut batch = self.wal.open_batch();
-        if kind.is_change() && batch.refuses(class.tenant, kind.record_bytes()) {
-            responder.send_overloaded(Shortage::Log, host);
-            return None;
-        }
-        let context = Context {
+        Context {
             now,
             skipped,
             clock_lag,
             floor: batch.floor(now),
-            after: LogicalTime { epoch, batch: batch.number() + 1 },
+            after: LogicalTime { epoch: call.epoch, batch: batch.number() + 1 },
             forgotten: shard.manifest.forgotten(),
             last_loss: None,
-            call: id,
-            first_sent,
-            last_deletion: terms.last_deletion,
-            offsets: terms.offsets.as_deref(),
+            call: call.id,
+            first_sent: call.first_sent,
+            last_deletion: call.terms.last_deletion,
+            offsets: call.terms.offsets.as_deref(),
             inline_producers: self.context.config.tuning.inline_producers,
             producer_row: None,
-        };
-        let call_bytes = kind.bytes();
-        let is_create =
-            matches!(kind, CallKind::Do(Op::Create(_) | Op::Import(_) | Op::Replace(_)));
-        let cost = kind.record_bytes() + if is_create { CREATE_COST } else { 0 };
-        let wants_no_forks = matches!(kind, CallKind::Do(Op::DeleteUnlessForked | Op::Replace(_)));
-        // A tail's read that is decided again must not subscribe again: its reader may have left.
-        let is_subscribe = matches!(kind, CallKind::Subscribe(..));
-        let is_inspect = matches!(kind, CallKind::Do(Op::Inspect));
-        self.apply_expiry_and_retention(stream, &mut batch, &kind, &context);
+        }
+    }
 
-        let mut read_source_step = None;
-        let decision = match kind {
+    fn apply_rules(&self, stream: &ResidentStream, kind: CallKind, context: &Context) -> Decision {
+        match kind {
             CallKind::Do(op) => {
                 let producer_row = op.producer().and_then(|id| stream.producer_row(id));
-                stream::decide(&stream.head, op, &Context { producer_row, ..context })
+                stream::decide(&stream.head, op, &Context { producer_row, ..*context })
             }
             CallKind::Subscribe(_, Some(as_of))
                 if !self.context.clock.can_count_from(as_of, stream.head.changed) =>
             {
                 Decision::Answer(Err(Refusal::TimeStepped))
             }
-            CallKind::Subscribe(read, _) => stream::decide(&stream.head, Op::Read(read), &context),
+            CallKind::Subscribe(read, _) => stream::decide(&stream.head, Op::Read(read), context),
             CallKind::Fork(step) if self.must_await_ref_repair(&step) => {
                 Decision::Answer(Err(Refusal::Unavailable))
             }
             CallKind::Fork(step) => {
-                read_source_step = matches!(*step, ForkStep::ReadSource(_)).then(|| step.clone());
                 let last_loss = self.context.map_watcher.peek(ClusterMap::last_loss);
-                stream::decide_fork_step(&stream.head, *step, &Context { last_loss, ..context })
+                stream::decide_fork_step(&stream.head, *step, &Context { last_loss, ..*context })
             }
             CallKind::Unsubscribe => unreachable!("it needs no decision"),
-        };
-        responder.tag = StreamTag::of(decision.stream(&stream.head, id));
-        if !self.reserve_memory(stream, &mut responder, &decision) {
-            responder.send_overloaded(Shortage::Memory, host);
-            return None;
         }
-        match decision {
-            // An erasure must work on a full disk, and writes its log first.
-            Decision::Log(_, Change::Write(_), _)
-            | Decision::LogWithTrim(..)
-            | Decision::Replace(..)
-                if self.context.bucket.space().is_low && name.as_str() != erasure_log::NAME =>
-            {
-                responder.send(Err(Refusal::StoreFull));
-            }
-            // An accepted append takes this arm.
-            Decision::Log(id, change, answer) => {
-                let bytes_before = batch.entry_bytes();
-                self.add_to_wal(stream, &mut batch, id, change);
-                batch.charge(class.tenant, &name, batch.entry_bytes() - bytes_before, cost);
-                batch.add_answer(responder, Ok(answer));
-            }
-            Decision::LogWithTrim(id, write, trim, appended) => {
-                let bytes_before = batch.entry_bytes();
-                self.add_to_wal(stream, &mut batch, id, write);
-                self.add_to_wal(stream, &mut batch, id, *trim);
-                batch.charge(class.tenant, &name, batch.entry_bytes() - bytes_before, cost);
-                batch.add_answer(responder, Ok(appended));
-            }
-            // The two entries are in one WAL batch, so no crash comes between them either.
-            Decision::Replace(id, deletion, append) => {
-                let bytes_before = batch.entry_bytes();
-                self.add_to_wal(stream, &mut batch, id, deletion);
-                let Decision::Log(id, creation, imported) =
-                    stream::import(&stream.head, append, &context)
-                else {
-                    unreachable!("the rules have tried this import under a free name")
-                };
-                self.add_to_wal(stream, &mut batch, id, creation);
-                batch.charge(class.tenant, &name, batch.entry_bytes() - bytes_before, cost);
-                batch.add_answer(responder, Ok(imported));
-            }
-            Decision::Answer(Ok(Answer::Found(info))) if is_inspect => {
-                drop(batch);
-                self.reader.inspect(stream, info, responder);
+    }
+
+    /// Whether the disk is too full for a write. An erasure must work on a full disk, and writes its log first.
+    fn lacks_space_for(&self, stream: &ResidentStream) -> bool {
+        self.context.bucket.space().is_low && stream.name.as_str() != erasure_log::NAME
+    }
+
+    /// Logs a deletion and then an import, and returns their bytes and the answer. The two entries are in one
+    /// WAL batch, so no crash comes between them either.
+    fn replace(
+        &self,
+        stream: &mut ResidentStream,
+        batch: &mut OpenBatch,
+        id: StreamId,
+        deletion: Change,
+        append: Append,
+        context: &Context,
+    ) -> (usize, Answer) {
+        let bytes = self.add_to_wal(stream, batch, id, deletion);
+        let Decision::Log(id, creation, imported) = stream::import(&stream.head, append, context)
+        else {
+            unreachable!("the rules have tried this import under a free name")
+        };
+        (bytes + self.add_to_wal(stream, batch, id, creation), imported)
+    }
+
+    /// Sends the outcome of a call that has changed nothing, and reads no records.
+    fn answer(
+        &self,
+        turn: &mut Turn,
+        stream: &mut ResidentStream,
+        responder: Responder,
+        outcome: Outcome,
+        traits: &CallTraits,
+    ) {
+        match outcome {
+            Ok(Answer::Found(info)) if traits.is_inspect => {
+                turn.unlock_batch();
+                return self.reader.inspect(stream, info, responder);
             }
             // The answer does not depend on records, so it waits for no other producer's.
-            Decision::Answer(Ok(answer @ Answer::LookedUp { .. }))
+            Ok(answer @ Answer::LookedUp { .. })
                 if stream.state_changes_end <= self.wal.durable() =>
             {
-                self.barrier.send_after_check(responder, Ok(answer));
+                return self.barrier.send_after_check(responder, Ok(answer));
             }
-            Decision::Answer(outcome) => {
-                match outcome {
-                    Err(Refusal::Gone) => check_first_fork_ref(&self.context, stream),
-                    Err(Refusal::TooManyForks) => check_sample_of_fork_refs(&self.context, stream),
-                    Ok(_) if wants_no_forks => check_all_fork_refs(&self.context, stream),
-                    _ => {}
-                }
-                self.answer_without_entry(stream, &mut batch, responder, outcome)
-            }
-            Decision::Read(read, info) => {
-                drop(batch);
-                if is_subscribe {
-                    stream.subscribe(&responder.caller);
-                }
-                // The read is decided again without its terms, so it must stay with the stream that met them.
-                let read = Read { stream: terms.offsets.map(|_| info.id).or(read.stream), ..read };
-                let retry = read_source_step.map_or(CallKind::Do(Op::Read(read)), CallKind::Fork);
-                return self.reader.read(shard, stream, &read, info, retry, responder);
-            }
-            Decision::OutOfOrder(_, gap) if reorder_waits_left == 0 => {
-                self.answer_without_entry(stream, &mut batch, responder, Err(gap))
-            }
-            Decision::OutOfOrder(_, gap)
-                if !self.reserve_reorder_room(stream, &mut responder, call_bytes) =>
-            {
-                self.answer_without_entry(stream, &mut batch, responder, Err(gap))
-            }
-            Decision::OutOfOrder(append, _) => {
-                drop(batch);
-                let stamp = append.stamp.clone().expect("only a stamp puts an append in order");
-                let kind = CallKind::Do(Op::Append(append));
-                let call = Call { id, name, epoch, first_sent, terms, class, kind };
-                let pending = PendingCall {
-                    call,
-                    deadline,
-                    responder,
-                    reorder_waits_left: reorder_waits_left - 1,
-                    has_prefetched,
-                };
-                self.wait_for_predecessor(stream, stamp, pending);
-            }
+            Err(Refusal::Gone) => check_first_fork_ref(&self.context, stream),
+            Err(Refusal::TooManyForks) => check_sample_of_fork_refs(&self.context, stream),
+            Ok(_) if traits.wants_no_forks => check_all_fork_refs(&self.context, stream),
+            _ => {}
         }
-        None
+        self.answer_without_entry(stream, turn.batch(stream.key.hash), responder, outcome)
+    }
+
+    fn read(
+        &self,
+        shard: &OwnedShard,
+        stream: &mut ResidentStream,
+        PendingCall { call, responder, .. }: PendingCall,
+        read: Read,
+        info: Info,
+        traits: CallTraits,
+    ) -> Option<RunRead> {
+        // A tail's read that is decided again must not subscribe again: its reader may have left.
+        if traits.is_subscribe {
+            stream.subscribe(&responder.caller);
+        }
+        // The read is decided again without its terms, so it must stay with the stream that met them.
+        let read = Read { stream: call.terms.offsets.map(|_| info.id).or(read.stream), ..read };
+        let retry = traits.read_source.map_or(CallKind::Do(Op::Read(read)), CallKind::Fork);
+        self.reader.read(shard, stream, &read, info, retry, responder)
+    }
+
+    /// Has an append of `bytes` wait for its predecessor if it may, and otherwise refuses it for its `gap`.
+    fn wait_or_refuse(
+        &self,
+        batch: &mut OpenBatch,
+        stream: &mut ResidentStream,
+        mut pending: PendingCall,
+        append: Append,
+        gap: Refusal,
+        bytes: usize,
+    ) {
+        if pending.reorder_waits_left == 0
+            || !self.reserve_reorder_room(stream, &mut pending.responder, bytes)
+        {
+            return self.answer_without_entry(stream, batch, pending.responder, Err(gap));
+        }
+        let stamp = append.stamp.clone().expect("only a stamp puts an append in order");
+        pending.call.kind = CallKind::Do(Op::Append(append));
+        pending.reorder_waits_left -= 1;
+        self.wait_for_predecessor(stream, stamp, pending);
     }
 
     /// The owner decides this, since only its map is sure to show a loss in its shard.
@@ -268,14 +363,16 @@ impl Sequencer {
         }
     }
 
-    /// Applies a change to the stream in memory, and adds its entry to the open batch.
+    /// Applies a change to the stream in memory, and adds its entry to the open batch. Returns the bytes
+    /// that this has added.
     pub fn add_to_wal(
         &self,
         stream: &mut ResidentStream,
         batch: &mut OpenBatch,
         id: StreamId,
         change: Change,
-    ) {
+    ) -> usize {
+        let mut bytes = 0;
         if let (Change::Delete { .. }, Some(lineage)) = (&change, stream.head.lineage()) {
             // A fork is being deleted, so its source can drop the reference to it.
             self.context.ref_checks.push(lineage.fork_ref.ref_check(&lineage.source, id));
@@ -290,10 +387,11 @@ impl Sequencer {
             && !entry.change.is_fresh_start()
         {
             let change = Change::ExtendLineage(Box::new(lineage.abridged()));
-            batch.add_entry(stream.key, Entry { name: stream.name.clone(), change, ..entry });
+            bytes +=
+                batch.add_entry(stream.key, Entry { name: stream.name.clone(), change, ..entry });
         }
         stream.apply(&entry, batch.number(), self.context.hasher);
-        batch.add_entry(stream.key, entry);
+        bytes += batch.add_entry(stream.key, entry);
         if stream.head.is_soft_deleted() {
             check_first_fork_ref(&self.context, stream);
             if let Some(lineage) = stream.head.lineage() {
@@ -301,6 +399,7 @@ impl Sequencer {
                 self.context.ref_checks.push(lineage.fork_ref.ref_check(&lineage.source, id));
             }
         }
+        bytes
     }
 
     /// Makes the changes that are due before any call is decided: the stream's expiry or the

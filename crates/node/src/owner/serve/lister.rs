@@ -101,7 +101,7 @@ impl Lister {
         let entries = batches
             .iter()
             .filter(|(number, _)| *number >= set.checkpointed)
-            .flat_map(|(_, entries)| entries.iter())
+            .flat_map(|(_, entries)| entries)
             .filter(|it| {
                 names.contains(it.name.as_str()) && is_requested(self.context.hash(&it.name))
             });

@@ -7,6 +7,7 @@
 
 mod append;
 mod cold_load;
+mod durable;
 mod eviction;
 mod feed;
 mod fork_ref_memory;
@@ -23,11 +24,11 @@ mod resident;
 mod server;
 mod stream;
 mod timers;
+mod turn;
 
+pub(super) use durable::finish_durable;
 pub(super) use feed::FeedServer;
 pub(super) use lister::Lister;
 pub(super) use read_barrier::ReadBarrier;
 pub(super) use server::StreamServer;
-pub(super) use timers::{
-    log_departed_readers, renew_deadlines, run_presence_checks, run_reorder_timeouts,
-};
+pub(super) use timers::{log_departed_readers, run_presence_checks, run_reorder_timeouts};

@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use freshet_admission::{MemoryPool, Tenant};
 use freshet_core::NameHash;
-use freshet_core::stream::{ProducerId, Shortage};
+use freshet_core::stream::{Op, ProducerId, Shortage};
 use freshet_host::Host;
 
 use crate::owner::responder::Responder;
 use crate::peer::wire::{Call, CallKind, OwnerTime};
+use crate::table_hash::StreamKey;
 
 pub(crate) struct PendingCall {
     pub call: Call,
+    pub key: StreamKey,
     /// For a change, the time from which its relay may have given up waiting.
     pub deadline: Option<OwnerTime>,
     pub responder: Responder,
@@ -23,7 +25,7 @@ pub(crate) struct PendingCall {
 
 impl PendingCall {
     pub fn hash(&self) -> NameHash {
-        self.responder.key.hash
+        self.key.hash
     }
 
     pub fn tenant(&self) -> Tenant {
@@ -38,6 +40,11 @@ impl PendingCall {
         }
     }
 
+    /// Takes out what the call asks for, which the rules consume. An inspection is left in its place.
+    pub fn take_kind(&mut self) -> CallKind {
+        std::mem::replace(&mut self.call.kind, CallKind::Do(Op::Inspect))
+    }
+
     /// Whether the call ends a subscription. Such a call has no answer, and so cannot be refused.
     pub fn is_unsubscribe(&self) -> bool {
         matches!(self.call.kind, CallKind::Unsubscribe)
@@ -45,10 +52,8 @@ impl PendingCall {
 
     /// Whether this is a change whose client may have been answered, because its deadline has come or its
     /// link has closed. It must not be decided: the client may have gone on to change the stream.
-    pub fn is_abandoned(&self, host: &Host) -> bool {
-        self.deadline.is_some_and(|deadline| {
-            OwnerTime::now(host) >= deadline || self.responder.caller.is_gone()
-        })
+    pub fn is_abandoned(&self, now: OwnerTime) -> bool {
+        self.deadline.is_some_and(|deadline| now >= deadline || self.responder.caller.is_gone())
     }
 
     /// Reserves the memory that the call holds while it waits, and `extra_bytes` for what waits with it.

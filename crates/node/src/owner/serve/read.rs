@@ -95,6 +95,7 @@ impl StreamReader {
         let call = Call::internal(stream.name.clone(), shard.epoch, retry);
         let pending = PendingCall {
             call,
+            key: stream.key,
             deadline: None,
             responder,
             reorder_waits_left: 0,
@@ -218,7 +219,8 @@ impl StreamReader {
 
     fn answer(&self, awaits_wal: bool, responder: Responder, outcome: Outcome) {
         if awaits_wal {
-            self.barrier.send_after_batch(&mut self.wal.open_batch(), responder, outcome);
+            let batch = &mut self.wal.open_batch(responder.key.hash);
+            self.barrier.send_after_batch(batch, responder, outcome);
         } else {
             self.barrier.send_after_check(responder, outcome);
         }

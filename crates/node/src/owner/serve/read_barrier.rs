@@ -109,8 +109,8 @@ impl ReadBarrier {
                 // batch serves as the check.
                 _ => {
                     self.context.host.note(Event::ReadBarrierPassedByBatch);
-                    let mut batch = self.wal.open_batch();
                     for (responder, outcome) in answers {
+                        let mut batch = self.wal.open_batch(responder.key.hash);
                         self.send_after_batch(&mut batch, responder, outcome);
                     }
                 }

@@ -1,14 +1,13 @@
-//! All the streams in memory, in a hash table with striped locks.
+//! All the streams in memory, in hash tables that are divided among the lanes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_admission::Tenant;
-use freshet_core::stream::{Change, Entry};
 use freshet_core::{BatchNo, NameHash, StreamName};
-use freshet_host::{Event, Instant};
+use freshet_host::{Event, Instant, map_in_parallel};
 use hashbrown::HashTable;
-use parking_lot::MutexGuard;
+use parking_lot::{MappedMutexGuard, MutexGuard};
 
 use super::eviction::EvictionCutoffs;
 use super::fork_ref_memory::{ForkRefMemory, ForkRefPressure};
@@ -16,30 +15,56 @@ use super::pending_call::PendingCall;
 use super::producer_cache::RowGeneration;
 use super::stream::{ResidentStream, StripeEntry};
 use crate::context::NodeContext;
+use crate::owner::lanes::{Lane, Lanes, lane_bits};
 use crate::owner::shards::ShardSet;
+use crate::owner::wal::WalPart;
 use crate::peer::wire::Update;
-use crate::stripes::Stripes;
+use crate::prefetch::prefetch;
 use crate::table_hash::StreamKey;
 use crate::timing::owner::EVICTION_INTERVAL;
 
+/// The number of hash tables. Each is small enough to be grown, or passed over, under its lane's lock.
+const STRIPES: usize = 128;
+/// How many streams are fetched into the processor's cache together, and then used under one lock.
+pub(super) const KEYS_PER_LOCK: usize = 32;
+/// The entries for whose freeing it is worth waking another thread.
+const FREED_PER_THREAD: usize = 4096;
+
 pub(crate) struct ResidentStreams {
     context: Arc<NodeContext>,
-    stripes: Stripes<StreamStripe>,
+    lanes: Lanes<StreamLane>,
     pub(super) fork_ref_memory: Arc<ForkRefMemory>,
 }
 
 impl ResidentStreams {
     pub(super) fn new(context: &Arc<NodeContext>) -> Arc<Self> {
         let fork_ref_memory = ForkRefMemory::new(context.config.fork_ref_bytes());
-        Arc::new(Self { context: context.clone(), stripes: Stripes::default(), fork_ref_memory })
+        let lanes = Lanes::new(context.config.threads, StreamLane::one_of);
+        Arc::new(Self { context: context.clone(), lanes, fork_ref_memory })
     }
 
-    pub(super) fn lock(&self, hash: NameHash) -> MutexGuard<'_, StreamStripe> {
-        self.stripes.lock(hash)
+    pub(super) fn lock_lane(&self, lane: Lane) -> MutexGuard<'_, StreamLane> {
+        self.lanes.lock(lane)
     }
 
-    pub(super) fn lock_each(&self) -> impl Iterator<Item = MutexGuard<'_, StreamStripe>> {
-        self.stripes.each()
+    /// Locks the lane of `hash`, and returns the stripe of `hash`.
+    pub(super) fn lock(&self, hash: NameHash) -> MappedMutexGuard<'_, StreamStripe> {
+        MutexGuard::map(self.lanes.lock(self.lanes.lane_of(hash)), |lane| lane.stripe(hash))
+    }
+
+    /// Locks each stripe in turn. Consecutive ones are in different lanes, so calls pass in between.
+    pub(super) fn lock_each(&self) -> impl Iterator<Item = MappedMutexGuard<'_, StreamStripe>> {
+        (0..STRIPES)
+            .map(|it| MutexGuard::map(self.lanes.lock(self.lanes.nth(it)), |lane| lane.nth(it)))
+    }
+
+    /// Calls `visit` for each lane that any of the `hashes` are in, with the indexes of those in order.
+    pub(super) fn visit_lanes(
+        &self,
+        hashes: impl Iterator<Item = NameHash>,
+        visit: impl FnMut(&mut StreamLane, &[usize]),
+    ) {
+        self.lanes.visit(hashes, visit);
     }
 
     /// The number of streams in memory, and their bytes.
@@ -50,45 +75,36 @@ impl ResidentStreams {
         })
     }
 
-    /// Sends an entry that has become durable to the relays that subscribe to its stream.
-    pub fn notify_subscribers(&self, key: StreamKey, entry: &Entry) {
-        let mut stripe = self.lock(key.hash);
-        let mut subscribed = stripe.with_key(key).filter(|stream| !stream.subscribers.is_empty());
-        let Some(stream) = subscribed.find(|stream| stream.name == entry.name) else { return };
-        match &entry.change {
-            Change::Write(write) => stream.notify_subscribers(&Update::Written {
-                stream: entry.stream,
-                span: write.span.clone(),
-                closed: write.close,
-            }),
-            Change::Delete { .. } | Change::SoftDelete { .. } => {
-                stream.notify_subscribers(&Update::Ended);
-                stream.subscribers.clear();
-            }
-            // The readers read again, and so learn of the new expiry.
-            Change::Configure(_) => stream.notify_subscribers(&Update::Ended),
-            Change::Trim { .. }
-            | Change::Claim { .. }
-            | Change::Touch { .. }
-            | Change::Retain { .. }
-            | Change::Tailed { .. }
-            | Change::Skip { .. }
-            | Change::AddRef { .. }
-            | Change::NarrowRef { .. }
-            | Change::ExtendLineage(_)
-            | Change::DropRef { .. } => {}
-        }
+    /// Frees the `parts`, and the records and producer rows of their streams that are in the runs, now
+    /// that a checkpoint holds the batches before `end`.
+    pub fn free_checkpointed(self: &Arc<Self>, mut parts: Vec<WalPart>, end: BatchNo) {
+        let NodeContext { host, config, .. } = &*self.context;
+        let entries: usize = parts.iter().map(|part| part.entries.len()).sum();
+        parts.sort_by_key(|part| part.lane);
+        let by_lane = Vec::from_iter(parts.chunk_by(|a, b| a.lane == b.lane).map(<[_]>::to_vec));
+        drop(parts);
+        let this = self.clone();
+        map_in_parallel(
+            host,
+            config.threads.min(entries / FREED_PER_THREAD),
+            by_lane,
+            move |parts| {
+                parts.into_iter().for_each(|part| this.free_part(part, end));
+            },
+        );
     }
 
-    /// Frees the records and producer rows of these streams that are in the runs, now that a
-    /// checkpoint holds the batches before `end`.
-    pub fn free_checkpointed(&self, keys: &mut [StreamKey], end: BatchNo) {
+    fn free_part(&self, part: WalPart, end: BatchNo) {
         let cached_producers = self.context.config.tuning.cached_producers;
-        keys.sort_unstable();
-        for key in keys.chunk_by(StreamKey::eq).map(|equal| equal[0]) {
-            let evicted = self.lock(key.hash).free_checkpointed(key, end, cached_producers);
-            evicted.into_iter().for_each(|_| self.context.host.note(Event::ProducersEvicted));
+        let mut evicted = Vec::new();
+        for keys in part.keys.chunks(KEYS_PER_LOCK) {
+            let mut lane = self.lock_lane(part.lane);
+            lane.prefetch(keys.iter().copied());
+            for &key in keys {
+                lane.stripe(key.hash).free_checkpointed(key, end, cached_producers, &mut evicted);
+            }
         }
+        evicted.into_iter().for_each(|_| self.context.host.note(Event::ProducersEvicted));
     }
 
     /// Drops the streams of closed shards, and sends their readers and writers to the new owners.
@@ -122,8 +138,7 @@ impl ResidentStreams {
             }
             let pressure = self.fork_ref_memory.take_pressure();
             let fork_ref_bytes = self.fork_ref_memory.used().min(config.head_bytes() / 2);
-            let stripe_limit =
-                (config.head_bytes() - fork_ref_bytes) / Stripes::<StreamStripe>::COUNT;
+            let stripe_limit = (config.head_bytes() - fork_ref_bytes) / STRIPES;
             let is_any_over = self.lock_each().any(|stripe| stripe.bytes > stripe_limit);
             let totals = if is_any_over { self.count_by_tenant() } else { BTreeMap::new() };
             for mut stripe in self.lock_each() {
@@ -157,7 +172,43 @@ impl ResidentStreams {
     }
 }
 
-/// The streams under one lock.
+/// The stripes under one lane's lock.
+pub(super) struct StreamLane {
+    stripes: Box<[StreamStripe]>,
+    /// The logarithm of the number of lanes.
+    lane_bits: u32,
+}
+
+impl StreamLane {
+    fn one_of(lanes: usize) -> Self {
+        let stripes = (0..STRIPES / lanes).map(|_| StreamStripe::default()).collect();
+        Self { stripes, lane_bits: lanes.ilog2() }
+    }
+
+    /// The stripe with this number among all lanes' stripes, counting round and round.
+    fn nth(&mut self, number: usize) -> &mut StreamStripe {
+        &mut self.stripes[(number % STRIPES) >> self.lane_bits]
+    }
+
+    pub fn stripe(&mut self, hash: NameHash) -> &mut StreamStripe {
+        self.nth(lane_bits(hash))
+    }
+
+    /// Starts to fetch these streams into the processor's cache. Among a million streams, finding one takes
+    /// several trips to memory in a row. Here each trip is made for all of the streams at once.
+    pub fn prefetch(&mut self, keys: impl Iterator<Item = StreamKey> + Clone) {
+        let mut for_each = |fetch: fn(&StripeEntry)| {
+            for key in keys.clone() {
+                self.stripe(key.hash).table.iter_hash(key.table_hash).take(1).for_each(fetch);
+            }
+        };
+        for_each(prefetch);
+        for_each(|entry| prefetch(&*entry.stream));
+        for_each(|entry| entry.stream.prefetch_contents());
+    }
+}
+
+/// One hash table of streams.
 #[derive(Default)]
 pub(super) struct StreamStripe {
     /// A copy of the current set, so that one lock covers both a stream and the right to serve it.
@@ -174,6 +225,16 @@ impl StreamStripe {
         Some(&mut self.table.find_mut(key.table_hash, |entry| entry.is_for(name, key))?.stream)
     }
 
+    /// Like [`Self::find`], and also gives the set of shards.
+    pub fn find_with_shards(
+        &mut self,
+        name: &StreamName,
+        key: StreamKey,
+    ) -> (&ShardSet, Option<&mut ResidentStream>) {
+        let entry = self.table.find_mut(key.table_hash, |entry| entry.is_for(name, key));
+        (&self.shard_set, entry.map(|entry| &mut *entry.stream))
+    }
+
     /// The streams with this key, found without comparing names. There is hardly ever more than
     /// one.
     fn with_key(&mut self, key: StreamKey) -> impl Iterator<Item = &mut ResidentStream> {
@@ -181,15 +242,15 @@ impl StreamStripe {
         candidates.filter(move |entry| entry.key == key).map(|entry| &mut *entry.stream)
     }
 
-    /// Frees the records before `end` of the streams with this key, and takes out all but
-    /// `cached_producers` of their checkpointed producer rows, to be freed outside the lock.
+    /// Frees the records before `end` of the streams with this key, and moves all but
+    /// `cached_producers` of their checkpointed producer rows to `evicted`, to be freed outside the lock.
     fn free_checkpointed(
         &mut self,
         key: StreamKey,
         end: BatchNo,
         cached_producers: usize,
-    ) -> Vec<RowGeneration> {
-        let mut evicted = Vec::new();
+        evicted: &mut Vec<RowGeneration>,
+    ) {
         let mut bytes = self.bytes;
         for stream in self.with_key(key) {
             stream.free_records_before(end);
@@ -200,7 +261,6 @@ impl StreamStripe {
             }
         }
         self.bytes = bytes;
-        evicted
     }
 
     fn remove(&mut self, should_remove: impl FnMut(&mut StripeEntry) -> bool) -> Vec<StripeEntry> {

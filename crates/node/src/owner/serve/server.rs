@@ -1,6 +1,7 @@
 //! Brings each call to its stream, and has it decided there.
 //!
-//! Nothing here blocks. A call that cannot be decided yet is queued: with its stripe if its shard
+//! Calls come many at a time, and are decided [lane by lane](crate::owner::lanes) on the thread that
+//! brings them. Nothing here blocks. A call that cannot be decided yet is queued: with its stripe if its shard
 //! has not arrived, or with its stream if that is being loaded. It is dispatched again, in order,
 //! when the wait is over.
 
@@ -13,6 +14,7 @@ use freshet_core::{NameHash, NodeEpoch, StreamEpoch, StreamName, StreamTag};
 use freshet_host::Event;
 use freshet_storage::lsm::StreamRef;
 use hashbrown::hash_table::Entry::{Occupied, Vacant};
+use smallvec::SmallVec;
 
 use super::append::Sequencer;
 use super::cold_load::{ColdLoader, Loaded};
@@ -22,8 +24,9 @@ use super::producer_cache::ProducerCache;
 use super::read::{RunRead, StreamReader};
 use super::read_barrier::ReadBarrier;
 use super::reorder::{MAX_WAITS_PER_APPEND, ReorderDeadlines};
-use super::resident::{ResidentStreams, StreamStripe};
+use super::resident::{KEYS_PER_LOCK, ResidentStreams, StreamStripe};
 use super::stream::{ResidentStream, StripeEntry};
+use super::turn::Turn;
 use crate::context::NodeContext;
 use crate::owner::responder::Responder;
 use crate::owner::shards::{OwnedShard, OwnedShards, ShardSet};
@@ -96,19 +99,36 @@ impl StreamServer {
         calls: impl IntoIterator<Item = (Call, Option<OwnerTime>)>,
         caller: &Caller,
     ) {
-        for (call, deadline) in calls {
-            self.submit_with_memory(call, deadline, caller, None);
-        }
+        let receive = |(call, deadline)| Some(self.receive(call, deadline, caller));
+        let mut calls = SmallVec::<[_; 1]>::from_iter(calls.into_iter().map(receive));
+        let keys = SmallVec::<[_; 8]>::from_iter(calls.iter().flatten().map(|it| it.key));
+        self.streams.visit_lanes(keys.iter().map(|key| key.hash), |lane, indexes| {
+            let turn = &mut self.begin_turn();
+            turn.calls_left = indexes.len();
+            for indexes in indexes.chunks(KEYS_PER_LOCK) {
+                lane.prefetch(indexes.iter().map(|&index| keys[index]));
+                for &index in indexes {
+                    let pending = calls[index].take().expect("each call is in one lane");
+                    self.dispatch(turn, lane.stripe(pending.hash()), pending);
+                    turn.calls_left -= 1;
+                }
+            }
+        });
     }
 
-    /// Like [`Self::submit`]. A call that is given `memory` waits on that, and is not refused for lack of it.
+    /// Submits a call that waits on `memory`, and so is not refused for lack of it.
     pub(super) fn submit_with_memory(
         self: &Arc<Self>,
         call: Call,
-        deadline: Option<OwnerTime>,
         caller: &Caller,
-        memory: Option<MemoryPermit>,
+        memory: MemoryPermit,
     ) {
+        let mut pending = self.receive(call, None, caller);
+        pending.responder.memory = Some(memory);
+        self.dispatch_alone(&mut self.streams.lock(pending.hash()), pending);
+    }
+
+    fn receive(&self, call: Call, deadline: Option<OwnerTime>, caller: &Caller) -> PendingCall {
         let hash = self.context.hash(&call.name);
         let responder = Responder {
             caller: caller.clone(),
@@ -116,16 +136,20 @@ impl StreamServer {
             tag: StreamTag::ANY,
             class: call.class,
             is_tail: matches!(call.kind, CallKind::Subscribe(..)),
-            memory,
+            memory: None,
         };
-        let pending = PendingCall {
+        PendingCall {
+            key: self.context.hasher.key(&call.name, hash),
             call,
             deadline,
             responder,
             reorder_waits_left: MAX_WAITS_PER_APPEND,
             has_prefetched: false,
-        };
-        self.dispatch(&mut self.streams.lock(hash), pending);
+        }
+    }
+
+    fn begin_turn(&self) -> Turn<'_> {
+        Turn::begin(&self.context.host, &self.sequencer.wal)
     }
 
     /// Refuses a call that was not sent, because there was no room to receive it.
@@ -150,7 +174,7 @@ impl StreamServer {
             for mut stripe in self.streams.lock_each() {
                 stripe.shard_set = set.clone();
                 for pending in std::mem::take(&mut stripe.awaiting_shard) {
-                    self.dispatch(&mut stripe, pending);
+                    self.dispatch_alone(&mut stripe, pending);
                 }
             }
         });
@@ -166,13 +190,27 @@ impl StreamServer {
         self.loader.heads_in_flight()
     }
 
+    /// Dispatches a call in a turn of its own.
+    pub(super) fn dispatch_alone(
+        self: &Arc<Self>,
+        stripe: &mut StreamStripe,
+        pending: PendingCall,
+    ) {
+        self.dispatch(&mut self.begin_turn(), stripe, pending);
+    }
+
     /// Finds the call's shard and stream, and decides the call or queues it.
-    pub(super) fn dispatch(self: &Arc<Self>, stripe: &mut StreamStripe, pending: PendingCall) {
+    fn dispatch(
+        self: &Arc<Self>,
+        turn: &mut Turn,
+        stripe: &mut StreamStripe,
+        pending: PendingCall,
+    ) {
         let StreamStripe { shard_set, table, bytes, awaiting_shard } = stripe;
         let Call { name, epoch, class, kind, .. } = &pending.call;
         let hash = pending.hash();
         let tenant = pending.tenant();
-        let key = self.context.hasher.key(name, hash);
+        let key = pending.key;
         let is_named = |entry: &StripeEntry| entry.is_for(name, key);
         let accepts = |shard: &OwnedShard| {
             let is_plain_read = |entry: &StripeEntry| entry.stream.answers_without_wal_entry(kind);
@@ -195,7 +233,7 @@ impl StreamServer {
             }
         };
 
-        let now = self.context.host.now();
+        let now = turn.now;
         let mut entry = match table.entry(key.table_hash, is_named, |it| it.key.table_hash) {
             Occupied(entry) => entry,
             Vacant(_) if pending.is_unsubscribe() => return,
@@ -222,7 +260,7 @@ impl StreamServer {
             return waiting.extend(self.reserve_or_refuse(pending));
         }
         *bytes -= stream.bytes();
-        self.decide_in_order(shard, stream, pending);
+        self.decide_in_order(turn, shard, stream, pending);
         self.start_next_round(shard, stream);
         // A name that has never had a stream is not kept in memory.
         if stream.head.is_fresh_start() || !stream.reorder_buffer.is_empty() {
@@ -249,6 +287,7 @@ impl StreamServer {
     /// load.
     fn decide_in_order(
         self: &Arc<Self>,
+        turn: &mut Turn,
         shard: &OwnedShard,
         stream: &mut ResidentStream,
         pending: PendingCall,
@@ -264,7 +303,7 @@ impl StreamServer {
             let producer =
                 pending.producer().filter(|_| !stream.reorder_buffer.is_empty()).cloned();
             if !pending.producer().is_some_and(needs_load) {
-                if let Some(read) = self.sequencer.decide(shard, stream, pending) {
+                if let Some(read) = self.sequencer.decide(turn, shard, stream, pending) {
                     self.start_run_read(read);
                 }
             } else if let Some(pending) = self.reserve_or_refuse(pending) {
@@ -279,7 +318,7 @@ impl StreamServer {
         let this = self.clone();
         self.context.admission.run_reads.spawn(read.pending.tenant(), async move {
             if let Some(retry) = this.sequencer.reader.read_runs(read).await {
-                this.dispatch(&mut this.streams.lock(retry.hash()), retry);
+                this.dispatch_alone(&mut this.streams.lock(retry.hash()), retry);
             }
         });
     }
@@ -370,6 +409,7 @@ impl StreamServer {
             }
         }
 
+        let turn = &mut self.begin_turn();
         for _ in 0..CALLS_PER_ROUND {
             let Some(pending) = waiting.pop_front() else { break };
             let missing = pending.producer().filter(|producer| stream.lacks_producer(producer));
@@ -377,7 +417,7 @@ impl StreamServer {
                 Some(refusal) => {
                     self.barrier.send_after_check(pending.responder, Err(refusal.clone()))
                 }
-                None => self.decide_in_order(shard, stream, pending),
+                None => self.decide_in_order(turn, shard, stream, pending),
             }
             // A call that needs another load ends the round, and keeps its place at the front.
             if let Some(blocked) = stream.awaiting_load.take() {

@@ -18,6 +18,7 @@ use super::producer_cache::ProducerCache;
 use super::reorder::ReorderBuffer;
 use crate::peer::Caller;
 use crate::peer::wire::{CallKind, PeerResponse, Update};
+use crate::prefetch::prefetch;
 use crate::table_hash::{StreamKey, TableHasher};
 use crate::timing::owner::READER_RECONNECT_GRACE;
 
@@ -105,6 +106,12 @@ impl ResidentStream {
             + self.name.as_str().len()
             + 160 * self.head.producers.count().saturating_sub(1)
             + self.producers.as_ref().map_or(0, |cache| cache.bytes())
+    }
+
+    /// Starts to fetch what an append needs besides this value.
+    pub fn prefetch_contents(&self) {
+        prefetch(self.name.as_str());
+        self.recent.back().into_iter().for_each(prefetch);
     }
 
     /// The memory of the head's fork references. It is quick however many they are.
@@ -217,6 +224,36 @@ impl ResidentStream {
         }
         if self.recent.is_empty() {
             self.recent.shrink_to_fit();
+        }
+    }
+
+    /// Sends an entry that has become durable to the relays that subscribe to the stream.
+    pub fn notify_of_durable(&mut self, entry: &Entry) {
+        if self.subscribers.is_empty() {
+            return;
+        }
+        match &entry.change {
+            Change::Write(write) => self.notify_subscribers(&Update::Written {
+                stream: entry.stream,
+                span: write.span.clone(),
+                closed: write.close,
+            }),
+            Change::Delete { .. } | Change::SoftDelete { .. } => {
+                self.notify_subscribers(&Update::Ended);
+                self.subscribers.clear();
+            }
+            // The readers read again, and so learn of the new expiry.
+            Change::Configure(_) => self.notify_subscribers(&Update::Ended),
+            Change::Trim { .. }
+            | Change::Claim { .. }
+            | Change::Touch { .. }
+            | Change::Retain { .. }
+            | Change::Tailed { .. }
+            | Change::Skip { .. }
+            | Change::AddRef { .. }
+            | Change::NarrowRef { .. }
+            | Change::ExtendLineage(_)
+            | Change::DropRef { .. } => {}
         }
     }
 

@@ -1,16 +1,14 @@
-//! What the server does to streams without a call: it times out reordered appends, records that
-//! tailing readers have left, and renews the deadlines of writes that were slow to become durable.
+//! What the server does to streams without a call: it times out reordered appends, and records that
+//! tailing readers have left.
 
 use std::sync::Arc;
 
 use freshet_core::StreamName;
-use freshet_core::stream::{Change, Entry, TailState, due_renewals};
+use freshet_core::stream::{Change, TailState};
 use freshet_host::Instant;
 
 use super::pending_call::PendingCall;
 use super::server::StreamServer;
-use super::stream::ResidentStream;
-use crate::table_hash::StreamKey;
 use crate::timing::owner::PRESENCE_POLL_INTERVAL;
 
 /// Decides each append whose time in the reorder buffer is up, so that it is refused for its gap.
@@ -23,7 +21,7 @@ pub(crate) async fn run_reorder_timeouts(server: Arc<StreamServer>) {
         let stripe = &mut *server.streams.lock(hash);
         let stream = stripe.find(&name, context.hasher.key(&name, hash));
         if let Some(pending) = stream.and_then(|stream| stream.reorder_buffer.take(&append)) {
-            server.dispatch(stripe, PendingCall { reorder_waits_left: 0, ..pending });
+            server.dispatch_alone(stripe, PendingCall { reorder_waits_left: 0, ..pending });
         }
     }
 }
@@ -69,28 +67,12 @@ pub(crate) fn log_departed_readers(server: &StreamServer) {
             && let tailed @ TailState::Until(left) = stream.tailed(now)
         {
             let change = Change::Tailed { at: left.min(now), tailed };
-            sequencer.add_to_wal(stream, &mut sequencer.wal.open_batch(), stream.head.id, change);
-        }
-    }
-}
-
-/// Makes a stream's TTL and retention count from now, if `entry` is a write that has just become durable.
-pub(crate) fn renew_deadlines(server: &StreamServer, key: StreamKey, entry: &Entry) {
-    let StreamServer { context, sequencer, .. } = server;
-    let Change::Write(write) = &entry.change else { return };
-    let mut stripe = server.streams.lock(key.hash);
-    let has_deadline = |stream: &mut ResidentStream| {
-        stream.head.id == entry.stream && stream.head.next_deadline().is_some()
-    };
-    if stripe.find(&entry.name, key).is_some_and(has_deadline)
-        && stripe.shard_set.find(key.hash).is_some_and(|it| it.is_open || it.is_closing)
-        && let Some(stream) = stripe.find(&entry.name, key)
-    {
-        let now = context.host.wall();
-        for change in due_renewals(&stream.head, write, now) {
-            let mut batch = sequencer.wal.open_batch();
-            sequencer.add_to_wal(stream, &mut batch, entry.stream, change);
-            sequencer.wal.note_renewal(batch.number());
+            sequencer.add_to_wal(
+                stream,
+                &mut sequencer.wal.open_batch(hash),
+                stream.head.id,
+                change,
+            );
         }
     }
 }

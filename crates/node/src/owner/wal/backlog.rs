@@ -8,13 +8,12 @@ use freshet_core::BatchNo;
 use freshet_core::stream::Entry;
 use freshet_host::Instant;
 
-use super::batch::WalBatch;
-use crate::table_hash::StreamKey;
+use super::batch::{BatchEntries, WalBatch, WalPart};
 
 /// The entries of consecutive durable batches.
 pub(crate) struct DurableBatches {
     pub start: BatchNo,
-    batches: Vec<Arc<Vec<Entry>>>,
+    batches: Vec<Arc<BatchEntries>>,
 }
 
 impl DurableBatches {
@@ -22,8 +21,8 @@ impl DurableBatches {
         self.start + self.batches.len() as u64
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (BatchNo, &[Entry])> {
-        (self.start.0..).map(BatchNo).zip(self.batches.iter().map(|entries| &entries[..]))
+    pub fn iter(&self) -> impl Iterator<Item = (BatchNo, impl Iterator<Item = &Entry>)> {
+        (self.start.0..).map(BatchNo).zip(self.batches.iter().map(|entries| entries.iter()))
     }
 }
 
@@ -35,13 +34,12 @@ pub(super) struct CheckpointBacklog {
     /// The number of the next batch to be pushed.
     pub end: BatchNo,
     /// The waiting batches, preceded by those of a checkpoint that is being written.
-    pub uncheckpointed: VecDeque<Arc<Vec<Entry>>>,
+    pub uncheckpointed: VecDeque<Arc<BatchEntries>>,
 }
 
 struct DurableBatch {
     durable_at: Instant,
-    entries: Arc<Vec<Entry>>,
-    keys: Vec<StreamKey>,
+    entries: Arc<BatchEntries>,
     bytes: usize,
     memory: Vec<MemoryPermit>,
 }
@@ -49,9 +47,9 @@ struct DurableBatch {
 /// The consecutive durable batches that go into one checkpoint.
 #[derive(Default)]
 pub(crate) struct CheckpointInput {
-    pub batches: Vec<Arc<Vec<Entry>>>,
-    /// The key of each entry's stream.
-    pub keys: Vec<StreamKey>,
+    /// The batches' parts, in the order of the batches.
+    pub parts: Vec<WalPart>,
+    pub batch_count: usize,
     /// The number of the batch after the last one.
     pub end: BatchNo,
     /// When the oldest batch became durable.
@@ -68,19 +66,18 @@ pub(crate) struct WalRoom {
 }
 
 impl CheckpointInput {
-    pub(super) fn into_room(self) -> WalRoom {
-        WalRoom { bytes: self.bytes, _memory: self.memory }
+    pub(super) fn into_parts(self) -> (Vec<WalPart>, WalRoom) {
+        (self.parts, WalRoom { bytes: self.bytes, _memory: self.memory })
     }
 }
 
 impl CheckpointBacklog {
     pub fn push(&mut self, batch: WalBatch, durable_at: Instant) {
         assert_eq!(batch.number, self.end, "batches must become durable in order");
-        let WalBatch { entries, keys, entry_bytes: bytes, charges, .. } = batch;
-        let memory = charges.into_values().flat_map(|it| [it.memory, it.client_memory]).collect();
-        let entries = Arc::new(entries);
+        let WalBatch { entries, entry_bytes: bytes, charges, .. } = batch;
+        let memory = charges.into_iter().flat_map(|it| [it.memory, it.client_memory]).collect();
         self.uncheckpointed.push_back(entries.clone());
-        self.waiting.push_back(DurableBatch { durable_at, entries, keys, bytes, memory });
+        self.waiting.push_back(DurableBatch { durable_at, entries, bytes, memory });
         self.waiting_bytes += bytes;
         self.end = self.end + 1;
     }
@@ -98,7 +95,7 @@ impl CheckpointBacklog {
     /// When the oldest waiting batch became durable, and the bytes of all that wait. Batches without
     /// entries count only if there are no others, or an idle writer's would bring a checkpoint forward.
     pub fn waiting(&self) -> Option<(Instant, usize)> {
-        let with_entries = self.waiting.iter().find(|batch| !batch.entries.is_empty());
+        let with_entries = self.waiting.iter().find(|batch| batch.bytes > 0);
         Some((with_entries.or(self.waiting.front())?.durable_at, self.waiting_bytes))
     }
 
@@ -109,8 +106,8 @@ impl CheckpointBacklog {
             input.oldest_durable_at.get_or_insert(batch.durable_at);
             input.bytes += batch.bytes;
             input.memory.extend(batch.memory);
-            input.batches.push(batch.entries);
-            input.keys.extend(batch.keys);
+            input.parts.extend_from_slice(&batch.entries.0);
+            input.batch_count += 1;
         }
         self.waiting_bytes -= input.bytes;
         input.end = BatchNo(self.end.0 - self.waiting.len() as u64);

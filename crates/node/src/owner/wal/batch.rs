@@ -1,28 +1,51 @@
-//! One batch of the WAL, from its first entry until it is durable.
+//! One batch of the WAL, from its first entry until a checkpoint holds it. It has a part for each lane.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, Tenant};
 use freshet_core::BatchNo;
-use freshet_core::stream::{Entry, Outcome};
+use freshet_core::stream::Entry;
 
-use crate::owner::responder::Responder;
+use super::answers::HeldAnswers;
+use crate::owner::lanes::Lane;
 use crate::table_hash::StreamKey;
 
-#[derive(Default)]
+/// A batch that takes no more entries, until it is durable.
 pub(super) struct WalBatch {
     pub number: BatchNo,
-    pub entries: Vec<Entry>,
-    /// The key of each entry's stream, so that the stream can be found without hashing its name.
-    pub keys: Vec<StreamKey>,
+    pub entries: Arc<BatchEntries>,
     pub entry_bytes: usize,
     pub largest_entry_bytes: usize,
-    pub charges: BTreeMap<Tenant, TenantCharge>,
-    /// The answers to send once the batch is durable.
-    pub answers: Vec<(Responder, Outcome)>,
+    pub charges: Vec<TenantCharge>,
+    /// For each part, the answers to send once the batch is durable.
+    pub answers: Vec<HeldAnswers>,
 }
 
-/// What one tenant is charged for its entries in a batch.
+/// The entries of a batch, in the parts of the lanes that have used it.
+#[derive(Default)]
+pub(crate) struct BatchEntries(pub Vec<WalPart>);
+
+/// One lane's entries in one batch, in the order of their decisions. It is cheap to clone.
+#[derive(Clone)]
+pub(crate) struct WalPart {
+    pub lane: Lane,
+    pub entries: Arc<Vec<Entry>>,
+    /// The key of each entry's stream, so that the stream can be found without hashing its name.
+    pub keys: Arc<Vec<StreamKey>>,
+}
+
+/// What one lane has added to the open batch.
+#[derive(Default)]
+pub(super) struct OpenPart {
+    pub entries: Vec<Entry>,
+    pub keys: Vec<StreamKey>,
+    pub charges: BTreeMap<Tenant, TenantCharge>,
+    pub answers: HeldAnswers,
+}
+
+/// What one tenant is charged for its entries in a part.
 pub(super) struct TenantCharge {
     /// Their memory, which is held until they are in a checkpoint.
     pub memory: MemoryPermit,
@@ -33,18 +56,59 @@ pub(super) struct TenantCharge {
 }
 
 impl WalBatch {
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty() && self.answers.is_empty()
+    /// Joins the lanes' `parts`, whose entries have these sizes in all, and at most.
+    pub fn join(
+        number: BatchNo,
+        parts: impl Iterator<Item = (Lane, OpenPart)>,
+        entry_bytes: usize,
+        largest_entry_bytes: usize,
+    ) -> Self {
+        let (mut entries, mut charges, mut answers) = (Vec::new(), Vec::new(), Vec::new());
+        for (lane, part) in parts.filter(|(_, part)| !part.is_empty()) {
+            entries.push(WalPart { lane, entries: part.entries.into(), keys: part.keys.into() });
+            charges.extend(part.charges.into_values());
+            answers.push(part.answers);
+        }
+        let entries = Arc::new(BatchEntries(entries));
+        Self { number, entries, entry_bytes, largest_entry_bytes, charges, answers }
     }
 
-    /// The empty batch that follows this one, with room for slightly more than this one holds.
-    pub fn successor(&self) -> Self {
-        Self {
-            number: self.number + 1,
-            entries: Vec::with_capacity(self.entries.len() * 9 / 8),
-            keys: Vec::with_capacity(self.keys.len() * 9 / 8),
-            answers: Vec::with_capacity(self.answers.len() * 9 / 8),
+    /// Whether the batch has neither entries nor answers.
+    pub fn is_empty(&self) -> bool {
+        self.answers.is_empty()
+    }
+}
+
+impl BatchEntries {
+    /// The entries in the order in which the WAL stores them. Only each stream's own order has a meaning.
+    pub fn iter(&self) -> impl Iterator<Item = &Entry> {
+        self.0.iter().flat_map(|part| part.entries.iter())
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.iter().map(|part| part.entries.len()).sum()
+    }
+}
+
+impl Borrow<Vec<Entry>> for WalPart {
+    fn borrow(&self) -> &Vec<Entry> {
+        &self.entries
+    }
+}
+
+impl OpenPart {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.answers.count() == 0
+    }
+
+    /// Takes the part, and leaves an empty one with room for somewhat more than it held.
+    pub fn take(&mut self) -> Self {
+        let room = self.entries.len() * 5 / 4;
+        let next = Self {
+            entries: Vec::with_capacity(room),
+            keys: Vec::with_capacity(room),
             ..Self::default()
-        }
+        };
+        std::mem::replace(self, next)
     }
 }

@@ -1,19 +1,27 @@
 //! The owner's write-ahead log (WAL), with group commit.
 //!
-//! Entries and their answers collect in the open batch of the [`WalBuffer`]. The [`writer`] cuts
-//! that batch, writes it to the bucket, and sends the answers once it is durable. The batch then
-//! waits in the [`backlog`] until a checkpoint has put its entries into the shards' runs.
+//! Entries and their answers collect in the open batch, which has a part for each [lane](super::lanes)
+//! ([`unsent`]). The [`writer`] cuts that batch, writes it to the bucket, and sends the answers once it is
+//! durable. It shares the work that grows with the batch among the node's threads. The batch then waits in
+//! the [`backlog`] until a checkpoint has put its entries into the shards' runs.
 
+mod answers;
 mod backlog;
 mod batch;
 mod buffer;
 mod carry_budget;
 mod clock;
+mod encoding;
 mod lag_limit;
+mod limits;
 mod rings;
+mod unsent;
 mod writer;
 
 pub(super) use backlog::{CheckpointInput, DurableBatches, WalRoom};
-pub(super) use buffer::{CREATE_COST, OpenBatch, WalBuffer};
+pub(super) use batch::WalPart;
+pub(super) use buffer::WalBuffer;
+pub(super) use limits::CREATE_COST;
 pub(super) use rings::WalRings;
+pub(super) use unsent::OpenBatch;
 pub(super) use writer::run_writer;

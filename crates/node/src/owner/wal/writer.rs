@@ -1,28 +1,29 @@
 //! The task that cuts batches, writes them to the bucket, and acknowledges them once they are
 //! durable. [`WriterProtocol`] says what is safe. This decides when it is worth a request.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshet_core::stream::Entry;
 use freshet_core::timing::WAL_STUCK_TIMEOUT;
-use freshet_host::{Event, Instant};
+use freshet_host::{Event, Instant, map_in_parallel};
 use freshet_storage::LogCapacity;
 use freshet_storage::timing::slow_transfer;
-use freshet_storage::wal::{Landing, SlotObject, WalWindow, WriterProtocol, encode_batch};
+use freshet_storage::wal::{Landing, SlotObject, WalWindow, WriterProtocol};
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 
-use super::batch::WalBatch;
+use super::answers::HeldAnswers;
+use super::batch::{WalBatch, WalPart};
 use super::buffer::WalBuffer;
 use super::carry_budget::CarryBudget;
+use super::encoding::encode;
 use super::lag_limit::LagLimit;
 use crate::context::NodeContext;
 use crate::peer::cut_schedule::CutSchedule;
-use crate::table_hash::StreamKey;
 use crate::timing::owner::{
     BACKPRESSURE_UPDATE_INTERVAL, USUAL_STORE_BASELINE, WAL_HEDGE_AFTER, WAL_IDLE_BATCH_AFTER,
     WAL_INTERVAL_WITHOUT_CARRY, WAL_MAX_INTERVAL, WAL_TARGET_LAG,
@@ -33,13 +34,16 @@ use crate::timing::owner::{
 const STEADY_AFTER_CUTS: u32 = 32;
 /// For how many intervals a writer expects more appends, once two have overlapped.
 const CROWDED_FOR_CUTS: u32 = 16;
+/// The entries and answers for whose acknowledgement it is worth waking another thread.
+const ACKNOWLEDGED_PER_THREAD: usize = 512;
 
 /// Writes the WAL until it can take no more: it has been fenced, or its window is stuck.
-/// `on_durable` is called for each entry, in order, just before the entry is acknowledged.
+/// `on_durable` is called for each part of a batch, just before the part is acknowledged. Batches have
+/// their turns in order, and the parts of one batch at once, on several threads.
 pub(crate) async fn run_writer(
     context: Arc<NodeContext>,
     wal: Arc<WalBuffer>,
-    on_durable: impl Fn(StreamKey, &Entry),
+    on_durable: impl Fn(&WalPart) + Clone + Send + Sync + 'static,
 ) {
     let now = context.host.now();
     let writer = WalWriter {
@@ -118,7 +122,7 @@ enum CutReason {
     Idle,
 }
 
-impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
+impl<F: Fn(&WalPart) + Clone + Send + Sync + 'static> WalWriter<'_, F> {
     async fn run(mut self) {
         let host = &self.context.host;
         let mut puts = FuturesUnordered::new();
@@ -160,7 +164,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
                     }
                 }
                 () = self.wal.rings.unblocked.notified() => {}
-                () = self.wal.batch_begun.notified() => {
+                () = self.wal.unsent.batch_begun.notified() => {
                     // The batch is due already, so the writer has been idle.
                     if host.now() > self.schedule.next_cut {
                         self.busy_cuts = 0;
@@ -183,7 +187,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let transfer = oldest.map_or(Duration::ZERO, |(_, it)| slow_transfer(it.entry_bytes));
         let age = self.in_flight_since().map_or(Duration::ZERO, |since| now - since);
         let lag = age.saturating_sub(transfer);
-        let was_reached = self.wal.open_batch().has_reached_lag_limit();
+        let was_reached = self.wal.unsent.limits.has_reached_lag_limit();
         let allowed = self.lag_limit.update(now, lag, was_reached);
         let ration = self.wal.rings.key_ration().min(WAL_MAX_INTERVAL);
         let pause = if ration > self.configured_interval() { ration } else { Duration::ZERO };
@@ -194,7 +198,11 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         {
             self.crowded_until = now + self.configured_interval() * CROWDED_FOR_CUTS;
         }
-        self.wal.limit_lag(allowed, pause, self.in_flight.iter().map(|(_, batch)| batch));
+        self.wal.unsent.limits.limit_lag(
+            allowed,
+            pause,
+            self.in_flight.iter().map(|(_, batch)| batch),
+        );
 
         // A batch that is merely queued must not be hedged: that takes bandwidth the store lacks.
         let has_backpressure = allowed.is_some();
@@ -240,7 +248,9 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
     }
 
     fn is_wanted(&self) -> bool {
-        self.awaited_since().is_some() || self.wal.has_work() || self.wal.has_full_batch()
+        self.awaited_since().is_some()
+            || self.wal.unsent.has_work()
+            || self.wal.unsent.has_full_batch()
     }
 
     /// Whether no slot can ever be cut again.
@@ -261,8 +271,9 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let is_filling = self.wal.durable() < rings.fill_until();
         let hedge_at = scheduled.max(self.last_cut + conditions.hedge_after);
         let needs = [
-            self.wal.has_full_batch().then_some(conditions.now),
-            (self.wal.has_work() || conditions.is_stranded || is_filling).then_some(scheduled),
+            self.wal.unsent.has_full_batch().then_some(conditions.now),
+            (self.wal.unsent.has_work() || conditions.is_stranded || is_filling)
+                .then_some(scheduled),
             self.second_object_due_at(&conditions.capacity),
             self.awaited_since().map(|_| hedge_at),
         ];
@@ -286,7 +297,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let patience = match () {
             () if !can_carry && batch? >= landed => return None,
             () if self.is_last_batch_lone => Duration::ZERO,
-            () if can_carry || self.wal.has_work() => WAL_HEDGE_AFTER,
+            () if can_carry || self.wal.unsent.has_work() => WAL_HEDGE_AFTER,
             // The object is tiny, so a store that is short of bandwidth is no reason to put it off.
             () => self.configured_interval().min(WAL_HEDGE_AFTER),
         };
@@ -299,7 +310,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
     fn cut(&mut self, conditions: &WriterConditions) -> SlotObject {
         let &WriterConditions { now, hedge_after, may_carry, is_stranded, .. } = conditions;
         let (host, rings) = (&self.context.host, &self.wal.rings);
-        let batch = self.wal.cut();
+        let batch = self.wal.unsent.cut();
         let is_awaited = self.awaited_since().is_some();
         if batch.is_empty() && is_awaited && (is_stranded || now - self.last_cut >= hedge_after) {
             host.note(Event::BatchHedged);
@@ -315,7 +326,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             self.last_rescue = now;
         }
         self.window.name_adoptions(rings.adoptions.lock().clone());
-        let frame = encode_batch(&batch.entries);
+        let frame = encode(self.context, &batch);
         let object = rings.step(|it| self.window.cut(it, frame, batch.is_empty(), rescue));
         assert_eq!(object.cut.slot, batch.number, "a batch must go to the slot of its number");
         if !rings.read(WriterProtocol::has_room) {
@@ -359,7 +370,10 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             // An append has come while this batch was on its way. That does not count on a store which is
             // far quicker than the schedule, where a wait for the next batch would be most of the latency.
             let interval = self.schedule.interval;
-            if !batch.is_empty() && (host.now() - cut_at) * 4 > interval && self.wal.has_work() {
+            if !batch.is_empty()
+                && (host.now() - cut_at) * 4 > interval
+                && self.wal.unsent.has_work()
+            {
                 self.crowded_until = host.now() + interval * CROWDED_FOR_CUTS;
             }
             self.landed.push_back((cut_at, batch));
@@ -369,15 +383,27 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         }
         self.wal.set_durable(durable);
         self.wal.is_acknowledging.send_modify(|it| *it = true);
-        while let Some((_, mut batch)) = self.landed.pop_front_if(|(_, it)| it.number < durable) {
+        while let Some((_, batch)) = self.landed.pop_front_if(|(_, it)| it.number < durable) {
             self.wal.turns_in_vain.store(0, Relaxed);
-            for (&key, entry) in batch.keys.iter().zip(&batch.entries) {
-                (self.on_durable)(key, entry);
-            }
-            batch.answers.drain(..).for_each(|(responder, outcome)| responder.send(outcome));
-            self.wal.push_to_backlog(batch);
+            self.acknowledge(batch);
         }
         self.wal.is_acknowledging.send_modify(|it| *it = false);
+    }
+
+    /// Sends the updates and the answers of a durable batch, and passes it on to the checkpoints.
+    fn acknowledge(&self, mut batch: WalBatch) {
+        let answers = std::mem::take(&mut batch.answers);
+        let work = batch.entries.count() + answers.iter().map(HeldAnswers::count).sum::<usize>();
+        let threads = self.context.config.threads.min(work / ACKNOWLEDGED_PER_THREAD);
+        let mut parts = Vec::from_iter(batch.entries.0.iter().cloned().zip(answers));
+        // The part with a busy stream begins first, so that the threads end together.
+        parts.sort_by_key(|(part, _)| Reverse(part.entries.len()));
+        let on_durable = self.on_durable.clone();
+        map_in_parallel(&self.context.host, threads, parts, move |(part, answers)| {
+            on_durable(&part);
+            answers.send();
+        });
+        self.wal.push_to_backlog(batch);
     }
 
     fn publish_lag(&self) {

@@ -104,13 +104,8 @@ impl ExpiryFilter<'_> {
         let class = TrafficClass { tenant: self.tenant, ..TrafficClass::default() };
         let call = Call::internal(name.clone(), shard.epoch, CallKind::Do(Op::Inspect));
         // The poll holds this call's memory. If the call asked for its own, a large page would leave it none.
-        let memory = Some(self.server.waiting_memory.charge(self.tenant, 0));
-        self.server.submit_with_memory(
-            Call { class, ..call },
-            None,
-            &Caller::Local(sender),
-            memory,
-        );
+        let memory = self.server.waiting_memory.charge(self.tenant, 0);
+        self.server.submit_with_memory(Call { class, ..call }, &Caller::Local(sender), memory);
         match responses.recv().await {
             Some(PeerResponse::Answer(_, outcome, _)) => match outcome {
                 Ok(Answer::Found(info)) if info.id == id => Ok(info.first),

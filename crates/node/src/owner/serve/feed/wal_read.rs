@@ -60,7 +60,7 @@ pub(super) fn read_wal(
     let mut stop = end;
     'batches: for (batch, entries) in batches.iter().filter(|(batch, _)| *batch >= start.batch) {
         let skipped = if batch == start.batch { start.entry } else { 0 };
-        for (place, entry) in entries.iter().enumerate().skip(skipped) {
+        for (place, entry) in entries.enumerate().skip(skipped) {
             if !entry.name.as_str().starts_with(&poll.query.prefix) {
                 continue;
             }

@@ -1,0 +1,47 @@
+//! What happens to streams when their entries have become durable, just before those are acknowledged.
+
+use freshet_core::Timestamp;
+use freshet_core::stream::{Change, Entry, due_renewals};
+
+use super::resident::KEYS_PER_LOCK;
+use super::server::StreamServer;
+use super::stream::ResidentStream;
+use crate::owner::wal::WalPart;
+
+/// Renews the deadlines of the part's streams, and sends its entries to their subscribers.
+pub(crate) fn finish_durable(server: &StreamServer, part: &WalPart) {
+    for (keys, entries) in part.keys.chunks(KEYS_PER_LOCK).zip(part.entries.chunks(KEYS_PER_LOCK)) {
+        let mut lane = server.streams.lock_lane(part.lane);
+        lane.prefetch(keys.iter().copied());
+        let now = server.context.host.wall();
+        for (&key, entry) in keys.iter().zip(entries) {
+            let (shard_set, stream) = lane.stripe(key.hash).find_with_shards(&entry.name, key);
+            let Some(stream) = stream else { continue };
+            if stream.head.next_deadline().is_some()
+                && shard_set.find(key.hash).is_some_and(|it| it.is_open || it.is_closing)
+            {
+                renew_deadlines(server, stream, entry, now);
+            }
+            stream.notify_of_durable(entry);
+        }
+    }
+}
+
+/// Makes a stream's TTL and retention count from `now`, if `entry` is a write that has just become durable.
+fn renew_deadlines(
+    server: &StreamServer,
+    stream: &mut ResidentStream,
+    entry: &Entry,
+    now: Timestamp,
+) {
+    let Change::Write(write) = &entry.change else { return };
+    if stream.head.id != entry.stream {
+        return;
+    }
+    let sequencer = &server.sequencer;
+    for change in due_renewals(&stream.head, write, now) {
+        let mut batch = sequencer.wal.open_batch(stream.key.hash);
+        sequencer.add_to_wal(stream, &mut batch, entry.stream, change);
+        sequencer.wal.note_renewal(batch.number());
+    }
+}

@@ -1,0 +1,59 @@
+//! The answers that wait for a batch to become durable.
+
+use freshet_core::StreamTag;
+use freshet_core::stream::Outcome;
+
+use crate::owner::responder::Responder;
+use crate::peer::Caller;
+use crate::peer::wire::CallKey;
+
+/// The most memory that a held answer takes, without what its responder has reserved.
+pub(super) const ANSWER_BYTES: usize = size_of::<(Responder, Outcome)>();
+
+/// One lane's answers, in the order of their decisions.
+#[derive(Default)]
+pub(super) struct HeldAnswers {
+    groups: Vec<AnswerGroup>,
+    count: usize,
+}
+
+enum AnswerGroup {
+    /// Consecutive small answers for one caller, which are sent as one message.
+    Small(Caller, Vec<(CallKey, Outcome, StreamTag)>),
+    /// An answer that holds memory of its own.
+    Large(Box<(Responder, Outcome)>),
+}
+
+impl HeldAnswers {
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// Adds an answer. `expected` is how many the same caller may add in a row, this one included.
+    pub fn push(&mut self, responder: Responder, outcome: Outcome, expected: usize) {
+        self.count += 1;
+        if Responder::is_large(&outcome) {
+            return self.groups.push(AnswerGroup::Large(Box::new((responder, outcome))));
+        }
+        let answer = (responder.key, outcome, responder.tag);
+        match self.groups.last_mut() {
+            Some(AnswerGroup::Small(caller, answers)) if *caller == responder.caller => {
+                answers.push(answer);
+            }
+            _ => {
+                let mut answers = Vec::with_capacity(expected);
+                answers.push(answer);
+                self.groups.push(AnswerGroup::Small(responder.caller, answers));
+            }
+        }
+    }
+
+    pub fn send(self) {
+        for group in self.groups {
+            match group {
+                AnswerGroup::Small(caller, answers) => caller.send_answers(answers),
+                AnswerGroup::Large(answer) => answer.0.send(answer.1),
+            }
+        }
+    }
+}
