@@ -42,7 +42,34 @@ pub trait Versioned: Serialize + for<'de> Deserialize<'de> {
 
 /// Adds `value` to the end of `bytes`.
 pub fn encode<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
-    postcard::to_io(value, bytes).expect("a vector takes any value of known length");
+    postcard::serialize_with_flavor(value, OntoVec(bytes))
+        .expect("a vector takes any value of known length");
+}
+
+/// Most fields are a byte long, and postcard's own writers call `memcpy` for each.
+struct OntoVec<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for OntoVec<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Decodes a value that fills `bytes` exactly.

@@ -39,7 +39,7 @@ impl StreamName {
             Err(BadName::Empty)
         } else if name.len() > Self::MAX_BYTES {
             Err(BadName::TooLong)
-        } else if name.bytes().any(|byte| byte.is_ascii_control()) {
+        } else if name.bytes().fold(false, |any, byte| any | byte.is_ascii_control()) {
             Err(BadName::Control)
         } else if name.as_bytes().split(|&b| b == b'/').any(|s| matches!(s, b"" | b"." | b"..")) {
             // Proxies rewrite these, so the name that arrives need not be the name that was meant.
@@ -99,7 +99,12 @@ pub struct HashSeed(pub u64);
 
 impl HashSeed {
     pub fn hash(self, name: &StreamName) -> NameHash {
-        NameHash(xxhash_rust::xxh3::xxh3_64_with_seed(name.0.as_bytes(), self.0))
+        self.hash_bytes(name.0.as_bytes())
+    }
+
+    /// The hash of a name that is only borrowed, as from a table's row.
+    pub fn hash_bytes(self, name: &[u8]) -> NameHash {
+        NameHash(xxhash_rust::xxh3::xxh3_64_with_seed(name, self.0))
     }
 }
 

@@ -38,10 +38,12 @@ impl ProducerId {
         self.0.starts_with(CLAIM_PREFIX)
     }
 
-    /// Makes an ID, which shares the memory of this thread's previous one if the two are equal. A
+    /// Makes an ID that has been checked before, when it was stored or sent.
+    ///
+    /// It shares the memory of this thread's previous one if the two are equal. A
     /// batch call usually has one producer. A copy of its ID for each append would miss the
     /// processor's cache each time that it is compared, logged, checkpointed and freed.
-    fn intern(id: &str) -> Self {
+    pub fn intern(id: &str) -> Self {
         if id.len() > Self::MAX_BYTES {
             return Self(id.into());
         }

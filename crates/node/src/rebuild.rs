@@ -380,7 +380,7 @@ impl Replayer {
                 shards: &shards,
                 end,
             };
-            let written = checkpoint.write(bucket, &lease, &batches).await;
+            let written = checkpoint.write(bucket, &lease, batches).await;
             let written = written.expect("a node marks a shard before it logs entries for it");
             tables.extend(written.iter().map(|it| it.table.row(it.table.hashes.start)));
         }

@@ -243,7 +243,7 @@ async fn write_checkpoint(
         shards: &shards,
         end,
     };
-    let written = checkpoint.write(&context.bucket, &lease, &batches).await;
+    let written = checkpoint.write(&context.bucket, &lease, batches).await;
     let written = context.fatal.unwrap_or_stop(written).await;
     written.iter().map(|written| written.table.row(written.table.hashes.start)).collect()
 }

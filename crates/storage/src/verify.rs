@@ -75,7 +75,10 @@ async fn check(
     sources: Vec<RecordSource>,
 ) -> Result<Findings, ReadError> {
     let mut findings = Findings::default();
-    let ScannedStream { name, hash, head } = stream;
+    let ScannedStream { name, hash, head, whole_head } = stream;
+    if whole_head.is_some_and(|whole| !whole.is_sum(&head)) {
+        findings.problems.push(format!("{name} has a whole head that is not the sum of its rows"));
+    }
     match head.origin {
         Origin::Created { .. } => findings.streams = (!head.is_soft_deleted()).into(),
         Origin::Deleted { .. } => return Ok(findings),

@@ -1,5 +1,8 @@
 //! What a compaction holds in memory, and what it leaves there.
 
+#[path = "compaction/whole_heads.rs"]
+mod whole_heads;
+
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -14,7 +17,7 @@ use freshet_core::{
     StreamName, Timestamp,
 };
 use freshet_host::{Host, RealMachine};
-use freshet_storage::lsm::checkpoint::Checkpoint;
+use freshet_storage::lsm::checkpoint::{Checkpoint, LogPart};
 use freshet_storage::lsm::compaction::{Compaction, CompactionOutput, DueScan, SpillPolicy};
 use freshet_storage::lsm::{CacheSizes, Manifest, Part, RowKey, Run, RunReader, Table, TableSizes};
 use freshet_storage::{
@@ -149,6 +152,10 @@ impl Fixture {
     }
 
     async fn checkpoint(&mut self, batch: Vec<Entry>) {
+        self.checkpoint_part(batch).await;
+    }
+
+    async fn checkpoint_part(&mut self, batch: impl LogPart) {
         let checkpoint = Checkpoint {
             seed: SEED,
             sizes: SIZES,
@@ -157,7 +164,8 @@ impl Fixture {
             end: BatchNo(self.manifest.runs.len() as u64),
         };
         let lease = self.object_ids.lease();
-        let written = checkpoint.write(self.run_reader.bucket(), &lease, &[batch]).await.unwrap();
+        let written =
+            checkpoint.write(self.run_reader.bucket(), &lease, vec![batch]).await.unwrap();
         self.manifest.runs.push(Run::new(written.into_iter().map(|it| it.table).collect()));
     }
 

@@ -111,7 +111,7 @@ async fn a_compaction_outlasts_a_store_that_fails_for_half_a_minute() {
     let lease = ObjectIdAllocator::new(NodeEpoch(1), 0).lease();
     let checkpoint =
         Checkpoint { seed, sizes, stream_object_bytes: usize::MAX, shards, end: BatchNo(1) };
-    let written = checkpoint.write(&bucket, &lease, &[batch]).await.unwrap();
+    let written = checkpoint.write(&bucket, &lease, vec![batch]).await.unwrap();
 
     *store.down_until.lock() = store.host.now() + seconds(30);
     let [index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes] = [1 << 20; 5];

@@ -101,7 +101,7 @@ async fn the_checkpoint_of_a_sealer_stays_exactly_until_the_seal_is_finished() {
     let checkpoint =
         Checkpoint { seed, sizes, stream_object_bytes: usize::MAX, shards: map.shards(), end };
     checkpoint
-        .write(&bucket, &ObjectIdAllocator::on_behalf_of(NODE, 0).lease(), &batches)
+        .write(&bucket, &ObjectIdAllocator::on_behalf_of(NODE, 0).lease(), batches.to_vec())
         .await
         .unwrap();
 
@@ -158,7 +158,8 @@ async fn a_run_that_the_database_has_let_go_of_stays_while_a_root_refers_to_it()
     let checkpoint =
         Checkpoint { seed, sizes, stream_object_bytes: usize::MAX, shards: map.shards(), end };
     let earlier_owner = ObjectIdAllocator::new(NodeEpoch(3), 0).lease();
-    let table = checkpoint.write(&bucket, &earlier_owner, &batches).await.unwrap().remove(0).table;
+    let table =
+        checkpoint.write(&bucket, &earlier_owner, batches.to_vec()).await.unwrap().remove(0).table;
     let key = [keys::run_object(table.object)];
 
     let (adopted_under, epoch) = (Generation(1), StreamEpoch(1));

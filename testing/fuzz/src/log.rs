@@ -111,8 +111,9 @@ fn recover(input: &[u8], trim: BatchNo, rings: &Rings) -> Option<()> {
         let shards = &[Shard::new(range, StreamEpoch(1), Ownership::Free)];
         let checkpoint =
             Checkpoint { seed: SEED, sizes: SIZES, stream_object_bytes: 24, shards, end };
-        let written =
-            checkpoint.write(shelf.run_reader.bucket(), &shelf.object_ids.lease(), &batches).await;
+        let written = checkpoint
+            .write(shelf.run_reader.bucket(), &shelf.object_ids.lease(), batches.clone())
+            .await;
         let runs = vec![Run::new(vec![written.unwrap().pop()?.table])];
         let names: Vec<_> = batches.iter().flatten().map(|entry| entry.name.clone()).collect();
         shelf.use_runs(&Manifest { range, runs }, &names).await

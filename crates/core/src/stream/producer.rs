@@ -160,6 +160,20 @@ pub struct Producers {
 }
 
 impl Producers {
+    /// The first producer and the others, which a table stores apart.
+    pub fn parts(
+        &self,
+    ) -> (Option<&(ProducerId, ProducerState)>, &BTreeMap<ProducerId, ProducerState>) {
+        (self.first.as_ref(), &self.others)
+    }
+
+    pub fn from_parts(
+        first: Option<(ProducerId, ProducerState)>,
+        others: BTreeMap<ProducerId, ProducerState>,
+    ) -> Self {
+        Self { first, others }
+    }
+
     pub fn count(&self) -> usize {
         usize::from(self.first.is_some()) + self.others.len()
     }

@@ -227,7 +227,7 @@ impl ShardCutter {
         };
         let objects = &self.copier.objects;
         let lease = ObjectIdAllocator::on_behalf_of(node, objects.to.host().random()).lease();
-        let written = checkpoint.write(&objects.to, &lease, &batches).await;
+        let written = checkpoint.write(&objects.to, &lease, batches).await;
         for written in written.expect("the other shards' entries have been dropped") {
             objects.add_run_object(written.table.object_key());
             let index = index_of(shards, written.table.hashes.start).expect("it is for a shard");

@@ -96,7 +96,7 @@ impl LeftOut {
         };
         let node = NodeEpoch(backup.position.0);
         let lease = ObjectIdAllocator::on_behalf_of(node, bucket.host().random()).lease();
-        let written = checkpoint.write(bucket, &lease, &[entries]).await;
+        let written = checkpoint.write(bucket, &lease, vec![entries]).await;
         for written in written.expect("the shards cover all hashes") {
             shards[index_of(written.table.hashes.start)].tables.push(written.table);
         }

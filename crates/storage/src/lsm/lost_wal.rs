@@ -80,7 +80,7 @@ impl LostWalEnd<'_> {
             Scan::surviving_heads(run_reader, seed, manifest.range, &manifest.runs).await?;
         let mut writer = TableWriter::new(sizes);
         let mut tables = Vec::new();
-        while let Some(ScannedStream { name, hash, mut head }) = scan.next().await? {
+        while let Some(ScannedStream { name, hash, mut head, .. }) = scan.next().await? {
             if head.is_deleted() {
                 continue;
             }

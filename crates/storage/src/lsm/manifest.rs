@@ -1,15 +1,19 @@
 //! A shard's list of runs.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use freshet_core::codec::{DecodeError, Versioned};
 use freshet_core::feed::Watermark;
 use freshet_core::stream::TailState;
 use freshet_core::{HashRange, LogicalTime, Timestamp};
 use freshet_meta::TableRow;
+use parking_lot::RwLock;
 
-use super::Table;
+use super::{Index, Table};
 use crate::timing;
+
+/// About what each row adds to a table's index, in its filter.
+const INDEX_BYTES_PER_ROW: usize = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Manifest {
@@ -19,13 +23,26 @@ pub struct Manifest {
 }
 
 /// At least one table, in the order of their keys. Cheap to clone.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Run(Arc<[Table]>);
+#[derive(Clone, Debug)]
+pub struct Run(Arc<[Table]>, Arc<[IndexLink]>);
+
+/// The way to a table's index for as long as a cache holds that. Every create asks each run's filter, and
+/// would otherwise queue with all other threads for the cache's few locks.
+pub(super) type IndexLink = RwLock<Weak<Index>>;
+
+impl PartialEq for Run {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
+
+impl Eq for Run {}
 
 impl Run {
     pub fn new(tables: Vec<Table>) -> Self {
         assert!(!tables.is_empty());
-        Self(tables.into())
+        let links = tables.iter().map(|_| IndexLink::default()).collect();
+        Self(tables.into(), links)
     }
 
     pub fn tables(&self) -> &[Table] {
@@ -42,6 +59,13 @@ impl Run {
         (bytes as f64 * (range.share() / self.0[0].hashes.share()).min(1.0)) as u64
     }
 
+    /// About how many of its rows do, going by the size of their filters.
+    pub(super) fn rows_in(&self, range: HashRange) -> usize {
+        let bytes: usize = self.0.iter().map(|table| table.index.stored_bytes as usize).sum();
+        let share = (range.share() / self.0[0].hashes.share()).min(1.0);
+        ((bytes / INDEX_BYTES_PER_ROW) as f64 * share) as usize
+    }
+
     /// Whether its objects also hold data of other shards than the one with this range. An object
     /// stays while any shard refers to it, with whatever the others have deleted.
     pub(super) fn is_shared(&self, range: HashRange) -> bool {
@@ -49,8 +73,19 @@ impl Run {
     }
 
     pub(super) fn table_of(&self, key: &str) -> Option<&Table> {
-        let after = self.0.partition_point(|table| *table.first_name <= *key);
-        Some(&self.0[after.checked_sub(1)?])
+        let at = self.number_of_table(key);
+        Some(&self.0[at]).filter(|table| *table.first_name <= *key)
+    }
+
+    /// The only table that can have a row with this key, and the link to its index. Most runs have one table,
+    /// and then neither it nor its first key is read.
+    pub(super) fn linked_table_of(&self, key: &str) -> (&Table, &IndexLink) {
+        let at = self.number_of_table(key);
+        (&self.0[at], &self.1[at])
+    }
+
+    fn number_of_table(&self, key: &str) -> usize {
+        self.0[1..].partition_point(|table| *table.first_name <= *key)
     }
 }
 

@@ -32,7 +32,9 @@ pub use reader::{
 pub(crate) use scan::{ExtentPage, LostRowEffects, RecordSource, Scan, ScannedStream, load};
 pub(crate) use stream_object::StreamObjectWriter;
 pub use table::{
-    BlockRef, ChangeTimes, EpochStarts, Extent, Index, Part, Row, RowKey, StreamRef, Table,
-    TableSizes, WrittenTable,
+    BlockRef, ChangeTimes, DirectoryBlock, EpochStarts, Extent, Index, Part, Row, RowKey, RowValue,
+    StreamRef, Table, TableSizes, WrittenTable,
 };
-pub(crate) use table::{Piece, RecordBlocks, RunLabel, TableWriter, decode_spans};
+pub(crate) use table::{
+    Piece, RecordBlocks, RunLabel, TableWriter, WholeHead, decode_spans, upgrade_directory_block,
+};

@@ -157,7 +157,7 @@ impl Checkpointer {
         };
         let is_handoff = self.shards.current().shards.iter().any(|it| it.is_closing);
         let priority = if is_handoff { StorePriority::Recovery } else { StorePriority::Checkpoint };
-        let write = || checkpoint.write_as(priority, &context.bucket, &lease, &input.parts);
+        let write = || checkpoint.write_as(priority, &context.bucket, &lease, input.parts.clone());
         let (written, late_proof) = loop {
             let written = context.bucket_check.check_during(write()).await;
             let mut proof = start_proof(context, &self.shards, &lease, priority);

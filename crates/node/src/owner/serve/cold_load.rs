@@ -159,7 +159,8 @@ impl ColdLoader {
         let name = name.clone();
         self.context.host.note(Event::HeadPrefetched);
         self.context.admission.run_reads.spawn(tenant, async move {
-            run_reader.prefetch_head(tenant, &manifest, &name, hash).await;
+            // The blocks stay in the cache, and the load will meet any error again.
+            _ = run_reader.head_rows(tenant, &manifest, &name, hash).await;
             drop(permit);
         });
         true

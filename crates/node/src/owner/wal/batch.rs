@@ -1,12 +1,12 @@
 //! One batch of the WAL, from its first entry until a checkpoint holds it. It has a part for each lane.
 
-use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, Tenant};
-use freshet_core::BatchNo;
 use freshet_core::stream::Entry;
+use freshet_core::{BatchNo, HashSeed, NameHash};
+use freshet_storage::lsm::checkpoint::LogPart;
 
 use super::answers::HeldAnswers;
 use crate::owner::lanes::Lane;
@@ -90,9 +90,13 @@ impl BatchEntries {
     }
 }
 
-impl Borrow<Vec<Entry>> for WalPart {
-    fn borrow(&self) -> &Vec<Entry> {
+impl LogPart for WalPart {
+    fn entries(&self) -> &[Entry] {
         &self.entries
+    }
+
+    fn hash_of(&self, index: usize, _: HashSeed) -> NameHash {
+        self.keys[index].hash
     }
 }
 

@@ -1,26 +1,29 @@
 //! A checkpoint: a batch range of one node's log, sorted into one new run for each shard.
 //!
-//! It is made from log entries and nothing else, by the node itself or by whoever seals it.
+//! It needs log entries and nothing else, and is made by the node itself or by whoever seals it. The node itself
+//! adds [whole heads](HeadNotes), which only spare lookups some work.
 //!
 //! An ordinary checkpoint is one object. One request to a store has little bandwidth, though, so a
 //! large checkpoint is uploaded in parallel parts: its tables are spread over several objects, and
 //! its large streams go straight into stream objects, where compaction leaves them.
 
+mod input;
 mod shard_table;
+mod sort;
 
-use std::borrow::Borrow;
 use std::slice;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::cluster::Shard;
-use freshet_core::stream::Entry;
-use freshet_core::{BatchNo, HashSeed, LogicalTime, StreamName};
+use freshet_core::{BatchNo, HashSeed, LogicalTime, Span, StreamName};
 use freshet_host::ThreadPool;
 use futures::future::join_all;
 
+use self::input::EntryPlace;
+pub use self::input::{HeadNotes, LogPart};
 use self::shard_table::CheckpointTable;
-use crate::lsm::{RunLabel, Table, TableSizes, WrittenTable};
+use crate::lsm::{Index, RunLabel, Table, TableSizes, WrittenTable};
 use crate::{ObjectIdLease, RetryingStore, StorePriority, keys};
 
 #[derive(Debug, thiserror::Error)]
@@ -39,14 +42,14 @@ pub struct Checkpoint<'a> {
 }
 
 impl Checkpoint<'_> {
-    /// Sorts, compresses and uploads `batches`, which are in the order of the log.
+    /// Sorts, compresses and uploads the entries in `parts`. Each shard's table is made in a task of its own.
     pub async fn write(
         &self,
         bucket: &RetryingStore,
         lease: &Arc<ObjectIdLease>,
-        batches: &[impl Borrow<Vec<Entry>>],
+        parts: Vec<impl LogPart>,
     ) -> Result<Vec<WrittenTable>, ForeignEntry> {
-        self.write_as(StorePriority::Checkpoint, bucket, lease, batches).await
+        self.write_as(StorePriority::Checkpoint, bucket, lease, parts).await
     }
 
     /// The same with uploads of another class, for a checkpoint that clients are waiting for.
@@ -55,19 +58,19 @@ impl Checkpoint<'_> {
         priority: StorePriority,
         bucket: &RetryingStore,
         lease: &Arc<ObjectIdLease>,
-        batches: &[impl Borrow<Vec<Entry>>],
+        parts: Vec<impl LogPart>,
     ) -> Result<Vec<WrittenTable>, ForeignEntry> {
-        let mut by_shard = vec![Vec::new(); self.shards.len()];
-        let mut record_bytes = 0;
-        for entry in batches.iter().flat_map(Borrow::borrow) {
-            let hash = self.seed.hash(&entry.name);
-            let at = self.shards.partition_point(|shard| shard.range.last < hash);
-            if !self.shards.get(at).is_some_and(|shard| shard.range.contains(hash)) {
-                return Err(ForeignEntry(entry.name.clone()));
+        let mut by_shard = Vec::from_iter(self.shards.iter().map(|_| Vec::new()));
+        for place in EntryPlace::all(&parts, self.seed) {
+            let at = self.shards.partition_point(|shard| shard.range.last < place.hash);
+            if !self.shards.get(at).is_some_and(|shard| shard.range.contains(place.hash)) {
+                return Err(ForeignEntry(place.find(&parts).entry.name.clone()));
             }
-            by_shard[at].push((hash, entry));
-            record_bytes += entry.change.records().map_or(0, |span| span.bytes());
+            by_shard[at].push(place);
         }
+        let entries = parts.iter().flat_map(LogPart::entries);
+        let record_bytes: usize =
+            entries.filter_map(|it| it.change.records()).map(Span::bytes).sum();
 
         // The tables are uploaded after the stream objects that they refer to. That second round
         // trip is not worth it for an ordinary checkpoint, which a failover may be waiting for.
@@ -79,16 +82,27 @@ impl Checkpoint<'_> {
             let upload = upload_together(bucket.clone(), lease.clone(), tables);
             bucket.host().spawn(ThreadPool::Compute, upload)
         };
-        let mut uploads = Vec::new();
-        let mut together = Vec::new();
-        for (shard, entries) in self.shards.iter().zip(by_shard).filter(|(_, e)| !e.is_empty()) {
+        let parts = Arc::new(parts);
+        let build = |(shard, places): (&Shard, Vec<EntryPlace>)| {
             let rank = LogicalTime { epoch: shard.epoch, batch: self.end };
             let mut table = CheckpointTable::new(&bucket, lease, self.sizes, shard.range, rank);
-            table.add_entries(entries, large_stream_bytes);
-            together.push(table);
-            let bytes: usize = together.iter().map(CheckpointTable::bytes).sum();
+            let parts = parts.clone();
+            bucket.host().spawn(ThreadPool::Compute, async move {
+                let entries = Vec::from_iter(places.into_iter().map(|place| place.find(&parts)));
+                table.add_entries(entries, large_stream_bytes);
+                (table.record_bytes(), table.finish().await)
+            })
+        };
+        let with_entries = self.shards.iter().zip(by_shard).filter(|(_, it)| !it.is_empty());
+        let mut uploads = Vec::new();
+        let (mut together, mut bytes) = (Vec::new(), 0);
+        for table in Vec::from_iter(with_entries.map(build)) {
+            let (record_bytes, finished) = table.await;
+            together.push(finished);
+            bytes += record_bytes;
             if bytes >= self.sizes.part_bytes() {
                 uploads.push(upload(std::mem::take(&mut together)));
+                bytes = 0;
             }
         }
         if !together.is_empty() {
@@ -98,16 +112,16 @@ impl Checkpoint<'_> {
     }
 }
 
-/// Finishes the tables, and uploads them as one object.
+/// Uploads the tables as one object.
 async fn upload_together(
     bucket: RetryingStore,
     lease: Arc<ObjectIdLease>,
-    open_tables: Vec<CheckpointTable>,
+    finished: Vec<(Vec<u8>, Table, Index)>,
 ) -> Vec<WrittenTable> {
-    let mut object = Vec::new();
+    let table_bytes: usize = finished.iter().map(|(bytes, ..)| bytes.len()).sum();
+    let mut object = Vec::with_capacity(table_bytes + RunLabel::most_bytes(finished.len()));
     let mut tables = Vec::new();
-    for open_table in open_tables {
-        let (bytes, table, index) = open_table.finish().await;
+    for (bytes, table, index) in finished {
         tables.push((Table { offset: object.len() as u64, ..table }, index));
         object.extend(bytes);
     }

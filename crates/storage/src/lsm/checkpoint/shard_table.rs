@@ -1,20 +1,25 @@
 //! One shard's table in a checkpoint, from its log entries until its stream objects are uploaded.
 
+use std::hint::black_box;
 use std::sync::Arc;
 
-use freshet_core::stream::{Change, Entry, StreamHead};
-use freshet_core::{HashRange, LogicalTime, NameHash, Span, Timestamp};
+use freshet_core::stream::{Change, StreamHead};
+use freshet_core::{HashRange, LogicalTime, Span, Timestamp};
 use freshet_host::{Task, ThreadPool};
 use futures::future::join_all;
 
+use super::input::LoggedEntry;
+use super::sort::sort_by_name;
 use crate::lsm::{
     EpochStarts, Extent, Index, RecordBlocks, StreamObjectWriter, StreamRef, Table, TableSizes,
-    TableWriter,
+    TableWriter, WholeHead,
 };
 use crate::{ObjectIdLease, RetryingStore};
 
-/// A log entry, and the hash of its stream's name.
-type HashedEntry<'a> = (NameHash, &'a Entry);
+/// The number of entries whose records are brought into the processor's cache at a time.
+const TOUCHED_AHEAD: usize = 64;
+/// About what a stream adds to a table beside its records.
+const STORED_ROW_BYTES: usize = 64;
 
 pub(super) struct CheckpointTable {
     bucket: RetryingStore,
@@ -60,62 +65,63 @@ impl CheckpointTable {
     }
 
     /// The size of the records in the table itself.
-    pub fn bytes(&self) -> usize {
+    pub fn record_bytes(&self) -> usize {
         self.writer.records.bytes()
     }
 
     /// Adds all of the shard's entries, which are in the order of the log. Starts uploading the
     /// streams that have `large_stream_bytes` of records or more.
-    pub fn add_entries(
-        &mut self,
-        mut entries: Vec<HashedEntry>,
-        large_stream_bytes: Option<usize>,
-    ) {
-        self.obsoletes = entries.iter().any(|(_, entry)| entry.change.obsoletes());
-        if let Some(start) = entries.iter().filter_map(|(_, it)| it.change.reported_at()).min() {
+    pub fn add_entries(&mut self, entries: Vec<LoggedEntry>, large_stream_bytes: Option<usize>) {
+        let changes = || entries.iter().map(|it| &it.entry.change);
+        self.obsoletes = changes().any(Change::obsoletes);
+        if let Some(start) = changes().filter_map(Change::reported_at).min() {
             self.epoch_starts.note(self.rank.epoch, start);
         }
-        // Gathering by hash first means that names, which are far away in memory, are compared
-        // once for each stream and not for each entry.
-        entries.sort_by_key(|(hash, _)| *hash);
-        let mut streams = Vec::new();
-        for alike in entries.chunk_by_mut(|a, b| a.0 == b.0) {
-            alike.sort_by_key(|(_, entry)| &entry.name);
-            streams.extend(alike.chunk_by(|a, b| a.1.name == b.1.name));
-        }
-        streams.sort_by_cached_key(|entries| entries[0].1.name.as_str());
-        for entries in streams {
-            let fresh_start = entries.iter().rposition(|(_, entry)| entry.change.is_fresh_start());
-            self.add_stream(&entries[fresh_start.unwrap_or(0)..], large_stream_bytes);
+        let (order, ends) = sort_by_name(entries.len(), |at| entries[at].entry.name.as_str());
+        let sorted = Vec::from_iter(order.into_iter().map(|at| entries[at as usize]));
+        let bytes = bytes_of(changes().filter_map(Change::records)).min(self.sizes.object_bytes);
+        self.writer.reserve(ends.len(), bytes + ends.len() * STORED_ROW_BYTES);
+        let (mut start, mut touched) = (0, 0);
+        for end in ends.into_iter().map(|end| end as usize) {
+            if end > touched {
+                touched = sorted.len().min(start + TOUCHED_AHEAD);
+                black_box(sorted[start..touched].iter().fold(0, |sum, it| sum ^ it.touch()));
+            }
+            let own = &sorted[std::mem::replace(&mut start, end)..end];
+            let fresh_start = own.iter().rposition(|it| it.entry.change.is_fresh_start());
+            self.add_stream(&own[fresh_start.unwrap_or(0)..], large_stream_bytes);
         }
     }
 
-    fn add_stream(&mut self, entries: &[HashedEntry], large_stream_bytes: Option<usize>) {
+    fn add_stream(&mut self, entries: &[LoggedEntry], large_stream_bytes: Option<usize>) {
         let mut head = StreamHead::default();
         let mut producers = Vec::new();
-        for (_, entry) in entries {
+        for LoggedEntry { entry, .. } in entries {
             head.apply(entry);
             producers.extend(entry.change.producer_row());
         }
-        let (hash, first) = entries[0];
+        let LoggedEntry { hash, entry: first, .. } = entries[0];
         let stream = StreamRef { name: &first.name, hash, id: head.id };
 
-        let spans = entries.iter().filter_map(|(_, entry)| entry.change.records());
-        let skips = entries.iter().any(|(_, entry)| matches!(entry.change, Change::Skip { .. }));
-        if !skips && large_stream_bytes.is_some_and(|least| bytes_of(spans.clone()) >= least) {
-            let row = self.writer.end_stream(stream.name.as_str(), hash, &head);
+        let changes = entries.iter().map(|it| &it.entry.change);
+        let spans = changes.clone().filter_map(Change::records);
+        let is_large = large_stream_bytes.is_some_and(|least| bytes_of(spans.clone()) >= least)
+            && !changes.clone().any(|change| matches!(change, Change::Skip { .. }));
+        for change in changes.filter(|_| !is_large) {
+            if let Some(span) = change.records() {
+                self.writer.records.add_span(span);
+            } else if let Change::Skip { numbers, at } = change {
+                self.writer.records.refer(Extent::lost(numbers.clone(), *at));
+            }
+        }
+        let row = self.writer.end_stream(stream.name.as_str(), hash, &head);
+        if !head.is_fresh_start() {
+            self.add_whole_head(row, entries);
+        }
+        if is_large {
             let parts = split_evenly(spans.cloned().collect(), self.sizes.part_bytes());
             let uploads = parts.into_iter().map(|part| self.start_upload(stream, part)).collect();
             self.large_streams.push(LargeStreamRow { row, uploads });
-        } else {
-            for (_, Entry { change, .. }) in entries {
-                if let Some(span) = change.records() {
-                    self.writer.records.add_span(span);
-                } else if let Change::Skip { numbers, at } = change {
-                    self.writer.records.refer(Extent::lost(numbers.clone(), *at));
-                }
-            }
-            self.writer.end_stream(stream.name.as_str(), hash, &head);
         }
 
         // The sort is stable, so each producer's states stay in the order of the log.
@@ -129,6 +135,22 @@ impl CheckpointTable {
         }
     }
 
+    /// Gives the row the stream's whole head after all of its `entries`, if any of them has a note.
+    fn add_whole_head(&mut self, row: usize, entries: &[LoggedEntry]) {
+        let mut newest_first = entries.iter().enumerate().rev();
+        let Some((at, note)) = newest_first.find_map(|(at, it)| Some((at, it.whole_head()?)))
+        else {
+            return;
+        };
+        let later = &entries[at + 1..];
+        if later.is_empty() {
+            return self.writer.add_whole_head(row, &note);
+        }
+        let mut head = note.decode(entries[at].entry.stream).expect("this process made the note");
+        later.iter().for_each(|it| head.apply(it.entry));
+        WholeHead::of(&head).iter().for_each(|whole| self.writer.add_whole_head(row, whole));
+    }
+
     /// Compresses and uploads one stream object, in a task of its own.
     fn start_upload(&self, stream: StreamRef, spans: Vec<Span>) -> Task<Vec<Extent>> {
         let objects = StreamObjectWriter {
@@ -140,7 +162,7 @@ impl CheckpointTable {
         let mut blocks = RecordBlocks::new(self.sizes.stream_block_bytes);
         let upload = async move {
             let bytes = bytes_of(&spans);
-            blocks.reserve(bytes + bytes / 16);
+            blocks.reserve(bytes + bytes / 16, 0);
             spans.iter().for_each(|span| blocks.add_span(span));
             objects.upload(blocks).await.1
         };

@@ -80,11 +80,15 @@ impl<'a> Output<'a> {
             return Ok(());
         }
         let size = self.compaction.sizes.extents_per_portion();
+        if stream.sources.is_empty() && page.sources.len() <= size {
+            stream.sources = page.sources;
+            return Ok(());
+        }
         let mut sources = page.sources.into_iter();
         while sources.len() > 0 {
             stream.sources.extend(sources.by_ref().take(size));
             if let Some(portion) = stream.split_off_portion(size) {
-                self.add_portion(stream, portion, false).await?;
+                Box::pin(self.add_portion(stream, portion, false)).await?;
                 // Only then does the table count the portion's extents.
                 self.await_spills(VecDeque::is_empty).await?;
             }
@@ -147,15 +151,32 @@ impl<'a> Output<'a> {
         self.copy(&portion, plan.as_ref().map_or(Seq(0), |plan| plan.until))?;
         let name = stream.scanned.name.as_str();
         let row = match &stream.previous {
-            None => self.writer.end_stream(name, portion.hash, &portion.head),
+            None => {
+                let row = self.writer.end_stream(name, portion.hash, &portion.head);
+                match &stream.scanned.whole_head {
+                    Some(whole) if portion.head.is_fresh_start() => {
+                        debug_assert!(
+                            whole.is_sum(&portion.head),
+                            "{:?} {:?}",
+                            whole.decode(portion.head.id),
+                            portion.head
+                        );
+                    }
+                    Some(whole) => self.writer.add_whole_head(row, whole),
+                    None => {}
+                }
+                row
+            }
             Some(previous) => self.writer.end_later_extents(name, portion.head.id, previous),
         };
         stream.previous = portion.sources.last().map(|source| source.extent.clone());
         if let Some(plan) = plan {
-            self.start(row, Spill::new(self.compaction, portion, plan), stream.is_split).await?;
+            let spill = Spill::new(self.compaction, portion, plan);
+            Box::pin(self.start(row, spill, stream.is_split)).await?;
         }
         if self.writer.is_full() || is_first && !is_last {
-            self.end_table().await?;
+            // This future is large and rarely needed. Unboxed, it would be copied for each stream.
+            Box::pin(self.end_table()).await?;
         }
         Ok(())
     }
@@ -169,7 +190,7 @@ impl<'a> Output<'a> {
     ) -> Result<(), ReadError> {
         self.writer.add_producer(stream, id, producer);
         if self.writer.is_full() {
-            self.end_table().await?;
+            Box::pin(self.end_table()).await?;
         }
         Ok(())
     }
@@ -213,12 +234,14 @@ impl<'a> Output<'a> {
         }
     }
 
-    /// All at once, since growing would copy the table and leave as much again with the allocator.
+    /// Makes room for a table with at least the streams of the largest input.
     fn make_room(&mut self) {
         let Compaction { inputs, range, sizes, .. } = self.compaction;
         let input_bytes: u64 = inputs.iter().map(|run| run.bytes_in(*range)).sum();
         let bytes = sizes.object_bytes.min(input_bytes as usize);
-        self.writer.records.reserve(bytes + bytes / 16);
+        let streams = inputs.iter().map(|run| run.rows_in(*range)).max().unwrap_or_default();
+        let share = bytes as f64 / input_bytes.max(1) as f64;
+        self.writer.reserve((streams as f64 * share) as usize, bytes + bytes / 16);
     }
 
     /// Adds the portion's records from `first` on to the table, or their extents if they have objects.

@@ -12,7 +12,7 @@ use crate::lsm::{Extent, RecordSource, ScannedStream};
 /// Consecutive extents of one stream, with the stream's whole head.
 pub(super) struct Portion {
     pub hash: NameHash,
-    pub head: StreamHead,
+    pub head: Box<StreamHead>,
     pub sources: Vec<RecordSource>,
     /// The stream objects that none of `sources` refers to any more.
     pub superseded: Vec<String>,
@@ -77,7 +77,8 @@ mod tests {
     /// The length of the first portion of at least two extents, of a stream whose extents are in these objects.
     fn first_portion(serials: &[u64]) -> Option<usize> {
         let name = StreamName::new("long").unwrap();
-        let scanned = ScannedStream { name, hash: NameHash(1), head: StreamHead::default() };
+        let (head, whole_head) = Default::default();
+        let scanned = ScannedStream { name, hash: NameHash(1), head, whole_head };
         let source = |&serial| {
             let object = Some(ObjectId { node: NodeEpoch(1), serial });
             let (records, latest, block, within) = Default::default();

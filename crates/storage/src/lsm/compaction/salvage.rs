@@ -116,9 +116,9 @@ impl Compaction {
 /// the last reference would do that otherwise, and a fork without a reference can read nothing of it.
 fn complete_unreferenced_deletion(stream: &mut ScannedStream, end: LogicalTime) {
     if stream.head.is_soft_deleted() && stream.head.fork_refs().next().is_none() {
-        let StreamHead { id, touched, changed, .. } = stream.head;
+        let StreamHead { id, touched, changed, .. } = *stream.head;
         let origin = Origin::Deleted { cleared: end };
-        stream.head = StreamHead { id, origin, touched, changed, ..StreamHead::default() };
+        *stream.head = StreamHead { id, origin, touched, changed, ..StreamHead::default() };
     }
 }
 

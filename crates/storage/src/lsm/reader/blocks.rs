@@ -10,7 +10,6 @@ use futures::future::BoxFuture;
 
 use super::cache::Fetch;
 use super::{BlockAddress, RunReader};
-use crate::lsm::{BlockRef, Table};
 use crate::store::retrying::Requesters;
 use crate::{ReadError, StorePriority};
 
@@ -26,16 +25,6 @@ impl RunReader {
 
     pub(super) fn has_arrived(&self, address: &BlockAddress) -> bool {
         self.blocks.get_ready(address.place()).is_some()
-    }
-
-    pub(crate) fn block_in(
-        &self,
-        tenant: Tenant,
-        table: &Table,
-        block: BlockRef,
-        priority: StorePriority,
-    ) -> Fetch<Bytes> {
-        self.blocks(tenant, &[BlockAddress::in_table(table, block)], priority).remove(0)
     }
 
     /// Starts fetching those of the blocks that are neither cached nor on their way.
@@ -98,7 +87,7 @@ impl RunReader {
         let fresh = self.recent_writes(group[0].object, range.clone());
         let fetch = async move {
             let origin = group[0].block.range().start;
-            let open = |bytes: Bytes| group.iter().map(|a| a.block.open(&bytes, origin)).collect();
+            let open = |bytes: Bytes| group.iter().map(|a| a.open(&bytes, origin)).collect();
             match fresh.and_then(open) {
                 Some(blocks) => Ok(blocks),
                 None => bucket.read(&group[0].key, range, open).await,

@@ -83,6 +83,11 @@ impl<T: Clone + Send + Sync + 'static> Cache<T> {
         self.get(place).filter(|fetch| fetch.peek().is_some())
     }
 
+    /// The thing itself, if it has arrived.
+    pub fn get_arrived(&self, place: CacheKey) -> Option<T> {
+        self.get(place)?.peek()?.as_ref().ok().cloned()
+    }
+
     pub fn loader(&self) -> Loader<'_, T> {
         Loader { cache: self, flights: self.flights.lock() }
     }

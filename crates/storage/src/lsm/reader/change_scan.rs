@@ -13,7 +13,7 @@ use freshet_core::{HashRange, HashSeed, NameHash, Seq, Span, StreamName, Timesta
 use futures::future::try_join_all;
 
 use super::changed_blocks::ChangedBlocks;
-use crate::lsm::{Extent, Manifest, Part, RecordReader, Row, RowKey, Run, RunReader};
+use crate::lsm::{DirectoryBlock, Extent, Manifest, Part, RecordReader, RowKey, Run, RunReader};
 use crate::{ReadError, StorePriority};
 
 /// A page reads the records of at most this many streams, all at once.
@@ -95,7 +95,7 @@ impl ChangeQuery<'_> {
         let fetches = run_reader.blocks(self.tenant, &addresses, StorePriority::Replay);
         let mut streams = BTreeMap::<_, ChangedStream>::new();
         for block in try_join_all(fetches).await? {
-            for row in Row::all(&block) {
+            for row in DirectoryBlock::new(&block)?.rows_from(search.start) {
                 let row = row?;
                 let RowKey { name, part } = RowKey::parse(row.key)?;
                 let is_in_page =
@@ -103,14 +103,15 @@ impl ChangeQuery<'_> {
                 if part != Part::Head || !is_in_page || !name.starts_with(search.prefix) {
                     continue;
                 }
-                let head = row.head()?;
+                let head = row.value.head()?;
                 if head.changed < search.since {
                     continue;
                 }
                 let name = StreamName::new(name).map_err(|_| DecodeError::Malformed)?;
                 let hash = self.seed.hash(&name);
                 if self.hashes.contains(hash) {
-                    let extents = if self.feed.with_records { row.extents()? } else { Vec::new() };
+                    let extents =
+                        if self.feed.with_records { row.value.extents()? } else { Vec::new() };
                     streams.entry(name).or_default().absorb(hash, head, &extents, search.since);
                 }
             }

@@ -55,7 +55,7 @@ impl ChangedBlocks<'_> {
             .map(|at| &index.blocks[at]);
         let taken = blocks.by_ref().take(MAX_BLOCKS + 1);
         let taken =
-            taken.map(|(key, block)| (key.to_string(), BlockAddress::in_table(table, *block)));
+            taken.map(|(key, block)| (key.to_string(), BlockAddress::in_directory(table, *block)));
         let taken = taken.collect();
         let end = blocks.next().map(|(key, _)| key).or(tables.next().map(|next| &next.first_name));
         Ok((taken, end.map(|key| key.to_string())))

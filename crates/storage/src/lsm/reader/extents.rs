@@ -8,7 +8,7 @@ use freshet_core::{Seq, Timestamp, portion};
 use futures::future::try_join_all;
 
 use super::{BlockAddress, RunReader};
-use crate::lsm::{Extent, Part, Row, RowKey, Run, StreamRef, Table};
+use crate::lsm::{DirectoryBlock, Extent, Part, RowKey, Run, StreamRef, Table};
 use crate::{ReadError, StorePriority};
 
 /// The extents that a read wants.
@@ -86,11 +86,8 @@ impl FoundExtents {
         block: &[u8],
         query: &ExtentQuery,
     ) -> Result<ControlFlow<()>, DecodeError> {
-        for row in Row::all(block) {
+        for row in DirectoryBlock::new(block)?.rows_from(query.stream.name.as_str()) {
             let row = row?;
-            if row.key < query.stream.name.as_str() {
-                continue;
-            }
             if query.ends_before(row.key) || row.stream != query.stream.id {
                 return Ok(ControlFlow::Break(()));
             }
@@ -99,7 +96,7 @@ impl FoundExtents {
             {
                 *self = Self { skipped_to: after, ..Self::default() };
             }
-            let extents = row.extents()?.into_iter();
+            let extents = row.value.extents()?.into_iter();
             for extent in extents.filter(|extent| extent.records.end > query.records.start) {
                 if extent.records.start >= query.records.end {
                     return Ok(ControlFlow::Break(()));
@@ -146,7 +143,7 @@ impl RunReader {
         loop {
             // About as many blocks at once as a full answer takes.
             let ahead = rest.iter().take_while(|(key, _)| !query.ends_before(key));
-            let ahead = ahead.map(|(_, block)| BlockAddress::in_table(table, *block));
+            let ahead = ahead.map(|(_, block)| BlockAddress::in_directory(table, *block));
             let bytes = query.limit * Extent::MOST_BYTES;
             let addresses = Vec::from_iter(portion(ahead, bytes, |it| it.block.raw_bytes as usize));
             if addresses.is_empty() {

@@ -12,7 +12,7 @@ use futures::StreamExt;
 use futures::future::{join_all, select};
 use futures::stream::FuturesUnordered;
 
-use super::RunReader;
+use super::{BlockAddress, RunReader};
 use crate::StorePriority;
 use crate::lsm::{Index, Manifest, Table};
 use crate::store::retrying::Requesters;
@@ -96,12 +96,9 @@ impl RunReader {
             let (index, bytes) = bucket.read(&table.object_key(), range, open).await?;
             let index = Index::decode(&index)?;
             for &(_, block) in &index.blocks {
-                let Some(raw) = block.open(&bytes, origin) else { continue };
-                blocks.insert(
-                    (table.object, table.locate(block.range()).start),
-                    block.raw_bytes,
-                    raw,
-                );
+                let address = BlockAddress::in_directory(&table, block);
+                let Some(raw) = address.open(&bytes, origin) else { continue };
+                blocks.insert(address.place(), block.raw_bytes, raw);
             }
             Ok(Arc::new(index))
         };

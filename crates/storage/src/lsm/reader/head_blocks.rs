@@ -52,7 +52,7 @@ impl<'a> HeadBlocks<'a> {
             self.found.extend(blocks.map(|&(_, block)| (table, block)));
         }
         let taken = self.found.drain(..count.min(self.found.len()));
-        Ok(taken.map(|(table, block)| BlockAddress::in_table(table, block)).collect())
+        Ok(taken.map(|(table, block)| BlockAddress::in_directory(table, block)).collect())
     }
 }
 

@@ -10,7 +10,7 @@ use freshet_core::{HashRange, HashSeed, StreamName};
 use futures::future::try_join_all;
 
 use super::head_blocks::HeadBlocks;
-use crate::lsm::{Manifest, Part, Row, RowKey, Run, RunReader};
+use crate::lsm::{DirectoryBlock, Manifest, Part, RowKey, Run, RunReader};
 use crate::{ReadError, StorePriority};
 
 /// The rows beyond twice the fair part of a page, for the shards whose fair part is only a few.
@@ -112,7 +112,7 @@ impl ListQuery<'_> {
                 break;
             }
             for block in run_reader.blocks(self.tenant, &addresses, StorePriority::Replay) {
-                for row in Row::all(&block.await?) {
+                for row in DirectoryBlock::new(&block.await?)?.rows_from(self.names.start()) {
                     let row = row?;
                     let key = RowKey::parse(row.key)?;
                     if self.names.end_before(key.name) {
@@ -127,7 +127,7 @@ impl ListQuery<'_> {
                     rows_left -= 1;
                     let name = StreamName::new(key.name).map_err(|_| DecodeError::Malformed)?;
                     if self.hashes.contains(self.seed.hash(&name)) {
-                        heads.insert(name.clone(), row.head()?);
+                        heads.insert(name.clone(), row.value.head()?);
                     }
                     last = Some(name);
                 }

@@ -6,11 +6,11 @@ use freshet_admission::Tenant;
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::{ProducerId, ProducerState, StreamHead};
 use freshet_core::{NameHash, StreamName};
-use futures::future::{Shared, join_all, try_join_all};
+use futures::future::try_join_all;
 
 use super::cache::Fetch;
 use super::{BlockAddress, RunReader, back_to};
-use crate::lsm::{Index, Manifest, Part, Row, RowKey, Run, StreamRef, Table};
+use crate::lsm::{DirectoryBlock, Index, Manifest, Part, Row, RowKey, Run, StreamRef, Table};
 use crate::store::retrying::Requesters;
 use crate::{ReadError, StorePriority};
 
@@ -26,7 +26,11 @@ struct HeadRow {
     fork_pages: Vec<BlockAddress>,
 }
 
+/// One in so many lookups finds its indexes through the cache, which thereby learns that they are in use.
+const LOOKUPS_PER_CACHE_HIT: u64 = 64;
+
 impl HeadRow {
+    /// A whole head is a fresh start too, since it goes back to the creation.
     fn is_fresh_start(&self) -> bool {
         self.head.is_fresh_start()
     }
@@ -55,15 +59,18 @@ impl HeadRows<'_> {
         let fetch = |row: &HeadRow| {
             try_join_all(run_reader.blocks(tenant, &row.fork_pages, StorePriority::Load))
         };
+        if self.rows.iter().all(|row| row.fork_pages.is_empty()) {
+            return Ok(self.without_fork_pages());
+        }
         let blocks = try_join_all(self.rows.iter().map(fetch)).await?;
         let mut sum = StreamHead::default();
         for (HeadRow { mut head, .. }, blocks) in self.rows.into_iter().zip(blocks) {
             for block in blocks {
                 let [first, last] = fork_page_keys(self.name);
-                for row in Row::all(&block) {
+                for row in DirectoryBlock::new(&block)?.rows_from(&first) {
                     let row = row?;
-                    if (&*first..=&*last).contains(&row.key) {
-                        head.absorb(row.head()?);
+                    if row.key <= last.as_str() {
+                        head.absorb(row.value.head()?);
                     }
                 }
             }
@@ -96,12 +103,28 @@ impl RunReader {
     }
 
     fn rules_out_key(&self, manifest: &Manifest, key: &str, hash: NameHash) -> bool {
-        manifest.tables_of(key).all(|table| self.table_rules_out(table, key, hash))
+        self.candidates(manifest, key, hash).next().is_none()
     }
 
-    fn table_rules_out(&self, table: &Table, key: &str, hash: NameHash) -> bool {
-        let index = self.indexes.get(table.place());
-        matches!(index.as_ref().and_then(Shared::peek), Some(Ok(i)) if i.block_of(key, hash).is_none())
+    /// The tables that may have a row with this key, newest first, each with its index if that is in memory.
+    fn candidates<'a>(
+        &'a self,
+        manifest: &'a Manifest,
+        key: &'a str,
+        hash: NameHash,
+    ) -> impl Iterator<Item = (&'a Table, Option<Arc<Index>>)> {
+        let skips_cache = !hash.0.is_multiple_of(LOOKUPS_PER_CACHE_HIT);
+        manifest.runs.iter().rev().filter_map(move |run| {
+            let (table, link) = run.linked_table_of(key);
+            let linked = skips_cache.then(|| link.read().upgrade()).flatten();
+            let index = linked.or_else(|| {
+                let cached = self.indexes.get_arrived(table.place())?;
+                *link.write() = Arc::downgrade(&cached);
+                Some(cached)
+            });
+            let may_have_row = index.as_ref().is_none_or(|it| it.filter.may_contain(hash));
+            (may_have_row && *table.first_name <= *key).then_some((table, index))
+        })
     }
 
     /// The sum of all that the shard's runs know of a name, however many fork references it has.
@@ -115,8 +138,11 @@ impl RunReader {
         self.head_rows(tenant, manifest, name, hash).await?.into_head(self, tenant).await
     }
 
-    /// The name's head rows in the shard's runs. The runs before its last creation or deletion add
-    /// nothing, so it does not matter whether they can be read.
+    /// The name's head rows in the shard's runs. The runs before its last creation, deletion or whole head
+    /// add nothing, so it does not matter whether they can be read.
+    ///
+    /// It asks the newest tables first, as far as one that is likely to have a whole head. Only if that has
+    /// none does it ask the others, all at once.
     pub async fn head_rows<'a>(
         &self,
         tenant: Tenant,
@@ -125,26 +151,25 @@ impl RunReader {
         hash: NameHash,
     ) -> Result<HeadRows<'a>, ReadError> {
         let name = name.as_str();
-        // Many loads may be waiting for the store, so none keeps a future for a table in vain.
-        let tables = manifest.tables_of(name).filter(|it| !self.table_rules_out(it, name, hash));
-        let rows = tables.map(|table| self.head_in(tenant, table, name, hash));
-        let rows = back_to(rows, |row| row.as_ref().is_some_and(HeadRow::is_fresh_start)).await?;
-        Ok(HeadRows { name, rows: rows.into_iter().flatten().collect() })
-    }
-
-    /// Brings the blocks with the name's head rows into the cache, and decodes no head.
-    pub async fn prefetch_head(
-        &self,
-        tenant: Tenant,
-        manifest: &Manifest,
-        name: &StreamName,
-        hash: NameHash,
-    ) {
-        let name = name.as_str();
-        join_all(
-            manifest.tables_of(name).map(|table| self.row(tenant, table, name, hash, |_| Ok(()))),
-        )
-        .await;
+        let mut candidates = self.candidates(manifest, name, hash);
+        let mut rows = Vec::new();
+        for is_last_round in [false, true] {
+            // Many loads may be waiting for the store, so none keeps a future for a table in vain.
+            let mut tables = Vec::new();
+            for (table, index) in candidates.by_ref() {
+                tables.push(table);
+                if !is_last_round && index.is_some_and(|index| index.has_whole_heads) {
+                    break;
+                }
+            }
+            let lookups = tables.into_iter().rev().map(|it| self.head_in(tenant, it, name, hash));
+            let found = back_to(lookups, |row| row.as_ref().is_some_and(HeadRow::is_fresh_start));
+            rows.splice(..0, found.await?.into_iter().flatten());
+            if rows.first().is_some_and(HeadRow::is_fresh_start) {
+                break;
+            }
+        }
+        Ok(HeadRows { name, rows })
     }
 
     async fn head_in(
@@ -154,7 +179,8 @@ impl RunReader {
         name: &str,
         hash: NameHash,
     ) -> Result<Option<HeadRow>, ReadError> {
-        let Some(mut head) = self.row(tenant, table, name, hash, |row| row.head()).await? else {
+        let part = |row: Row| row.value.longest_head();
+        let Some(mut head) = self.row(tenant, table, name, hash, part).await? else {
             return Ok(None);
         };
         table.resolve_readers(&mut head);
@@ -166,7 +192,7 @@ impl RunReader {
             let starts_by = |key: &str| index.blocks.partition_point(|(own, _)| **own <= *key);
             let blocks = &index.blocks[..starts_by(&last)];
             let blocks = blocks.iter().skip(starts_by(&first).saturating_sub(1));
-            fork_pages.extend(blocks.map(|(_, it)| BlockAddress::in_table(table, *it)));
+            fork_pages.extend(blocks.map(|(_, it)| BlockAddress::in_directory(table, *it)));
         }
         Ok(Some(HeadRow { head, fork_pages }))
     }
@@ -182,7 +208,7 @@ impl RunReader {
         let (key, hash) = stream.producer_key(producer);
         let key = key.to_string();
         // A row may be left over from an earlier stream of the same name.
-        let own = |row: Row| (row.stream == stream.id).then(|| row.producer()).transpose();
+        let own = |row: Row| (row.stream == stream.id).then(|| row.value.producer()).transpose();
         let rows_in = async |runs: &[Run]| {
             let tables = runs.iter().filter_map(|run| run.table_of(&key));
             try_join_all(tables.map(|table| self.row(tenant, table, &key, hash, own))).await
@@ -225,10 +251,13 @@ impl RunReader {
         hash: NameHash,
         part: impl FnOnce(Row) -> Result<T, DecodeError>,
     ) -> Result<Option<T>, ReadError> {
-        let index = self.index(tenant, table).await?;
+        let index = match self.indexes.get_arrived(table.place()) {
+            Some(index) => index,
+            None => self.index(tenant, table).await?,
+        };
         let Some(block) = index.block_of(key, hash) else { return Ok(None) };
         let block = self.directory_block(tenant, table, &index, block, StorePriority::Load).await?;
-        Ok(Row::find(&block, key)?.map(part).transpose()?)
+        Ok(DirectoryBlock::new(&block)?.find(key)?.map(part).transpose()?)
     }
 
     /// Never of a lower class than loads, since every load from the table may come to wait for it.

@@ -20,6 +20,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
 
 use bytes::Bytes;
 use freshet_core::ObjectId;
@@ -101,7 +102,10 @@ impl RunReader {
     }
 
     fn note_use(&self) {
-        self.in_use.store(true, Relaxed);
+        // Every thread comes here, and only reads can share a line of the processor's cache.
+        if !self.in_use.load(Relaxed) {
+            self.in_use.store(true, Relaxed);
+        }
     }
 
     /// Lets go of all but the filters, if nothing has been used since the last call.
@@ -162,7 +166,23 @@ pub(super) async fn back_to<T>(
     lookups: impl DoubleEndedIterator<Item = impl Future<Output = Result<T, ReadError>>>,
     is_first_needed: impl Fn(&T) -> bool,
 ) -> Result<Vec<T>, ReadError> {
-    let (mut newest_first, mut answers) = (FuturesOrdered::from_iter(lookups.rev()), Vec::new());
+    let (mut lookups, mut answers) = (lookups.rev(), Vec::new());
+    let mut newest_first = FuturesOrdered::new();
+    // A lookup that is answered from memory may make the older ones needless, so they begin only once one waits.
+    for lookup in lookups.by_ref() {
+        let mut lookup = Box::pin(lookup);
+        let Poll::Ready(answer) = futures::poll!(&mut lookup) else {
+            newest_first.push_back(lookup);
+            break;
+        };
+        answers.push(answer?);
+        if answers.last().is_some_and(&is_first_needed) {
+            break;
+        }
+    }
+    if !newest_first.is_empty() {
+        newest_first.extend(lookups.map(Box::pin));
+    }
     while !answers.last().is_some_and(&is_first_needed)
         && let Some(answer) = newest_first.try_next().await?
     {

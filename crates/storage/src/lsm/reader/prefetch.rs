@@ -1,53 +1,86 @@
-//! Loading the heads of a shard's active streams in bulk, before the shard arrives.
+//! Loading the heads of shards' active streams in bulk, before their requests come.
 //!
-//! Otherwise each active stream costs its new owner a GET in every run that knows it, just when
-//! that stream's requests have piled up.
+//! Otherwise each active stream costs its new owner a GET, just when that stream's requests have piled up.
+//! The directories are fetched in [segments](super::segments) and stay compressed, so a node that only
+//! follows a shard spends next to no CPU on it.
+
+use std::sync::Arc;
 
 use freshet_admission::Tenant;
-use futures::future::join_all;
+use freshet_core::Timestamp;
+use futures::future::{join, join_all};
 
-use super::{BlockAddress, RunReader};
-use crate::StorePriority;
-use crate::lsm::{Manifest, Run};
+use super::RunReader;
+use crate::lsm::{Index, Manifest, Run, Table};
+use crate::timing;
 
-/// About what each row adds to a table's index, in its filter.
-const INDEX_BYTES_PER_ROW: usize = 3;
-/// The part of the block cache that one shard's directories may take.
-const CACHE_SHARE: usize = 16;
+/// Shards share this part of the block cache, in percent. The rest is for the blocks that lookups open.
+const CACHE_PERCENT: usize = 60;
+/// No shard gets more of that than one of so many would, since a node may load others at another time.
+const FEWEST_SHARDS: usize = 8;
 
 impl RunReader {
-    /// Brings whole directories into the cache, newest first, with a GET for every few megabytes.
-    /// A run is skipped if it has more blocks than the active streams would ask for one by one.
-    pub async fn prefetch_directories(&self, manifest: &Manifest) {
-        let is_active = manifest.is_active(self.bucket.host().wall());
-        let Some(newest) = manifest.runs.last().filter(|_| is_active) else { return };
-        let index_bytes: usize = newest.tables().iter().map(|t| t.index.raw_bytes as usize).sum();
-        let active_streams = index_bytes / INDEX_BYTES_PER_ROW;
+    /// Loads what the shards' first requests will need: their filters, and the directories with the heads of
+    /// their active streams. What is cached already is left alone, so a caller can follow a shard by calling
+    /// this with each new manifest. What cannot be read is left for its readers to meet.
+    pub async fn warm(&self, manifests: &[Arc<Manifest>]) {
+        let filters = self.load_recent_filters(manifests);
+        let room =
+            self.sizes.block_bytes / 100 * CACHE_PERCENT / manifests.len().max(FEWEST_SHARDS);
+        let directories = async {
+            filters.await;
+            join_all(manifests.iter().map(|it| self.prefetch_within(it, room))).await;
+        };
+        join(directories, self.load_older_filters(manifests)).await;
+    }
 
-        let (mut room, mut fetches) = (self.sizes.block_bytes / CACHE_SHARE, Vec::new());
+    /// The part of [`Self::warm`] that loads one shard's directories.
+    pub async fn prefetch_directories(&self, manifest: &Manifest) {
+        self.prefetch_within(manifest, self.sizes.block_bytes / 16).await;
+    }
+
+    /// Brings whole directories into the cache, newest first, as far as they fit in `room`. A run is skipped if
+    /// it has more blocks than the active streams would ask for one by one.
+    async fn prefetch_within(&self, manifest: &Manifest, mut room: usize) {
+        let now = self.bucket.host().wall();
+        let Some(newest) = manifest.runs.last().filter(|_| manifest.is_active(now)) else { return };
+        let active_streams = newest.rows_in(manifest.range);
+        let (mut has_whole_heads, mut fetches) = (false, Vec::new());
         for run in manifest.runs.iter().rev() {
-            let Some(blocks) = self.directory_of(run, active_streams).await else { continue };
-            let bytes = blocks.iter().map(|address| address.block.raw_bytes as usize).sum();
-            if let Some(left) = room.checked_sub(bytes) {
-                room = left;
-                fetches.extend(self.blocks(Tenant::DEFAULT, &blocks, StorePriority::Load));
+            // Once the newer runs have whole heads, an old one has none that an active stream needs.
+            if has_whole_heads && last_change_in(run) + timing::SHARD_ACTIVE_WITHIN < now {
+                break;
+            }
+            let Some(left) = room.checked_sub(run.tables().iter().map(directory_bytes).sum())
+            else {
+                continue;
+            };
+            let Some(indexes) = self.indexes_of(run, active_streams).await else { continue };
+            room = left;
+            for (table, index) in run.tables().iter().zip(indexes) {
+                has_whole_heads |= index.has_whole_heads;
+                fetches.extend(self.prefetch_segments(table, &index));
             }
         }
         join_all(fetches).await;
     }
 
-    /// The run's directory blocks, unless there are over `most` or an index cannot be read.
-    async fn directory_of(&self, run: &Run, most: usize) -> Option<Vec<BlockAddress>> {
-        let mut blocks = Vec::new();
+    /// The indexes of the run's tables, unless they have over `most_blocks` or one cannot be read.
+    async fn indexes_of(&self, run: &Run, most_blocks: usize) -> Option<Vec<Arc<Index>>> {
+        let (mut indexes, mut blocks_left) = (Vec::new(), most_blocks);
         for table in run.tables() {
             let index = self.index(Tenant::DEFAULT, table).await.ok()?;
-            if blocks.len() + index.blocks.len() > most {
-                return None;
-            }
-            blocks.extend(
-                index.blocks.iter().map(|&(_, block)| BlockAddress::in_table(table, block)),
-            );
+            blocks_left = blocks_left.checked_sub(index.blocks.len())?;
+            indexes.push(index);
         }
-        Some(blocks)
+        Some(indexes)
     }
+}
+
+fn directory_bytes(table: &Table) -> usize {
+    table.index.offset.saturating_sub(table.directory) as usize
+}
+
+fn last_change_in(run: &Run) -> Timestamp {
+    run.tables().iter().map(|table| table.changes.latest).max().unwrap_or_default()
 }

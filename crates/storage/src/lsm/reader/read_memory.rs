@@ -168,7 +168,8 @@ mod tests {
     fn read(memory: &Arc<ReadMemory>, tenant: Tenant, numbers: &[u32]) -> Shared<GroupTurn> {
         let address = |&offset| {
             let block = BlockRef { offset, raw_bytes: BLOCK_BYTES, ..BlockRef::default() };
-            BlockAddress { key: "runs/1.1".into(), object: ObjectId::default(), base: 0, block }
+            let (key, object) = ("runs/1.1".into(), ObjectId::default());
+            BlockAddress { key, object, base: 0, block, is_directory: false }
         };
         let blocks = Vec::from_iter(numbers.iter().map(address));
         let memory = memory.clone();

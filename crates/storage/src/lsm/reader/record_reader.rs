@@ -271,7 +271,7 @@ impl<'a> RecordReader<'a> {
             None => BlockAddress::in_table(table, extent.block),
             Some(object) => {
                 let key = keys::stream_object(self.hash, self.stream, object).into();
-                BlockAddress { key, object, base: 0, block: extent.block }
+                BlockAddress { key, object, base: 0, block: extent.block, is_directory: false }
             }
         };
         extents.iter().map(address).collect()

@@ -6,15 +6,17 @@
 //! kernel's readahead, a larger read begins only once the misses show that it will be used.
 //!
 //! A segment is cached as it is stored, and a block is decompressed for each lookup. Caching the blocks
-//! too would evict segments that are still wanted.
+//! too would evict segments that are still wanted. The exception is a table of whole heads: its streams have all
+//! been written lately, so each of its blocks serves many lookups.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use freshet_admission::Tenant;
+use freshet_core::ObjectId;
 use freshet_host::ThreadPool;
 
-use super::cache::Fetch;
+use super::cache::{CacheKey, Fetch, Loader};
 use super::{BlockAddress, RunReader};
 use crate::lsm::{BlockRef, Index, Table};
 use crate::store::retrying::Requesters;
@@ -39,19 +41,60 @@ impl RunReader {
     ) -> Result<Bytes, ReadError> {
         self.note_use();
         let place = (table.object, table.locate(block.range()).start);
-        if let Some(cached) = self.blocks.get_ready(place) {
-            return cached.await;
+        if let Some(cached) = self.blocks.get_arrived(place) {
+            return Ok(cached);
         }
+        let address = BlockAddress::in_directory(table, block);
         let segment = self.segment_of(index, block);
-        if let Some(fetch) = self.segment_for(tenant, table, segment.clone(), block) {
-            match fetch.await.map(|bytes| block.open(&bytes, segment.start)) {
-                Ok(Some(raw)) => return Ok(raw),
+        if let Some(fetch) = self.segment_for(tenant, table, segment.clone(), &address) {
+            let open = |bytes: Bytes| {
+                self.blocks.get_arrived(place).or_else(|| address.open(&bytes, segment.start))
+            };
+            match fetch.await.map(open) {
+                Ok(Some(raw)) => {
+                    if index.has_whole_heads {
+                        self.blocks.insert(place, block.raw_bytes, raw.clone());
+                    }
+                    return Ok(raw);
+                }
                 Err(error) if !error.is_damage() => return Err(error),
                 // Only a read of the block itself can tell whether it is damaged.
                 Ok(None) | Err(_) => {}
             }
         }
-        self.block_in(tenant, table, block, priority).await
+        self.blocks(tenant, &[address], priority).remove(0).await
+    }
+
+    /// Starts fetching each segment of the table's directory that is not at hand.
+    pub(super) fn prefetch_segments(&self, table: &Table, index: &Index) -> Vec<Fetch<Bytes>> {
+        self.note_use();
+        let (mut fetches, mut rest) = (Vec::new(), &index.blocks[..]);
+        while let [(_, first), others @ ..] = rest {
+            let segment = self.segment_of(index, *first);
+            let count = others.iter().take_while(|(_, it)| it.range().end <= segment.end).count();
+            let (own, later) = rest.split_at(1 + count);
+            rest = later;
+            let range = table.locate(segment);
+            let is_cached = |(_, block): &(_, BlockRef)| {
+                self.blocks.get((table.object, table.locate(block.range()).start)).is_some()
+            };
+            if own.iter().all(is_cached)
+                || self.recent_writes(table.object, range.clone()).is_some()
+            {
+                continue;
+            }
+            let address = BlockAddress::in_directory(table, *first);
+            if range.is_empty() || range == address.range() {
+                fetches.extend(self.blocks(Tenant::DEFAULT, &[address], StorePriority::Load));
+                continue;
+            }
+            let mut loader = self.blocks.loader();
+            let known = loader.get(place_of_segment(table.object, &range));
+            fetches.extend(
+                known.or_else(|| self.fetch_segment(&mut loader, Tenant::DEFAULT, &address, range)),
+            );
+        }
+        fetches
     }
 
     /// The range of the table with the blocks that begin in the same aligned stretch as `block`.
@@ -65,22 +108,20 @@ impl RunReader {
         first.range().start..last.range().end
     }
 
-    /// The stored bytes of the segment, unless `block` is better fetched alone.
+    /// The stored bytes of the segment, unless the block at `address` is better fetched alone.
     fn segment_for(
         &self,
         tenant: Tenant,
         table: &Table,
         segment: Range<u64>,
-        block: BlockRef,
+        address: &BlockAddress,
     ) -> Option<Fetch<Bytes>> {
         let object = table.object;
         let range = table.locate(segment);
-        let address = BlockAddress::in_table(table, block);
         if range.is_empty() || range == address.range() {
             return None;
         }
-        // Blocks are cached under their first byte, so a segment is under its last.
-        let place = (object, range.end - 1);
+        let place = place_of_segment(object, &range);
         let mut loader = self.blocks.loader();
         if loader.get(address.place()).is_some() {
             return None;
@@ -92,14 +133,32 @@ impl RunReader {
         if misses < MISSES_BEFORE_SEGMENT || self.recent_writes(object, range.clone()).is_some() {
             return None;
         }
+        self.fetch_segment(&mut loader, tenant, address, range)
+    }
+
+    /// Starts fetching this range of the object that has the block at `address`.
+    fn fetch_segment(
+        &self,
+        loader: &mut Loader<Bytes>,
+        tenant: Tenant,
+        address: &BlockAddress,
+        range: Range<u64>,
+    ) -> Option<Fetch<Bytes>> {
+        let place = place_of_segment(address.object, &range);
         let bytes = u32::try_from(range.end - range.start).ok()?;
         let requesters = Requesters::new(tenant);
         // Whoever asks first, loads may come to wait for it.
         let bucket =
             self.bucket.with_priority(StorePriority::Load).on_behalf_of(requesters.clone());
         // Each block is checked when it is opened, so a damaged one fails no lookup in another.
-        let read = async move { bucket.read(&address.key, range, Some).await };
+        let key = address.key.clone();
+        let read = async move { bucket.read(&key, range, Some).await };
         let read = self.bucket.host().spawn(ThreadPool::Requests, read);
         Some(loader.expect(place, bytes, requesters, read))
     }
+}
+
+/// Blocks are cached under their first byte, so a segment is under its last.
+fn place_of_segment(object: ObjectId, range: &Range<u64>) -> CacheKey {
+    (object, range.end - 1)
 }

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use freshet_host::{Event, ThreadPool};
-use futures::future::{self, BoxFuture, FutureExt};
+use freshet_host::{Event, Task, ThreadPool};
+use futures::future::{self, Either, Ready};
 
 use crate::ReadError;
 use crate::lsm::{BlockRef, RunReader, Table};
@@ -24,6 +24,8 @@ pub(super) fn window_bytes(run_reader: &RunReader, run_bytes: u64, all_bytes: u6
     (share as u64).clamp(full.div_ceil(SMALLEST_WINDOW_DIVISOR), full)
 }
 
+type WindowFetch = Either<Ready<Result<Bytes, ReadError>>, Task<Result<Bytes, ReadError>>>;
+
 /// Offsets count from the start of the table.
 pub(super) struct TableStream<'a> {
     run_reader: &'a RunReader,
@@ -32,7 +34,7 @@ pub(super) struct TableStream<'a> {
     window: Bytes,
     /// Where `window` begins.
     origin: u64,
-    ahead: VecDeque<BoxFuture<'static, Result<Bytes, ReadError>>>,
+    ahead: VecDeque<WindowFetch>,
     /// What comes after those.
     unasked: Range<u64>,
 }
@@ -96,16 +98,16 @@ impl<'a> TableStream<'a> {
         }
     }
 
-    fn fetch(&self, part: Range<u64>) -> BoxFuture<'static, Result<Bytes, ReadError>> {
+    fn fetch(&self, part: Range<u64>) -> WindowFetch {
         let (bytes, range) = (part.end - part.start, self.table.locate(part));
         let whole = move |window: Bytes| (window.len() as u64 == bytes).then_some(window);
         if let Some(window) =
             self.run_reader.recent_writes(self.table.object, range.clone()).and_then(whole)
         {
-            return future::ok(window).boxed();
+            return Either::Left(future::ok(window));
         }
         let (bucket, key) = (self.run_reader.bucket_for_compaction(), self.table.object_key());
         let read = async move { bucket.read(&key, range, whole).await };
-        self.run_reader.bucket().host().spawn(ThreadPool::Background, read).boxed()
+        Either::Right(self.run_reader.bucket().host().spawn(ThreadPool::Background, read))
     }
 }

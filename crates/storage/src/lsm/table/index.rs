@@ -13,6 +13,9 @@ pub struct Index {
     pub(crate) blocks: Vec<(Box<str>, BlockRef)>,
     /// The time of the latest change in each block: a zone map, by which the change feed skips blocks.
     pub(crate) changed: Vec<Timestamp>,
+    /// Whether most of the table's head rows need no older run, so that a lookup does not fetch those
+    /// at once.
+    pub(crate) has_whole_heads: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -24,14 +27,6 @@ struct StoredIndex<'a> {
 }
 
 impl Index {
-    pub(super) fn new(
-        hashes: Vec<u64>,
-        blocks: Vec<(Box<str>, BlockRef)>,
-        changed: Vec<Timestamp>,
-    ) -> Self {
-        Self { filter: Filter::new(hashes), blocks, changed }
-    }
-
     /// The only directory block that can have a row with this key, whose hash in the filter is
     /// `hash`.
     pub fn block_of(&self, key: &str, hash: NameHash) -> Option<BlockRef> {
@@ -49,16 +44,18 @@ impl Index {
             changed: self.changed.clone(),
         };
         let mut bytes = Vec::new();
-        codec::encode(&stored, &mut bytes);
+        codec::encode(&(stored, self.has_whole_heads), &mut bytes);
         bytes
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let StoredIndex { filter, blocks, changed } = codec::decode(bytes)?;
+    pub fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        let StoredIndex { filter, blocks, changed } = codec::take(&mut bytes)?;
+        // Up to version 9, an index ends here.
+        let has_whole_heads = !bytes.is_empty() && codec::decode(bytes)?;
         if changed.len() != blocks.len() {
             return Err(DecodeError::Malformed);
         }
         let blocks = blocks.into_iter().map(|(first, block)| (first.into(), block)).collect();
-        Ok(Self { filter: Filter::from_stored(filter)?, blocks, changed })
+        Ok(Self { filter: Filter::from_stored(filter)?, blocks, changed, has_whole_heads })
     }
 }

@@ -26,6 +26,11 @@ impl Versioned for RunLabel {
 }
 
 impl RunLabel {
+    /// The room to leave for the label of an object with so many tables.
+    pub fn most_bytes(tables: usize) -> usize {
+        64 + 32 * tables
+    }
+
     /// Adds the label to an `object` that ends with the block `index`.
     pub fn write(&self, object: &mut Vec<u8>, index: &mut BlockRef) {
         let mut framed = Vec::new();

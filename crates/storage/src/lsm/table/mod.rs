@@ -5,11 +5,16 @@
 mod block;
 mod change_times;
 mod directory;
+mod extent;
+mod fields;
 mod filter;
 mod index;
 mod key;
 mod label;
 mod records;
+mod released_rows;
+mod row_state;
+mod whole_head;
 mod writer;
 
 use std::ops::Range;
@@ -22,11 +27,14 @@ use serde::{Deserialize, Serialize};
 
 pub use self::block::BlockRef;
 pub use self::change_times::{ChangeTimes, EpochStarts};
-pub use self::directory::{Extent, Row};
+pub use self::directory::{DirectoryBlock, Row, RowValue};
+pub use self::extent::Extent;
 pub use self::index::Index;
 pub use self::key::{Part, RowKey, StreamRef};
 pub(crate) use self::label::RunLabel;
 pub(crate) use self::records::{Piece, RecordBlocks, decode_spans};
+pub(crate) use self::released_rows::upgrade_directory_block;
+pub(crate) use self::whole_head::WholeHead;
 pub(crate) use self::writer::TableWriter;
 pub use self::writer::{TableSizes, WrittenTable};
 use crate::keys;
@@ -67,7 +75,7 @@ pub struct Table {
 impl Versioned for Table {
     const VERSION: u8 = 10;
 
-    /// Version 9 differs only in having no head with originals. Version 6 also has no head that is `Continued`,
+    /// Version 9 has [other directory blocks](released_rows), and no head with originals. Version 6 also has no head that is `Continued`,
     /// none of the later fields of forks' links, and no [`Part::LaterExtents`].
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
         if matches!(version, 6 | 9) {

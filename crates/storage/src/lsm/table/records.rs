@@ -6,6 +6,7 @@ use bytes::Bytes;
 use freshet_core::codec::{self, DecodeError};
 use freshet_core::{Seq, Span, Timestamp};
 
+use super::fields::{put_bytes, put_number};
 use super::{BlockRef, Extent};
 
 /// Encoded spans on their way from one block to another. They are moved without being decoded.
@@ -61,8 +62,9 @@ impl RecordBlocks {
         Self { block_bytes, stored, open, extents, first_open: 0, first_own: 0, reference_bytes: 0 }
     }
 
-    pub fn reserve(&mut self, stored_bytes: usize) {
+    pub fn reserve(&mut self, stored_bytes: usize, extents: usize) {
         self.stored.reserve_exact(stored_bytes);
+        self.extents.reserve(extents);
     }
 
     pub fn bytes(&self) -> usize {
@@ -77,7 +79,8 @@ impl RecordBlocks {
 
     pub fn add_span(&mut self, span: &Span) {
         let start = self.make_room(span.bytes());
-        codec::encode(&(span.timestamp, span.bodies.packed()), &mut self.open);
+        put_number(span.timestamp.0, &mut self.open);
+        put_bytes(span.bodies.packed(), &mut self.open);
         self.add_extent(span.first..span.end(), span.timestamp, start);
     }
 
@@ -115,8 +118,9 @@ impl RecordBlocks {
     }
 
     /// Ends the current stream, and says which of the finished extents are its own.
-    pub fn end_stream(&mut self) -> Range<usize> {
-        std::mem::replace(&mut self.first_own, self.extents.len())..self.extents.len()
+    pub fn end_stream(&mut self) -> Range<u32> {
+        let end = self.extents.len();
+        std::mem::replace(&mut self.first_own, end) as u32..end as u32
     }
 
     pub fn finish(mut self) -> (Vec<u8>, Vec<Extent>) {

@@ -7,11 +7,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::stream::{ProducerId, ProducerState, StreamHead, TailState};
-use freshet_core::{HashRange, LogicalTime, NameHash, ObjectId, StreamId, Timestamp, codec};
-use serde::Serialize;
+use freshet_core::{HashRange, LogicalTime, NameHash, ObjectId, StreamId, Timestamp};
 
-use super::directory::DirectoryBlocks;
-use super::{BlockRef, ChangeTimes, Extent, Index, Part, RecordBlocks, RowKey, StreamRef, Table};
+use super::directory::{DirectoryBlockWriter, NewRow};
+use super::filter::Filter;
+use super::key::separator;
+use super::row_state::RowState;
+use super::{
+    BlockRef, ChangeTimes, Extent, Index, Part, RecordBlocks, RowKey, StreamRef, Table, WholeHead,
+};
+
+const USUAL_KEY_BYTES: usize = 48;
+const USUAL_STATE_BYTES: usize = 128;
 
 /// The sizes that blocks and objects are filled to.
 #[derive(Clone, Copy, Debug)]
@@ -81,19 +88,24 @@ pub(crate) struct TableWriter {
     rows: Vec<OpenRow>,
     keys: String,
     states: Vec<u8>,
+    /// The time that those in the rows count from. It is the first head's.
+    time: Option<Timestamp>,
     hashes: Vec<u64>,
+    /// The number of head rows with a whole head, less the number that have none and need one.
+    whole_head_lead: isize,
     expires: Option<Timestamp>,
     tailed: TailState,
 }
 
 struct OpenRow {
     stream: StreamId,
-    key: Range<usize>,
-    state: Range<usize>,
+    key: Range<u32>,
+    state: Range<u32>,
+    whole_head: Range<u32>,
     /// Only a head row and a row of later extents have any. They are cut into pages when the table is finished.
-    extents: Range<usize>,
+    extents: Range<u32>,
     /// The extents that were [placed](TableWriter::place) later, and come before those.
-    placed: Range<usize>,
+    placed: Range<u32>,
     /// 0 in all but a head row.
     changed: Timestamp,
 }
@@ -101,8 +113,19 @@ struct OpenRow {
 impl TableWriter {
     pub fn new(sizes: TableSizes) -> Self {
         let records = RecordBlocks::new(sizes.record_block_bytes);
-        let (rows, keys, states, hashes) = Default::default();
-        Self { sizes, records, rows, keys, states, hashes, expires: None, tailed: TailState::No }
+        let (rows, keys, states, time, hashes, whole_head_lead, expires, tailed) =
+            Default::default();
+        Self { sizes, records, rows, keys, states, time, hashes, whole_head_lead, expires, tailed }
+    }
+
+    /// Makes room for about so many streams, and so many bytes of compressed blocks. All at once, since
+    /// growing would copy the table and leave as much again with the allocator.
+    pub fn reserve(&mut self, streams: usize, stored_bytes: usize) {
+        self.records.reserve(stored_bytes, streams);
+        self.rows.reserve(streams);
+        self.hashes.reserve(streams);
+        self.keys.reserve(streams * USUAL_KEY_BYTES);
+        self.states.reserve(streams * USUAL_STATE_BYTES);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -110,19 +133,23 @@ impl TableWriter {
     }
 
     pub fn is_full(&self) -> bool {
-        self.records.bytes() + self.keys.len() + self.states.len() >= self.sizes.object_bytes
+        let rows = self.keys.len() + self.states.len() + self.rows.len() * size_of::<OpenRow>() / 2;
+        self.records.bytes() + rows >= self.sizes.object_bytes
     }
 
     /// Adds the stream's head and its fork references. Returns the number of its head row.
     pub fn end_stream(&mut self, name: &str, hash: NameHash, head: &StreamHead) -> usize {
         let paged = head.page_fork_refs(self.sizes.fork_refs_per_row());
         let inline = paged.as_ref().map_or(head, |(bare, _)| bare);
-        let row = self.add_row(RowKey { name, part: Part::Head }, head.id, inline);
+        let state = self.add_head(inline);
+        let row = self.add_row(RowKey { name, part: Part::Head }, head.id, state);
         self.rows[row].extents = self.records.end_stream();
+        self.whole_head_lead -= isize::from(!head.is_fresh_start());
         self.rows[row].changed = head.changed;
         self.hashes.push(hash.0);
         for (page, number) in paged.iter().flat_map(|(_, pages)| pages).zip(0..) {
-            self.add_row(RowKey { name, part: Part::Forks(number) }, head.id, page);
+            let state = self.add_head(page);
+            self.add_row(RowKey { name, part: Part::Forks(number) }, head.id, state);
         }
         // A fork may have gone unannounced at any time.
         let doubted = head.costly_fork_refs().next().map(|_| Timestamp(0));
@@ -133,11 +160,17 @@ impl TableWriter {
         row
     }
 
+    /// Gives a whole head to a head row that is not a fresh start. One that is needs none.
+    pub fn add_whole_head(&mut self, row: usize, whole: &WholeHead<impl AsRef<[u8]>>) {
+        self.rows[row].whole_head = self.add_state(|out| out.extend_from_slice(whole.0.as_ref()));
+        self.whole_head_lead += 2;
+    }
+
     /// Adds the records since the last row as [later extents](Part::LaterExtents) of a stream whose head is in
     /// an earlier table. They follow the extent `previous`. Returns the number of their row.
     pub fn end_later_extents(&mut self, name: &str, stream: StreamId, previous: &Extent) -> usize {
         let part = Part::LaterExtents { after: previous.records.end, latest: previous.latest };
-        let row = self.add_row(RowKey { name, part }, stream, &());
+        let row = self.add_row(RowKey { name, part }, stream, 0..0);
         self.rows[row].extents = self.records.end_stream();
         row
     }
@@ -151,18 +184,33 @@ impl TableWriter {
     /// in the order of their IDs.
     pub fn add_producer(&mut self, stream: StreamRef, id: &ProducerId, producer: &ProducerState) {
         let (key, hash) = stream.producer_key(id);
-        self.add_row(key, stream.id, producer);
+        let state = self.add_state(|out| RowState::put_producer(producer, out));
+        self.add_row(key, stream.id, state);
         self.hashes.push(hash.0);
     }
 
-    fn add_row(&mut self, key: RowKey, stream: StreamId, state: &impl Serialize) -> usize {
-        let (key_start, state_start) = (self.keys.len(), self.states.len());
-        write!(self.keys, "{key}").expect("a string takes any text");
-        codec::encode(state, &mut self.states);
+    fn add_head(&mut self, head: &StreamHead) -> Range<u32> {
+        let time = *self.time.get_or_insert(head.touched);
+        self.add_state(|out| RowState::put_head(head, time, out))
+    }
+
+    fn add_state(&mut self, put: impl FnOnce(&mut Vec<u8>)) -> Range<u32> {
+        let start = self.states.len() as u32;
+        put(&mut self.states);
+        start..self.states.len() as u32
+    }
+
+    fn add_row(&mut self, key: RowKey, stream: StreamId, state: Range<u32>) -> usize {
+        let key_start = self.keys.len() as u32;
+        match key.part {
+            Part::Head => self.keys.push_str(key.name),
+            _ => write!(self.keys, "{key}").expect("a string takes any text"),
+        }
         self.rows.push(OpenRow {
             stream,
-            key: key_start..self.keys.len(),
-            state: state_start..self.states.len(),
+            key: key_start..self.keys.len() as u32,
+            state,
+            whole_head: 0..0,
             extents: 0..0,
             placed: 0..0,
             changed: Timestamp::default(),
@@ -186,17 +234,20 @@ impl TableWriter {
     ) -> (Vec<u8>, Table, Index) {
         let (mut bytes, extents) = self.records.finish();
         let directory = bytes.len() as u32;
-        let mut packer = DirectoryBlocks::new(self.sizes.directory_block_bytes, &mut bytes);
+        let time = self.time.unwrap_or_default();
+        let mut packer = DirectoryPacker::new(self.sizes.directory_block_bytes, time, &mut bytes);
+        let at = |part: &Range<u32>| part.start as usize..part.end as usize;
+        let state = |part| RowState::split(&self.states[at(part)]).expect("it was written here");
         for row in &self.rows {
-            let (key, state) = (&self.keys[row.key.clone()], &self.states[row.state.clone()]);
-            let own = match (&extents[row.placed.clone()], &extents[row.extents.clone()]) {
+            let (key, stream) = (&self.keys[at(&row.key)], row.stream);
+            let own = match (&extents[at(&row.placed)], &extents[at(&row.extents)]) {
                 ([], all) | (all, []) => Cow::Borrowed(all),
                 (placed, later) => Cow::Owned([placed, later].concat()),
             };
             let mut pages = own.chunks(self.sizes.extents_per_row());
             let mut previous = pages.next().unwrap_or_default();
-            packer.add(key, row.stream, state, previous);
-            packer.note_change(row.changed);
+            let (state, whole_head) = (state(&row.state), state(&row.whole_head));
+            packer.add(NewRow { key, stream, state, whole_head, extents: previous }, row.changed);
             for page in pages {
                 let last = &previous[previous.len() - 1];
                 let (after, latest) = (last.records.end, last.latest);
@@ -206,11 +257,13 @@ impl TableWriter {
                 } else {
                     Part::LaterExtents { after, latest }
                 };
-                packer.add(&RowKey { name, part }.to_string(), row.stream, &[], page);
+                let key = &RowKey { name, part }.to_string();
+                packer
+                    .add(NewRow { key, stream, extents: page, ..NewRow::default() }, Timestamp(0));
                 previous = page;
             }
         }
-        let index = packer.finish(self.hashes);
+        let index = packer.finish(Filter::new(self.hashes), self.whole_head_lead > 0);
         let first_name =
             index.blocks.first().map(|(first, _)| Box::clone(first)).unwrap_or_default();
         let latest = index.changed.iter().copied().max().unwrap_or_default();
@@ -231,6 +284,54 @@ impl TableWriter {
             changes: ChangeTimes { latest, ..ChangeTimes::default() },
         };
         (bytes, table, index)
+    }
+}
+
+/// Packs rows into directory blocks, onto the end of a table.
+struct DirectoryPacker<'a> {
+    block_bytes: usize,
+    table: &'a mut Vec<u8>,
+    /// The index's entry for each block. That of the open block has no place yet.
+    blocks: Vec<(Box<str>, BlockRef)>,
+    /// The time of the latest change in each block.
+    changed: Vec<Timestamp>,
+    open: DirectoryBlockWriter,
+    /// The last key of the last block that was closed.
+    previous_key: String,
+}
+
+impl<'a> DirectoryPacker<'a> {
+    fn new(block_bytes: usize, time: Timestamp, table: &'a mut Vec<u8>) -> Self {
+        let (blocks, changed, previous_key) = Default::default();
+        let open = DirectoryBlockWriter::new(time);
+        Self { block_bytes, table, blocks, changed, open, previous_key }
+    }
+
+    /// Adds the row of a stream that has last `changed` at this time.
+    fn add(&mut self, row: NewRow, changed: Timestamp) {
+        if self.open.is_empty() {
+            self.blocks.push((separator(&self.previous_key, row.key).into(), BlockRef::default()));
+            self.changed.push(changed);
+        }
+        let latest = self.changed.last_mut().expect("the block's first row added its entry");
+        *latest = changed.max(*latest);
+        self.open.add(row);
+        if self.open.unpacked_bytes() >= self.block_bytes {
+            row.key.clone_into(&mut self.previous_key);
+            self.close_block();
+        }
+    }
+
+    fn finish(mut self, filter: Filter, has_whole_heads: bool) -> Index {
+        if !self.open.is_empty() {
+            self.close_block();
+        }
+        Index { filter, blocks: self.blocks, changed: self.changed, has_whole_heads }
+    }
+
+    fn close_block(&mut self) {
+        let (_, block) = self.blocks.last_mut().expect("the block's first row added its entry");
+        *block = self.open.finish(|raw| BlockRef::write(raw, self.table));
     }
 }
 
