@@ -2,6 +2,8 @@
 //
 //   node testing/clients/bench.js conversations    one record to each of 10,000 streams, by each client
 //   node testing/clients/bench.js balancers        from a token's append to its reader
+//   node testing/clients/bench.js cpu [CHECKOUT]   records for a second of a client's CPU, on sparse streams,
+//                                                  in turns with the built clients of another checkout
 //
 // Run scripts/clients first. FRESHET_BIN and FRESHET_LAB_BIN name other builds, such as a release.
 
@@ -65,6 +67,32 @@ async function conversations(cluster) {
   }
 }
 
+/** Each client creates its streams with a record each, and then appends to them unevenly, at a steady rate. */
+async function cpu(cluster) {
+  const checkouts = [ROOT, ...process.argv.slice(3)];
+  const loads = [
+    ["typescript", 50_000, 20_000],
+    ["typescript", 10_000, 2000],
+    ["asyncio", 20_000, 5000],
+    ["asyncio", 5000, 1000],
+    ["plain", 20_000, 5000],
+    ["plain", 5000, 1000],
+  ];
+  for (const [kind, streams, rate] of loads) {
+    for (const checkout of range(3).flatMap(() => checkouts)) {
+      const env = pythonEnvironment();
+      env.PYTHONPATH = `${checkout}/clients/python/src:${env.PYTHONPATH}`;
+      const [command, script, client] =
+        kind === "typescript"
+          ? ["node", "cpu.js", `${checkout}/clients/typescript/dist/index.js`]
+          : ["python3", "cpu.py", kind];
+      const args = [`${ROOT}/testing/clients/${script}`, client, cluster.urls, cluster.token(), streams, rate, 8];
+      const [created, again] = (await promisify(execFile)(command, args, { env })).stdout.split("\n");
+      console.log(`${kind} at ${rate}/s, ${checkout}: ${created} to new streams, ${again} again`);
+    }
+  }
+}
+
 /** One writer goes straight to a node, and readers on every route time the same tokens. */
 async function balancers(cluster) {
   const without = (line) => (settings) => settings.replace(line, "");
@@ -122,8 +150,8 @@ async function balancers(cluster) {
   }
 }
 
-const measure = { conversations, balancers }[process.argv[2]];
-assert.ok(measure, "give conversations or balancers");
+const measure = { conversations, balancers, cpu }[process.argv[2]];
+assert.ok(measure, "give conversations, balancers or cpu");
 try {
   await measure(await startCluster(run, [], ["--threads=4"]));
 } finally {

@@ -49,7 +49,8 @@ async def hold_request(forward):
 class FaultyTransport(httpx.AsyncHTTPTransport):
     """Meets each request with the next fault of `plan`, and keeps the bodies of all requests.
 
-    A request that has only look-ups meets `look_up_plan` instead.
+    A request that has only look-ups meets `look_up_plan` instead. One for the map, which is made in
+    the background, meets no fault and is not kept.
     """
 
     def __init__(self):
@@ -59,6 +60,8 @@ class FaultyTransport(httpx.AsyncHTTPTransport):
         self.requests = []
 
     async def handle_async_request(self, request):
+        if request.url.path == "/v1/map":
+            return await super().handle_async_request(request)
         self.requests.append(request.content)
         items = json.loads(request.content) if b"look_up" in request.content else [{}]
         plan = self.look_up_plan if all("look_up" in item for item in items) else self.plan

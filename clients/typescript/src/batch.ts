@@ -1,147 +1,133 @@
 // `POST /v1/batch`: sends items, and retries those that are safe to retry.
 
-import { type Cluster, laterDeletion, NO_DELETION } from "./cluster.js";
-import {
-  afterDoubt,
-  type ErrorFields,
-  foreignAnswer,
-  FreshetError,
-  hasCode,
-  isTransient,
-  streamDeleted,
-} from "./error.js";
-import type { Position } from "./records.js";
+import type { Cluster, Effect, NodeRequest } from "./cluster.js";
+import { type ErrorFields, foreignAnswer, FreshetError, hasCode, isTransient } from "./error.js";
 import type { Backoff } from "./retry.js";
 
-/**
- * What an item does, which decides its fate when an attempt's outcome is unknown. A close, a trim
- * or a deletion is `destructive`: it is not sent again, since the name may be a later stream's by then.
- */
-export type Effect = "none" | "idempotent" | "destructive";
-
-/** An item in JSON, a look-up, or a create, to which each attempt adds the name's last deletion. */
-export type Item = string | { look_up: object } | { create: object };
+export interface Item {
+  readonly stream: string;
+  readonly effect: Effect;
+  /** What the next attempt sends. */
+  json: string;
+  /** For a refusal that tells the item's right condition: the JSON to send in its place, at once. */
+  readonly correct?: (refusal: FreshetError, inDoubt: boolean) => string | undefined;
+}
 
 /** What came of all attempts at an item. */
 export interface Attempts<Reply> {
   last: Reply | FreshetError;
   /** Whether some attempt may have changed the stream. */
   inDoubt: boolean;
-  /** For a create or a look-up, the last deletion of the name that its last attempt knew of. */
-  lastDeletion?: string;
 }
 
-interface LookedUp {
+export interface CallOptions {
+  /** The node to try first. */
+  owner?: string;
+  signal?: AbortSignal;
+}
+
+export interface LookedUp {
   last_deletion: string;
 }
 
-/** The kinds of result, other than `error`, that a node gives an item. */
-const REPLY_KINDS = ["created", "found", "appended", "read", "deleted", "looked_up"];
+/** The items and the bytes at which a call is full. Several small calls use more of a node's cores. */
+export const CALL_ITEMS = 1024;
+export const CALL_BYTES = 1 << 20;
+
+/** The item that tells a name's last deletion. Unless it is for a creation, the stream must exist. */
+export function lookUp(stream: string, forCreation: boolean): Item {
+  const json = `{"look_up":{"stream":${JSON.stringify(stream)}${forCreation ? ',"create":true' : ""}}}`;
+  return { stream, effect: "none", json };
+}
 
 /**
  * Sends items, and returns what came of them, in order. Items for one stream must be
  * appends of one producer, whose counters keep them in order through retries.
+ *
+ * A node rejects a whole call for one record's size or name. Then each stream gets a call of its own.
  */
 export async function sendBatch<Reply>(
   cluster: Cluster,
-  items: Item[],
-  effect: Effect,
-  signal?: AbortSignal,
+  items: readonly Item[],
+  options: CallOptions,
 ): Promise<Attempts<Reply>[]> {
-  const results: Attempts<Reply>[] = [];
-  const backoff = cluster.backoff();
-  let open = items.map((item, index) => ({ item, index, lastDeletion: NO_DELETION }));
-  let needsPause;
-  do {
-    const body = `[${open.map(({ item, lastDeletion }) => encode(item, lastDeletion)).join(",")}]`;
-    const turn = cluster.urlTurn;
-    const outcomes = await attempt<Reply>(cluster, backoff, body, open.length, signal);
-    needsPause = false;
-    open = open.filter((entry, place) => {
-      const { item, index, lastDeletion } = entry;
-      const last = outcomes[place]!;
-      cluster.moveOnAfter(last, turn);
-      const isChange = effect !== "none" && (typeof item === "string" || "create" in item);
-      const inDoubt = results[index]?.inDoubt || (isChange && hasCode(last, "unknown"));
-      const lookedUp = (last as Partial<LookedUp>).last_deletion;
-      results[index] = { last, inDoubt, lastDeletion: lookedUp ?? lastDeletion };
-      const later = typeof item === "string" ? undefined : laterDeletion(last, lastDeletion);
-      if (later) {
-        entry.lastDeletion = later;
-        // This is the result if the call's patience runs out.
-        results[index].last = new FreshetError({ code: "unavailable", message: `${last}` });
-        return true;
-      }
-      const isRetried = isTransient(last) && !(inDoubt && effect === "destructive");
-      needsPause ||= isRetried;
-      return isRetried;
-    });
-  } while (
-    open.length > 0 &&
-    (needsPause ? await backoff.pause(signal) : backoff.allowsCorrection())
-  );
-  if (!results.some(({ last }) => isTransient(last))) backoff.succeed();
+  cluster.router.noteCall();
+  const results = items.map((): Attempts<Reply> => ({ last: undefined!, inDoubt: false }));
+  await sendWithRetries(cluster, items, results, [...items.keys()], options);
+  const rejected = new Map<string, number[]>();
+  results.forEach(({ last }, place) => {
+    if (!(last instanceof FreshetError && hasCode(last, "invalid", "forbidden"))) return;
+    const { stream } = items[place]!;
+    rejected.set(stream, [...(rejected.get(stream) ?? []), place]);
+  });
+  if (rejected.size > 1) {
+    const sendApart = (open: number[]) => sendWithRetries(cluster, items, results, open, options);
+    await Promise.all(Array.from(rejected.values(), sendApart));
+  }
   return results;
 }
 
-/** Sends one item, and throws if it fails. */
-export async function sendItem<Reply>(
+/** Sends the items at the places in `open`, and notes each attempt in `results`. */
+async function sendWithRetries<Reply>(
   cluster: Cluster,
-  item: object,
-  effect: Effect,
-  signal?: AbortSignal,
-): Promise<Reply> {
-  const sent = "create" in item ? (item as Item) : JSON.stringify(item);
-  const [attempts] = await sendBatch<Reply>(cluster, [sent], effect, signal);
-  const { last, inDoubt } = attempts!;
-  if (last instanceof FreshetError) throw inDoubt ? afterDoubt(last) : last;
-  return last;
-}
-
-/**
- * Closes, trims or deletes the stream that has the name now. That is looked up first, so that a copy of
- * the request harms no later stream: a browser sends one by itself if its connection breaks.
- */
-export async function sendDestructive(
-  cluster: Cluster,
-  kind: "close" | "trim" | "delete",
-  fields: { stream: string; before?: Position },
+  items: readonly Item[],
+  results: Attempts<Reply>[],
+  open: number[],
+  options: CallOptions,
 ): Promise<void> {
-  try {
-    const { last_deletion } = await sendItem<LookedUp>(
-      cluster,
-      { look_up: { stream: fields.stream } },
-      "none",
-    );
-    await sendItem(cluster, { [kind]: { ...fields, last_deletion } }, "destructive");
-  } catch (error) {
-    throw hasCode(error, "deleted_since") ? streamDeleted() : error;
+  const backoff = cluster.backoff();
+  let hasGivenUp = false;
+  while (open.length > 0) {
+    const route = cluster.router.route(options.owner);
+    const body = `[${open.map((place) => items[place]!.json).join(",")}]`;
+    const request = {
+      method: "POST",
+      path: "/v1/batch",
+      body,
+      route,
+      signal: options.signal,
+    } as const;
+    const outcomes = await attempt<Reply>(cluster, request, backoff, open.length);
+    let needsPause = false;
+    open = open.filter((place, nth) => {
+      const item = items[place]!;
+      const result = results[place]!;
+      const last = (result.last = outcomes[nth]!);
+      if (!(last instanceof FreshetError)) return false;
+      cluster.router.moveOnAfter(last, route);
+      result.inDoubt ||= item.effect !== "none" && last.code === "unknown";
+      const corrected = item.correct?.(last, result.inDoubt);
+      if (corrected && corrected !== item.json) {
+        item.json = corrected;
+        // This is the result if the call's patience runs out.
+        result.last = new FreshetError({ code: "unavailable", message: `${last}` });
+        return true;
+      }
+      if (!isTransient(last)) return false;
+      const isRetried = !(result.inDoubt && item.effect === "destructive");
+      needsPause ||= isRetried;
+      hasGivenUp ||= !isRetried;
+      return isRetried;
+    });
+    if (open.length === 0) break;
+    if (!(needsPause ? await backoff.pause(options.signal) : backoff.allowsCorrection())) return;
   }
-}
-
-function encode(item: Item, lastDeletion: string): string {
-  if (typeof item === "string") return item;
-  if ("look_up" in item) return JSON.stringify(item);
-  return JSON.stringify({ create: { ...item.create, last_deletion: lastDeletion } });
+  if (!hasGivenUp) backoff.succeed();
 }
 
 async function attempt<Reply>(
   cluster: Cluster,
+  request: NodeRequest,
   backoff: Backoff,
-  body: string,
   count: number,
-  signal?: AbortSignal,
 ): Promise<(Reply | FreshetError)[]> {
   try {
-    const results = await cluster.call(
-      { method: "POST", path: "/v1/batch", body, signal },
-      backoff,
-    );
+    const results = await cluster.call(request, backoff);
     if (!Array.isArray(results) || results.length !== count) throw foreignAnswer();
-    return results.map((result) => {
-      if (result?.error?.code) return new FreshetError(result.error as ErrorFields);
-      const kind = REPLY_KINDS.find((each) => result?.[each]);
-      return kind ? result[kind] : foreignAnswer();
+    return results.map((it) => {
+      if (it?.error?.code) return new FreshetError(it.error as ErrorFields);
+      const change = it?.appended ?? it?.created ?? it?.deleted ?? it?.claimed;
+      return change ?? it?.looked_up ?? it?.read ?? it?.found ?? foreignAnswer();
     });
   } catch (error) {
     if (error instanceof FreshetError) return Array(count).fill(error);

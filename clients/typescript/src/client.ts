@@ -1,23 +1,29 @@
 // The client: the calls on one stream, listing, and the way to producers, tails and feeds.
 
-import { sendDestructive, sendItem } from "./batch.js";
+import { Claim } from "./claim.js";
 import { type ClientOptions, Cluster, LAST_DELETION_HEADER, NO_DELETION } from "./cluster.js";
 import { Dispatchers, type ProducerOptions } from "./dispatcher.js";
-import { hasCode } from "./error.js";
+import { erase, type Erased, erasePrefix } from "./erasure.js";
+import { type FreshetError, hasCode } from "./error.js";
+import { Executor } from "./executor.js";
 import { type Change, feed, type FeedOptions } from "./feed.js";
+import type { Description, ListedStream, StreamInfo } from "./info.js";
+import * as operations from "./operations.js";
+import type { AppendResult, AtomicAppendOptions, Operation } from "./operations.js";
 import { checkOptions } from "./options.js";
 import { Producer } from "./producer.js";
+import { page, type PageRange, read, type ReadRange, type RecordPage } from "./read.js";
 import {
-  encodeSettings,
   offsetAt,
   type Position,
+  type SettingsChange,
   streamPath,
   type StreamRecord,
   type StreamSettings,
 } from "./records.js";
 import { endsWorkWithItsRequest } from "./runtime.js";
 import { SharedTail } from "./shared-tail.js";
-import { read, type ReadOptions, tail, type TailOptions, type TailSource } from "./tail.js";
+import { type ReadOptions, tail, type TailOptions, type TailSource } from "./tail.js";
 import {
   type BatchOptions,
   groupStatus,
@@ -28,47 +34,38 @@ import {
   type WorkOptions,
 } from "./worker.js";
 
-export interface ListedStream {
-  name: string;
-  contentType: string;
-  /** The number of the oldest record that is kept. */
-  first: number;
-  /** The number that the next record will get. */
-  next: number;
-  closed: boolean;
-  /** The size of all records that have been appended, even if they are trimmed. Not from `create`. */
-  bytes?: number;
-  /** The time of a client's latest write or trim, in ms since 1970. Not from `create`. */
-  changedMs?: number;
-}
+/** The items of `Freshet.batch`. Each is like the method of its name, and `read` is like `page`. */
+export type BatchItem =
+  | { append: { stream: string; records: readonly unknown[] } & AtomicAppendOptions }
+  | { create: { stream: string } & StreamSettings }
+  | { configure: { stream: string } & SettingsChange }
+  | { read: { stream: string } & PageRange }
+  | { info: { stream: string } }
+  | { close: { stream: string } }
+  | { trim: { stream: string; before: Position } }
+  | { delete: { stream: string } };
 
-export interface StreamInfo extends ListedStream, Omit<StreamSettings, "contentType"> {
-  /** Differs between two streams that had the same name. */
-  id: string;
-  /** The stream's end, as a position to save. */
-  nextOffset: string;
-}
-
-/** A stream as a node describes it. */
-interface Description extends Omit<ListedStream, "contentType" | "changedMs"> {
-  id: string;
-  next_offset: string;
-  content_type: string;
-  changed_ms?: number;
-  ttl?: number;
-  expires_at?: string;
-  retention?: number;
-}
+export type BatchResult<Item> =
+  | FreshetError
+  | (Item extends { append: object }
+      ? AppendResult
+      : Item extends { read: object }
+        ? RecordPage
+        : Item extends { create: object } | { configure: object } | { info: object }
+          ? StreamInfo
+          : undefined);
 
 /** A client for one cluster. It holds no connection of its own, so there is nothing to close. */
 export class Freshet {
   readonly #cluster: Cluster;
+  readonly #executor: Executor;
   readonly #dispatchers: Dispatchers;
   readonly #sharedTail: SharedTail;
 
   constructor(options: ClientOptions) {
     checkOptions("Freshet", options);
     this.#cluster = new Cluster(options);
+    this.#executor = new Executor(this.#cluster);
     this.#dispatchers = new Dispatchers(this.#cluster);
     this.#sharedTail = new SharedTail(this.#cluster);
   }
@@ -81,8 +78,13 @@ export class Freshet {
   /** Creates a stream. It is no error if the stream exists with the same settings. */
   async create(stream: string, settings: StreamSettings = {}): Promise<StreamInfo> {
     checkOptions("create", settings);
-    const item = { create: { stream, ...encodeSettings(settings) } };
-    return toInfo(stream, await sendItem(this.#cluster, item, "idempotent"));
+    return this.#executor.one(operations.create(stream, settings));
+  }
+
+  /** Changes a stream's expiry or retention. It needs the right to trim, and for an expiry also to delete. */
+  async configure(stream: string, change: SettingsChange): Promise<StreamInfo> {
+    checkOptions("configure", change);
+    return this.#executor.one(operations.configure(stream, change));
   }
 
   /**
@@ -99,11 +101,16 @@ export class Freshet {
     if (before !== undefined) {
       headers["stream-fork-offset"] = typeof before === "string" ? before : offsetAt(before);
     }
-    await this.#cluster.callWithRetries({ method: "PUT", path: streamPath(stream), headers });
+    await this.#cluster.callWithRetries({
+      method: "PUT",
+      path: streamPath(stream),
+      headers,
+      effect: "idempotent",
+    });
   }
 
   async info(stream: string): Promise<StreamInfo> {
-    return toInfo(stream, await sendItem(this.#cluster, { inspect: { stream } }, "none"));
+    return this.#executor.one(operations.info(stream));
   }
 
   /** Yields the streams whose names begin with `prefix`, in the order of their names. */
@@ -132,10 +139,74 @@ export class Freshet {
     return new Producer(this.#dispatchers.get(options), this);
   }
 
-  /** Yields a stream's records, and ends when it has caught up. */
-  read<T = unknown>(stream: string, options: ReadOptions = {}): AsyncGenerator<StreamRecord<T>> {
+  /**
+   * Stores records together or not at all, and once, however often it has to try. With `ifNext` it stores
+   * them only if the stream ends there. For many records without a condition, a producer is far cheaper.
+   */
+  async append<T = unknown>(
+    stream: string,
+    records: readonly T[],
+    options: AtomicAppendOptions = {},
+  ): Promise<AppendResult> {
+    checkOptions("append", options);
+    return this.#executor.one(new operations.AtomicAppend(stream, records, options));
+  }
+
+  /**
+   * Makes the caller the stream's one writer: from now on, the appends of every earlier claim are refused.
+   * Appends that are made without a claim are not. With `create`, a stream that is missing is made first.
+   */
+  async claim<T = unknown>(stream: string, options: ProducerOptions = {}): Promise<Claim<T>> {
+    checkOptions("claim", options);
+    const { create, lingerMs, maxInFlight, slowCallMs, bufferBytes } = options;
+    const [info, opening] = await this.#executor
+      .one(operations.claim(stream))
+      .catch(async (error) => {
+        if (!create || !hasCode(error, "not_found")) throw error;
+        // A stream that a rival has just made with other settings will do.
+        await this.#executor.all([operations.create(stream, options)]).then(([made]) => {
+          if (made instanceof Error && !hasCode(made, "exists")) throw made;
+        });
+        return this.#executor.one(operations.claim(stream));
+      });
+    const { contentType } = info;
+    const dispatcher = this.#dispatchers.get({
+      contentType,
+      lingerMs,
+      maxInFlight,
+      slowCallMs,
+      bufferBytes,
+    });
+    const producer = new Producer<T>(dispatcher, this, dispatcher.claimedQueue(stream, opening));
+    return new Claim(info, opening.epoch, producer);
+  }
+
+  /**
+   * Does many items in few calls, and resolves to each one's result or its `FreshetError`, in order. Nothing
+   * is atomic. One stream's items are done in order, and none is sent behind a change that ends `unknown`.
+   */
+  async batch<const Items extends readonly BatchItem[]>(
+    items: Items,
+  ): Promise<{ -readonly [Place in keyof Items]: BatchResult<Items[Place]> }> {
+    return this.#executor.all(Array.from(items, toOperation)) as never;
+  }
+
+  /** Yields the records of a range, newest first if `backwards`. By default it ends when it has caught up. */
+  read<T = unknown>(
+    stream: string,
+    options: ReadRange & ReadOptions = {},
+  ): AsyncGenerator<StreamRecord<T>> {
     checkOptions("read", options);
     return read(this.#cluster, stream, options);
+  }
+
+  /** Reads one page of a range, in one request: its oldest part, or its newest if `backwards`. */
+  async page<T = unknown>(
+    stream: string,
+    options: PageRange & ReadOptions = {},
+  ): Promise<RecordPage<T>> {
+    checkOptions("page", options);
+    return this.#executor.one(page<T>(stream, options), options.signal);
   }
 
   /**
@@ -203,36 +274,62 @@ export class Freshet {
 
   /** Ends a stream for good. Records that a producer has not yet stored are refused. */
   async close(stream: string): Promise<void> {
-    await sendDestructive(this.#cluster, "close", { stream });
+    await this.#executor.one(operations.close(stream));
   }
 
   /** Drops the records `before` a position. */
   async trim(stream: string, { before }: { before: Position }): Promise<void> {
-    await sendDestructive(this.#cluster, "trim", { stream, before });
+    await this.#executor.one(operations.trim(stream, before));
   }
 
   /** Deletes a stream. It is no error if there is none. */
   async delete(stream: string): Promise<void> {
-    await sendDestructive(this.#cluster, "delete", { stream }).catch((error) => {
-      if (!hasCode(error, "not_found", "gone")) throw error;
-    });
+    await this.#executor.one(operations.remove(stream));
+  }
+
+  /** Deletes a stream together with its forks, and theirs, whatever their names. */
+  erase(stream: string): Promise<Erased> {
+    return erase(this.#cluster, stream);
+  }
+
+  /** Erases every stream under a prefix of whole segments, such as `users/42/`. Stop their writers first. */
+  erasePrefix(prefix: string): Promise<Erased> {
+    return erasePrefix(this.#cluster, prefix);
   }
 }
 
-function toInfo(name: string, description: Description): StreamInfo {
-  const { id, first, next, closed, expires_at: expiresAt } = description;
-  return {
-    name,
-    id,
-    first,
-    next,
-    nextOffset: description.next_offset,
-    closed,
-    bytes: description.bytes,
-    changedMs: description.changed_ms,
-    contentType: description.content_type,
-    ttlSeconds: description.ttl,
-    expiresAt: expiresAt === undefined ? undefined : new Date(expiresAt),
-    retentionSeconds: description.retention,
+function toOperation(item: BatchItem): Operation {
+  const [kind, ...others] = Object.keys(item);
+  const { stream, ...fields } = (Object.values(item)[0] ?? {}) as {
+    stream: string;
+    records: unknown[];
+    before: Position;
   };
+  const checked = (taker: Parameters<typeof checkOptions>[0], options: object = fields) => {
+    checkOptions(taker, options);
+    return options;
+  };
+  switch (others.length === 0 && kind) {
+    case "append": {
+      const { records, ...options } = fields;
+      return new operations.AtomicAppend(stream, records, checked("append", options));
+    }
+    case "create":
+      return operations.create(stream, checked("create"));
+    case "configure":
+      return operations.configure(stream, checked("configure"));
+    case "read":
+      return page(stream, checked("a batch's read"));
+    case "trim":
+      checked("trim");
+      return operations.trim(stream, fields.before);
+    case "info":
+    case "close":
+    case "delete":
+      checked("this item");
+      return operations[kind === "delete" ? "remove" : (kind as "info" | "close")](stream);
+  }
+  throw new TypeError(
+    "give each item one of append, create, configure, read, info, close, trim and delete",
+  );
 }

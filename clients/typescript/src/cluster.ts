@@ -1,4 +1,4 @@
-// Requests to a cluster: the choice of URL, the token, timeouts, and what a failure means.
+// Requests to a cluster: the token, timeouts, and what a failure means.
 
 import {
   afterDoubt,
@@ -10,18 +10,36 @@ import {
 } from "./error.js";
 import { parseExactly } from "./json.js";
 import { Backoff, RetryBudget } from "./retry.js";
+import { type Route, Router } from "./router.js";
 import { endsWorkWithItsRequest } from "./runtime.js";
-import { DEFAULT_PATIENCE_MS, RESPONSE_TIMEOUT_MS, sleep, startTimer } from "./timing.js";
+import {
+  DEFAULT_PATIENCE_MS,
+  MAP_TIMEOUT_MS,
+  RESPONSE_TIMEOUT_MS,
+  sleep,
+  startTimer,
+} from "./timing.js";
 
 export interface ClientOptions {
-  /** A load balancer, or some nodes. The client stays with one until a request to it fails. */
+  /** A load balancer, or some nodes. A call goes to its stream's owner, if that is one of them. */
   url: string | readonly string[];
+  /**
+   * Further nodes that may get calls and the token if the cluster names them as owners, such as
+   * `http://10.0.1.*:4437`. A `*` stands for one part of a name or an address, or for a port.
+   */
+  trustedNodes?: readonly string[];
   /** A token, or a function that gets one. It is called again whenever a node refuses the last. */
   token?: string | (() => string | Promise<string>);
   /** How long a call or a broken tail is retried: 60 s by default, and for ever with `Infinity`. */
   patienceMs?: number;
   fetch?: typeof fetch;
 }
+
+/**
+ * What a request or an item does, which decides its fate when an attempt's outcome is unknown. One that is
+ * `destructive`, such as a deletion, is not sent again, since the name may be a later stream's by then.
+ */
+export type Effect = "none" | "idempotent" | "destructive";
 
 export interface NodeRequest {
   method: "GET" | "POST" | "PUT";
@@ -30,6 +48,10 @@ export interface NodeRequest {
   /** JSON text. */
   body?: string;
   signal?: AbortSignal;
+  /** For `callWithRetries`: `none` by default. */
+  effect?: Effect;
+  /** By default, the node that the client stays with. */
+  route?: Route;
   /** For a call that must be quick: it has this timeout, and does not wait its turn behind others. */
   urgentMs?: number;
   /** Takes the headers of a successful response. */
@@ -61,6 +83,7 @@ const CODES_BY_STATUS: Record<number, ErrorCode> = {
   408: "unavailable",
   409: "exists",
   410: "unavailable",
+  421: "unavailable",
   429: "overloaded",
 };
 /** The statuses that mean more with a node's `Freshet-Outcome: refused`. */
@@ -73,38 +96,25 @@ const REFUSALS_BY_STATUS: Record<number, ErrorCode> = {
 
 export class Cluster {
   readonly #options: ClientOptions;
-  readonly #urls: string[];
+  readonly router: Router;
   readonly #budget = new RetryBudget();
   readonly #waitingCalls = new Set<() => void>();
   #calls = 0;
-  #urlTurn = 0;
   #token: Promise<string | undefined> | undefined;
 
   constructor(options: ClientOptions) {
     this.#options = options;
-    this.#urls = [options.url].flat().map((url) => new URL(url).href.replace(/\/$/, ""));
-    if (this.#urls.length === 0) throw new TypeError("give at least one URL");
+    const getMap = (route: Route) =>
+      this.call({ method: "GET", path: "/v1/map", route, urgentMs: MAP_TIMEOUT_MS });
+    this.router = new Router([options.url].flat(), [options.trustedNodes ?? []].flat(), getMap);
     if (typeof options.token === "string") checkToken(options.token);
-  }
-
-  /** How often the client has moved on to its next URL. */
-  get urlTurn(): number {
-    return this.#urlTurn;
-  }
-
-  /**
-   * Moves on to the next URL if a request of this `turn` had an outcome that another node may not give.
-   * After `overloaded` the client stays, since any other node would only relay to this one.
-   */
-  moveOnAfter(outcome: unknown, turn: number): void {
-    if (hasCode(outcome, "unavailable", "unknown") && this.#urlTurn === turn) this.#urlTurn++;
   }
 
   backoff(): Backoff {
     return new Backoff(this.#budget, this.#options.patienceMs ?? DEFAULT_PATIENCE_MS);
   }
 
-  /** Makes a request that is safe to repeat, and repeats it after transient failures. */
+  /** Makes a request, and repeats it after transient failures, as far as its effect allows. */
   async callWithRetries<Reply>(request: NodeRequest): Promise<Reply> {
     const backoff = this.backoff();
     let inDoubt = false;
@@ -122,8 +132,9 @@ export class Cluster {
           const refusal = new FreshetError({ code: "unavailable", message: `${error}` });
           throw inDoubt ? afterDoubt(refusal) : refusal;
         }
-        inDoubt ||= request.method === "PUT" && hasCode(error, "unknown");
-        if (isTransient(error) && (await backoff.pause(request.signal))) continue;
+        inDoubt ||= (request.effect ?? "none") !== "none" && hasCode(error, "unknown");
+        const isSafe = !(inDoubt && request.effect === "destructive");
+        if (isSafe && isTransient(error) && (await backoff.pause(request.signal))) continue;
         throw inDoubt && error instanceof FreshetError ? afterDoubt(error) : error;
       }
     }
@@ -212,9 +223,10 @@ export class Cluster {
 
   async *#exchange(request: NodeRequest, token: string | undefined): AsyncGenerator<string> {
     const { method, path, body, signal } = request;
-    const turn = this.#urlTurn;
-    const url = this.#urls[turn % this.#urls.length];
+    const route = request.route ?? this.router.route();
+    const { url } = route;
     const headers = new Headers(request.headers);
+    if (route.cluster) headers.set("freshet-cluster", route.cluster);
     headers.set("prefer", `wait=${RESPONSE_TIMEOUT_MS / 1000}`);
     if (token) headers.set("authorization", `Bearer ${token}`);
     if (body) headers.set("content-type", "application/json");
@@ -223,12 +235,20 @@ export class Cluster {
     const controller = new AbortController();
     const abort = () => controller.abort();
     signal?.addEventListener("abort", abort);
+    const stopWatching = this.router.watch(route, abort);
     // The timer runs only while the node is awaited, so a slow reader is not taken for a dead node.
     const inTime = <T>(step: Promise<T>) =>
       step.finally(startTimer(abort, request.urgentMs ?? RESPONSE_TIMEOUT_MS));
     try {
       const send = this.#options.fetch ?? fetch;
-      const init = { method, headers, body, signal: controller.signal };
+      // A redirect could lead to an address that the user has not configured.
+      const init = {
+        method,
+        headers,
+        body,
+        signal: controller.signal,
+        redirect: "manual",
+      } as const;
       const response = await inTime(send(url + path, init));
       if (!response.ok) throw rejection(response, await inTime(response.text()));
       // The answer to a PUT has no body by which to tell that it is a node's.
@@ -244,10 +264,11 @@ export class Cluster {
     } catch (cause) {
       signal?.throwIfAborted();
       const error = cause instanceof FreshetError ? cause : noAnswer(`${url}`, cause);
-      this.moveOnAfter(error, turn);
+      this.router.moveOnAfter(error, route);
       throw error;
     } finally {
       signal?.removeEventListener("abort", abort);
+      stopWatching();
       abort();
     }
   }

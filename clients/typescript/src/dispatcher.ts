@@ -4,13 +4,37 @@
 // stay in their streams' queues until a call has room. So the longer a node takes, the more streams
 // share a call and the more records share an append.
 
-import { type Attempts, type Item, sendBatch } from "./batch.js";
+import {
+  type Attempts,
+  CALL_BYTES,
+  CALL_ITEMS,
+  type Item,
+  type LookedUp,
+  lookUp,
+  sendBatch,
+} from "./batch.js";
 import type { Cluster } from "./cluster.js";
-import { FreshetError, hasCode } from "./error.js";
-import { checkName, encodeSettings, type StreamSettings } from "./records.js";
-import { endsWorkWithItsRequest } from "./runtime.js";
-import { type Append, type Appended, type QueuedRecord, StreamQueue } from "./stream-queue.js";
-import { DEFAULT_LINGER_MS, DEFAULT_SLOW_CALL_MS } from "./timing.js";
+import { FreshetError } from "./error.js";
+import { isOverdue, type Lane, Lanes } from "./lanes.js";
+import { Openings } from "./openings.js";
+import {
+  appendFields,
+  checkName,
+  isJsonType,
+  joinRecords,
+  randomId,
+  type StreamSettings,
+} from "./records.js";
+import { endsWorkWithItsRequest, resendsRequests } from "./runtime.js";
+import {
+  type Append,
+  type Appended,
+  type ClaimedOpening,
+  type QueueContext,
+  type QueuedRecord,
+  StreamQueue,
+} from "./stream-queue.js";
+import { DEFAULT_LINGER_MS, DEFAULT_SLOW_CALL_MS, SMALL_CALL_EVERY_MS } from "./timing.js";
 
 /** The settings other than `contentType` are for the streams that the producer creates. */
 export interface ProducerOptions extends StreamSettings {
@@ -25,13 +49,16 @@ export interface ProducerOptions extends StreamSettings {
   maxInFlight?: number;
   /** A call that takes longer halves the calls in flight: 500 ms by default. */
   slowCallMs?: number;
-  /** How much may be unacknowledged before `ready` waits: 64 MiB by default. */
+  /**
+   * How much may be unacknowledged before `ready` waits: 64 MiB by default. As much again may hold
+   * the names of the streams that were written lately.
+   */
   bufferBytes?: number;
 }
 
-/** The items and the bytes at which a call is full. Several small calls use more of a node's cores. */
-const CALL_ITEMS = 1024;
-const CALL_BYTES = 1 << 20;
+/** The items or the bytes from which a call is worth its cost, and so is not rationed. */
+const LARGE_CALL_ITEMS = 128;
+const LARGE_CALL_BYTES = 64 << 10;
 /** The narrowest window. With a second call in flight, a node has work while one awaits the store. */
 const MIN_WINDOW = 2;
 /** The memory charged for a queued record besides its body. */
@@ -39,11 +66,15 @@ const RECORD_OVERHEAD_BYTES = 1024;
 /** How many sets of options a client keeps a dispatcher for. Each may have its own `expiresAt`. */
 const KEPT_DISPATCHERS = 16;
 
-interface CallItem {
-  queue: StreamQueue;
-  /** The stream's creation or look-up has none. */
-  append?: Append;
-  item: Item;
+interface CallItem extends Item {
+  readonly queue: StreamQueue;
+  /** A look-up has none. */
+  readonly append: Append | undefined;
+}
+
+interface Call {
+  readonly items: CallItem[];
+  bytes: number;
 }
 
 /** A client's dispatchers. Producers with the same options get the same one. */
@@ -69,27 +100,34 @@ export class Dispatchers {
 export class Dispatcher {
   readonly isJson: boolean;
   readonly #cluster: Cluster;
-  readonly #options: ProducerOptions;
+  readonly #context: QueueContext;
+  /** The JSON of an append's content type, without and with the settings for a new stream. */
+  readonly #fields: { plain: string; creating: string };
+  readonly #lingerMs: number;
+  readonly #slowCallMs: number;
   /** Drawn at first use: serverless runtimes refuse random numbers at start-up, or copy that state. */
   #id: string | undefined;
   readonly #queues = new Map<string, StreamQueue>();
-  /** The queues that may have something to send, in the order of their turns. */
-  readonly #due = new Set<StreamQueue>();
+  readonly #lanes: Lanes;
   readonly #waitingForRoom: (() => void)[] = [];
   readonly #maxWindow: number;
   #window: number;
   #callsInFlight = 0;
   #freeBytes: number;
-  #lastEpoch = 0;
-  #isLingering = false;
+  #hasTimer = false;
 
   constructor(cluster: Cluster, options: ProducerOptions) {
     this.#cluster = cluster;
-    this.#options = options;
-    this.isJson = /^application\/json\s*(;|$)/i.test(options.contentType ?? "application/json");
+    this.isJson = isJsonType(options.contentType);
+    this.#fields = { plain: appendFields(options, false), creating: appendFields(options, true) };
+    this.#lingerMs = options.lingerMs ?? DEFAULT_LINGER_MS;
+    this.#slowCallMs = options.slowCallMs ?? DEFAULT_SLOW_CALL_MS;
+    this.#lanes = new Lanes(this.#lingerMs);
     this.#maxWindow = Math.max(options.maxInFlight ?? 32, 1);
     this.#window = this.#maxWindow;
     this.#freeBytes = Math.max(options.bufferBytes ?? 64 << 20, 1);
+    const openings = resendsRequests() ? undefined : new Openings(this.#freeBytes);
+    this.#context = { creates: Boolean(options.create), openings, lastEpoch: 0 };
   }
 
   get isFull(): boolean {
@@ -100,129 +138,125 @@ export class Dispatcher {
     while (this.isFull) await new Promise<void>((go) => this.#waitingForRoom.push(go));
   }
 
-  /** Queues a record behind the earlier ones of its stream, even if the buffer is full. */
-  enqueue(stream: string, record: QueuedRecord): void {
-    const queue = this.#queueOf(stream);
-    const { bytes, settle } = record;
-    this.#freeBytes -= bytes + RECORD_OVERHEAD_BYTES;
-    record.settle = (result) => {
-      this.#freeBytes += bytes + RECORD_OVERHEAD_BYTES;
-      settle(result);
-    };
-    queue.push(record);
-    this.#due.add(queue);
-    if (!this.#isLingering) {
-      this.#isLingering = true;
-      setTimeout(() => {
-        this.#isLingering = false;
-        this.#fillWindow();
-      }, this.#options.lingerMs ?? DEFAULT_LINGER_MS);
-    }
+  /** The queue of a claim, which its holder keeps for as long as it writes. */
+  claimedQueue(stream: string, claim: ClaimedOpening): StreamQueue {
+    return new StreamQueue(stream, this.#context, claim);
   }
 
-  #queueOf(stream: string): StreamQueue {
+  /** The queue that all producers share for a stream. A record must be given to it at once. */
+  sharedQueue(stream: string): StreamQueue {
     let queue = this.#queues.get(stream);
     if (!queue) {
-      checkName(stream);
-      queue = new StreamQueue(stream, ++this.#lastEpoch);
+      if (!this.#hasTimer) this.#context.openings?.age(performance.now());
+      queue = new StreamQueue(stream, this.#context);
+      if (queue.lastDeletion === undefined) checkName(stream);
       this.#queues.set(stream, queue);
     }
     return queue;
   }
 
+  /** Queues a record even if the buffer is full. Once it is settled, it must be given to `release`. */
+  enqueue(queue: StreamQueue, record: QueuedRecord): void {
+    this.#freeBytes -= record.bytes + RECORD_OVERHEAD_BYTES;
+    queue.push(record);
+    this.#review(queue);
+    this.#fillWindowAfter(this.#lingerMs);
+  }
+
+  release(record: QueuedRecord): void {
+    this.#freeBytes += record.bytes + RECORD_OVERHEAD_BYTES;
+  }
+
+  /** Puts a queue in its owner's lane if it has something to send, and drops it if it is empty. */
+  #review(queue: StreamQueue): void {
+    if (queue.isEmpty) {
+      if (this.#queues.get(queue.stream) === queue) this.#queues.delete(queue.stream);
+    } else if (!queue.isInLane && queue.hasSomethingToSend) {
+      queue.isInLane = true;
+      this.#lanes.add(queue, this.#cluster.router.ownerOf(queue.stream));
+    }
+  }
+
+  #fillWindowAfter(delayMs: number): void {
+    if (this.#hasTimer) return;
+    this.#hasTimer = true;
+    setTimeout(() => {
+      this.#hasTimer = false;
+      this.#fillWindow();
+    }, delayMs);
+  }
+
   #fillWindow(): void {
     while (this.#callsInFlight < this.#window) {
-      const items = this.#nextCall();
-      if (items.length === 0) return;
-      void this.#send(items);
+      const now = performance.now();
+      const [lane, ...others] = this.#lanes.ready(this.#window);
+      if (!lane) return;
+      const callsLeft = Math.min(this.#lanes.spareCalls(now), this.#window - this.#callsInFlight);
+      if (callsLeft < 1) return this.#fillWindowAfter(SMALL_CALL_EVERY_MS);
+      const call: Call = { items: [], bytes: 0 };
+      this.#fillCall(call, lane, now);
+      if (call.items.length === 0) continue;
+      if (call.items.length < LARGE_CALL_ITEMS && call.bytes < LARGE_CALL_BYTES) {
+        this.#lanes.chargeSmallCall();
+        for (const other of callsLeft === 1 ? others : []) {
+          if (isOverdue(other, now)) this.#fillCall(call, other, now);
+        }
+      }
+      void this.#send(lane, call.items);
     }
   }
 
-  /** Takes an append from each stream in turn, until they make a full call. */
-  #nextCall(): CallItem[] {
-    const items: CallItem[] = [];
-    let bytes = 0;
-    for (const queue of this.#due) {
-      if (items.length === CALL_ITEMS || bytes >= CALL_BYTES) break;
-      this.#due.delete(queue);
-      const next = this.#nextItem(queue);
-      if (!next) continue;
-      this.#due.add(queue);
-      items.push(next);
-      bytes += typeof next.item === "string" ? next.item.length : queue.stream.length;
+  /** Takes an item from each of the lane's streams in turn, until the call is full. */
+  #fillCall(call: Call, lane: Lane, now: number): void {
+    lane.waitsSince = now;
+    for (const queue of lane.due) {
+      if (call.items.length === CALL_ITEMS || call.bytes >= CALL_BYTES) break;
+      lane.due.delete(queue);
+      if (queue.hasSomethingToSend) {
+        const item = this.#nextItem(queue);
+        call.items.push(item);
+        call.bytes += item.json.length;
+      }
+      queue.isInLane = queue.hasSomethingToSend;
+      if (queue.isInLane) lane.due.add(queue);
     }
-    return items;
   }
 
-  #nextItem(queue: StreamQueue): CallItem | undefined {
-    if (queue.beginOpening()) {
-      const { stream } = queue;
-      const create = { stream, ...encodeSettings(this.#options) };
-      const mayCreate = this.#options.create && !queue.continuesSequence;
-      return { queue, item: mayCreate ? { create } : { look_up: { stream } } };
+  #nextItem(queue: StreamQueue): CallItem {
+    const { stream } = queue;
+    if (queue.beginLookUp()) {
+      const { effect, json } = lookUp(stream, this.#context.creates);
+      return { stream, effect, json, queue, append: undefined };
     }
     const append = queue.nextAppend();
-    return append && { queue, append, item: this.#encodeAppend(queue, append) };
+    const id = queue.claim?.id ?? (this.#id ??= randomId());
+    const json =
+      `{"append":{"stream":${JSON.stringify(stream)},${joinRecords(append.records, this.isJson)}` +
+      `,"producer":{"id":"${id}","epoch":${queue.epoch},"seq":${append.counter}}` +
+      `,"last_deletion":"${queue.lastDeletion}"${this.#fields[queue.creates ? "creating" : "plain"]}}}`;
+    return { stream, effect: "idempotent", json, queue, append };
   }
 
-  #encodeAppend(queue: StreamQueue, { counter, records }: Append): string {
-    const { stream, epoch, lastDeletion: last_deletion } = queue;
-    const content_type = this.#options.contentType;
-    this.#id ??= btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(15))));
-    const producer = { id: this.#id, epoch, seq: counter };
-    const fields = JSON.stringify({ stream, producer, content_type, last_deletion });
-    const bodies = records.map((record) => record.json).join(",");
-    const headers = records.some((record) => record.headersJson)
-      ? `"headers":[${records.map((record) => record.headersJson ?? "null").join(",")}],`
-      : "";
-    return `{"append":{"${this.isJson ? "records" : "base64"}":[${bodies}],${headers}${fields.slice(1)}}`;
-  }
-
-  /** A node rejects a whole call for one record's size or name. Then each stream gets a call of its own. */
-  async #sendApartIfRejected(items: CallItem[]): Promise<Attempts<Appended>[]> {
-    const send = (places: number[]) =>
-      sendBatch<Appended>(
-        this.#cluster,
-        places.map((place) => items[place]!.item),
-        "idempotent",
-      );
-    const results = await send([...items.keys()]);
-    const rejected = new Map<StreamQueue, number[]>();
-    items.forEach(({ queue }, place) => {
-      if (!hasCode(results[place]!.last, "invalid", "forbidden")) return;
-      rejected.set(queue, [...(rejected.get(queue) ?? []), place]);
-    });
-    if (rejected.size < 2) return results;
-    const sendAgain = async (places: number[]) => {
-      const again = await send(places);
-      places.forEach((place, nth) => {
-        const inDoubt = results[place]!.inDoubt || again[nth]!.inDoubt;
-        results[place] = { ...again[nth]!, inDoubt };
-      });
-    };
-    await Promise.all([...rejected.values()].map(sendAgain));
-    return results;
-  }
-
-  async #send(items: CallItem[]): Promise<void> {
+  async #send(lane: Lane, items: CallItem[]): Promise<void> {
     this.#callsInFlight++;
+    lane.callsInFlight++;
     const sentAt = performance.now();
-    const results = await this.#sendApartIfRejected(items).catch((cause) => {
+    const results = await sendBatch(this.#cluster, items, { owner: lane.owner }).catch((cause) => {
       const error = new FreshetError({ code: "unknown", message: `${cause}` }, { cause });
       return items.map(() => ({ last: error, inDoubt: true }));
     });
     items.forEach(({ queue, append }, place) => {
-      if (append) queue.finish(append, results[place]!);
-      else queue.finishOpening(results[place]!);
-      if (!queue.isEmpty) this.#due.add(queue);
-      else if (this.#queues.get(queue.stream) === queue) this.#queues.delete(queue.stream);
+      if (append) queue.finish(append, results[place] as Attempts<Appended>);
+      else queue.finishLookUp(results[place] as Attempts<LookedUp>);
+      this.#review(queue);
     });
 
     // The window follows the latency by additive increase and multiplicative decrease, as TCP's does.
-    const wasSlow = performance.now() - sentAt > (this.#options.slowCallMs ?? DEFAULT_SLOW_CALL_MS);
+    const wasSlow = performance.now() - sentAt > this.#slowCallMs;
     const window = wasSlow ? Math.floor(this.#window / 2) : this.#window + 1;
     this.#window = Math.min(Math.max(window, MIN_WINDOW), this.#maxWindow);
     this.#callsInFlight--;
+    lane.callsInFlight--;
     this.#fillWindow();
     for (const go of this.#waitingForRoom.splice(0)) go();
   }

@@ -8,6 +8,8 @@ export type ErrorCode =
   | "deleted_since"
   | "closed"
   | "wrong_content_type"
+  | "not_next"
+  | "no_retention"
   | "stale_producer"
   | "epoch_starts_late"
   | "producer_gap"
@@ -33,6 +35,7 @@ export interface ErrorFields {
   message: string;
   first?: number;
   next?: number;
+  epoch?: number;
   last_deletion?: string;
 }
 
@@ -42,16 +45,22 @@ export class FreshetError extends Error {
   readonly code: ErrorCode;
   /** For `trimmed`, the oldest record that is kept. For `lost`, the first that is lost. */
   readonly first: number | undefined;
-  /** For `closed` and `beyond_tail`, the stream's end. For `lost`, the first record after the loss. */
+  /** For `closed`, `not_next` and `beyond_tail`, the stream's end. For `lost`, the first record after it. */
   readonly next: number | undefined;
+  /** For `stale_producer`, the epoch of the claim that has taken over. */
+  readonly epoch: number | undefined;
   /** For `deleted_since`, which the client deals with by itself. */
   readonly lastDeletion: string | undefined;
 
-  constructor({ code, message, first, next, last_deletion }: ErrorFields, options?: ErrorOptions) {
+  constructor(
+    { code, message, first, next, epoch, last_deletion }: ErrorFields,
+    options?: ErrorOptions,
+  ) {
     super(message, options);
     this.code = code;
     this.first = first;
     this.next = next;
+    this.epoch = epoch;
     this.lastDeletion = last_deletion;
   }
 }
@@ -73,6 +82,12 @@ export function afterDoubt(error: FreshetError): FreshetError {
   if (error.code === "unknown") return error;
   const message = `the change may have been stored; its last retry failed: ${error.message}`;
   return new FreshetError({ code: "unknown", message }, { cause: error });
+}
+
+/** The error for a value that could not be encoded. */
+export function asInvalid(cause: unknown): FreshetError {
+  if (cause instanceof FreshetError) return cause;
+  return new FreshetError({ code: "invalid", message: `${cause}` }, { cause });
 }
 
 /** The error for a success that did not come from a node, but from a proxy or another server. */

@@ -1,16 +1,26 @@
 // Refuses options that would be dropped in silence, since plain JavaScript has no compiler to do so.
 
-const SETTINGS = ["contentType", "ttlSeconds", "expiresAt", "retentionSeconds"];
+const LIFE = ["ttlSeconds", "expiresAt", "retentionSeconds", "keepLast"];
+const SETTINGS = ["contentType", ...LIFE];
+const PRODUCER = [...SETTINGS, "create", "lingerMs", "maxInFlight", "slowCallMs", "bufferBytes"];
 const START = ["from", "last", "since"];
+const RANGE = [...START, "before", "until", "limit", "backwards"];
 const CHANGES = ["from", "records", "onDeletionsForgotten", "signal"];
 const GROUP = [...CHANGES, "group", "worker", "leaseSeconds"];
 
 const KNOWN_OPTIONS = {
-  Freshet: ["url", "token", "patienceMs", "fetch"],
+  Freshet: ["url", "trustedNodes", "token", "patienceMs", "fetch"],
   create: SETTINGS,
   fork: ["source", "before"],
-  producer: [...SETTINGS, "create", "lingerMs", "maxInFlight", "slowCallMs", "bufferBytes"],
-  read: [...START, "signal"],
+  configure: LIFE,
+  producer: PRODUCER,
+  claim: PRODUCER,
+  append: [...SETTINGS, "create", "ifNext", "trim", "close", "headers"],
+  trim: ["before"],
+  read: [...RANGE, "signal"],
+  page: [...RANGE, "maxBytes", "signal"],
+  "a batch's read": [...RANGE, "maxBytes"],
+  "this item": ["stream"],
   tail: [...START, "signal", "onEnd"],
   follow: [...START, "signal"],
   "a tail's stream": [...START, "stream"],

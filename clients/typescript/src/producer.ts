@@ -4,9 +4,9 @@
 
 import type { Freshet } from "./client.js";
 import type { Dispatcher } from "./dispatcher.js";
-import { FreshetError, hasCode } from "./error.js";
+import { asInvalid, FreshetError, hasCode } from "./error.js";
 import { encodeRecord, type RecordHeaders, withWholeCharacters } from "./records.js";
-import type { RecordSequence } from "./stream-queue.js";
+import type { RecordSequence, StreamQueue } from "./stream-queue.js";
 
 export interface AppendOptions {
   headers?: RecordHeaders;
@@ -17,18 +17,28 @@ export interface AppendOptions {
 /** A producer that has failed in this many streams halts in all, which bounds its memory. */
 const MAX_HALTED_STREAMS = 100_000;
 
+/** The records between two flushes. */
+interface Cohort {
+  unsettled: number;
+  onSettled?: () => void;
+}
+
 export class Producer<T = unknown> {
   /** @internal */
   readonly client: Freshet;
   readonly #dispatcher: Dispatcher;
-  readonly #unsettled = new Set<Promise<number>>();
+  readonly #claimed: StreamQueue | undefined;
+  #cohort: Cohort | undefined;
+  /** Resolves once the records before the latest flush are settled. */
+  #flushed: Promise<unknown> | undefined;
   /** The first failure in each stream that has had one. */
   readonly #halted = new Map<string, FreshetError>();
   /** The error that stands for all failed records: the first, unless a later one may be stored. */
   #failure: FreshetError | undefined;
 
   /** Use `Freshet.producer` instead. */
-  constructor(dispatcher: Dispatcher, client: Freshet) {
+  constructor(dispatcher: Dispatcher, client: Freshet, claimed?: StreamQueue) {
+    this.#claimed = claimed;
     this.client = client;
     this.#dispatcher = dispatcher;
   }
@@ -37,8 +47,12 @@ export class Producer<T = unknown> {
    * Queues a record behind the earlier ones of its stream, and resolves to its number once it is
    * durable. If a record fails, so do all of this producer's later records for that stream.
    */
-  async append(stream: string, value: T, options: AppendOptions = {}): Promise<number> {
-    return this.#enqueue(stream, value, options);
+  append(stream: string, value: T, options: AppendOptions = {}): Promise<number> {
+    try {
+      return this.#enqueue(stream, value, options);
+    } catch (error) {
+      return Promise.reject(error);
+    }
   }
 
   /**
@@ -72,32 +86,41 @@ export class Producer<T = unknown> {
 
   /** Waits until this producer's records so far are settled. It rejects if any has ever failed. */
   async flush(): Promise<void> {
-    await Promise.allSettled(this.#unsettled);
+    const cohort = this.#cohort;
+    if (cohort && cohort.unsettled > 0) {
+      const settled = new Promise<void>((resolve) => (cohort.onSettled = resolve));
+      this.#flushed = Promise.all([this.#flushed, settled]).then(() => {});
+      this.#cohort = undefined;
+    }
+    await this.#flushed;
     if (this.#failure) throw this.#failure;
   }
 
   /** Queues a record, or throws. A failure is noted at once, before any later record can be queued. */
   #enqueue(stream: string, value: unknown, { headers, sequence }: AppendOptions): Promise<number> {
-    if (!sequence?.standsAlone) this.#checkNotHalted(stream);
-    let settle!: (result: number | FreshetError) => void;
-    const stored = new Promise<number>((resolve, reject) => {
-      settle = (result) => {
-        this.#unsettled.delete(stored);
-        if (typeof result === "number") resolve(result);
-        else reject(this.#noteFailure(stream, sequence, result));
-      };
-    });
-    this.#unsettled.add(stored);
+    if (this.#failure && !sequence?.standsAlone) this.#checkNotHalted(stream);
+    const dispatcher = this.#dispatcher;
+    let encoded, queue;
     try {
-      const { json, headersJson, bytes } = encodeRecord(value, this.#dispatcher.isJson, headers);
-      this.#dispatcher.enqueue(stream, { json, headersJson, bytes, sequence, settle });
+      encoded = encodeRecord(value, dispatcher.isJson, headers);
+      queue = this.#claimed ?? dispatcher.sharedQueue(stream);
     } catch (cause) {
       // The caller of `append` sees this only as a rejection, by when it may have appended more.
-      this.#unsettled.delete(stored);
-      const invalid = new FreshetError({ code: "invalid", message: `${cause}` }, { cause });
-      throw this.#noteFailure(stream, sequence, cause instanceof FreshetError ? cause : invalid);
+      throw this.#noteFailure(stream, sequence, asInvalid(cause));
     }
-    return stored;
+    const { json, headersJson, bytes } = encoded;
+    const cohort = (this.#cohort ??= { unsettled: 0 });
+    cohort.unsettled++;
+    return new Promise((resolve, reject) => {
+      const settle = (result: number | FreshetError) => {
+        dispatcher.release(record);
+        if (typeof result === "number") resolve(result);
+        else reject(this.#noteFailure(stream, sequence, result));
+        if (--cohort.unsettled === 0) cohort.onSettled?.();
+      };
+      const record = { json, headersJson, bytes, sequence, settle };
+      dispatcher.enqueue(queue, record);
+    });
   }
 
   #checkNotHalted(stream: string): void {

@@ -3,7 +3,7 @@
 import { FreshetError } from "./error.js";
 import { stringifyExactly } from "./json.js";
 
-/** What is fixed when a stream is created. */
+/** What a stream is created with. All but the content type can be changed later. */
 export interface StreamSettings {
   /** `application/json` by default. */
   contentType?: string;
@@ -12,7 +12,14 @@ export interface StreamSettings {
   expiresAt?: Date;
   /** Each record is trimmed once it is this old. */
   retentionSeconds?: number;
+  /** The retention spares this many of the newest records, whatever their age. */
+  keepLast?: number;
 }
+
+/** The settings to change. Those that are `null` are removed, and those that are absent stay. */
+export type SettingsChange = {
+  [Name in Exclude<keyof StreamSettings, "contentType">]?: StreamSettings[Name] | null;
+};
 
 export interface StreamRecord<T = unknown> {
   stream: string;
@@ -50,6 +57,8 @@ export interface PageRecords {
 export interface Page extends PageRecords {
   id: string;
   next: number;
+  /** Only if the read has a bound, a limit or a direction. */
+  more?: boolean;
   up_to_date: boolean;
   closed: boolean;
 }
@@ -92,13 +101,45 @@ export function streamPath(name: string): string {
   return `/v1/stream/${name.split("/").map(encodeURIComponent).join("/")}`;
 }
 
-export function encodeSettings(settings: StreamSettings): object {
+export function encodeSettings(settings: SettingsChange & { contentType?: string }): object {
   return {
     content_type: settings.contentType,
     ttl: settings.ttlSeconds,
     expires_at: settings.expiresAt,
     retention: settings.retentionSeconds,
+    keep_last: settings.keepLast,
   };
+}
+
+export function isJsonType(contentType = "application/json"): boolean {
+  return /^application\/json\s*(;|$)/i.test(contentType);
+}
+
+/** The JSON of an append's content type, and of the settings if it `creates`, with a comma before each. */
+export function appendFields(settings: StreamSettings, creates: boolean): string {
+  const fields = creates
+    ? { create: true, ...encodeSettings(settings) }
+    : { content_type: settings.contentType };
+  const json = JSON.stringify(fields).slice(1, -1);
+  return json && `,${json}`;
+}
+
+/** The JSON of an append's records, and of their headers if any has some. */
+export function joinRecords(records: readonly EncodedRecord[], isJson: boolean): string {
+  let values = "";
+  let hasHeaders = false;
+  for (const { json, headersJson } of records) {
+    values = values ? `${values},${json}` : json;
+    hasHeaders ||= headersJson !== undefined;
+  }
+  const field = `"${isJson ? "records" : "base64"}":[${values}]`;
+  if (!hasHeaders) return field;
+  return `${field},"headers":[${records.map((it) => it.headersJson ?? "null").join(",")}]`;
+}
+
+/** An ID for a producer. */
+export function randomId(): string {
+  return btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(15))));
 }
 
 /** Encodes a record, or throws if a node would refuse it. */
@@ -173,6 +214,11 @@ function checkSize(bytes: number, maxBytes: number): number {
 /** The offset of a record's number in the stream of `known`, or else in whichever has the name. */
 export function offsetAt(seq: number, known?: string): string {
   return `${seq}`.padStart(OFFSET_DIGITS, "0") + (known?.slice(OFFSET_DIGITS) ?? ANY_STREAM);
+}
+
+/** The number of the record at a position. */
+export function seqAt(position: Position): number {
+  return typeof position === "string" ? Number(position.slice(0, OFFSET_DIGITS)) : position;
 }
 
 export function decodeRecords<T>(stream: string, page: PageRecords): StreamRecord<T>[] {

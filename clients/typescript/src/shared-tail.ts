@@ -6,8 +6,9 @@
 
 import type { Cluster } from "./cluster.js";
 import { hasCode } from "./error.js";
+import { readPages } from "./read.js";
 import { offsetAt, type Page, type StreamRecord } from "./records.js";
-import { type ReadOptions, readPages, tail } from "./tail.js";
+import { type ReadOptions, tail } from "./tail.js";
 import { TAIL_REMOVAL_DELAY_MS, TAIL_REOPEN_PAUSE_MS } from "./timing.js";
 
 /** The most records that wait for one follower. */

@@ -1,10 +1,14 @@
 // One stream's unsettled records in a producer: what may be sent next, and what each result means.
 //
 // A queue lasts only while it has records, and each gets a producer epoch above all before it. So
-// counters start at 0 every time, and a producer keeps nothing about a stream that is idle.
+// counters start at 0 every time, and a producer needs nothing about a stream that is idle.
+//
+// Every append names the last deletion of its stream's name, which is the queue's *opening*. So no copy
+// of it reaches a later stream, or brings an erased one back. The opening is looked up, or remembered.
 
-import type { Attempts } from "./batch.js";
+import type { Attempts, LookedUp } from "./batch.js";
 import { afterDoubt, FreshetError, hasCode, streamDeleted, streamReplaced } from "./error.js";
+import type { Openings } from "./openings.js";
 import type { EncodedRecord } from "./records.js";
 
 /** The most appends in flight to a stream, which remembers the record numbers of this many. */
@@ -12,10 +16,12 @@ const MAX_APPENDS = 32;
 /** The size and the count of records at which an append is full. */
 const APPEND_BYTES = 256 << 10;
 const APPEND_RECORDS = 10_000;
+/** The most look-ups for one queue, whose name may be deleted again and again. */
+const MAX_LOOK_UPS = 2;
 
 /** Records that are for one stream, and for no later one of its name. */
 export interface RecordSequence {
-  /** The name's last deletion before that stream. The first record learns it from its queue. */
+  /** The opening of that stream, which the sequence learns once its queue has stored a record there. */
   lastDeletion?: string;
   /** The first failure, after which the sequence takes no more records. */
   failure?: FreshetError;
@@ -24,7 +30,7 @@ export interface RecordSequence {
 }
 
 export interface QueuedRecord extends EncodedRecord {
-  sequence?: RecordSequence;
+  readonly sequence: RecordSequence | undefined;
   /** Takes the record's number, or its failure. */
   settle(result: number | FreshetError): void;
 }
@@ -32,7 +38,7 @@ export interface QueuedRecord extends EncodedRecord {
 /** An append that has a counter. Its records never change, since the stream deduplicates by counter. */
 export interface Append {
   readonly counter: number;
-  readonly records: QueuedRecord[];
+  records: QueuedRecord[];
   /**
    * `overtook` means that it was refused for arriving before its predecessor. A failure takes effect
    * only once it is the oldest, since an earlier append may yet succeed.
@@ -49,84 +55,102 @@ export interface Appended {
   first: number | null;
 }
 
-export class StreamQueue {
-  /** The name's last deletion at the opening. Appends carry it, so none reaches a later stream. */
-  lastDeletion: string | undefined;
-  /** The records that are not yet part of an append. */
-  readonly #records: QueuedRecord[] = [];
-  /** The appends from the oldest that is not settled. */
-  readonly #appends: Append[] = [];
-  #nextCounter = 0;
-  /**
-   * How far the stream's creation or look-up has got. No record is sent before that has told the name's
-   * last deletion: a retry could put it in a later stream, or bring an erased one back.
-   */
-  #opening: "due" | "sent" | "done" = "due";
+/** What the queues of one dispatcher share. */
+export interface QueueContext {
+  /** Whether the producer creates streams. */
+  readonly creates: boolean;
+  /** Absent where a refusal does not prove that nothing was stored, so that no queue may open again. */
+  readonly openings: Openings | undefined;
+  lastEpoch: number;
+}
 
-  constructor(
-    readonly stream: string,
-    readonly epoch: number,
-  ) {}
+/** What the holder of a claim appends with. The server has assigned it, so it never changes. */
+export interface ClaimedOpening {
+  id: string;
+  epoch: number;
+  lastDeletion: string;
+}
+
+export class StreamQueue {
+  readonly stream: string;
+  readonly claim: ClaimedOpening | undefined;
+  epoch: number;
+  lastDeletion: string | undefined;
+  /** Whether the dispatcher has the queue in a lane. */
+  isInLane = false;
+  readonly #context: QueueContext;
+  /** The records that are not yet part of an append. */
+  #records: QueuedRecord[] = [];
+  /** The appends from the oldest that is not settled. */
+  #appends: Append[] = [];
+  #nextCounter = 0;
+  #lookUps = 0;
+  /** How far the opening has got. It is `confirmed` once an append with it has been acknowledged. */
+  #opening: "due" | "sent" | "looked up" | "remembered" | "confirmed";
+
+  constructor(stream: string, context: QueueContext, claim?: ClaimedOpening) {
+    this.stream = stream;
+    this.claim = claim;
+    this.#context = context;
+    this.epoch = claim?.epoch ?? ++context.lastEpoch;
+    this.lastDeletion = claim?.lastDeletion ?? context.openings?.recall(stream);
+    this.#opening = claim ? "confirmed" : this.lastDeletion === undefined ? "due" : "remembered";
+  }
 
   get isEmpty(): boolean {
     return this.#records.length === 0 && this.#appends.length === 0;
   }
 
-  /** Whether the first record is of a sequence that has its stream already, and so must create none. */
-  get continuesSequence(): boolean {
-    return this.#records[0]?.sequence?.lastDeletion !== undefined;
+  /** Whether an append that is sent now is to create the stream, if there is none. */
+  get creates(): boolean {
+    return this.#opening === "looked up" && this.#context.creates;
   }
 
-  /** Queues a record, or fails it if the opening has found a later stream than its sequence's. */
+  get hasSomethingToSend(): boolean {
+    if (this.lastDeletion === undefined) return this.#opening === "due" && !this.isEmpty;
+    return this.#appends.some(isDue) || this.#mayJoinRecords;
+  }
+
+  /** Queues a record, or fails it if its sequence's stream has been deleted. */
   push(record: QueuedRecord): void {
     const { sequence } = record;
-    if (sequence && this.#opening === "done") {
-      sequence.lastDeletion ??= this.lastDeletion;
-      if (sequence.lastDeletion !== this.lastDeletion) return record.settle(streamDeleted());
+    if (sequence && this.lastDeletion !== undefined) {
+      if (this.#opening === "confirmed") sequence.lastDeletion ??= this.lastDeletion;
+      if (isLater(this.lastDeletion, sequence.lastDeletion)) return record.settle(streamDeleted());
     }
     this.#records.push(record);
   }
 
-  /** Whether the stream's creation or look-up is to be sent now. An empty queue must create none. */
-  beginOpening(): boolean {
-    const isDue = this.#opening === "due" && !this.isEmpty;
-    if (isDue) this.#opening = "sent";
-    return isDue;
+  /** Whether the look-up is what is to be sent now. */
+  beginLookUp(): boolean {
+    if (this.#opening !== "due") return false;
+    this.#opening = "sent";
+    this.#lookUps++;
+    return true;
   }
 
-  /** Takes the result of the creation or look-up. A stream that exists with other settings will do. */
-  finishOpening({ last, inDoubt, lastDeletion }: Attempts<unknown>): void {
-    if (this.continuesSequence && hasCode(last, "not_found", "gone")) {
-      // The other records may yet create the stream.
-      this.#opening = "due";
-      for (const record of this.#records.splice(0)) {
-        if (record.sequence?.lastDeletion === undefined) this.push(record);
-        else record.settle(last);
-      }
-    } else if (last instanceof FreshetError && last.code !== "exists") {
-      this.#failAll(last, inDoubt);
-    } else {
-      this.#opening = "done";
-      this.lastDeletion = lastDeletion;
-      for (const record of this.#records.splice(0)) this.push(record);
-    }
+  finishLookUp({ last }: Attempts<LookedUp>): void {
+    if (last instanceof FreshetError) return this.#failAll(last, false);
+    this.#opening = "looked up";
+    this.lastDeletion = last.last_deletion;
+    for (const record of this.#drain()) this.push(record);
   }
 
-  /** The append that is to be sent now, if any may be. */
-  nextAppend(): Append | undefined {
-    if (this.#opening !== "done") return;
-    const append = this.#appends.find(({ state }) => state === "due") ?? this.#joinRecords();
-    if (append) {
-      append.state = "sent";
-      append.wasOldest = append === this.#appends[0];
-    }
+  /** The append that is to be sent now, given that the queue has something to send. */
+  nextAppend(): Append {
+    const append = this.#appends.find(isDue) ?? this.#joinRecords();
+    append.state = "sent";
+    append.wasOldest = append === this.#appends[0];
     return append;
   }
 
+  get #mayJoinRecords(): boolean {
+    const hasRoom = this.#records.length > 0 && this.#appends.length < MAX_APPENDS;
+    return hasRoom && this.#appends.every(isUnimpeded);
+  }
+
   /** Makes a new append of as many waiting records as fit. A larger record goes alone. */
-  #joinRecords(): Append | undefined {
-    const isImpeded = this.#appends.some(({ state }) => state !== "sent" && state !== "stored");
-    if (this.#records.length === 0 || this.#appends.length >= MAX_APPENDS || isImpeded) return;
+  #joinRecords(): Append {
     let count = 0;
     let bytes = 0;
     for (const record of this.#records) {
@@ -134,10 +158,9 @@ export class StreamQueue {
       if (count > 0 && (bytes > APPEND_BYTES || count === APPEND_RECORDS)) break;
       count++;
     }
-    const records = this.#records.splice(0, count);
     const append: Append = {
       counter: this.#nextCounter++,
-      records,
+      records: this.#records.splice(0, count),
       state: "due",
       wasOldest: false,
       inDoubt: false,
@@ -150,36 +173,90 @@ export class StreamQueue {
   finish(append: Append, { last: result, inDoubt }: Attempts<Appended>): void {
     if (!this.#appends.includes(append)) return;
     append.inDoubt ||= inDoubt;
-    if (hasCode(result, "deleted_since")) {
-      append.state = streamDeleted();
-    } else if (result instanceof FreshetError) {
-      const isGap = hasCode(result, "producer_gap", "epoch_starts_late");
+    if (result instanceof FreshetError) {
+      const isGap = result.code === "producer_gap" || result.code === "epoch_starts_late";
       // Only a later stream of the same name can have forgotten what was acknowledged.
-      append.state = isGap ? (append.wasOldest ? streamReplaced() : "overtook") : result;
+      if (isGap) append.state = append.wasOldest ? streamReplaced() : "overtook";
+      else append.state = result.code === "deleted_since" ? streamDeleted() : result;
     } else if (result.first === null) {
       append.state = new FreshetError({ code: "unknown", message: "the record's number is lost" });
     } else {
-      const first = result.first;
+      this.#confirmOpening();
+      let seq = result.first;
+      for (const record of append.records) record.settle(seq++);
       append.state = "stored";
-      append.records.splice(0).forEach((record, place) => record.settle(first + place));
+      append.records = [];
     }
 
     while (this.#appends[0]?.state === "stored") this.#appends.shift();
-    const oldest = this.#appends[0]?.state;
-    if (oldest === "overtook") {
+    const oldest = this.#appends[0];
+    if (oldest?.state === "overtook") {
       // Any behind one that is in flight could overtake again, and hold their whole call up for 2 s.
       for (const later of this.#appends) {
         if (later.state === "sent") break;
         if (later.state === "overtook") later.state = "due";
       }
-    } else if (oldest instanceof FreshetError) {
-      this.#failAll(oldest, this.#appends[0]!.inDoubt);
+    } else if (oldest?.state instanceof FreshetError) {
+      this.#context.openings?.forget(this.stream);
+      if (this.#mayOpenAgain(oldest)) this.#openAgain();
+      else this.#failAll(oldest.state, oldest.inDoubt);
     }
+  }
+
+  #confirmOpening(): void {
+    if (this.#opening === "confirmed") return;
+    if (this.#opening === "looked up") {
+      this.#context.openings?.remember(this.stream, this.lastDeletion!);
+    }
+    this.#opening = "confirmed";
+    const pin = ({ sequence }: QueuedRecord) => {
+      if (sequence) sequence.lastDeletion ??= this.lastDeletion;
+    };
+    for (const { records } of this.#appends) records.forEach(pin);
+    this.#records.forEach(pin);
+  }
+
+  /**
+   * Whether the opening was out of date before any record could have been stored with it. The oldest
+   * append is then the first of its epoch, without which a stream stores no later one.
+   */
+  #mayOpenAgain(oldest: Append): boolean {
+    const mayBeOutdated = this.#opening === "remembered" || this.creates;
+    const isAllowed = this.#context.openings !== undefined && this.#lookUps < MAX_LOOK_UPS;
+    return mayBeOutdated && isAllowed && !oldest.inDoubt && hasCode(oldest.state, "not_found");
+  }
+
+  /** Starts afresh under a new epoch, in which the stream refuses the appends that are still in flight. */
+  #openAgain(): void {
+    this.#records = this.#drain();
+    this.epoch = ++this.#context.lastEpoch;
+    this.#nextCounter = 0;
+    this.lastDeletion = undefined;
+    this.#opening = "due";
   }
 
   #failAll(error: FreshetError, inDoubt: boolean): void {
     const failure = inDoubt ? afterDoubt(error) : error;
-    const sent = this.#appends.splice(0).flatMap(({ records }) => records);
-    for (const record of sent.concat(this.#records.splice(0))) record.settle(failure);
+    for (const record of this.#drain()) record.settle(failure);
   }
+
+  /** Removes every record that is not settled. */
+  #drain(): QueuedRecord[] {
+    const unsent = this.#records;
+    this.#records = [];
+    if (this.#appends.length === 0) return unsent;
+    const sent = this.#appends.splice(0).flatMap(({ records }) => records);
+    return sent.concat(unsent);
+  }
+}
+
+const isDue = ({ state }: Append): boolean => state === "due";
+const isUnimpeded = ({ state }: Append): boolean => state === "sent" || state === "stored";
+
+/** Compares two logical times, which are an epoch and a batch's number with a dot between. */
+function isLater(time: string, other: string | undefined): boolean {
+  if (other === undefined || time === other) return false;
+  const [epoch, batch] = time.split(".").map(BigInt);
+  const [otherEpoch, otherBatch] = other.split(".").map(BigInt);
+  return epoch === otherEpoch ? batch! > otherBatch! : epoch! > otherEpoch!;
 }

@@ -1,6 +1,5 @@
-// Reads and tails, which resume at each stream's position after a failure.
+// Tails, which resume at each stream's position after a failure.
 
-import { sendItem } from "./batch.js";
 import { type Cluster, type NodeRequest, parseJson } from "./cluster.js";
 import { type ErrorFields, FreshetError, isTransient, streamReplaced } from "./error.js";
 import { decodeRecords, type Page, type Position, type StreamRecord } from "./records.js";
@@ -70,30 +69,6 @@ class Cursor {
   }
 }
 
-export async function* read<T>(
-  cluster: Cluster,
-  stream: string,
-  options: ReadOptions,
-): AsyncGenerator<StreamRecord<T>> {
-  for await (const { records } of readPages<T>(cluster, stream, options)) yield* records;
-}
-
-/** Yields each page of a read with its records. There is always at least one. */
-export async function* readPages<T>(
-  cluster: Cluster,
-  stream: string,
-  options: ReadOptions,
-): AsyncGenerator<{ page: Page; records: StreamRecord<T>[] }> {
-  const cursor = new Cursor(stream, options);
-  for (;;) {
-    const item = { read: cursor.position };
-    const page = cursor.advance(await sendItem<Page>(cluster, item, "none", options.signal));
-    if (page instanceof FreshetError) throw page;
-    yield { page, records: cursor.records<T>(page) };
-    if (page.up_to_date) return;
-  }
-}
-
 export async function* tail<T>(
   cluster: Cluster,
   sources: readonly TailSource[],
@@ -157,8 +132,8 @@ export async function* resumingLines<Line extends { error?: ErrorFields }>(
 ): AsyncGenerator<Line> {
   let backoff: Backoff | undefined;
   for (;;) {
-    const attempt = request();
-    const turn = cluster.urlTurn;
+    const route = cluster.router.route();
+    const attempt = { ...request(), route };
     try {
       for await (const text of splitLines(cluster.open(attempt))) {
         attempt.signal?.throwIfAborted();
@@ -173,7 +148,7 @@ export async function* resumingLines<Line extends { error?: ErrorFields }>(
       }
       throw new FreshetError({ code: "unavailable", message: "the node ended its response" });
     } catch (error) {
-      cluster.moveOnAfter(error, turn);
+      cluster.router.moveOnAfter(error, route);
       backoff ??= cluster.backoff();
       if (!isTransient(error) || !(await backoff.pause(attempt.signal))) throw error;
     }

@@ -4,6 +4,16 @@
 export const DEFAULT_PATIENCE_MS = 60_000;
 /** How long a record waits for others to share its call. It is small beside a write to the bucket. */
 export const DEFAULT_LINGER_MS = 5;
+/** How often a busy producer makes a call that has few items, unless it lingers for less. */
+export const SMALL_CALL_EVERY_MS = DEFAULT_LINGER_MS;
+/** How long a busy producer's record waits for a call to its owner, before it takes one to any node. */
+export const LONGEST_TURN_MS = 4 * SMALL_CALL_EVERY_MS;
+/** A producer remembers an idle stream's opening for between one and two of these. */
+export const OPENINGS_GENERATION_MS = 600_000;
+/** How often a client that is in use fetches the map, and tries the owners that it has not reached. */
+export const REFRESH_MAP_EVERY_MS = 5000;
+/** The timeout for the map. It is also how often a slow call checks that its node still is an owner. */
+export const MAP_TIMEOUT_MS = 1000;
 /** The latency beyond which a call shows a backlog. It is well above an append's usual latency. */
 export const DEFAULT_SLOW_CALL_MS = 500;
 /**

@@ -125,7 +125,7 @@ const cases = {
     const names = range(2500).map((number) => `many/${1000 + number}`);
     const producer = client.producer({ create: true });
     await Promise.all(names.map((name) => producer.append(name, name)));
-    // Three calls create the streams, and three append.
+    // Three calls look the names up, and three append.
     assert.equal(requests.length, 6);
 
     const unseen = new Set(names);
@@ -223,10 +223,11 @@ const cases = {
   },
 
   async "appendAll brings no stream back if a value comes during its look-up"({ client, connect }) {
+    let isDeleted = false;
     let isLookingUp = false;
     let isQueued = false;
     const holding = async (url, init) => {
-      if (isLookUp(init)) await until(() => (isLookingUp = true) && isQueued);
+      if (isDeleted && isLookUp(init)) await until(() => (isLookingUp = true) && isQueued);
       return fetch(url, init);
     };
     const producer = connect({ fetch: holding }).producer({ create: true, maxInFlight: 1 });
@@ -234,6 +235,7 @@ const cases = {
       yield "old";
       await producer.flush();
       await client.delete("emptied/a");
+      isDeleted = true;
       yield "old";
       await until(() => isLookingUp);
       yield "old";
@@ -474,7 +476,7 @@ const cases = {
     const append = (number) => client.producer({ create: true }).append("handles", number);
     assert.deepEqual(await Promise.all(range(1000).map(append)), range(1000));
     await append(1000);
-    assert.equal(requests.length, 4);
+    assert.equal(requests.length, 3);
     assert.equal(new Set(requests.join().match(/"id":"[^"]+"/g)).size, 1);
   },
 
@@ -704,8 +706,12 @@ const cases = {
     }
   },
 
-  async "a producer that creates puts no deleted record in a later stream"({ client, plan }) {
-    const produce = () => client.producer({ create: true }).append("late/reused", "secret");
+  async "a producer that creates puts no deleted record in a later stream"({
+    client,
+    connect,
+    plan,
+  }) {
+    const produce = () => connect().producer({ create: true }).append("late/reused", "secret");
     // The producer creates the first stream, and finds the second.
     for (const _ of range(2)) {
       const copies = await copiesOfRequests(plan, produce);
@@ -874,8 +880,16 @@ test("TypeScript", { timeout: 180_000 }, async (t) => {
           (signal = init.signal) => fetch(url, { ...init, signal }),
         );
       };
-      const defaults = { url: cluster.urls, token: cluster.token(), fetch: faultyFetch };
-      const connect = (options) => new Freshet({ ...defaults, ...options });
+      const defaults = { url: cluster.urls, token: cluster.token() };
+      // The map is fetched in the background, so it must neither take a fault nor be counted.
+      const sparingTheMap = (other) => (url, init) =>
+        (url.endsWith("/v1/map") ? fetch : other)(url, init);
+      const connect = (options) =>
+        new Freshet({
+          ...defaults,
+          ...options,
+          fetch: sparingTheMap(options?.fetch ?? faultyFetch),
+        });
       return check({ cluster, connect, client: connect(), plan, requests });
     });
   for (const each of Object.entries(cases)) await run(each);

@@ -14,7 +14,7 @@ test("a misspelt option, NaN and an invalid date are refused before any request"
     [() => client.create("a", { expiresAt: new Date("soon") }), /expiresAt is Invalid Date/],
     [() => client.fork("a", { source: "b", at: 1 }), /no option at/],
     [() => client.producer({ create: true, retention: 5 }), /no option retention/],
-    [() => client.read("a", { limit: 1 }), /no option limit/],
+    [() => client.read("a", { count: 1 }), /no option count/],
     [() => client.tail("a", { since: new Date("then") }), /since is Invalid Date/],
     [() => client.tail([{ stream: "a", from: NaN }]), /from is NaN/],
     [() => client.feed("", { position: "now" }), /no option position/],

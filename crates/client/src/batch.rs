@@ -30,8 +30,6 @@ pub struct ItemAttempts {
     pub last: Result<Answer, Error>,
     /// Whether some attempt may have changed the stream.
     pub in_doubt: bool,
-    /// The condition of the last attempt, or the result of a look-up.
-    pub last_deletion: Option<LogicalTime>,
 }
 
 impl ItemAttempts {
@@ -217,9 +215,6 @@ impl<'a> BatchEntry<'a> {
 
     fn answer(&mut self, outcome: Outcome) {
         let in_doubt = matches!(outcome, Err(Refusal::Unknown));
-        if let Ok(Answer::LookedUp { last_deletion }) = outcome {
-            self.last_deletion = Some(last_deletion);
-        }
         let may_be_in_deleted_stream = self.in_doubt && is_stamped_append(&self.item.op);
         match outcome {
             Err(Refusal::DeletedSince { .. }) if self.is_pinned || may_be_in_deleted_stream => {
@@ -245,8 +240,9 @@ impl<'a> BatchEntry<'a> {
         self.open = harmless && result.as_ref().is_err_and(Error::is_transient);
         self.result = result;
         self.is_corrected = false;
-        // The stream that the earlier attempt created may have been erased since.
+        // The stream that the earlier attempt created may have been erased since. A pinned item is refused then.
         if self.in_doubt
+            && !self.is_pinned
             && matches!(self.item.op, Op::Append(Append { or_create: Some(_), .. }))
             && let Op::Append(append) = &mut self.item.to_mut().op
         {
@@ -256,11 +252,7 @@ impl<'a> BatchEntry<'a> {
     }
 
     fn finish(self) -> ItemAttempts {
-        ItemAttempts {
-            last: self.result,
-            in_doubt: self.in_doubt,
-            last_deletion: self.last_deletion,
-        }
+        ItemAttempts { last: self.result, in_doubt: self.in_doubt }
     }
 }
 

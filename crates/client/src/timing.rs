@@ -9,6 +9,9 @@ pub const DEFAULT_LINGER: Duration = Duration::from_millis(5);
 /// The default of [`crate::ProducerConfig::slow_call`]. It is well above an append's usual latency.
 pub const DEFAULT_SLOW_CALL: Duration = Duration::from_millis(500);
 
+/// A producer remembers an idle stream's opening for between one and two of these.
+pub const OPENINGS_GENERATION: Duration = Duration::from_secs(600);
+
 /// How often a feed's worker saves its position and renews its lease.
 pub const WORKER_COMMIT_INTERVAL: Duration = Duration::from_secs(1);
 

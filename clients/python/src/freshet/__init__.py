@@ -1,29 +1,44 @@
 """A client for Freshet: `AsyncFreshet` for asyncio, and `Freshet` for plain Python."""
 
-from ._client import AsyncFreshet, AsyncProducer
+from ._batch_items import BatchItem, BatchResult
+from ._client import AsyncClaim, AsyncFreshet, AsyncProducer
 from ._dispatcher import ProducerOptions
+from ._erasure import Erased
 from ._error import FreshetError
 from ._feed import Change, ChangeOptions
 from ._json import UnparsedJson
-from ._plain import Freshet, Producer
-from ._records import ListedStream, Record, StreamInfo, StreamSettings
+from ._operations import Appended, AppendOptions
+from ._plain import Claim, Freshet, Producer
+from ._read import Page, PageRange, ReadRange
+from ._records import ListedStream, Record, SettingsChange, StreamInfo, StreamSettings
 from ._tail import Start
 from ._work import AsyncWork, Work
 from ._worker import GroupStatus, WorkerStatus
 
 __all__ = [
+    "AppendOptions",
+    "Appended",
+    "AsyncClaim",
     "AsyncFreshet",
     "AsyncProducer",
     "AsyncWork",
+    "BatchItem",
+    "BatchResult",
     "Change",
     "ChangeOptions",
+    "Claim",
+    "Erased",
     "Freshet",
     "FreshetError",
     "GroupStatus",
     "ListedStream",
+    "Page",
+    "PageRange",
     "Producer",
     "ProducerOptions",
+    "ReadRange",
     "Record",
+    "SettingsChange",
     "Start",
     "StreamInfo",
     "StreamSettings",

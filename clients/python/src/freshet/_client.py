@@ -11,22 +11,35 @@ from urllib.parse import urlencode
 import httpx
 
 from . import _tail, _timing
-from ._batch import send_destructive, send_item
+from ._batch_items import BatchItem, BatchResult, to_operation
 from ._cluster import LAST_DELETION_HEADER, NO_DELETION, Cluster, Request, Token
 from ._dispatcher import ProducerOptions
+from ._erasure import Erased, erase, erase_prefix
 from ._error import FreshetError
+from ._executor import Executor
 from ._feed import CHANGES_PER_SAVED_POSITION, Change, ChangeOptions, RepeatFilter, feed_events
 from ._handle import ProducerHandle, SharedProducerState
-from ._process import ProcessLocal
+from ._operations import (
+    Appended,
+    AppendOptions,
+    AtomicAppend,
+    Configure,
+    Create,
+    Destructive,
+    Inspect,
+    TakeOver,
+)
+from ._process import ProcessLocal, current_process
+from ._read import Page, PageRange, ReadPage, ReadRange, read
 from ._records import (
     Headers,
     ListedStream,
     Record,
+    SettingsChange,
     StreamInfo,
     StreamSettings,
-    decode_info,
+    check_options,
     decode_listed,
-    encode_settings,
     offset_at,
     stream_path,
 )
@@ -34,8 +47,6 @@ from ._stream_queue import Outcome, QueuedRecord, RecordSequence
 from ._tail import Delivery, OnEnd, Start, TailSources
 from ._work import AsyncWork
 from ._worker import DEFAULT_BATCH_RECORDS, BatchHandler, GroupStatus, GroupWorker, group_status
-
-_ABSENT = ("not_found", "gone")
 
 
 class AsyncProducer:
@@ -82,10 +93,37 @@ class AsyncProducer:
         await self._handles.get().flush()
 
 
+class AsyncClaim:
+    """A producer for one stream. Once that is claimed again, its appends fail with `stale_producer`.
+
+    After any failure it stores nothing more: claim the stream again, and go on from what it holds.
+    """
+
+    def __init__(self, info: StreamInfo, epoch: int, handles: ProcessLocal[ProducerHandle]) -> None:
+        self.info = info
+        """The stream as of the claim. No earlier holder has a record at `info.next` or beyond."""
+        self.epoch = epoch
+        """It is higher than that of every earlier claim of the stream."""
+        self._handles = handles
+        self._producer = AsyncProducer(handles)
+
+    async def append(self, value: Any, *, headers: Headers | None = None) -> asyncio.Future[int]:
+        return await self._producer.append(self.info.name, value, headers=headers)
+
+    async def append_all(
+        self, values: Iterable[Any] | AsyncIterable[Any], *, headers: Headers | None = None
+    ) -> None:
+        await self._producer.append_all(self.info.name, values, headers=headers)
+
+    async def flush(self) -> None:
+        await self._producer.flush()
+
+
 async def _enqueue(
     handle: ProducerHandle, record: QueuedRecord, sequence: RecordSequence | None = None
 ) -> None:
-    await handle.dispatcher.wait_for_room()
+    if handle.dispatcher.is_full():
+        await handle.dispatcher.wait_for_room()
     handle.dispatcher.reserve(record)
     handle.enqueue(record, sequence)
 
@@ -106,6 +144,9 @@ class AsyncFreshet:
     called again whenever a node refuses the last. A call or a broken tail is retried for `patience`
     seconds. `transport` takes httpx's settings for TLS and proxies.
 
+    A call goes to its stream's owner if that is in `url`, or matches one of `trusted_nodes`, such as
+    `http://10.0.1.*:4437`. A `*` stands for one part of a name or an address, or for a port.
+
     After `fork()` the child has connections and producer IDs of its own. That cannot be so for a
     `transport` that the parent has used, so then the child's calls raise.
     """
@@ -117,8 +158,10 @@ class AsyncFreshet:
         token: Token | None = None,
         patience: float = _timing.DEFAULT_PATIENCE,
         transport: httpx.AsyncBaseTransport | None = None,
+        trusted_nodes: str | Sequence[str] = (),
     ) -> None:
-        self._cluster = Cluster(url, token, patience, transport)
+        self._cluster = Cluster(url, token, patience, transport, trusted_nodes)
+        self._executors = ProcessLocal(partial(Executor, self._cluster))
         self._on_close: ProcessLocal[AsyncExitStack] = ProcessLocal(AsyncExitStack)
         self._producers = ProcessLocal(partial(SharedProducerState, self._cluster))
 
@@ -142,9 +185,64 @@ class AsyncFreshet:
 
     async def create(self, stream: str, **settings: Unpack[StreamSettings]) -> StreamInfo:
         """Creates a stream. It is no error if the stream exists with the same settings."""
-        # The node rejects a misspelt setting, so that is passed on as it is.
-        item = {"create": {"stream": stream, **settings, **encode_settings(settings)}}
-        return decode_info(stream, await send_item(self._cluster, item, "idempotent"))
+        return await self._executors.get().one(Create(stream, settings))
+
+    async def configure(self, stream: str, **change: Unpack[SettingsChange]) -> StreamInfo:
+        """Changes a stream's expiry or retention. It needs the right to trim, for an expiry to delete."""
+        return await self._executors.get().one(Configure(stream, change))
+
+    async def append(
+        self, stream: str, records: Sequence[Any], **options: Unpack[AppendOptions]
+    ) -> Appended:
+        """Stores a list of records together or not at all, and once, however often it has to try.
+
+        With `if_next` it stores them only if the stream ends there. For many records without a
+        condition, a producer is far cheaper.
+        """
+        return await self._executors.get().one(AtomicAppend(stream, records, options))
+
+    async def claim(self, stream: str, **options: Unpack[ProducerOptions]) -> AsyncClaim:
+        """Makes the caller the stream's one writer: the appends of every earlier claim are refused.
+
+        Appends without a claim are not. With `create`, a stream that is missing is made first.
+        """
+        check_options("a claim", options, ProducerOptions.__optional_keys__)
+        executor = self._executors.get()
+        tuning: Any = dict(options)
+        settings: Any = {
+            it: tuning.pop(it) for it in StreamSettings.__optional_keys__ & set(options)
+        }
+        may_create = tuning.pop("create", False)
+        try:
+            info, opening = await executor.one(TakeOver(stream))
+        except FreshetError as error:
+            if not may_create or error.code != "not_found":
+                raise
+            [made] = await executor.all([Create(stream, settings)])
+            # A stream that a rival has just made with other settings will do.
+            if isinstance(made, FreshetError) and made.code != "exists":
+                raise made from None
+            info, opening = await executor.one(TakeOver(stream))
+        holder = current_process()
+
+        def handle() -> ProducerHandle:
+            if current_process() != holder:
+                raise RuntimeError("this claim was made before fork(); claim the stream again")
+            made = ProducerHandle(
+                self._producers.get(), tuning | {"content_type": info.content_type}
+            )
+            made.claimed = made.dispatcher.claimed_queue(stream, opening)
+            return made
+
+        return AsyncClaim(info, opening.epoch, ProcessLocal(handle))
+
+    async def batch(self, items: Iterable[BatchItem]) -> Sequence[BatchResult]:
+        """Does many items in few calls, and returns each one's result or its error, in order.
+
+        An item is such as `{"append": {"stream": "orders/1", "records": [1], "if_next": 0}}`. Nothing
+        is atomic. One stream's items are done in order, and none behind a change that ends `unknown`.
+        """
+        return await self._executors.get().all([to_operation(item) for item in items])
 
     async def fork(self, stream: str, *, source: str, before: int | str | None = None) -> None:
         """Creates a stream that begins with the records of `source`, or those `before` a position.
@@ -155,11 +253,11 @@ class AsyncFreshet:
         headers = {"stream-forked-from": stream_path(source), LAST_DELETION_HEADER: NO_DELETION}
         if before is not None:
             headers["stream-fork-offset"] = before if isinstance(before, str) else offset_at(before)
-        await self._cluster.call_with_retries(Request("PUT", stream_path(stream), headers=headers))
+        request = Request("PUT", stream_path(stream), headers=headers, effect="idempotent")
+        await self._cluster.call_with_retries(request)
 
     async def info(self, stream: str) -> StreamInfo:
-        item = {"inspect": {"stream": stream}}
-        return decode_info(stream, await send_item(self._cluster, item, "none"))
+        return await self._executors.get().one(Inspect(stream))
 
     async def group_status(self, prefix: str, *, group: str) -> GroupStatus:
         """How far behind the workers of `group` are, which follow `prefix`."""
@@ -171,9 +269,13 @@ class AsyncFreshet:
             for stream in page:
                 yield stream
 
-    def read(self, stream: str, **start: Unpack[Start]) -> AsyncGenerator[Record, None]:
-        """Yields a stream's records, and ends when it has caught up."""
-        return _unpack(_tail.read(self._cluster, stream, start))
+    def read(self, stream: str, **wanted: Unpack[ReadRange]) -> AsyncGenerator[Record, None]:
+        """Yields a range's records, newest first if `backwards`. By default it ends when caught up."""
+        return _unpack(read(self._executors.get(), stream, wanted))
+
+    async def page(self, stream: str, **wanted: Unpack[PageRange]) -> Page:
+        """Reads one page of a range, in one request: its oldest part, or its newest if `backwards`."""
+        return await self._executors.get().one(ReadPage(stream, wanted))
 
     def tail(
         self, streams: TailSources, *, on_end: OnEnd | None = None, **start: Unpack[Start]
@@ -256,19 +358,23 @@ class AsyncFreshet:
 
     async def close_stream(self, stream: str) -> None:
         """Ends a stream for good. Records that a producer has not yet stored are refused."""
-        await send_destructive(self._cluster, "close", stream)
+        await self._executors.get().one(Destructive("close", stream))
 
     async def trim(self, stream: str, *, before: int | str) -> None:
         """Drops the records `before` a `next_offset`, or a record's number."""
-        await send_destructive(self._cluster, "trim", stream, before=before)
+        await self._executors.get().one(Destructive("trim", stream, before=before))
 
     async def delete(self, stream: str) -> None:
         """Deletes a stream. It is no error if there is none."""
-        try:
-            await send_destructive(self._cluster, "delete", stream)
-        except FreshetError as error:
-            if error.code not in _ABSENT:
-                raise
+        await self._executors.get().one(Destructive("delete", stream))
+
+    async def erase(self, stream: str) -> Erased:
+        """Deletes a stream together with its forks, and theirs, whatever their names."""
+        return await erase(self._cluster, stream)
+
+    async def erase_prefix(self, prefix: str) -> Erased:
+        """Erases every stream under a prefix of whole segments. Stop their writers first."""
+        return await erase_prefix(self._cluster, prefix)
 
     def _handles(self, options: ProducerOptions) -> ProcessLocal[ProducerHandle]:
         return ProcessLocal(lambda: ProducerHandle(self._producers.get(), options))

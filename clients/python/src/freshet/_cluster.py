@@ -1,30 +1,34 @@
-"""Requests to a cluster: the choice of URL, the token, timeouts, and what a failure means."""
+"""Requests to a cluster: the token, timeouts, and what a failure means."""
 
 import asyncio
 import inspect
 import re
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing, nullcontext
-from dataclasses import dataclass, field
-from typing import Any
+from dataclasses import dataclass, field, replace
+from typing import Any, Literal
 
 import httpx
 
 from . import _timing
+from ._connections import Connections
 from ._error import DeletedSince, FreshetError, after_doubt, foreign_answer
 from ._json import parse_json
 from ._process import ProcessLocal, current_process
 from ._retry import Backoff, RetryBudget
+from ._router import Route, Router, parse_pattern
 
 Token = str | Callable[[], str | Awaitable[str]]
+
+# What a request or an item does, which decides what follows an attempt whose outcome is unknown. A
+# destructive one, such as a deletion, is not sent again: the name may be a later stream's by then.
+Effect = Literal["none", "idempotent", "destructive"]
 
 # What a creation first names as the last deletion of its name. A node refuses it if there has been a
 # later one, and says which. So an attempt that arrives late cannot bring a deleted stream back.
 NO_DELETION = "0.0"
 LAST_DELETION_HEADER = "freshet-last-deletion"
 
-# The most calls in flight, tails aside. Each takes a connection.
-_MAX_CALLS = 64
 # The most new tokens for one request. A short-lived one can expire while a failover holds it up.
 _MAX_RENEWALS = 3
 
@@ -41,6 +45,7 @@ _CODES_BY_STATUS = {
     408: "unavailable",
     409: "exists",
     410: "unavailable",
+    421: "unavailable",
     429: "overloaded",
 }
 # The statuses that mean more with a node's `Freshet-Outcome: refused`.
@@ -57,20 +62,10 @@ class Request:
     """Takes the headers of a successful response."""
     urgent_timeout: float | None = None
     """The timeout of a call that must be quick. It does not wait its turn behind others."""
-
-
-class _Connections:
-    """One process's connections to the cluster, and the locks of its requests."""
-
-    def __init__(self, transport: httpx.AsyncBaseTransport | None) -> None:
-        self.calls = asyncio.Semaphore(_MAX_CALLS)
-        self.renewing = asyncio.Lock()
-        self.http = httpx.AsyncClient(
-            headers={"prefer": f"wait={_timing.RESPONSE_TIMEOUT}"},
-            timeout=httpx.Timeout(_timing.RESPONSE_TIMEOUT, connect=_timing.CONNECT_TIMEOUT),
-            limits=httpx.Limits(max_connections=None, max_keepalive_connections=None),
-            transport=transport,
-        )
+    effect: Effect = "none"
+    """For `call_with_retries`."""
+    route: Route | None = None
+    """By default, to the node that the client stays with."""
 
 
 class Cluster:
@@ -80,39 +75,42 @@ class Cluster:
         token: Token | None,
         patience: float,
         transport: httpx.AsyncBaseTransport | None,
+        trusted_nodes: str | Sequence[str],
     ) -> None:
-        self._urls = [each.rstrip("/") for each in ([url] if isinstance(url, str) else url)]
-        if not self._urls or not all(it.startswith(("http://", "https://")) for it in self._urls):
+        urls = [each.rstrip("/") for each in ([url] if isinstance(url, str) else url)]
+        if not urls or not all(it.startswith(("http://", "https://")) for it in urls):
             raise ValueError("give at least one URL, such as http://127.0.0.1:4437")
-        # How often the client has moved on to its next URL.
-        self.url_turn = 0
+        trusted = [trusted_nodes] if isinstance(trusted_nodes, str) else trusted_nodes
+        patterns = [parse_pattern(each) for each in trusted]
+        self._routers = ProcessLocal(lambda: Router(urls, patterns, self._get_map))
         self._get_token = token if callable(token) else None
         self._token = None if callable(token) else _check_token(token)
         self._renewals = 0
         self._patience = patience
         self._budget = RetryBudget()
-        self._connections = ProcessLocal(lambda: _Connections(transport))
+        self._connections = ProcessLocal(lambda: Connections(transport))
         self._has_own_transport = transport is not None
         # The process that has made requests through the caller's own transport, if any has.
         self._transport_user: tuple[int, int] | None = None
 
+    @property
+    def router(self) -> Router:
+        return self._routers.get()
+
     async def aclose(self) -> None:
+        await self.router.aclose()
         if self._transport_user in (None, current_process()):
-            await self._connections.get().http.aclose()
+            await self._connections.get().aclose()
 
-    def move_on_after(self, error: FreshetError, turn: int) -> None:
-        """Moves on to the next URL if a request of this `turn` had an error that another node may not.
-
-        After `overloaded` the client stays, since any other node would only relay to this one.
-        """
-        if error.code in ("unavailable", "unknown") and self.url_turn == turn:
-            self.url_turn += 1
+    async def _get_map(self, route: Route) -> Any:
+        request = Request("GET", "/v1/map", urgent_timeout=_timing.MAP_TIMEOUT, route=route)
+        return await self.call(request)
 
     def backoff(self) -> Backoff:
         return Backoff(self._budget, self._patience)
 
     async def call_with_retries(self, request: Request) -> Any:
-        """Makes a request that is safe to repeat, and repeats it after transient failures."""
+        """Makes a request, and repeats it after transient failures, as far as its effect allows."""
         backoff = self.backoff()
         in_doubt = False
         while True:
@@ -126,8 +124,9 @@ class Cluster:
                         continue
                     refusal = FreshetError("unavailable", error.message)
                     raise after_doubt(refusal) if in_doubt else refusal
-                in_doubt |= request.method == "PUT" and error.code == "unknown"
-                if not error.is_transient or not await backoff.pause():
+                in_doubt |= request.effect != "none" and error.code == "unknown"
+                is_safe = not (in_doubt and request.effect == "destructive")
+                if not is_safe or not error.is_transient or not await backoff.pause():
                     raise after_doubt(error) if in_doubt else error
             else:
                 backoff.succeed()
@@ -142,8 +141,21 @@ class Cluster:
             if must_wait and backoff.is_stalled:
                 message = "the call was not sent, since those before it got no further"
                 raise FreshetError("unavailable", message)
-            body = b"".join([piece async for piece in self.open(request)])
+            body = await self._receive(request)
         return None if request.method == "PUT" else parse_json(body)
+
+    async def _receive(self, request: Request) -> bytes:
+        router = self.router
+        route = request.route or router.route()
+        try:
+            async with asyncio.timeout(None) as timeout:
+                with router.watching(route, lambda: timeout.reschedule(0)):
+                    pieces = self.open(replace(request, route=route))
+                    return b"".join([piece async for piece in pieces])
+        except TimeoutError:
+            error = FreshetError("unknown", f"{route.url} did not answer, and is no owner any more")
+            router.move_on_after(error, route)
+            raise error from None
 
     async def open(self, request: Request) -> AsyncGenerator[bytes, None]:
         """Makes a request once, with a new token if need be, and yields its response as it arrives."""
@@ -197,21 +209,26 @@ class Cluster:
     async def _exchange(self, request: Request) -> AsyncGenerator[bytes, None]:
         if self._has_own_transport:
             self._claim_transport()
-        turn = self.url_turn
-        url = self._urls[turn % len(self._urls)]
+        route = request.route or self.router.route()
+        url = route.url
         headers = dict(request.headers)
+        if route.cluster:
+            headers["freshet-cluster"] = route.cluster
         if self._token:
             headers["authorization"] = f"Bearer {self._token}"
         if request.json:
             headers["content-type"] = "application/json"
         try:
-            async with self._connections.get().http.stream(
-                request.method,
-                url + request.path,
-                headers=headers,
-                content=request.json,
-                timeout=request.urgent_timeout or httpx.USE_CLIENT_DEFAULT,
-            ) as response:
+            async with (
+                self._connections.get().to(url) as http,
+                http.stream(
+                    request.method,
+                    url + request.path,
+                    headers=headers,
+                    content=request.json,
+                    timeout=request.urgent_timeout or httpx.USE_CLIENT_DEFAULT,
+                ) as response,
+            ):
                 # The answer to a PUT has no body by which to tell that it is a node's.
                 is_foreign = (
                     request.method == "PUT" and "freshet-stream-epoch" not in response.headers
@@ -228,7 +245,7 @@ class Cluster:
             was_not_sent = isinstance(cause, httpx.ConnectError | httpx.ConnectTimeout)
             code = "unavailable" if was_not_sent else "unknown"
             error = FreshetError(code, f"{url} did not answer: {cause!r}")
-        self.move_on_after(error, turn)
+        self.router.move_on_after(error, route)
         raise error
 
 

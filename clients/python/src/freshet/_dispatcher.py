@@ -6,33 +6,30 @@ share a call and the more records share an append.
 """
 
 import asyncio
-import json
-import re
 import secrets
 import threading
-from collections import OrderedDict
 from collections.abc import Coroutine
-from dataclasses import replace
+from dataclasses import dataclass, field
+from json.encoder import encode_basestring_ascii as quote
 from time import monotonic
 from typing import Any
 
 from . import _timing
-from ._batch import Attempts, Item, send_batch
+from ._batch import CALL_BYTES, CALL_ITEMS, Item, look_up, send_batch
 from ._cluster import Cluster
 from ._error import FreshetError
-from ._records import Headers, StreamSettings, check_name, encode_record, encode_settings
-from ._stream_queue import Append, OnSettled, Outcome, QueuedRecord, StreamQueue
+from ._lanes import Lane, Lanes
+from ._openings import Openings
+from ._records import StreamSettings, append_fields, is_json_type, join_records
+from ._stream_queue import Append, ClaimedOpening, Outcome, QueueContext, QueuedRecord, StreamQueue
 
-# The items and the bytes at which a call is full. Several small calls use more of a node's cores.
-_CALL_ITEMS = 1024
-_CALL_BYTES = 1 << 20
+# The items or the bytes from which a call is worth its cost, and so is not rationed.
+_LARGE_CALL_ITEMS = 128
+_LARGE_CALL_BYTES = 64 << 10
 # The narrowest window. With a second call in flight, a node has work while one awaits the store.
 _MIN_WINDOW = 2
 # The memory charged for a queued record besides its body.
 _RECORD_OVERHEAD_BYTES = 1024
-
-# An item of a call: its stream's queue, its append unless it is the opening, and its JSON.
-_CallItem = tuple[StreamQueue, Append | None, Item]
 
 
 class ProducerOptions(StreamSettings, total=False):
@@ -50,38 +47,45 @@ class ProducerOptions(StreamSettings, total=False):
     slow_call: float
     """A call that takes more seconds than this halves the calls in flight: 0.5 by default."""
     buffer_bytes: int
-    """How much may be unacknowledged before `append` waits: 64 MiB by default."""
+    """How much may be unacknowledged before `append` waits: 64 MiB by default. As much again may hold
+    the names of the streams that were written lately."""
 
 
-def _share_of(record: QueuedRecord) -> int:
-    return record.size + _RECORD_OVERHEAD_BYTES
+@dataclass(slots=True)
+class _Call:
+    items: list[Item] = field(default_factory=list)
+    sources: list[tuple[StreamQueue, Append | None]] = field(default_factory=list)
+    """For each item its stream's queue, and its append unless it is a look-up."""
+    size: int = 0
 
 
 class Dispatcher:
-    """Any thread may call `encode` and `try_reserve`. All else runs on the event loop."""
+    """Any thread may call `try_reserve`. All else runs on the event loop."""
 
     def __init__(self, cluster: Cluster, options: ProducerOptions, busy: set["Dispatcher"]) -> None:
         """The dispatcher keeps itself in `busy` while it has unsettled records."""
         if unknown := options.keys() - ProducerOptions.__optional_keys__:
             raise TypeError(f"a producer has no option {unknown.pop()}")
         self._cluster = cluster
-        self._options = options
+        self._router = cluster.router
         self._busy = busy
-        content_type = options.get("content_type", "application/json")
-        self._is_json = bool(re.match(r"application/json\s*(;|$)", content_type, re.IGNORECASE))
-        self._content_type_json = json.dumps(content_type)
-        self._settings = encode_settings(options)
+        self.is_json = is_json_type(options)
+        self._plain_fields = append_fields(options, creates=False)
+        self._creating_fields = append_fields(options, creates=True)
+        self._linger = options.get("linger", _timing.DEFAULT_LINGER)
+        self._slow_call = options.get("slow_call", _timing.DEFAULT_SLOW_CALL)
         self._id = secrets.token_hex(10)
-        self._last_epoch = 0
-        self._queues: dict[str, StreamQueue] = {}
-        # The queues that may have something to send, in the order of their turns.
-        self._due: OrderedDict[StreamQueue, None] = OrderedDict()
+        # The queues that have records: each by its stream, or by itself if it is a claim's.
+        self._queues: dict[str | StreamQueue, StreamQueue] = {}
+        self._lanes = Lanes(self._linger)
         self.unsettled: set[QueuedRecord] = set()
         # The buffer's free room is the difference of two counters, so that the loop needs no lock.
         # The first is the loop's: the buffer's size, and all that the loop has freed or taken since.
         self._granted_bytes = max(options.get("buffer_bytes", 64 << 20), 1)
         self._bytes_taken_by_threads = 0
         self._taking = threading.RLock()
+        openings = Openings(self._granted_bytes)
+        self._context = QueueContext(bool(options.get("create")), openings, self._settle)
         self._max_window = max(options.get("max_in_flight", 32), 1)
         self._window = self._max_window
         self._calls_in_flight = 0
@@ -89,30 +93,23 @@ class Dispatcher:
         self._tasks: set[asyncio.Task[None]] = set()
         self._call_finished = asyncio.Event()
 
-    def encode(
-        self, stream: str, value: Any, headers: Headers | None, on_settled: OnSettled
-    ) -> QueuedRecord:
-        check_name(stream)
-        return QueuedRecord(stream, *encode_record(value, self._is_json, headers), on_settled)
-
     def try_reserve(self, record: QueuedRecord) -> bool:
         """Takes the record's share of the buffer for another thread, unless that is full."""
-        share = _share_of(record)
         with self._taking:
-            if self._is_full():
+            if self.is_full():
                 return False
-            self._bytes_taken_by_threads += share
+            self._bytes_taken_by_threads += record.size + _RECORD_OVERHEAD_BYTES
             return True
 
     def reserve(self, record: QueuedRecord) -> None:
         """Takes the record's share of the buffer, even if that is full."""
-        self._granted_bytes -= _share_of(record)
+        self._granted_bytes -= record.size + _RECORD_OVERHEAD_BYTES
 
-    def _is_full(self) -> bool:
+    def is_full(self) -> bool:
         return self._bytes_taken_by_threads >= self._granted_bytes
 
     async def wait_for_room(self) -> None:
-        while self._is_full():
+        while self.is_full():
             await self._call_finished.wait()
 
     def refuse(self, record: QueuedRecord, error: FreshetError) -> None:
@@ -120,33 +117,48 @@ class Dispatcher:
         self._settle(record, error)
         self._wake_waiters()
 
-    def enqueue(self, record: QueuedRecord) -> None:
+    def claimed_queue(self, stream: str, claim: ClaimedOpening) -> StreamQueue:
+        """The queue of a claim, which its holder keeps for as long as it writes."""
+        return StreamQueue(stream, self._context, claim)
+
+    def enqueue(self, record: QueuedRecord, claimed: StreamQueue | None) -> None:
         """Queues a record that has its share of the buffer."""
-        queue = self._queues.get(record.stream)
+        if not self._is_lingering:
+            self._context.openings.age(monotonic())
+            self._fill_window_after(self._linger)
+        key = claimed or record.stream
+        queue = self._queues.get(key)
         if queue is None:
-            self._last_epoch += 1
-            queue = self._queues[record.stream] = StreamQueue(record.stream, self._last_epoch)
+            queue = self._queues[key] = claimed or StreamQueue(record.stream, self._context)
         self.unsettled.add(record)
         self._busy.add(self)
-        for refused, error in queue.push(record):
-            self._settle(refused, error)
+        queue.push(record)
+        if record not in self.unsettled:
             self._wake_waiters()
-        self._due[queue] = None
-        if not self._is_lingering:
-            self._is_lingering = True
-            self._spawn(self._linger())
+        self._review(queue)
 
     async def wait_for(self, records: set[QueuedRecord]) -> None:
         """Waits until those that are in `records` now are settled."""
-        while records := records & self.unsettled:
-            await self._call_finished.wait()
+        for record in list(records):
+            while record in self.unsettled:
+                await self._call_finished.wait()
 
     def _settle(self, record: QueuedRecord, outcome: Outcome) -> None:
-        self._granted_bytes += _share_of(record)
+        self._granted_bytes += record.size + _RECORD_OVERHEAD_BYTES
         self.unsettled.discard(record)
         if not self.unsettled:
             self._busy.discard(self)
         record.on_settled(record, outcome)
+
+    def _review(self, queue: StreamQueue) -> None:
+        """Puts a queue in its owner's lane if it has something to send, and drops it if it is empty."""
+        if queue.is_empty():
+            key = queue if queue.claim else queue.stream
+            if self._queues.get(key) is queue:
+                del self._queues[key]
+        elif not queue.is_in_lane and queue.has_something_to_send():
+            queue.is_in_lane = True
+            self._lanes.add(queue, self._router.owner_of(queue.stream))
 
     def _wake_waiters(self) -> None:
         self._call_finished.set()
@@ -165,95 +177,84 @@ class Dispatcher:
             return
         error = FreshetError("unknown", f"the producer was interrupted: {cause!r}")
         while self._queues:
-            for record in self._queues.popitem()[1].drain():
-                self._settle(record, error)
+            self._queues.popitem()[1].fail_all(error)
         self._is_lingering = False
         self._wake_waiters()
 
-    async def _linger(self) -> None:
-        await asyncio.sleep(self._options.get("linger", _timing.DEFAULT_LINGER))
-        self._is_lingering = False
-        self._fill_window()
+    def _fill_window_after(self, delay: float) -> None:
+        async def linger() -> None:
+            await asyncio.sleep(delay)
+            self._is_lingering = False
+            self._fill_window()
+
+        if not self._is_lingering:
+            self._is_lingering = True
+            self._spawn(linger())
 
     def _fill_window(self) -> None:
-        while self._calls_in_flight < self._window and (items := self._next_call()):
-            self._calls_in_flight += 1
-            self._spawn(self._send(items))
-
-    def _next_call(self) -> list[_CallItem]:
-        """Takes an item from each stream in turn, until they make a full call."""
-        items: list[_CallItem] = []
-        size = 0
-        while self._due and len(items) < _CALL_ITEMS and size < _CALL_BYTES:
-            queue, _ = self._due.popitem(last=False)
-            append = queue.next_append()
-            item: Item
-            if append:
-                item = self._encode_append(queue, append)
-            elif queue.begin_opening():
-                item = self._opening(queue)
-            else:
+        while self._calls_in_flight < self._window and (lanes := self._lanes.ready(self._window)):
+            now = monotonic()
+            calls_left = min(self._lanes.spare_calls(now), self._window - self._calls_in_flight)
+            if calls_left < 1:
+                return self._fill_window_after(_timing.SMALL_CALL_EVERY)
+            call = _Call()
+            self._fill_call(call, lanes[0], now)
+            if not call.items:
                 continue
-            self._due[queue] = None
-            items.append((queue, append, item))
-            size += len(item if append else queue.stream)
-        return items
+            if len(call.items) < _LARGE_CALL_ITEMS and call.size < _LARGE_CALL_BYTES:
+                self._lanes.charge_small_call()
+                for other in lanes[1:] if calls_left == 1 else []:
+                    if other.is_overdue(now):
+                        self._fill_call(call, other, now)
+            self._calls_in_flight += 1
+            lanes[0].calls_in_flight += 1
+            self._spawn(self._send(lanes[0], call))
 
-    def _opening(self, queue: StreamQueue) -> Item:
-        if self._options.get("create") and not queue.continues_sequence:
-            return {"create": {"stream": queue.stream, **self._settings}}
-        return {"look_up": {"stream": queue.stream}}
+    def _fill_call(self, call: _Call, lane: Lane, now: float) -> None:
+        """Takes an item from each of the lane's streams in turn, until the call is full."""
+        lane.waits_since = now
+        while lane.due and len(call.items) < CALL_ITEMS and call.size < CALL_BYTES:
+            queue = lane.due.popleft()
+            if queue.has_something_to_send():
+                if append := queue.take_next():
+                    item = Item(queue.stream, "idempotent", self._encode_append(queue, append))
+                else:
+                    item = look_up(queue.stream, self._context.creates)
+                call.items.append(item)
+                call.sources.append((queue, append))
+                call.size += len(item.json)
+            queue.is_in_lane = queue.has_something_to_send()
+            if queue.is_in_lane:
+                lane.due.append(queue)
 
     def _encode_append(self, queue: StreamQueue, append: Append) -> str:
-        producer = f'{{"id":"{self._id}","epoch":{queue.epoch},"seq":{append.counter}}}'
-        bodies = ",".join(record.json for record in append.records)
-        headers = ""
-        if any(record.headers_json for record in append.records):
-            objects = ",".join(record.headers_json or "null" for record in append.records)
-            headers = f'"headers":[{objects}],'
-        condition = f'"last_deletion":{json.dumps(queue.last_deletion)},'
+        values = [record.json for record in append.records]
+        headers = [record.headers_json for record in append.records]
         return (
-            f'{{"append":{{"stream":{json.dumps(queue.stream)},"producer":{producer},{headers}'
-            f'"{"records" if self._is_json else "base64"}":[{bodies}],{condition}'
-            f'"content_type":{self._content_type_json}}}}}'
+            f'{{"append":{{"stream":{quote(queue.stream)},'
+            f'{join_records(values, headers, self.is_json)},"producer":{{'
+            f'"id":"{queue.claim.id if queue.claim else self._id}",'
+            f'"epoch":{queue.epoch},"seq":{append.counter}}},'
+            f'"last_deletion":"{queue.last_deletion}"'
+            f"{self._creating_fields if queue.creates() else self._plain_fields}}}}}"
         )
 
-    async def _send_apart_if_rejected(self, items: list[_CallItem]) -> list[Attempts]:
-        """A node rejects a whole call for one record's size or name. Then each stream gets its own."""
-        bodies = [item for *_, item in items]
-        results = await send_batch(self._cluster, bodies, "idempotent")
-        rejected: dict[StreamQueue, list[int]] = {}
-        for place, (queue, *_) in enumerate(items):
-            last = results[place].last
-            if isinstance(last, FreshetError) and last.code in ("invalid", "forbidden"):
-                rejected.setdefault(queue, []).append(place)
-
-        async def send_again(places: list[int]) -> None:
-            own = [bodies[place] for place in places]
-            for place, again in zip(places, await send_batch(self._cluster, own, "idempotent")):
-                results[place] = replace(again, in_doubt=again.in_doubt or results[place].in_doubt)
-
-        if len(rejected) > 1:
-            await asyncio.gather(*map(send_again, rejected.values()))
-        return results
-
-    async def _send(self, items: list[_CallItem]) -> None:
+    async def _send(self, lane: Lane, call: _Call) -> None:
         sent_at = monotonic()
         try:
-            results = await self._send_apart_if_rejected(items)
+            await send_batch(self._cluster, call.items, lane.owner)
         finally:
             self._calls_in_flight -= 1
-        for (queue, append, _), result in zip(items, results):
-            settled = queue.finish(append, result) if append else queue.finish_opening(result)
-            for record, outcome in settled:
-                self._settle(record, outcome)
-            if not queue.is_empty:
-                self._due[queue] = None
-            elif self._queues.get(queue.stream) is queue:
-                del self._queues[queue.stream]
+            lane.calls_in_flight -= 1
+        for (queue, append), item in zip(call.sources, call.items):
+            if append:
+                queue.finish(append, item)
+            else:
+                queue.finish_look_up(item)
+            self._review(queue)
 
         # The window follows the latency by additive increase and multiplicative decrease, like TCP's.
-        was_slow = monotonic() - sent_at > self._options.get("slow_call", _timing.DEFAULT_SLOW_CALL)
+        was_slow = monotonic() - sent_at > self._slow_call
         window = self._window // 2 if was_slow else self._window + 1
         self._window = min(max(window, _MIN_WINDOW), self._max_window)
         self._fill_window()

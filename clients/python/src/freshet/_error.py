@@ -8,17 +8,24 @@ class FreshetError(Exception):
 
     `code` is one of the batch calls' codes, or `invalid`, `unauthorized`, `forbidden`, a producer's
     `halted`, or a feed's `deletions_forgotten` or `rolled_back`. `first` and `next` are the record
-    numbers that come with `trimmed`, `lost`, `closed` and `beyond_tail`.
+    numbers that come with `trimmed`, `lost`, `closed`, `not_next` and `beyond_tail`. With
+    `stale_producer`, `epoch` is that of the claim which has taken over.
     """
 
     def __init__(
-        self, code: str, message: str, first: int | None = None, next: int | None = None
+        self,
+        code: str,
+        message: str,
+        first: int | None = None,
+        next: int | None = None,
+        epoch: int | None = None,
     ) -> None:
-        super().__init__(code, message, first, next)
+        super().__init__(code, message, first, next, epoch)
         self.code = code
         self.message = message
         self.first = first
         self.next = next
+        self.epoch = epoch
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"
@@ -40,7 +47,9 @@ class DeletedSince(FreshetError):
 def parse_error(fields: dict[str, Any]) -> FreshetError:
     if "last_deletion" in fields:
         return DeletedSince(fields["last_deletion"])
-    return FreshetError(fields["code"], fields["message"], fields.get("first"), fields.get("next"))
+    return FreshetError(
+        fields["code"], fields["message"], *map(fields.get, ("first", "next", "epoch"))
+    )
 
 
 def after_doubt(error: FreshetError) -> FreshetError:

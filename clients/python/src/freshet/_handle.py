@@ -1,14 +1,14 @@
 """What a producer keeps for itself: which of its records are unsettled, and which have failed."""
 
 from collections.abc import Callable
-from functools import lru_cache, partial
+from functools import lru_cache
 from typing import Any, Unpack
 
 from ._cluster import Cluster
 from ._dispatcher import Dispatcher, ProducerOptions
 from ._error import FreshetError
-from ._records import Headers
-from ._stream_queue import Outcome, QueuedRecord, RecordSequence
+from ._records import Headers, check_name, encode_record
+from ._stream_queue import Outcome, QueuedRecord, RecordSequence, StreamQueue
 
 # How many sets of options a client keeps a dispatcher for. Each may have its own `expires_at`.
 _KEPT_DISPATCHERS = 16
@@ -59,6 +59,8 @@ class ProducerHandle:
 
     def __init__(self, shared: SharedProducerState, options: ProducerOptions) -> None:
         self.dispatcher = shared.dispatcher_for(**options)
+        # For the holder of a claim: the queue that takes all of its records.
+        self.claimed: StreamQueue | None = None
         self._shared = shared
         self._key = object()
         self._unsettled: set[QueuedRecord] = set()
@@ -74,7 +76,10 @@ class ProducerHandle:
         resolve: Callable[[Outcome], None] | None = None,
     ) -> QueuedRecord:
         """Makes a record, or raises. `resolve` settles its future, if it has one."""
-        return self.dispatcher.encode(stream, value, headers, partial(self._on_settled, resolve))
+        check_name(stream)
+        text, headers_text = encode_record(value, self.dispatcher.is_json, headers)
+        size = len(text) + len(headers_text)
+        return QueuedRecord(stream, text, headers_text, size, self._on_settled, resolve)
 
     def enqueue(self, record: QueuedRecord, sequence: RecordSequence | None = None) -> None:
         """Queues a record that has its share of the buffer, unless one before it has failed."""
@@ -87,7 +92,7 @@ class ProducerHandle:
             self.dispatcher.refuse(record, refusal)
         else:
             self._unsettled.add(record)
-            self.dispatcher.enqueue(record)
+            self.dispatcher.enqueue(record, self.claimed)
 
     async def finish(self, sequence: RecordSequence) -> None:
         """Waits for the last record of a sequence. It can be stored only if all the others are."""
@@ -111,14 +116,12 @@ class ProducerHandle:
         advice = f"see what {stream} holds, and go on with a new producer"
         return FreshetError("halted", f"an earlier record has failed ({cause}); {advice}")
 
-    def _on_settled(
-        self, resolve: Callable[[Outcome], None] | None, record: QueuedRecord, outcome: Outcome
-    ) -> None:
+    def _on_settled(self, record: QueuedRecord, outcome: Outcome) -> None:
         self._unsettled.discard(record)
         if isinstance(outcome, FreshetError):
             self._note_failure(record, outcome)
-        if resolve:
-            resolve(outcome)
+        if record.resolve:
+            record.resolve(outcome)
 
     def _note_failure(self, record: QueuedRecord, error: FreshetError) -> None:
         self._failure = _worse(self._failure, error)
@@ -127,6 +130,7 @@ class ProducerHandle:
         else:
             self._shared.note_unreported(self._key, error)
         # A sequence whose stream has been deleted leaves no gap in a later stream of the name.
-        is_deleted = record.continues_sequence and error.code in ("not_found", "gone")
+        has_stream = record.sequence and record.sequence.last_deletion
+        is_deleted = has_stream and error.code in ("not_found", "gone")
         if not is_deleted and len(self._halted) < _MAX_HALTED_STREAMS:
             self._halted.setdefault(record.stream, error)

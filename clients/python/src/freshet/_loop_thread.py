@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures.thread  # Once the program has begun to exit, this cannot be imported.
 import threading
+from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
 from contextlib import suppress
 from queue import SimpleQueue
@@ -63,6 +64,10 @@ class LoopThread:
         self._handing_over = threading.RLock()
         # The same for the client's own threads, which must wait for no lock that a caller can hold.
         self._handing_over_within = threading.RLock()
+        # The calls that other threads have handed over. To wake the loop for each would cost more
+        # than a record does, so the loop polls while they keep coming. Only the loop sets that timer.
+        self._inbox: deque[tuple[Callable[..., None], tuple[Any, ...]]] = deque()
+        self._poll: asyncio.TimerHandle | None = None
         self._has_stopped = False
         # A queue for each call of `close` that waits for the loop to stop.
         self._closers: list[SimpleQueue[None]] = []
@@ -80,6 +85,7 @@ class LoopThread:
                 # A callback that has found the client open gets its work in first.
                 with self._handing_over_within:
                     pass
+                self.loop.call_soon(self._take_calls)
                 runner.run(last_work())
         except BaseException as error:  # noqa: BLE001
             self._failure = error
@@ -128,16 +134,32 @@ class LoopThread:
             raise self._failure
 
     def call_soon(self, callback: Callable[[*Arguments], None], *args: *Arguments) -> None:
-        """Has the loop call `callback` before `last_work`, or raises."""
-        uncalled = [callback]
+        """Has the loop call `callback` in its turn, within a poll and before `last_work`, or raises."""
+        call = (callback, args)
         with self._handing_over_within if self.is_current() else self._handing_over:
             if self.is_closed:
                 raise RuntimeError(_CLOSED)
-            with suppress(RuntimeError):
-                self.loop.call_soon_threadsafe(lambda: uncalled.pop()(*args))
+            self._inbox.append(call)
+            if self._poll is None:
+                self._wake()
         # A handler may have closed the loop since the check.
-        if self.loop.is_closed() and uncalled:
+        if self._has_stopped and call in self._inbox.copy():
             raise RuntimeError(_CLOSED)
+
+    def _wake(self) -> None:
+        with suppress(RuntimeError):  # The loop has stopped already.
+            self.loop.call_soon_threadsafe(self._take_calls)
+
+    def _take_calls(self) -> None:
+        # The timer goes first. So a thread that has seen it, and has woken nobody, is served below.
+        if self._poll:
+            self._poll.cancel()
+        self._poll = None
+        if count := len(self._inbox):
+            self._poll = self.loop.call_later(_timing.POLL_EVERY, self._take_calls)
+        for _ in range(count):
+            callback, args = self._inbox.popleft()
+            callback(*args)
 
     def run(self, work: Coroutine[Any, Any, T]) -> T:
         if self._process != current_process():
@@ -150,9 +172,14 @@ class LoopThread:
             started.append(self.loop.create_task(work))
             started[0].add_done_callback(ended.put)
 
+        def cancel() -> None:
+            self._take_calls()
+            started[0].cancel()
+
         try:
             self.check_may_wait()
             self.call_soon(start)
+            self._wake()
         except RuntimeError:
             work.close()
             raise
@@ -161,7 +188,7 @@ class LoopThread:
         except BaseException:
             # After Ctrl-C, the work is still going on.
             with suppress(RuntimeError):
-                self.loop.call_soon_threadsafe(lambda: started[0].cancel())
+                self.loop.call_soon_threadsafe(cancel)
             raise
         if task.cancelled():
             raise concurrent.futures.CancelledError

@@ -16,17 +16,21 @@ from typing import Any, Self, Unpack
 import httpx
 
 from . import _tail, _timing
+from ._batch_items import BatchItem, BatchResult
 from ._client import AsyncFreshet
 from ._cluster import Token
 from ._dispatcher import ProducerOptions
+from ._erasure import Erased
 from ._error import FreshetError
 from ._exit import flush_at_exit
 from ._feed import CHANGES_PER_SAVED_POSITION, Change, ChangeOptions, RepeatFilter, feed_events
 from ._handle import ProducerHandle
 from ._loop_thread import LoopThread
+from ._operations import Appended, AppendOptions
 from ._process import ProcessLocal
+from ._read import Page, PageRange, ReadRange, read
 from ._receipt import Receipt
-from ._records import Headers, ListedStream, Record, StreamInfo, StreamSettings
+from ._records import Headers, ListedStream, Record, SettingsChange, StreamInfo, StreamSettings
 from ._stream_queue import QueuedRecord, RecordSequence
 from ._tail import OnEnd, Start, TailSources
 from ._work import Work, until_client_is_closed
@@ -48,22 +52,24 @@ class Producer:
 
     def append(self, stream: str, value: Any, *, headers: Headers | None = None) -> Future[int]:
         """Queues a record. The future gives its number once it is durable."""
-        receipt = Receipt(self._thread)
+        thread = self._threads.get()
+        receipt = Receipt(thread)
         handle = self._handles.get()
-        self._enqueue(handle, handle.encode(stream, value, headers, receipt.settle_soon))
+        _enqueue(thread, handle, handle.encode(stream, value, headers, receipt.settle_soon))
         return receipt
 
     def append_all(
         self, stream: str, values: Iterable[Any], *, headers: Headers | None = None
     ) -> None:
-        self._thread.check_may_wait()
+        thread = self._threads.get()
+        thread.check_may_wait()
         handle = self._handles.get()
         sequence = RecordSequence()
         for value in values:
             if sequence.failure:
                 break
-            self._enqueue(handle, handle.encode(stream, value, headers), sequence)
-        self._thread.run(handle.finish(sequence))
+            _enqueue(thread, handle, handle.encode(stream, value, headers), sequence)
+        thread.run(handle.finish(sequence))
 
     def flush(self) -> None:
         try:
@@ -73,19 +79,40 @@ class Producer:
             raise
         self._thread.callbacks.catch_up(_timing.CALLBACK_PATIENCE)
 
-    def _enqueue(
-        self, handle: ProducerHandle, record: QueuedRecord, sequence: RecordSequence | None = None
-    ) -> None:
-        thread = self._thread
-        dispatcher = handle.dispatcher
-        if thread.is_current():
-            # A future's callback cannot wait, so its record goes into the buffer even if that is full.
-            thread.call_soon(dispatcher.reserve, record)
-        else:
-            thread.callbacks.wait_for_room()
-            while not dispatcher.try_reserve(record):
-                thread.run(dispatcher.wait_for_room())
-        thread.call_soon(handle.enqueue, record, sequence)
+
+def _enqueue(
+    thread: LoopThread,
+    handle: ProducerHandle,
+    record: QueuedRecord,
+    sequence: RecordSequence | None = None,
+) -> None:
+    dispatcher = handle.dispatcher
+    if thread.is_current():
+        # A future's callback cannot wait, so its record goes into the buffer even if that is full.
+        thread.call_soon(dispatcher.reserve, record)
+    else:
+        thread.callbacks.wait_for_room()
+        while not dispatcher.try_reserve(record):
+            thread.run(dispatcher.wait_for_room())
+    thread.call_soon(handle.enqueue, record, sequence)
+
+
+class Claim:
+    """A producer for one stream, until that is claimed again."""
+
+    def __init__(self, info: StreamInfo, epoch: int, producer: Producer) -> None:
+        self.info = info
+        self.epoch = epoch
+        self._producer = producer
+
+    def append(self, value: Any, *, headers: Headers | None = None) -> Future[int]:
+        return self._producer.append(self.info.name, value, headers=headers)
+
+    def append_all(self, values: Iterable[Any], *, headers: Headers | None = None) -> None:
+        self._producer.append_all(self.info.name, values, headers=headers)
+
+    def flush(self) -> None:
+        self._producer.flush()
 
 
 class Freshet:
@@ -98,8 +125,11 @@ class Freshet:
         token: Token | None = None,
         patience: float = _timing.DEFAULT_PATIENCE,
         transport: httpx.AsyncBaseTransport | None = None,
+        trusted_nodes: str | Sequence[str] = (),
     ) -> None:
-        self._client = AsyncFreshet(url, token=token, patience=patience, transport=transport)
+        self._client = AsyncFreshet(
+            url, token=token, patience=patience, transport=transport, trusted_nodes=trusted_nodes
+        )
         self._threads = ProcessLocal(self._start_thread)
         close = partial(self._close, _timing.CALLBACK_PATIENCE_AT_EXIT)
         # The thread is a daemon, so without this the end of the program would drop queued records.
@@ -152,6 +182,22 @@ class Freshet:
     def create(self, stream: str, **settings: Unpack[StreamSettings]) -> StreamInfo:
         return self._thread.run(self._client.create(stream, **settings))
 
+    def configure(self, stream: str, **change: Unpack[SettingsChange]) -> StreamInfo:
+        return self._thread.run(self._client.configure(stream, **change))
+
+    def append(
+        self, stream: str, records: Sequence[Any], **options: Unpack[AppendOptions]
+    ) -> Appended:
+        return self._thread.run(self._client.append(stream, records, **options))
+
+    def claim(self, stream: str, **options: Unpack[ProducerOptions]) -> Claim:
+        held = self._thread.run(self._client.claim(stream, **options))
+        return Claim(held.info, held.epoch, Producer(self._threads, held._handles))
+
+    def batch(self, items: Iterable[BatchItem]) -> Sequence[BatchResult]:
+        # The items may come from a generator that calls the client, which its loop cannot.
+        return self._thread.run(self._client.batch(tuple(items)))
+
     def fork(self, stream: str, *, source: str, before: int | str | None = None) -> None:
         self._thread.run(self._client.fork(stream, source=source, before=before))
 
@@ -165,9 +211,12 @@ class Freshet:
         for page in self._thread.iterate(self._client._list_pages(prefix)):
             yield from page
 
-    def read(self, stream: str, **start: Unpack[Start]) -> Generator[Record, None, None]:
-        for delivery in self._thread.iterate(_tail.read(self._client._cluster, stream, start)):
+    def read(self, stream: str, **wanted: Unpack[ReadRange]) -> Generator[Record, None, None]:
+        for delivery in self._thread.iterate(read(self._client._executors.get(), stream, wanted)):
             yield from delivery.unpack()
+
+    def page(self, stream: str, **wanted: Unpack[PageRange]) -> Page:
+        return self._thread.run(self._client.page(stream, **wanted))
 
     def tail(
         self, streams: TailSources, *, on_end: OnEnd | None = None, **start: Unpack[Start]
@@ -231,6 +280,12 @@ class Freshet:
 
     def delete(self, stream: str) -> None:
         self._thread.run(self._client.delete(stream))
+
+    def erase(self, stream: str) -> Erased:
+        return self._thread.run(self._client.erase(stream))
+
+    def erase_prefix(self, prefix: str) -> Erased:
+        return self._thread.run(self._client.erase_prefix(prefix))
 
 
 def _off_the_loop(options: ChangeOptions) -> ChangeOptions:

@@ -3,7 +3,7 @@
 import json
 import re
 from base64 import b64decode, b64encode
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import datetime
 from itertools import chain, count
@@ -17,8 +17,9 @@ _MAX_RECORD_BYTES = 8 << 20
 _MAX_HEADERS_BYTES = 16 << 10
 # A control character, or half of a surrogate pair.
 _BAD_TEXT = re.compile(r"[\x00-\x1f\x7f\ud800-\udfff]")
-# A control character, half of a surrogate pair, an empty, `.` or `..` segment, or `__ds`.
-_BAD_NAME = re.compile(r"[\x00-\x1f\x7f\ud800-\udfff]|(^|/)\.{0,2}(/|$)|^__ds(/|$)")
+# Segments without those, of which none is empty, `.` or `..`, and the first is not `__ds`.
+_SEGMENT = r"(?!\.\.?(?:/|\Z))[^\x00-\x1f\x7f\ud800-\udfff/]++"
+_NAME = re.compile(rf"(?!__ds(?:/|\Z)){_SEGMENT}(?:/{_SEGMENT})*+")
 _to_json = json.JSONEncoder(separators=(",", ":"), allow_nan=False).encode
 
 # Text about a record, by name: up to 16 KiB, with no control characters.
@@ -26,7 +27,7 @@ Headers = Mapping[str, str]
 
 
 class StreamSettings(TypedDict, total=False):
-    """What is fixed when a stream is created."""
+    """What a stream is created with. All but the content type can be changed later."""
 
     content_type: str
     """`application/json` by default."""
@@ -35,6 +36,17 @@ class StreamSettings(TypedDict, total=False):
     expires_at: datetime
     retention: int
     """Each record is trimmed once it is this many seconds old."""
+    keep_last: int
+    """The retention spares this many of the newest records, whatever their age."""
+
+
+class SettingsChange(TypedDict, total=False):
+    """The settings to change. Those that are `None` are removed, and those that are absent stay."""
+
+    ttl: int | None
+    expires_at: datetime | None
+    retention: int | None
+    keep_last: int | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,11 +87,17 @@ class StreamInfo(ListedStream):
     retention: int | None
     next_offset: str
     """The stream's end, as a position to save."""
+    keep_last: int | None = None
+
+
+def check_options(taker: str, given: Mapping[str, object], known: Collection[str]) -> None:
+    if unknown := given.keys() - known:
+        raise TypeError(f"{taker} has no option {unknown.pop()}; give {', '.join(sorted(known))}")
 
 
 def check_name(name: str) -> None:
     """Raises if a node would refuse the name, which would fail every other item of its call too."""
-    if _BAD_NAME.search(name) or len(name.encode()) > _MAX_NAME_BYTES:
+    if not _NAME.fullmatch(name) or len(name.encode()) > _MAX_NAME_BYTES:
         raise FreshetError("invalid", f"{name!r} is not a stream's name; give one such as chats/42")
 
 
@@ -98,8 +116,38 @@ def encode_settings(settings: StreamSettings) -> dict[str, Any]:
         "ttl": settings.get("ttl"),
         "expires_at": encode_time(settings.get("expires_at")),
         "retention": settings.get("retention"),
+        "keep_last": settings.get("keep_last"),
     }
     return {name: value for name, value in fields.items() if value is not None}
+
+
+def encode_change(change: SettingsChange) -> dict[str, Any]:
+    check_options("configure", change, SettingsChange.__optional_keys__)
+    return {
+        name: encode_time(it) if isinstance(it, datetime) else it for name, it in change.items()
+    }
+
+
+def is_json_type(settings: StreamSettings) -> bool:
+    content_type = settings.get("content_type", "application/json")
+    return bool(re.match(r"application/json\s*(;|$)", content_type, re.IGNORECASE))
+
+
+def append_fields(settings: StreamSettings, creates: bool) -> str:
+    """The JSON of an append's content type, and its settings if it `creates`, each after a comma."""
+    fields = encode_settings(settings)
+    if not creates:
+        fields = {name: value for name, value in fields.items() if name == "content_type"}
+    text = _to_json(fields | {"create": True} if creates else fields)[1:-1]
+    return text and f",{text}"
+
+
+def join_records(values: Sequence[str], headers: Sequence[str], is_json: bool) -> str:
+    """The JSON of an append's records, and of their headers if any has some."""
+    text = f'"{"records" if is_json else "base64"}":[{",".join(values)}]'
+    if not any(headers):
+        return text
+    return f'{text},"headers":[{",".join(it or "null" for it in headers)}]'
 
 
 def encode_record(value: Any, is_json: bool, headers: Headers | None) -> tuple[str, str]:
@@ -108,14 +156,17 @@ def encode_record(value: Any, is_json: bool, headers: Headers | None) -> tuple[s
     The value is an element of `records` if its stream is JSON, and of `base64` otherwise. If there
     are no headers, their text is empty.
     """
-    body = _to_json(value) if is_json else value
-    if isinstance(body, str):
-        body = body.encode()
-    if not isinstance(body, bytes | bytearray):
-        raise TypeError("give str or bytes, or use a producer of JSON")
-    if not 0 < len(body) <= _MAX_RECORD_BYTES - (_check_headers(headers) if headers else 0):
+    if is_json:
+        text = _to_json(value)
+        size = len(text)
+    else:
+        body = value.encode() if isinstance(value, str) else value
+        if not isinstance(body, bytes | bytearray):
+            raise TypeError("give str or bytes, or use a producer of JSON")
+        text = f'"{b64encode(body).decode()}"'
+        size = len(body)
+    if not 0 < size <= _MAX_RECORD_BYTES - (_check_headers(headers) if headers else 0):
         raise FreshetError("invalid", "give a record of 1 byte to 8 MiB")
-    text = body.decode() if is_json else f'"{b64encode(body).decode()}"'
     return text, _to_json(dict(headers)) if headers else ""
 
 
@@ -134,6 +185,11 @@ def _check_headers(headers: Headers) -> int:
 def offset_at(seq: int, tag: str = "0" * 16) -> str:
     """The offset of a record's number. Its tag names a stream, or is zeros for any of the name."""
     return f"{seq:016}_{tag}"
+
+
+def seq_at(position: int | str) -> int:
+    """The number of the record at a position."""
+    return int(position.partition("_")[0]) if isinstance(position, str) else position
 
 
 def decode_next_offset(fields: dict[str, Any]) -> str:
@@ -177,4 +233,5 @@ def decode_info(name: str, fields: dict[str, Any]) -> StreamInfo:
         expires_at=datetime.fromisoformat(expires_at) if expires_at else None,
         retention=fields.get("retention"),
         next_offset=decode_next_offset(fields),
+        keep_last=fields.get("keep_last"),
     )

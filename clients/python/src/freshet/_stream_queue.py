@@ -1,21 +1,27 @@
 """One stream's unsettled records in a producer: what may be sent next, and what each result means.
 
 A queue lasts only while it has records, and each gets a producer epoch above all before it. So
-counters start at 0 every time, and a producer keeps nothing about a stream that is idle.
+counters start at 0 every time, and a producer needs nothing about a stream that is idle.
+
+Every append names the last deletion of its stream's name, which is the queue's *opening*. So no copy
+of it reaches a later stream, or brings an erased one back. The opening is looked up, or remembered.
 """
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Literal
 
-from ._batch import Attempts
+from ._batch import Item
 from ._error import FreshetError, after_doubt, stream_deleted, stream_replaced
+from ._openings import Openings
 
 # The most appends in flight to a stream, which remembers the record numbers of this many.
 _MAX_APPENDS = 32
 # The size and the count of records at which an append is full.
 _APPEND_BYTES = 256 << 10
 _APPEND_RECORDS = 10_000
+# The most look-ups for one queue, whose name may be deleted again and again.
+_MAX_LOOK_UPS = 2
 
 # A record's number, or its failure.
 Outcome = int | FreshetError
@@ -28,7 +34,7 @@ class RecordSequence:
     def __init__(self) -> None:
         self.failure: FreshetError | None = None
         self.last: QueuedRecord | None = None
-        # The name's last deletion before that stream. The first record learns it from its queue.
+        # The opening of that stream, which it learns once its queue has stored a record there.
         self.last_deletion: str | None = None
 
 
@@ -39,17 +45,11 @@ class QueuedRecord:
     """The record's value as JSON text, in ASCII."""
     headers_json: str
     """Its headers likewise, or nothing."""
+    size: int
     on_settled: OnSettled
+    resolve: Callable[[Outcome], None] | None
+    """Settles its future, if it has one."""
     sequence: RecordSequence | None = None
-
-    @property
-    def continues_sequence(self) -> bool:
-        """Whether the record's sequence has its stream already, so that it must create none."""
-        return self.sequence is not None and self.sequence.last_deletion is not None
-
-    @property
-    def size(self) -> int:
-        return len(self.json) + len(self.headers_json)
 
 
 @dataclass(slots=True, eq=False)
@@ -67,100 +67,138 @@ class Append:
     """Whether an attempt, in any call, may have stored it."""
 
 
+@dataclass(slots=True)
+class QueueContext:
+    """What the queues of one dispatcher share."""
+
+    creates: bool
+    """Whether the producer creates streams."""
+    openings: Openings
+    settle: OnSettled
+    last_epoch: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class ClaimedOpening:
+    """What the holder of a claim appends with. The server has assigned it, so it never changes."""
+
+    id: str
+    epoch: int
+    last_deletion: str
+
+
 class StreamQueue:
-    def __init__(self, stream: str, epoch: int) -> None:
+    __slots__ = (
+        "_appends",
+        "_context",
+        "_look_ups",
+        "_next_counter",
+        "_opening",
+        "_records",
+        "claim",
+        "epoch",
+        "is_in_lane",
+        "last_deletion",
+        "stream",
+    )
+
+    def __init__(
+        self, stream: str, context: QueueContext, claim: ClaimedOpening | None = None
+    ) -> None:
         self.stream = stream
-        self.epoch = epoch
-        # The name's last deletion at the opening. Appends carry it, so none reaches a later stream.
-        self.last_deletion: str | None = None
+        self.claim = claim
+        # Whether the dispatcher has the queue in a lane.
+        self.is_in_lane = False
+        self._context = context
         # The records that are not yet part of an append.
-        self.records: list[QueuedRecord] = []
+        self._records: list[QueuedRecord] = []
         # The appends from the oldest that is not settled.
         self._appends: list[Append] = []
         self._next_counter = 0
-        # How far the stream's creation or look-up has got. No record is sent before that has told the
-        # name's last deletion: a retry could put it in a later stream, or bring an erased one back.
-        self._opening: Literal["due", "sent", "done"] = "due"
-
-    @property
-    def is_empty(self) -> bool:
-        return not self.records and not self._appends
-
-    @property
-    def continues_sequence(self) -> bool:
-        """Whether the first record does, which is the one that the opening is for."""
-        return bool(self.records) and self.records[0].continues_sequence
-
-    def push(self, record: QueuedRecord) -> list[tuple[QueuedRecord, Outcome]]:
-        """Queues a record, or fails it if the opening has found a later stream than its sequence's."""
-        if (sequence := record.sequence) and self._opening == "done":
-            sequence.last_deletion = sequence.last_deletion or self.last_deletion
-            if sequence.last_deletion != self.last_deletion:
-                return [(record, stream_deleted())]
-        self.records.append(record)
-        return []
-
-    def begin_opening(self) -> bool:
-        """Whether the stream's creation or look-up is to be sent now. An empty queue must create none."""
-        is_due = self._opening == "due" and not self.is_empty
-        if is_due:
-            self._opening = "sent"
-        return is_due
-
-    def finish_opening(self, attempts: Attempts) -> Iterator[tuple[QueuedRecord, Outcome]]:
-        """Like `finish`, for the opening. A stream that exists with other settings will do."""
-        result = attempts.last
-        if not isinstance(result, FreshetError) or result.code == "exists":
-            self._opening = "done"
-            self.last_deletion = attempts.last_deletion
-            for record in self.drain():
-                yield from self.push(record)
-        elif result.code in ("not_found", "gone") and self.continues_sequence:
-            # The other records may yet create the stream.
-            self._opening = "due"
-            for record in self.drain():
-                yield from [(record, result)] if record.continues_sequence else self.push(record)
+        self._look_ups = 0
+        # How far the opening has got. It is `confirmed` once an append with it is acknowledged.
+        self._opening: Literal["due", "sent", "looked up", "remembered", "confirmed"]
+        self.last_deletion: str | None
+        if claim:
+            self.epoch, self.last_deletion = claim.epoch, claim.last_deletion
+            self._opening = "confirmed"
         else:
-            yield from self._fail_all(result, attempts.in_doubt)
+            self.epoch = context.last_epoch = context.last_epoch + 1
+            self.last_deletion = context.openings.recall(stream)
+            self._opening = "remembered" if self.last_deletion else "due"
 
-    def next_append(self) -> Append | None:
-        """The append that is to be sent now, if any may be."""
-        if self._opening != "done":
+    def is_empty(self) -> bool:
+        return not self._records and not self._appends
+
+    def creates(self) -> bool:
+        """Whether an append that is sent now is to create the stream, if there is none."""
+        return self._opening == "looked up" and self._context.creates
+
+    def has_something_to_send(self) -> bool:
+        if not self.last_deletion:
+            return self._opening == "due" and bool(self._records)
+        may_join = bool(self._records) and len(self._appends) < _MAX_APPENDS
+        for append in self._appends:
+            if append.state == "due":
+                return True
+            if append.state not in ("sent", "stored"):
+                may_join = False
+        return may_join
+
+    def push(self, record: QueuedRecord) -> None:
+        """Queues a record, or fails it if its sequence's stream has been deleted."""
+        if (sequence := record.sequence) and self.last_deletion:
+            if self._opening == "confirmed":
+                sequence.last_deletion = sequence.last_deletion or self.last_deletion
+            if _is_later(self.last_deletion, sequence.last_deletion):
+                return self._context.settle(record, stream_deleted())
+        self._records.append(record)
+
+    def finish_look_up(self, item: Item) -> None:
+        if isinstance(item.last, FreshetError):
+            return self.fail_all(item.last)
+        self._opening = "looked up"
+        self.last_deletion = item.last["last_deletion"]
+        for record in self._drain():
+            self.push(record)
+
+    def take_next(self) -> Append | None:
+        """For a queue that has something to send: the append, or `None` for the look-up."""
+        if self._opening == "due":
+            self._opening = "sent"
+            self._look_ups += 1
             return None
-        append = next((it for it in self._appends if it.state == "due"), None)
-        append = append or self._join_records()
-        if append:
-            append.state = "sent"
-            append.was_oldest = append is self._appends[0]
+        for append in self._appends:
+            if append.state == "due":
+                break
+        else:
+            append = self._join_records()
+        append.state = "sent"
+        append.was_oldest = append is self._appends[0]
         return append
 
-    def _join_records(self) -> Append | None:
+    def _join_records(self) -> Append:
         """Makes a new append of as many waiting records as fit. A larger record goes alone."""
-        if not self.records or len(self._appends) >= _MAX_APPENDS:
-            return None
-        if any(it.state not in ("sent", "stored") for it in self._appends):
-            return None
         count = 0
         size = 0
-        for record in self.records:
+        for record in self._records:
             size += record.size
             if count > 0 and (size > _APPEND_BYTES or count == _APPEND_RECORDS):
                 break
             count += 1
-        self._appends.append(Append(self._next_counter, self.records[:count]))
+        append = Append(self._next_counter, self._records[:count])
+        self._appends.append(append)
         self._next_counter += 1
-        del self.records[:count]
-        return self._appends[-1]
+        del self._records[:count]
+        return append
 
-    def finish(self, append: Append, attempts: Attempts) -> Iterator[tuple[QueuedRecord, Outcome]]:
-        """Takes an append's result, and yields the records that it settles.
-
-        Once the oldest append has failed, all later records fail with it.
-        """
-        if append not in self._appends:
+    def finish(self, append: Append, item: Item) -> None:
+        """Takes an append's result. Once the oldest has failed, all later records fail with it."""
+        appends = self._appends
+        if append not in appends:
             return
-        append.in_doubt |= attempts.in_doubt
-        result = attempts.last
+        append.in_doubt |= item.in_doubt
+        result = item.last
         if isinstance(result, FreshetError):
             append.state = result
             if result.code in ("producer_gap", "epoch_starts_late"):
@@ -171,31 +209,76 @@ class StreamQueue:
         elif result["first"] is None:
             append.state = FreshetError("unknown", "the record's number is lost")
         else:
+            if self._opening != "confirmed":
+                self._confirm_opening()
             append.state = "stored"
-            for seq, record in enumerate(append.records, result["first"]):
-                yield record, seq
-            append.records = []
+            records, append.records = append.records, []
+            for seq, record in enumerate(records, result["first"]):
+                self._context.settle(record, seq)
 
-        while self._appends and self._appends[0].state == "stored":
-            del self._appends[0]
-        oldest = self._appends[0].state if self._appends else None
+        while appends and appends[0].state == "stored":
+            del appends[0]
+        oldest = appends[0].state if appends else None
         if oldest == "overtook":
             # Any behind one that is in flight could overtake again, and hold their call up for 2 s.
-            for later in self._appends:
+            for later in appends:
                 if later.state == "sent":
                     break
                 if later.state == "overtook":
                     later.state = "due"
         elif isinstance(oldest, FreshetError):
-            yield from self._fail_all(oldest, self._appends[0].in_doubt)
+            self._context.openings.forget(self.stream)
+            if appends[0].in_doubt:
+                self.fail_all(after_doubt(oldest))
+            elif self._may_open_again(oldest):
+                self._open_again()
+            else:
+                self.fail_all(oldest)
 
-    def _fail_all(self, error: FreshetError, in_doubt: bool) -> list[tuple[QueuedRecord, Outcome]]:
-        failure = after_doubt(error) if in_doubt else error
-        return [(record, failure) for record in self.drain()]
+    def _confirm_opening(self) -> None:
+        assert self.last_deletion
+        if self._opening == "looked up":
+            self._context.openings.remember(self.stream, self.last_deletion)
+        self._opening = "confirmed"
+        for record in self._unsettled():
+            if record.sequence and not record.sequence.last_deletion:
+                record.sequence.last_deletion = self.last_deletion
 
-    def drain(self) -> list[QueuedRecord]:
+    def _may_open_again(self, refusal: FreshetError) -> bool:
+        """Whether the opening was out of date before any record could have been stored with it.
+
+        The oldest append is then the first of its epoch, without which a stream stores no later one.
+        """
+        may_be_outdated = self._opening == "remembered" or self.creates()
+        return may_be_outdated and refusal.code == "not_found" and self._look_ups < _MAX_LOOK_UPS
+
+    def _open_again(self) -> None:
+        """Starts afresh under a new epoch, in which the stream refuses the appends in flight."""
+        self._records = self._drain()
+        self.epoch = self._context.last_epoch = self._context.last_epoch + 1
+        self._next_counter = 0
+        self.last_deletion = None
+        self._opening = "due"
+
+    def fail_all(self, error: FreshetError) -> None:
+        for record in self._drain():
+            self._context.settle(record, error)
+
+    def _unsettled(self) -> Iterator[QueuedRecord]:
+        for append in self._appends:
+            yield from append.records
+        yield from self._records
+
+    def _drain(self) -> list[QueuedRecord]:
         """Removes every record that is not settled."""
-        records = [record for append in self._appends for record in append.records] + self.records
+        records = list(self._unsettled())
         self._appends = []
-        self.records = []
+        self._records = []
         return records
+
+
+def _is_later(time: str, other: str | None) -> bool:
+    """Compares two logical times, which are an epoch and a batch's number with a dot between."""
+    if other is None or time == other:
+        return False
+    return list(map(int, time.split("."))) > list(map(int, other.split(".")))

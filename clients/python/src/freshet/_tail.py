@@ -1,14 +1,14 @@
-"""Reads and tails, which resume at each stream's position after a failure."""
+"""Tails, which resume at each stream's position after a failure."""
 
 import json
 from bisect import bisect_left
 from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Mapping
 from contextlib import aclosing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime
 from typing import Any, TypedDict
 
-from ._batch import Result, send_batch
+from ._batch import Result
 from ._cluster import Cluster, Request
 from ._error import FreshetError, parse_error, stream_replaced
 from ._json import parse_json
@@ -53,26 +53,29 @@ class Delivery:
             raise self.error
 
 
+def encode_start(start: Start) -> dict[str, Any]:
+    offset, seq = start.get("from_offset"), start.get("from_seq")
+    if offset is not None and seq is not None:
+        raise TypeError("give from_offset or from_seq, not both")
+    return {
+        "from": seq if offset is None else offset,
+        "last": start.get("last"),
+        "since": encode_time(start.get("since")),
+    }
+
+
 class _Cursor:
     """How far one stream has been read."""
 
     def __init__(self, stream: str, start: Start) -> None:
         if unknown := start.keys() - Start.__optional_keys__:
             raise TypeError(f"give from_offset, from_seq, last or since, not {unknown.pop()}")
-        offset, seq = start.get("from_offset"), start.get("from_seq")
-        if offset is not None and seq is not None:
-            raise TypeError("give from_offset or from_seq, not both")
         self._stream = stream
         self._stream_id: str | None = None
         # A request that resumes names only a number, which may be that of an earlier record.
         self._since_ms = int(start["since"].timestamp() * 1000) if start.get("since") else 0
         # The item that reads on from here.
-        self.position: dict[str, Any] = {
-            "stream": stream,
-            "from": seq if offset is None else offset,
-            "last": start.get("last"),
-            "since": encode_time(start.get("since")),
-        }
+        self.position = {"stream": stream, **encode_start(start)}
 
     def advance(self, page: Result) -> Delivery:
         # Since the last request, the name may have passed to a later stream.
@@ -90,16 +93,6 @@ class _Cursor:
         if isinstance(page, FreshetError):
             return page.code == "beyond_tail"
         return bool(page["id"] != self._stream_id)
-
-
-async def read(cluster: Cluster, stream: str, start: Start) -> AsyncGenerator[Delivery, None]:
-    cursor = _Cursor(stream, start)
-    while True:
-        [attempts] = await send_batch(cluster, [json.dumps({"read": cursor.position})], "none")
-        page = attempts.last
-        yield cursor.advance(page)
-        if isinstance(page, FreshetError) or page["up_to_date"]:
-            return
 
 
 async def tail(
@@ -161,9 +154,11 @@ async def resuming_lines(
     """
     backoff = None
     while True:
-        turn = cluster.url_turn
+        route = cluster.router.route()
         try:
-            async with aclosing(_split_lines(cluster.open(request()))) as texts:
+            async with aclosing(
+                _split_lines(cluster.open(replace(request(), route=route)))
+            ) as texts:
                 async for text in texts:
                     line = parse_json(text)
                     if "error" in line and parse_error(line["error"]).is_transient:
@@ -174,7 +169,7 @@ async def resuming_lines(
                     yield line
             raise FreshetError("unavailable", "the node ended its response")
         except FreshetError as error:
-            cluster.move_on_after(error, turn)
+            cluster.router.move_on_after(error, route)
             backoff = backoff or cluster.backoff()
             if not error.is_transient or not await backoff.pause():
                 raise

@@ -4,6 +4,18 @@
 DEFAULT_PATIENCE = 60.0
 # How long a record waits for others to share its call. It is small beside a write to the bucket.
 DEFAULT_LINGER = 0.005
+# How often a busy producer makes a call that has few items, unless it lingers for less.
+SMALL_CALL_EVERY = DEFAULT_LINGER
+# How long a busy producer's record waits for a call to its owner, before it takes one to any node.
+LONGEST_TURN = 4 * SMALL_CALL_EVERY
+# A producer remembers an idle stream's opening for between one and two of these.
+OPENINGS_GENERATION = 600.0
+# How often a client that is in use fetches the map, and tries the owners that it has not reached.
+REFRESH_MAP_EVERY = 5.0
+# The timeout for the map. A slow call checks twice as often that its node still is an owner.
+MAP_TIMEOUT = 1.0
+# How often the plain client's loop takes the records of other threads, while those keep coming.
+POLL_EVERY = 0.002
 # The latency beyond which a call shows a backlog. It is well above an append's usual latency.
 DEFAULT_SLOW_CALL = 0.5
 # The timeout for getting a connection. Nothing has been sent yet, so another node can be tried.

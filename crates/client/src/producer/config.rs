@@ -25,7 +25,8 @@ pub struct ProducerConfig {
     /// The latency beyond which a call shows a backlog at its node, so that fewer are kept in
     /// flight. It should be well above an append's usual latency.
     pub slow_call: Duration,
-    /// How many bytes may be unacknowledged before [`crate::Producer::append`] waits.
+    /// How many bytes may be unacknowledged before [`crate::Producer::append`] waits. As many again may hold
+    /// the names of the streams that were written lately.
     pub buffer_bytes: u32,
     /// What an [`Op::LookUp`](crate::Op::LookUp) has returned, for a producer of that one stream. It then creates
     /// nothing, and appends to no later stream of the name, however long it has been idle.
@@ -47,7 +48,7 @@ impl ProducerConfig {
         }
     }
 
-    /// Creates a stream before its first record.
+    /// Creates a stream with its first record.
     pub fn or_create(self, expiry: Expiry) -> Self {
         Self { or_create: Some(expiry), ..self }
     }

@@ -12,7 +12,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use freshet_core::batch::{ConditionalItem, Item};
-use freshet_core::stream::{Append, Create, Op, ProducerId, Settings, Stamp};
+use freshet_core::stream::{Append, Op, ProducerId, Stamp};
 use freshet_core::{LogPosition, StreamName};
 use futures::future::join_all;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -21,7 +21,8 @@ use tokio::time::{Instant, sleep};
 
 use super::ProducerConfig;
 use super::buffer::QueuedRecord;
-use super::stream_queue::StreamQueue;
+use super::openings::RememberedOpenings;
+use super::stream_queue::{FirstOpening, OpeningNews, StreamQueue};
 use super::window::CallWindow;
 use crate::Error;
 use crate::batch::{ItemAttempts, send_to_owner};
@@ -54,6 +55,7 @@ pub struct Dispatcher {
     id: ProducerId,
     next_epoch: u64,
     stream_queues: HashMap<StreamName, StreamQueue>,
+    openings: RememberedOpenings,
     /// The streams that wait for the linger timer. Every stream with something to send is here, or
     /// in a destination's queue.
     lingering: Vec<StreamName>,
@@ -96,6 +98,7 @@ impl Dispatcher {
         let id = ProducerId::new(&id).expect("20 bytes fit");
         let (stream_queues, lingering, destinations, queued_by_routes, calls) = Default::default();
         Self {
+            openings: RememberedOpenings::new(config.buffer_bytes as usize, Instant::now()),
             cluster,
             config,
             id,
@@ -123,6 +126,7 @@ impl Dispatcher {
                 },
                 count = inbox.recv_many(&mut arrivals, CALL_ITEMS), if open => {
                     open = count > 0;
+                    self.openings.age(Instant::now());
                     arrivals.drain(..).for_each(|record| self.take(record));
                 }
                 else => return,
@@ -142,7 +146,9 @@ impl Dispatcher {
         }
         let stream_queue = self.stream_queues.entry(name.clone()).or_insert_with(|| {
             self.next_epoch += 1;
-            StreamQueue::new(self.next_epoch, self.config.last_deletion)
+            let given = self.config.last_deletion.map(FirstOpening::Given);
+            let known = given.or_else(|| self.openings.recall(&name).map(FirstOpening::Remembered));
+            StreamQueue::new(self.next_epoch, known.unwrap_or(FirstOpening::LookUp))
         });
         let was_due = !stream_queue.is_empty() && stream_queue.has_something_to_send();
         stream_queue.push(record);
@@ -202,8 +208,9 @@ impl Dispatcher {
             && let Some(name) = queue.pop_front()
         {
             let Some(stream_queue) = self.stream_queues.get_mut(&name) else { continue };
-            if stream_queue.begin_opening() {
-                items.push(Item { name, op: self.opening() }.into());
+            if stream_queue.begin_look_up() {
+                let op = if self.config.or_create.is_some() { Op::LookUpName } else { Op::LookUp };
+                items.push(Item { name, op }.into());
                 continue;
             }
             let Some((counter, bodies)) = stream_queue.next_append() else { continue };
@@ -218,6 +225,8 @@ impl Dispatcher {
                     epoch: stream_queue.epoch,
                     counter,
                 }),
+                or_create: self.config.or_create.filter(|_| stream_queue.creates()),
+                retention: self.config.retention.filter(|_| stream_queue.creates()),
                 ..Append::default()
             });
             bytes += op.bytes();
@@ -227,29 +236,35 @@ impl Dispatcher {
         items
     }
 
-    /// The op with which a stream's queue begins.
-    fn opening(&self) -> Op {
-        let Some(expiry) = self.config.or_create else { return Op::LookUp };
-        let content_type = self.config.content_type.clone();
-        let settings = Settings { content_type, expiry, retention: self.config.retention };
-        Op::Create(Create { settings, ..Create::default() })
-    }
-
     fn finish(&mut self, SettledCall { owner, took, items, results }: SettledCall) {
         for (Item { name, op }, result) in items.into_iter().map(|it| it.item).zip(results) {
             let Entry::Occupied(mut entry) = self.stream_queues.entry(name) else { continue };
             let stream_queue = entry.get_mut();
             let was_due = stream_queue.has_something_to_send();
-            match op {
-                Op::Create(_) | Op::LookUp => stream_queue.finish_opening(result),
+            let news = match op {
+                Op::LookUp | Op::LookUpName => {
+                    stream_queue.finish_look_up(result, op == Op::LookUpName);
+                    OpeningNews::None
+                }
                 Op::Append(Append { stamp: Some(stamp), .. })
                     if stamp.epoch == stream_queue.epoch =>
                 {
-                    stream_queue.answer(stamp.counter, result);
+                    stream_queue.answer(stamp.counter, result)
                 }
-                // The queue that sent the append has failed, and been replaced, since.
+                // The queue that sent the append has failed or opened again since.
                 _ => continue,
+            };
+            match news {
+                OpeningNews::None => {}
+                OpeningNews::WorthRemembering(time) => self.openings.remember(entry.key(), time),
+                OpeningNews::Failed => self.openings.forget(entry.key()),
+                OpeningNews::Outdated => {
+                    self.openings.forget(entry.key());
+                    self.next_epoch += 1;
+                    entry.get_mut().open_again(self.next_epoch);
+                }
             }
+            let stream_queue = entry.get();
             if stream_queue.is_empty() {
                 entry.remove();
             } else if !was_due && stream_queue.has_something_to_send() {

@@ -4,6 +4,7 @@ mod buffer;
 mod config;
 mod dispatcher;
 mod failures;
+mod openings;
 mod stream_queue;
 mod window;
 

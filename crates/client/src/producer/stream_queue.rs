@@ -1,7 +1,10 @@
 //! One stream's unsettled records: what may be sent next, and what each answer means.
 //!
 //! A queue lasts only while it has records, and each gets a producer epoch above all before it. So
-//! counters can start at 0 every time, and a producer keeps nothing about a stream that is idle.
+//! counters can start at 0 every time, and a producer needs nothing about a stream that is idle.
+//!
+//! Every append names the last deletion of its stream's name, which is the queue's *opening*. So no copy of
+//! it reaches a later stream, or brings an erased one back. The opening is looked up, or remembered.
 
 use std::collections::VecDeque;
 
@@ -17,12 +20,14 @@ use crate::batch::ItemAttempts;
 const WINDOW: usize = 32;
 /// The size at which an append takes no more records.
 const APPEND_BYTES: usize = 256 << 10;
+/// The most look-ups for one queue, whose name may be deleted again and again.
+const MAX_LOOK_UPS: u8 = 2;
 
 pub struct StreamQueue {
     pub epoch: u64,
-    /// The name's last deletion at the opening. Appends carry it, so none reaches a later stream.
     pub last_deletion: Option<LogicalTime>,
     opening: OpeningState,
+    look_ups: u8,
     /// The records that are not yet part of an append.
     records: Vec<QueuedRecord>,
     /// The appends from the oldest that is not settled, whose counter is `front`.
@@ -30,13 +35,37 @@ pub struct StreamQueue {
     front: u64,
 }
 
-/// How far the stream's creation or look-up has got. No record is sent before that has told the name's last
-/// deletion: a retry could put it in a later stream, or bring an erased one back.
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 enum OpeningState {
+    /// No record is sent before the look-up has been answered.
     Due,
     Sent,
-    Done,
+    /// If the producer `creates`, the name may have no stream yet, and every append offers to make one.
+    LookedUp {
+        creates: bool,
+    },
+    Remembered,
+    /// An append with the opening has been acknowledged, or the caller has given it. It is never renewed.
+    Confirmed,
+}
+
+/// How a queue gets its opening.
+pub enum FirstOpening {
+    LookUp,
+    Remembered(LogicalTime),
+    Given(LogicalTime),
+}
+
+/// What an answer has shown of a queue's opening.
+#[derive(Debug, PartialEq)]
+pub enum OpeningNews {
+    None,
+    /// It was looked up, and has now stored a record.
+    WorthRemembering(LogicalTime),
+    /// It was out of date before any record could have been stored with it. See [`StreamQueue::open_again`].
+    Outdated,
+    /// The queue has failed, and is empty.
+    Failed,
 }
 
 /// An append that has a counter. Its records never change, since the stream deduplicates by
@@ -64,12 +93,17 @@ enum AppendState {
 }
 
 impl StreamQueue {
-    /// A queue that is given the `last_deletion` needs no opening.
-    pub fn new(epoch: u64, last_deletion: Option<LogicalTime>) -> Self {
+    pub fn new(epoch: u64, opening: FirstOpening) -> Self {
+        let (opening, last_deletion) = match opening {
+            FirstOpening::LookUp => (OpeningState::Due, None),
+            FirstOpening::Remembered(time) => (OpeningState::Remembered, Some(time)),
+            FirstOpening::Given(time) => (OpeningState::Confirmed, Some(time)),
+        };
         Self {
             epoch,
             last_deletion,
-            opening: if last_deletion.is_some() { OpeningState::Done } else { OpeningState::Due },
+            opening,
+            look_ups: 0,
             records: Vec::with_capacity(1),
             appends: VecDeque::with_capacity(1),
             front: 0,
@@ -90,27 +124,38 @@ impl StreamQueue {
             || !self.records.is_empty() && self.has_room()
     }
 
-    /// Whether the stream's creation or look-up is to be sent now.
-    pub fn begin_opening(&mut self) -> bool {
+    /// Whether an append that is sent now is to create the stream, if there is none.
+    pub fn creates(&self) -> bool {
+        self.opening == OpeningState::LookedUp { creates: true }
+    }
+
+    /// Whether the look-up is to be sent now.
+    pub fn begin_look_up(&mut self) -> bool {
         let is_due = self.opening == OpeningState::Due;
         if is_due {
             self.opening = OpeningState::Sent;
+            self.look_ups += 1;
         }
         is_due
     }
 
-    /// Takes the result of the creation or look-up. A stream that exists with other settings will do.
-    pub fn finish_opening(&mut self, attempts: ItemAttempts) {
-        self.opening = OpeningState::Done;
-        self.last_deletion = attempts.last_deletion;
-        if attempts.last != Err(Refusal::Exists.into())
-            && let Err(error) = attempts.result()
-        {
-            self.fail_all(&error);
+    pub fn finish_look_up(&mut self, attempts: ItemAttempts, creates: bool) {
+        self.opening = OpeningState::LookedUp { creates };
+        match attempts.result() {
+            Ok(Answer::LookedUp { last_deletion }) => self.last_deletion = Some(last_deletion),
+            Ok(_) => self.fail_all(&Refusal::Unavailable.into()),
+            Err(error) => self.fail_all(&error),
         }
     }
 
+    /// Starts afresh under a new epoch, in which the stream refuses the appends that are still in flight.
+    pub fn open_again(&mut self, epoch: u64) {
+        self.appends.iter_mut().for_each(|append| append.state = AppendState::Due);
+        (self.epoch, self.opening, self.last_deletion) = (epoch, OpeningState::Due, None);
+    }
+
     fn first_due(&self) -> Option<usize> {
+        self.last_deletion?;
         self.appends.iter().position(|append| matches!(append.state, AppendState::Due))
     }
 
@@ -118,7 +163,7 @@ impl StreamQueue {
         let is_unimpeded = |append: &PendingAppend| {
             matches!(append.state, AppendState::Sent { .. } | AppendState::Stored)
         };
-        self.opening == OpeningState::Done
+        self.last_deletion.is_some()
             && self.appends.len() < WINDOW
             && self.appends.iter().all(is_unimpeded)
     }
@@ -157,7 +202,8 @@ impl StreamQueue {
 
     /// Takes the result of the append with this counter. Once the oldest append has failed, all
     /// later records fail too, and the queue is empty.
-    pub fn answer(&mut self, counter: u64, attempts: ItemAttempts) {
+    pub fn answer(&mut self, counter: u64, attempts: ItemAttempts) -> OpeningNews {
+        let mut news = OpeningNews::None;
         let append = &mut self.appends[(counter - self.front) as usize];
         append.in_doubt |= attempts.in_doubt;
         append.state = match attempts.last {
@@ -166,6 +212,10 @@ impl StreamQueue {
                 for (waiter, place) in append.waiters.drain(..).zip(0..) {
                     waiter.settle(first.clone().map(|first| first + place));
                 }
+                if let OpeningState::LookedUp { .. } = self.opening {
+                    news = OpeningNews::WorthRemembering(self.last_deletion.expect("it was sent"));
+                }
+                self.opening = OpeningState::Confirmed;
                 AppendState::Stored
             }
             Ok(_) => AppendState::Failed(Error::UNKNOWN),
@@ -197,8 +247,16 @@ impl StreamQueue {
             self.appends.front()
         {
             let error = if *in_doubt { Error::UNKNOWN } else { error.clone() };
+            // The oldest append is then the first of its epoch, without which a stream stores no later one.
+            let may_be_outdated = self.opening == OpeningState::Remembered || self.creates();
+            if may_be_outdated && error == Refusal::NotFound.into() && self.look_ups < MAX_LOOK_UPS
+            {
+                return OpeningNews::Outdated;
+            }
             self.fail_all(&error);
+            return OpeningNews::Failed;
         }
+        news
     }
 
     fn fail_all(&mut self, error: &Error) {
@@ -237,7 +295,7 @@ mod tests {
 
     /// A queue with `N` appends of one record in flight.
     fn flying<const N: usize>() -> (StreamQueue, [Receipt; N]) {
-        let mut queue = StreamQueue { opening: OpeningState::Done, ..StreamQueue::new(0, None) };
+        let mut queue = StreamQueue::new(0, FirstOpening::Remembered(LogicalTime::default()));
         let receipts = std::array::from_fn(|counter| {
             let receipt = push(&mut queue);
             assert_eq!(sent(&mut queue), [counter as u64]);
@@ -249,11 +307,11 @@ mod tests {
     fn stored(at: u64) -> ItemAttempts {
         let (records, epoch) = (Some(Seq(at)..Seq(at + 1)), StreamEpoch(1));
         let ack = Ack { records, duplicate: false, highest_counter: None, closed_at: None, epoch };
-        ItemAttempts { last: Ok(Answer::Appended(ack)), in_doubt: false, last_deletion: None }
+        ItemAttempts { last: Ok(Answer::Appended(ack)), in_doubt: false }
     }
 
     fn refused(error: impl Into<Error>) -> ItemAttempts {
-        ItemAttempts { last: Err(error.into()), in_doubt: false, last_deletion: None }
+        ItemAttempts { last: Err(error.into()), in_doubt: false }
     }
 
     fn gap() -> ItemAttempts {
@@ -268,6 +326,21 @@ mod tests {
         assert_eq!(sent(&mut queue), [1]);
         queue.answer(1, refused(Refusal::Unavailable));
         assert_eq!(second.now_or_never(), Some(Err(Error::UNKNOWN)));
+    }
+
+    #[test]
+    fn an_opening_is_renewed_only_while_no_record_may_have_been_stored_with_it() {
+        let gone = || refused(Refusal::NotFound);
+        let (mut queue, _) = flying::<2>();
+        assert_eq!(queue.answer(0, gone()), OpeningNews::Outdated);
+        queue.open_again(1);
+        assert!(queue.begin_look_up() && sent(&mut queue).is_empty());
+
+        let (mut queue, _) = flying::<2>();
+        assert_eq!(queue.answer(0, ItemAttempts { in_doubt: true, ..gone() }), OpeningNews::Failed);
+        let (mut queue, _) = flying::<2>();
+        queue.answer(0, stored(0));
+        assert_eq!(queue.answer(1, gone()), OpeningNews::Failed);
     }
 
     #[test]

@@ -67,16 +67,19 @@ async fn a_record_in_doubt_is_unknown_whatever_refuses_its_retry() {
 }
 
 #[tokio::test]
-async fn a_producer_creates_a_stream_first_and_never_with_a_record() {
+async fn a_producer_creates_a_stream_only_under_the_condition_that_it_has_looked_up() {
     let mut node = Node::start().await;
     let config = ProducerConfig::of(ContentType::JSON).or_create(Expiry::Never);
     let producer = node.client(Config::default()).await.producer(config);
     append(&producer, "a").await;
     let first = node.next_call().await;
-    assert!(matches!(&first.items[0].op, Op::Create(create) if create.bodies.is_empty()));
-    first.answer(&[Err(Refusal::Exists)]);
+    assert_eq!(first.items[0].op, Op::LookUpName);
+    let last_deletion = freshet_core::LogicalTime::parse("3.7").unwrap();
+    first.answer(&[Ok(freshet_client::Answer::LookedUp { last_deletion })]);
     let second = node.next_call().await;
-    assert!(matches!(&second.items[0].op, Op::Append(append) if append.or_create.is_none()));
+    let sent = freshet_core::batch::decode_items(&second.body).unwrap().remove(0);
+    assert!(matches!(sent.item.op, Op::Append(append) if append.or_create.is_some()));
+    assert_eq!(sent.last_deletion, Some(last_deletion));
     second.acknowledge();
     assert_eq!(producer.flush().await, Ok(()));
 }

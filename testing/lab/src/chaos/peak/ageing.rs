@@ -69,6 +69,8 @@ impl IdleStreams {
 }
 
 async fn connect(state: &State) -> Result<Client> {
-    let config = Config { token: state.tokens()?.into_iter().next(), ..Config::default() };
+    let trusted_nodes = vec!["http://*.*.*.*:*".parse()?];
+    let config =
+        Config { token: state.tokens()?.into_iter().next(), trusted_nodes, ..Config::default() };
     Ok(Client::connect_with(state.urls(), config).await?)
 }

@@ -1,0 +1,223 @@
+// The calls on one stream, each as the item that it sends and the way to read the result.
+//
+// A copy of a request can arrive late, or be sent by the browser itself. So every change names the last
+// deletion of its stream's name, and reaches no later stream.
+
+import type { Item } from "./batch.js";
+import { laterDeletion, NO_DELETION } from "./cluster.js";
+import { FreshetError, hasCode } from "./error.js";
+import { type Description, type StreamInfo, toInfo } from "./info.js";
+import {
+  appendFields,
+  type EncodedRecord,
+  encodeRecord,
+  encodeSettings,
+  isJsonType,
+  joinRecords,
+  type Position,
+  type RecordHeaders,
+  seqAt,
+  type SettingsChange,
+  type StreamSettings,
+} from "./records.js";
+import { resendsRequests } from "./runtime.js";
+import type { ClaimedOpening } from "./stream-queue.js";
+
+/** The most that one append may hold. */
+const MAX_APPEND_BYTES = 8 << 20;
+const MAX_APPEND_RECORDS = { json: 100_000, base64: 10_000 };
+
+/** What an operation's item is made with. */
+export interface Opening {
+  /** The result of its look-up, if it has one. */
+  lastDeletion: string;
+  /** A producer's ID and an epoch, as JSON, which no other call to the stream is using. */
+  takeStamp(): string;
+}
+
+export interface Operation<Result = unknown, Reply = never> {
+  readonly stream: string;
+  /** What is looked up first: a `stream` that must exist, or a `name` that need not have one. */
+  readonly looksUp?: "stream" | "name";
+  /** Whether it returns records. A call may hold only a few such. */
+  readonly isRead?: boolean;
+  item(opening: Opening): Item;
+  decode(reply: Reply, lastDeletion: string): Result;
+  /** Whether a refusal proves that no attempt has had an effect, or will. */
+  endsDoubt?(refusal: FreshetError): boolean;
+  /** Whether a failure is as good as a success. */
+  tolerates?(error: FreshetError): boolean;
+}
+
+/** The settings other than `contentType` are for the stream that the append creates. */
+export interface AtomicAppendOptions extends StreamSettings {
+  /** Append only if the stream ends here. Otherwise it fails with `not_next`, which has the real `next`. */
+  ifNext?: Position;
+  /** Create the stream if it does not exist. */
+  create?: boolean;
+  /** Drop all earlier records, if and only if these are stored. It needs the right to trim. */
+  trim?: boolean;
+  /** End the stream with these records. */
+  close?: boolean;
+  /** The headers of all the records, or a list with each one's. */
+  headers?: RecordHeaders | readonly (RecordHeaders | undefined)[];
+}
+
+export interface AppendResult {
+  /** The number of the first record, and the number after the last. */
+  first: number;
+  next: number;
+  /** With `ifNext`: the position after the last record, for the next `ifNext`. */
+  nextOffset?: string;
+}
+
+interface AppendReply {
+  first: number;
+  next: number;
+  next_offset?: string;
+}
+
+interface Claimed extends Description {
+  producer: { id: string; epoch: number };
+}
+
+export function create(
+  stream: string,
+  settings: StreamSettings,
+): Operation<StreamInfo, Description> {
+  const encode = (last_deletion: string) =>
+    JSON.stringify({ create: { stream, ...encodeSettings(settings), last_deletion } });
+  const correct = (refusal: FreshetError) => {
+    const later = laterDeletion(refusal, undefined);
+    return later && encode(later);
+  };
+  return {
+    stream,
+    item: () => ({ stream, effect: "idempotent", json: encode(NO_DELETION), correct }),
+    decode: (reply) => toInfo(stream, reply),
+  };
+}
+
+export function info(stream: string): Operation<StreamInfo, Description> {
+  return {
+    stream,
+    item: () => ({ stream, effect: "none", json: JSON.stringify({ inspect: { stream } }) }),
+    decode: (reply) => toInfo(stream, reply),
+  };
+}
+
+function destructive(kind: string, stream: string, fields?: object): Operation<void, unknown> {
+  const item = ({ lastDeletion: last_deletion }: Opening): Item => {
+    const json = JSON.stringify({ [kind]: { stream, ...fields, last_deletion } });
+    return { stream, effect: "destructive", json };
+  };
+  return { stream, looksUp: "stream", item, decode: () => {} };
+}
+
+export const close = (stream: string) => destructive("close", stream);
+export const trim = (stream: string, before: Position) => destructive("trim", stream, { before });
+
+export function remove(stream: string): Operation<void, unknown> {
+  const tolerates = (error: FreshetError) => hasCode(error, "not_found", "gone");
+  return { ...destructive("delete", stream), tolerates };
+}
+
+export function configure(
+  stream: string,
+  change: SettingsChange,
+): Operation<StreamInfo, Description> {
+  const decode = (reply: Description) => toInfo(stream, reply);
+  return { ...destructive("configure", stream, encodeSettings(change)), decode };
+}
+
+/** A claim names the epoch that it replaces, so that a late copy of it fences no later holder. */
+export function claim(stream: string): Operation<[StreamInfo, ClaimedOpening], Claimed> {
+  const item = ({ lastDeletion: last_deletion }: Opening): Item => {
+    const encode = (if_epoch = 0) => JSON.stringify({ claim: { stream, if_epoch, last_deletion } });
+    const correct = ({ code, epoch }: FreshetError) =>
+      code === "stale_producer" ? encode(epoch) : undefined;
+    return { stream, effect: "idempotent", json: encode(), correct };
+  };
+  return {
+    stream,
+    looksUp: "stream",
+    item,
+    decode: (reply, lastDeletion) => [toInfo(stream, reply), { ...reply.producer, lastDeletion }],
+  };
+}
+
+/**
+ * Records that are stored together or not at all. They have a producer's stamp, which the owner checks
+ * before `ifNext`. So a retry of an append that was stored learns its numbers, wherever the stream ends now.
+ */
+export class AtomicAppend implements Operation<AppendResult, AppendReply> {
+  readonly stream: string;
+  readonly looksUp: "stream" | "name";
+  readonly records: EncodedRecord[];
+  readonly #isJson: boolean;
+  readonly #ifNext: Position | undefined;
+  readonly #fields: string;
+  readonly #isPlain: boolean;
+  #bytes = 0;
+
+  constructor(stream: string, values: readonly unknown[], options: AtomicAppendOptions) {
+    const { ifNext, create = false, trim, close, headers } = options;
+    const hasOwnHeaders = Array.isArray(headers);
+    if (!Array.isArray(values) || values.length === 0) throw invalid("give an array of records");
+    if (hasOwnHeaders && headers.length !== values.length) {
+      throw invalid("give one object of headers for all records, or an entry for each");
+    }
+    this.stream = stream;
+    this.looksUp = create ? "name" : "stream";
+    this.#isJson = isJsonType(options.contentType);
+    this.#ifNext = ifNext;
+    this.#isPlain = ifNext === undefined && !trim && !close;
+    const conditions = JSON.stringify({ if_next: ifNext, trim: trim || undefined, close });
+    this.#fields =
+      appendFields(options, create) + (this.#isPlain ? "" : `,${conditions.slice(1, -1)}`);
+    this.records = Array.from(values, (value, place) =>
+      encodeRecord(value, this.#isJson, hasOwnHeaders ? headers[place] : headers),
+    );
+    for (const { bytes } of this.records) this.#bytes += bytes;
+    // Records that are not JSON are counted in base64.
+    const maxBytes = this.#isJson ? MAX_APPEND_BYTES : MAX_APPEND_BYTES * 1.5;
+    const maxRecords = MAX_APPEND_RECORDS[this.#isJson ? "json" : "base64"];
+    if (values.length > maxRecords || (values.length > 1 && this.#bytes > maxBytes)) {
+      throw invalid(`an append may have ${maxRecords} records and 8 MiB; use a producer for more`);
+    }
+  }
+
+  /** Takes in the records of the next append, if both are small, alike and without conditions. */
+  absorb(next: AtomicAppend): boolean {
+    const areAlike = this.#isPlain && this.#fields === next.#fields;
+    const fit = this.records.length + next.records.length <= MAX_APPEND_RECORDS.base64;
+    if (!areAlike || !fit || this.#bytes + next.#bytes > MAX_APPEND_BYTES / 2) return false;
+    this.records.push(...next.records);
+    this.#bytes += next.#bytes;
+    return true;
+  }
+
+  item({ lastDeletion, takeStamp }: Opening): Item {
+    const { stream } = this;
+    const records = joinRecords(this.records, this.#isJson);
+    const head = `{"append":{"stream":${JSON.stringify(stream)},${records},"producer":${takeStamp()}`;
+    const encode = (deletion: string) => `${head},"last_deletion":"${deletion}"${this.#fields}}}`;
+    const correct = (refusal: FreshetError, inDoubt: boolean) => {
+      const mayOpenAgain = this.looksUp === "name" && !inDoubt && !resendsRequests();
+      const later = mayOpenAgain ? laterDeletion(refusal, undefined) : undefined;
+      return later && encode(later);
+    };
+    return { stream, effect: "idempotent", json: encode(lastDeletion), correct };
+  }
+
+  decode({ first, next, next_offset: nextOffset }: AppendReply): AppendResult {
+    return nextOffset === undefined ? { first, next } : { first, next, nextOffset };
+  }
+
+  /** A stream that had the append would have called it a duplicate. It cannot take it later either. */
+  endsDoubt({ code, next = 0 }: FreshetError): boolean {
+    return code === "closed" || (code === "not_next" && next > seqAt(this.#ifNext ?? Infinity));
+  }
+}
+
+const invalid = (message: string) => new FreshetError({ code: "invalid", message });
