@@ -150,6 +150,9 @@ pub const SSE_COMMENT_INTERVAL: Duration = Duration::from_secs(25);
 pub const TAIL_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a batch tail holds its records back for the next start that counts from the end.
 pub const TAIL_START_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a batch tail gathers updates after a frame that was not full. A WAL batch's updates arrive in
+/// many parts, and a frame for each part would cost more than the updates in it.
+pub const TAIL_FRAME_PAUSE: Duration = Duration::from_millis(1);
 
 /// How often a change feed sends its position, which is also its keep-alive.
 pub const FEED_POSITION_INTERVAL: Duration = Duration::from_millis(500);

@@ -17,11 +17,11 @@ use freshet_node::{Node, TailSet};
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::encoding::BatchEncoding;
 use super::tailer::{StreamTailer, TailGroup, TailerResult};
-use crate::timing::{TAIL_KEEP_ALIVE_INTERVAL, TAIL_START_PATIENCE};
+use crate::timing::{TAIL_FRAME_PAUSE, TAIL_KEEP_ALIVE_INTERVAL, TAIL_START_PATIENCE};
 use crate::transport::RequestContext;
 
 /// Deliveries that are ready together are sent in one frame, until it reaches this size.
@@ -67,7 +67,9 @@ pub fn frames(
     let starts = from_the_end.into_iter().map(tailer).collect();
     let tailers = others.into_iter().map(tailer).collect();
     let (caught_up, began) = (node.tail_set(names.len()), beginning.moment());
-    let response = TailResponse { names, starts, tailers, caught_up, began, encoding, group };
+    let gathers_until = Instant::now();
+    let response =
+        TailResponse { names, starts, tailers, caught_up, gathers_until, began, encoding, group };
     stream::unfold(response, TailResponse::next_frame).boxed()
 }
 
@@ -78,6 +80,8 @@ struct TailResponse {
     /// The other streams that have more to do than wait for their owners' updates.
     tailers: FuturesUnordered<BoxFuture<'static, TailerResult>>,
     caught_up: TailSet<StreamTailer>,
+    /// No frame is begun before this time.
+    gathers_until: Instant,
     began: Moment,
     encoding: BatchEncoding,
     group: Arc<TailGroup>,
@@ -135,6 +139,10 @@ impl TailResponse {
                 .keep_until_read(self.names.iter().filter_map(|it| node.stand_in_for_reader(it)));
             return None;
         }
+        // A chunk that was read has freed permits, for which the next reads wait.
+        if frame.bytes.len() < FRAME_BYTES && frame.released_bytes == 0 {
+            self.gathers_until = Instant::now() + TAIL_FRAME_PAUSE;
+        }
         // Only frames free what has been read ahead, so that memory must not stand in their way.
         let read_ahead_bytes = frame.released_bytes + self.group.read_ahead_bytes();
         if frame.bytes.len() > FRAME_BYTES_PER_READ_AHEAD_BYTE * read_ahead_bytes {
@@ -148,6 +156,9 @@ impl TailResponse {
     /// Waits for a line, and adds all that are ready with it. Gives `None` if every stream has ended.
     /// Cancel safe, since it waits only while the frame is empty.
     async fn fill(&mut self, frame: &mut Frame) -> Option<()> {
+        if Instant::now() < self.gathers_until {
+            sleep_until(self.gathers_until).await;
+        }
         while frame.bytes.is_empty() {
             let awaits_starts = !self.starts.is_empty();
             let due = if awaits_starts { &mut self.starts } else { &mut self.tailers };

@@ -16,6 +16,12 @@ const MIN_LANES: usize = 4;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Lane(u8);
 
+impl Lane {
+    pub fn number(self) -> usize {
+        self.0.into()
+    }
+}
+
 /// The bits of a hash whose remainder is its lane. The highest bits would be alike within a shard.
 pub(crate) fn lane_bits(hash: NameHash) -> usize {
     (hash.0 >> 24) as usize

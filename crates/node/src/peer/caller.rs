@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use freshet_admission::MemoryPermit;
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::outbox::KeyedUpdates;
 use super::send_buffer::SendBuffer;
 use super::wire::{CallAnswer, PeerResponse};
 
@@ -21,12 +22,14 @@ pub(crate) enum Caller {
 }
 
 /// This node's own relay. Answers that the owner gives under no lock reach it by a function call, on the
-/// owner's thread. All else goes through a channel, since the relay takes its own locks before the owner's.
+/// owner's thread. All else goes through channels, since the relay takes its own locks before the owner's.
 pub(crate) struct OwnRelay {
     on_answers: Box<dyn Fn(Vec<CallAnswer>) + Send + Sync>,
-    /// It needs no bound of its own, because the relay limits its calls, and the owner limits the WAL entries
-    /// that updates come from.
+    /// It needs no bound of its own, because the relay limits its calls.
     channel: UnboundedSender<PeerResponse>,
+    /// One for each thread. These need no bound either, because the owner limits the WAL entries that updates
+    /// come from.
+    update_channels: Vec<UnboundedSender<KeyedUpdates>>,
     /// How many responses in the channel turn a call away. No answer may overtake those, or the relay would
     /// send such a call again behind a later one that has been applied.
     queued_refusals: AtomicUsize,
@@ -35,9 +38,16 @@ pub(crate) struct OwnRelay {
 impl OwnRelay {
     pub fn new(
         channel: UnboundedSender<PeerResponse>,
+        update_channels: Vec<UnboundedSender<KeyedUpdates>>,
         on_answers: impl Fn(Vec<CallAnswer>) + Send + Sync + 'static,
     ) -> Arc<Self> {
-        Arc::new(Self { on_answers: Box::new(on_answers), channel, queued_refusals: 0.into() })
+        let on_answers = Box::new(on_answers);
+        Arc::new(Self { on_answers, channel, update_channels, queued_refusals: 0.into() })
+    }
+
+    /// Sends the updates of streams in one of the owner's lanes, behind that lane's earlier ones.
+    pub(super) fn send_updates(&self, lane: usize, updates: KeyedUpdates) {
+        drop(self.update_channels[lane % self.update_channels.len()].send(updates));
     }
 
     fn send(&self, response: PeerResponse) {

@@ -1,21 +1,47 @@
-//! Updates on their way from the owner to the readers at its own node, who get them without a link.
+//! The updates that one part of a WAL batch causes, on their way to the relays.
 
-use std::task::Waker;
+use std::sync::Arc;
 
-/// The readers of many streams that have had updates. They are woken when this is dropped. Keeping it until
-/// a whole WAL batch has been handed out lets each send one frame, and not one for every few updates.
-#[derive(Default)]
-#[must_use = "dropping it wakes the readers"]
-pub(crate) struct Wakeups(Vec<Waker>);
+use freshet_core::StreamName;
 
-impl Extend<Waker> for Wakeups {
-    fn extend<I: IntoIterator<Item = Waker>>(&mut self, wakers: I) {
-        self.0.extend(wakers);
+use super::wire::{PeerResponse, Update};
+use super::{Caller, OwnRelay};
+use crate::table_hash::StreamKey;
+
+/// Updates for this node's own relay, which shares the owner's keys and so needs no names.
+pub(crate) type KeyedUpdates = Vec<(StreamKey, Update)>;
+
+/// Gathers the updates for this node's own relay, and sends them together when it is dropped. A link to
+/// another node gathers its own.
+pub(crate) struct Outbox {
+    /// The number of the owner's lane that has the streams. One lane's updates stay in order.
+    lane: usize,
+    expected: usize,
+    own: Option<(Arc<OwnRelay>, KeyedUpdates)>,
+}
+
+impl Outbox {
+    pub fn new(lane: usize, expected: usize) -> Self {
+        Self { lane, expected, own: None }
+    }
+
+    /// Sends an update, and returns true. If the link has no room for it, sends [`Update::Ended`] instead.
+    pub fn send(&mut self, to: &Caller, name: &StreamName, key: StreamKey, update: Update) -> bool {
+        if let Caller::Own(relay) = to {
+            let empty = || (relay.clone(), Vec::with_capacity(self.expected));
+            self.own.get_or_insert_with(empty).1.push((key, update));
+            return true;
+        }
+        let bytes = update.bytes();
+        let unsent = to.try_send(PeerResponse::Update(name.clone(), update), bytes);
+        unsent.inspect(|_| to.send(PeerResponse::Update(name.clone(), Update::Ended))).is_none()
     }
 }
 
-impl Drop for Wakeups {
+impl Drop for Outbox {
     fn drop(&mut self) {
-        self.0.drain(..).for_each(Waker::wake);
+        if let Some((relay, updates)) = self.own.take() {
+            relay.send_updates(self.lane, updates);
+        }
     }
 }

@@ -45,6 +45,7 @@ use self::peers::{IsolationDetector, LinkObserver, PeerLink, PeerPool};
 use self::tails::Subscriptions;
 pub use self::tails::{Tail, TailSet};
 use crate::context::NodeContext;
+use crate::peer::outbox::KeyedUpdates;
 use crate::peer::wire::{CallAnswer, PeerResponse, Update};
 
 /// Builds and starts the relay's parts, and hands each response from an owner to the right one.
@@ -138,7 +139,11 @@ impl LinkObserver for Relay {
     }
 
     fn on_updates(&self, link: &Arc<PeerLink>, updates: Vec<(StreamName, Update)>) {
-        drop(self.subscriptions.receive(link, updates));
+        self.subscriptions.receive(link, updates);
+    }
+
+    fn on_own_updates(&self, updates: KeyedUpdates) {
+        self.subscriptions.receive_own(updates);
     }
 
     fn on_response(&self, link: &Arc<PeerLink>, response: PeerResponse) {

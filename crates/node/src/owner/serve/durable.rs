@@ -7,9 +7,11 @@ use super::resident::KEYS_PER_LOCK;
 use super::server::StreamServer;
 use super::stream::ResidentStream;
 use crate::owner::wal::WalPart;
+use crate::peer::outbox::Outbox;
 
 /// Renews the deadlines of the part's streams, and sends its entries to their subscribers.
 pub(crate) fn finish_durable(server: &StreamServer, part: &WalPart) {
+    let mut outbox = Outbox::new(part.lane.number(), part.keys.len());
     for (keys, entries) in part.keys.chunks(KEYS_PER_LOCK).zip(part.entries.chunks(KEYS_PER_LOCK)) {
         let mut lane = server.streams.lock_lane(part.lane);
         lane.prefetch(keys.iter().copied());
@@ -22,7 +24,7 @@ pub(crate) fn finish_durable(server: &StreamServer, part: &WalPart) {
             {
                 renew_deadlines(server, stream, entry, now);
             }
-            stream.notify_of_durable(entry);
+            stream.notify_of_durable(entry, &mut outbox);
         }
     }
 }

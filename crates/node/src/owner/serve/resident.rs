@@ -18,7 +18,6 @@ use crate::context::NodeContext;
 use crate::owner::lanes::{Lane, Lanes, lane_bits};
 use crate::owner::shards::ShardSet;
 use crate::owner::wal::WalPart;
-use crate::peer::wire::Update;
 use crate::prefetch::prefetch;
 use crate::table_hash::StreamKey;
 use crate::timing::owner::EVICTION_INTERVAL;
@@ -112,10 +111,10 @@ impl ResidentStreams {
         for mut stripe in self.lock_each() {
             let dropped = stripe.remove(|it| set.find(it.key.hash).is_some_and(|it| !it.is_open));
             drop(stripe);
-            for mut stream in dropped.into_iter().map(|entry| entry.stream) {
+            for stream in dropped.into_iter().map(|entry| entry.stream) {
                 let is_checkpointed = stream.entries_end <= set.checkpointed;
                 assert!(is_checkpointed, "a release must reach past its shard's last entry");
-                stream.notify_subscribers(&Update::Ended);
+                stream.end_subscriptions();
                 let awaiting_load = stream.awaiting_load.into_iter().flat_map(|calls| *calls);
                 let calls = awaiting_load.chain(stream.reorder_buffer.into_calls());
                 calls.for_each(PendingCall::refuse_as_not_owner);

@@ -17,6 +17,7 @@ use super::pending_call::PendingCall;
 use super::producer_cache::ProducerCache;
 use super::reorder::ReorderBuffer;
 use crate::peer::Caller;
+use crate::peer::outbox::Outbox;
 use crate::peer::wire::{CallKind, PeerResponse, Update};
 use crate::prefetch::prefetch;
 use crate::table_hash::{StreamKey, TableHasher};
@@ -228,22 +229,22 @@ impl ResidentStream {
     }
 
     /// Sends an entry that has become durable to the relays that subscribe to the stream.
-    pub fn notify_of_durable(&mut self, entry: &Entry) {
+    pub fn notify_of_durable(&mut self, entry: &Entry, outbox: &mut Outbox) {
         if self.subscribers.is_empty() {
             return;
         }
         match &entry.change {
-            Change::Write(write) => self.notify_subscribers(&Update::Written {
+            Change::Write(write) => self.notify_subscribers(outbox, || Update::Written {
                 stream: entry.stream,
                 span: write.span.clone(),
                 closed: write.close,
             }),
             Change::Delete { .. } | Change::SoftDelete { .. } => {
-                self.notify_subscribers(&Update::Ended);
+                self.notify_subscribers(outbox, || Update::Ended);
                 self.subscribers.clear();
             }
             // The readers read again, and so learn of the new expiry.
-            Change::Configure(_) => self.notify_subscribers(&Update::Ended),
+            Change::Configure(_) => self.notify_subscribers(outbox, || Update::Ended),
             Change::Trim { .. }
             | Change::Claim { .. }
             | Change::Touch { .. }
@@ -259,13 +260,16 @@ impl ResidentStream {
 
     /// Sends an update to the subscribers. It never waits for a link, since that would delay
     /// acknowledgements: a relay whose link has no room is told to read instead.
-    pub fn notify_subscribers(&mut self, update: &Update) {
-        let message = |update| PeerResponse::Update(self.name.clone(), update);
+    fn notify_subscribers(&mut self, outbox: &mut Outbox, update: impl Fn() -> Update) {
         for subscriber in self.subscribers.iter_mut().filter(|it| !it.is_behind) {
-            if subscriber.relay.try_send(message(update.clone()), update.bytes()).is_some() {
-                subscriber.relay.send(message(Update::Ended));
-                subscriber.is_behind = true;
-            }
+            subscriber.is_behind = !outbox.send(&subscriber.relay, &self.name, self.key, update());
+        }
+    }
+
+    /// Tells the subscribers that the stream has left this node.
+    pub fn end_subscriptions(&self) {
+        for subscriber in self.subscribers.iter().filter(|it| !it.is_behind) {
+            subscriber.relay.send(PeerResponse::Update(self.name.clone(), Update::Ended));
         }
     }
 

@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use super::gathering::GatheringTimer;
 use crate::owner::Owner;
 use crate::peer::deadline::{OwnerClock, OwnerTime};
+use crate::peer::outbox::KeyedUpdates;
 use crate::peer::send_buffer::SendBuffer;
 use crate::peer::wire::{
     Call, CallAnswer, CallKind, FeedPoll, ListRequest, PeerRequest, PeerResponse, Update,
@@ -32,6 +33,8 @@ pub(crate) trait LinkObserver: Send + Sync {
     fn on_answers(&self, link: &Arc<PeerLink>, answers: Vec<CallAnswer>);
     /// The same for updates.
     fn on_updates(&self, link: &Arc<PeerLink>, updates: Vec<(StreamName, Update)>);
+    /// Takes updates from this node's own owner. Several threads call it at once, for different streams.
+    fn on_own_updates(&self, updates: KeyedUpdates);
     fn on_response(&self, link: &Arc<PeerLink>, response: PeerResponse);
     /// A link to `peer` has closed or been given up. Its calls may get no answer, and its subscriptions
     /// are over.

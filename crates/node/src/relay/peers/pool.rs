@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::ClusterMap;
-use freshet_host::{Network, ThreadPool};
+use freshet_host::{Network, Task, ThreadPool};
 use tokio::sync::mpsc;
 
 use super::connection::PeerConnection;
@@ -14,6 +14,7 @@ use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::peer::OwnRelay;
 use crate::peer::handshake::Dialer;
+use crate::peer::outbox::KeyedUpdates;
 
 /// How many of the local owner's responses are received at a time. Tokio makes a task yield after
 /// 128 receives, so receiving them singly would fall behind a flood of calls.
@@ -67,7 +68,10 @@ impl PeerPool {
         let Some(observer) = self.table.observer.upgrade() else { return };
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let own_link = Arc::new(OnceLock::<Weak<PeerLink>>::new());
-        let relay = OwnRelay::new(sender, {
+        let (update_channels, _deliverers): (_, Vec<_>) = (0..self.context.config.threads)
+            .map(|_| self.spawn_deliverer(observer.clone()))
+            .unzip();
+        let relay = OwnRelay::new(sender, update_channels, {
             let (observer, link) = (self.table.observer.clone(), own_link.clone());
             move |answers| {
                 if let Some((observer, link)) =
@@ -89,6 +93,21 @@ impl PeerPool {
             passing.flush();
             relay.note_refusals_received(refusals);
         }
+    }
+
+    /// Starts a task that hands the local owner's updates to their readers. The WAL's writer does not do
+    /// that itself, since a stream with a crowd of readers would delay its next batch.
+    fn spawn_deliverer(
+        &self,
+        observer: Arc<dyn LinkObserver>,
+    ) -> (mpsc::UnboundedSender<KeyedUpdates>, Task<()>) {
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let deliver = async move {
+            while let Some(updates) = receiver.recv().await {
+                observer.on_own_updates(updates);
+            }
+        };
+        (sender, self.context.host.spawn(ThreadPool::Requests, deliver))
     }
 
     fn link_or_dial(&self, node: NodeEpoch) -> Option<Arc<PeerLink>> {

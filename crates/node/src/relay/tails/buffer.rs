@@ -7,7 +7,7 @@ use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
 use super::memory::Refund;
-use crate::peer::outbox::Wakeups;
+use super::wakeups::Wakeups;
 use crate::peer::wire::Update;
 use crate::prefetch::prefetch;
 

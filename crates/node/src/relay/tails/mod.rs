@@ -9,6 +9,7 @@ mod resubscribe;
 mod set;
 mod subscriptions;
 mod tail;
+mod wakeups;
 
 pub(super) use cut_off::CutOffReporter;
 pub(super) use resubscribe::resubscribe_interrupted_readers;

@@ -14,8 +14,9 @@ use smallvec::SmallVec;
 
 use super::buffer::{UpdateBuffer, places_per_reader};
 use super::memory::{Refund, UpdateMemory};
+use super::wakeups::Wakeups;
 use crate::context::NodeContext;
-use crate::peer::outbox::Wakeups;
+use crate::peer::outbox::KeyedUpdates;
 use crate::peer::wire::Update;
 use crate::prefetch::prefetch;
 use crate::relay::calls::CallTable;
@@ -158,10 +159,15 @@ impl Subscriptions {
         &self,
         link: &PeerLink,
         updates: impl IntoIterator<Item = (StreamName, Update)>,
-    ) -> Wakeups {
+    ) {
         let keyed =
             |(name, update)| (self.context.hasher.key(&name, self.context.hash(&name)), update);
-        self.distribute(updates.into_iter().map(keyed), link.is_tail_link())
+        self.distribute(updates.into_iter().map(keyed), link.is_tail_link());
+    }
+
+    /// Takes updates from this node's own owner.
+    pub fn receive_own(&self, updates: KeyedUpdates) {
+        self.distribute(updates, false);
     }
 
     /// Buffers each update for its stream's readers.
@@ -175,7 +181,7 @@ impl Subscriptions {
         &self,
         updates: impl IntoIterator<Item = (StreamKey, Update)>,
         is_from_tail_link: bool,
-    ) -> Wakeups {
+    ) {
         let share = |(key, update)| (key, Some(Arc::new(update)));
         let mut updates: Vec<(StreamKey, Option<Arc<Update>>)> =
             updates.into_iter().map(share).collect();
@@ -206,7 +212,6 @@ impl Subscriptions {
                 update.take().into_iter().for_each(|update| refund.discard(update));
             }
         }
-        wakeups
     }
 
     /// Returns whether the reader has the update. Otherwise it must read.

@@ -17,8 +17,8 @@ use freshet_core::{NameHash, Offset, Seq, StreamName, StreamTag, Timestamp};
 use super::buffer::UpdateBuffer;
 use super::memory::Refund;
 use super::subscriptions::Subscriptions;
+use super::wakeups::Wakeups;
 use crate::admission::Requester;
-use crate::peer::outbox::Wakeups;
 use crate::peer::wire::{CallKind, Update};
 use crate::relay::calls::CallFuture;
 use crate::timing::relay::{
