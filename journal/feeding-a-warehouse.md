@@ -32,6 +32,8 @@ Rows with a `deleted` column would change the schema in the middle of a director
 The first idea was that another ID under a name means that the exported stream is gone. It is wrong: a feed that repeats itself can go back to an *earlier* stream of the name, and a live stream would be reported as deleted.
 Such a name is only suspect, and is inspected before the next save. Forgotten deletions make every name suspect.
 
+The table of names costs a first export of 300,000 streams with three records each 5.2 to 5.3 s of CPU time in place of 3.4 to 3.5 s, and takes its state from 6 to 21 MiB (development builds, three alternating runs).
+
 ## A bucket
 
 | Commit point | Verdict |
@@ -41,3 +43,6 @@ Such a name is only suspect, and is inspected before the next save. Forgotten de
 | **A manifest, and a second upload** | Chosen. It is the directory's protocol, with the upload in place of the rename. |
 
 The state has rows for every stream, and is uploaded whole with each file. For hundreds of millions of streams it would have to be uploaded as differences.
+
+**An attempt to break it.** For 40 s, 60 writers appended to 300 names and deleted them, and a node was killed. One export went to a directory and two raced for a bucket, each killed at random and started again (53 kills).
+Neither place had a record or a deletion twice, and each one's records without its 1,542 or 1,313 deleted streams were exactly the cluster's.

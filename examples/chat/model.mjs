@@ -3,7 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 const SPEECH = `I am only a script, but I talk slowly enough for you to break things. \
-Go on: reload the page, or kill the node that owns this chat.
+Go on: reload the page, kill the node that owns this chat, or stop me from another tab.
 
 Each word that I say is appended to a stream, and the page shows nothing but that stream. \
 So a reload loses nothing: the page reads it again from the start, and carries on with the live tail. \
@@ -18,10 +18,11 @@ If you have read this far and no word is missing or doubled, it worked.`;
 
 export const answerTo = (question) => `You asked: “${question}” ${SPEECH}`;
 
-async function* speak(question) {
+async function* speak(question, signal) {
+  signal?.addEventListener("abort", () => console.log(`The model was aborted: ${question}`));
   yield { type: "text-start", id: "0" };
   for (const delta of answerTo(question).match(/\S+\s*/g)) {
-    await sleep(90);
+    await sleep(90, undefined, { signal });
     yield { type: "text-delta", id: "0", delta };
   }
   yield { type: "text-end", id: "0" };
@@ -35,7 +36,7 @@ export const model = {
   provider: "example",
   modelId: "script",
   supportedUrls: {},
-  doStream: async ({ prompt }) => ({
-    stream: ReadableStream.from(speak(prompt.at(-1).content[0].text)),
+  doStream: async ({ prompt, abortSignal }) => ({
+    stream: ReadableStream.from(speak(prompt.at(-1).content[0].text, abortSignal)),
   }),
 };

@@ -7,7 +7,7 @@ import { fileURLToPath } from "node:url";
 import { convertToModelMessages, streamText } from "ai";
 import { build } from "esbuild";
 import { Freshet } from "freshet-client";
-import { storeAnswer } from "freshet-client/ai";
+import { stopAnswer, storeAnswer } from "freshet-client/ai";
 
 import { Cluster } from "./cluster.mjs";
 import { model } from "./model.mjs";
@@ -26,8 +26,8 @@ await cluster.start();
 const freshet = new Freshet({ url: cluster.urls(), token: () => cluster.token("--write=chats/") });
 
 async function ask(stream, messages) {
-  const result = streamText({ model, messages: await convertToModelMessages(messages) });
-  const answer = result.toUIMessageStream();
+  const prompt = await convertToModelMessages(messages);
+  const answer = (abortSignal) => streamText({ model, prompt, abortSignal }).toUIMessageStream();
   const producer = freshet.producer({ create: true });
   const { response, stored } = await storeAnswer({ producer, stream, message: messages.at(-1), answer });
   // The answer goes on being written, whether or not anybody is still there to read it.
@@ -45,6 +45,8 @@ async function serve(request, response) {
   switch (`${request.method} ${action}`) {
     case "POST /ask":
       return response.end(await (await ask(stream, (await json(request)).messages)).text());
+    case "POST /stop":
+      return response.end(await stopAnswer({ client: freshet, stream, turns: (await json(request)).turns }));
     case "GET /token":
       return response.end(cluster.token(`--read=${stream}`));
     case "GET /nodes":

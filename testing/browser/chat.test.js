@@ -44,3 +44,57 @@ test("an answer arrives whole through a reload and through the kill of its node"
   assert.ok(sources.size > 1, "the page's own node was lost");
   assertNoMishaps();
 });
+
+test("a chat pages back and stops its model from another tab, through the kill of its node", async (t) => {
+  const env = { ...process.env, PORT: 0 };
+  const server = start(t, "node", [`${ROOT}/examples/chat/server.mjs`, program("freshet")], { env });
+  let log = "";
+  server.stdout.on("data", (text) => (log += text));
+  const [url] = await until(() => log.match(/http\S+/));
+  const [{ page, assertNoMishaps }, other] = await Promise.all([openPage(t), openPage(t)]);
+  const texts = (tab) => tab.locator("main p").allTextContents();
+  const stop = (tab) => tab.getByRole("button", { name: "Stop" }).click();
+  async function ask(question) {
+    await page.getByLabel("Question").fill(question);
+    await page.getByText("Send").click();
+    await page.locator(".answer.unfinished", { hasText: `“${question}” I am` }).waitFor();
+  }
+  async function killOwner() {
+    await page.getByText("killed").waitFor({ state: "detached" });
+    await page.locator(".owner").waitFor();
+    await page.getByText("Kill this chat's node").click();
+    await page.getByText("killed").waitFor();
+  }
+
+  await page.goto(url);
+  for (const question of ["one", "two", "three", "four"]) {
+    await ask(question);
+    await stop(page);
+  }
+  await ask("five");
+  await other.page.goto(page.url());
+  await other.page.locator(".answer.unfinished").waitFor();
+  await killOwner();
+  await stop(other.page);
+  for (const tab of [page, other.page]) await tab.locator(".unfinished").waitFor({ state: "detached" });
+  await until(() => log.includes("The model was aborted: five"));
+  const all = await texts(page);
+  assert.ok(answerTo("five").startsWith(all.at(-1)) && all.at(-1) !== answerTo("five"));
+  assert.deepEqual(await texts(other.page), all.slice(-5));
+
+  // The stopped answer reaches the chat soon after its model has been aborted.
+  await until(async () => {
+    await page.reload();
+    await page.getByText("Earlier messages").waitFor();
+    return (await texts(page))[0] === "four";
+  });
+  assert.deepEqual(await texts(page), all.slice(-4));
+  await killOwner();
+  for (const count of [8, 10]) {
+    await page.getByText("Earlier messages").click();
+    await until(async () => (await texts(page)).length === count);
+  }
+  assert.deepEqual([await texts(page), await page.getByText("Earlier messages").isVisible()], [all, false]);
+  assertNoMishaps();
+  other.assertNoMishaps();
+});

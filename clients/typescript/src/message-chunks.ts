@@ -9,18 +9,39 @@ import {
   type UIMessageChunk,
 } from "ai";
 
-export function* messageChunks(message: UIMessage): Generator<UIMessageChunk> {
+type Part = UIMessage["parts"][number];
+
+export function messageChunks(message: UIMessage): Generator<UIMessageChunk> {
+  return missingChunks([], [], message);
+}
+
+/** The chunks that make `message` of its beginning, which has the parts `shown` after the chunks `given`. */
+export function* missingChunks(
+  shown: Part[],
+  given: UIMessageChunk[],
+  message: UIMessage,
+): Generator<UIMessageChunk> {
   yield { type: "start", messageId: message.id, messageMetadata: message.metadata };
+  // The last parts of text that are shown are those that the given chunks have begun.
+  const starts = given.filter((it) => it.type === "text-start" || it.type === "reasoning-start");
+  let textsLeft = shown.filter(({ type }) => type === "text" || type === "reasoning").length;
   for (const [place, part] of message.parts.entries()) {
+    const old = shown[place];
     if (part.type === "text" || part.type === "reasoning") {
-      const id = ("id" in part && (part.id as string)) || `part-${place}`;
-      yield { type: `${part.type}-start`, id, providerMetadata: part.providerMetadata };
-      yield { type: `${part.type}-delta`, id, delta: part.text };
-      yield { type: `${part.type}-end`, id };
+      const { providerMetadata } = part;
+      const begun = old && starts[starts.length - textsLeft--];
+      if (old && !(begun && "state" in old && old.state === "streaming")) continue;
+      const id = begun?.id ?? (("id" in part && (part.id as string)) || `part-${place}`);
+      const delta = part.text.slice(old && "text" in old ? old.text.length : 0);
+      if (!old) yield { type: `${part.type}-start`, id, providerMetadata };
+      if (delta) yield { type: `${part.type}-delta`, id, delta };
+      if (!old || part.state === "done") yield { type: `${part.type}-end`, id, providerMetadata };
+    } else if (old && JSON.stringify(old) === JSON.stringify(part)) {
+      continue;
     } else if (part.type === "step-start") {
       yield { type: "start-step" };
     } else if (isToolUIPart(part)) {
-      yield* toolChunks(part);
+      yield* toolChunks(part, !!old && isToolUIPart(old) && old.state !== "input-streaming");
     } else {
       // A file, a source or data is its own chunk.
       yield part;
@@ -37,13 +58,16 @@ export function withoutApproval(chunk: UIMessageChunk): UIMessageChunk {
   return { ...chunk, type: "tool-output-error", errorText: "The user denied this call." };
 }
 
-function* toolChunks(part: ToolUIPart | DynamicToolUIPart): Generator<UIMessageChunk> {
+function* toolChunks(
+  part: ToolUIPart | DynamicToolUIPart,
+  hasInput: boolean,
+): Generator<UIMessageChunk> {
   const { toolCallId, providerExecuted, title } = part;
   const call = { toolCallId, providerExecuted, dynamic: part.type === "dynamic-tool" };
   const providerMetadata = "callProviderMetadata" in part ? part.callProviderMetadata : undefined;
   const tool = { ...call, toolName: getToolName(part), title, providerMetadata };
   if (part.state === "input-available") {
-    yield { type: "tool-input-available", ...tool, input: part.input };
+    if (!hasInput) yield { type: "tool-input-available", ...tool, input: part.input };
     return;
   }
   // A valid call has a `rawInput` too, once it has been replayed.
@@ -52,8 +76,14 @@ function* toolChunks(part: ToolUIPart | DynamicToolUIPart): Generator<UIMessageC
     return;
   }
   // The input goes as text, since `tool-input-available` would have the page run the tool again.
-  yield { type: "tool-input-start", ...tool };
-  yield { type: "tool-input-delta", toolCallId, inputTextDelta: JSON.stringify(part.input) ?? "" };
+  if (!hasInput) {
+    yield { type: "tool-input-start", ...tool };
+    yield {
+      type: "tool-input-delta",
+      toolCallId,
+      inputTextDelta: JSON.stringify(part.input) ?? "",
+    };
+  }
   if (part.state === "approval-requested") {
     yield { type: "tool-approval-request", toolCallId, approvalId: part.approval.id };
   } else if (part.state === "output-available") {

@@ -37,6 +37,12 @@ export const FIRST_HANDOVER_PAUSE_MS = 2000;
 export const HANDOVER_CHECK_MS = 50;
 /** How long a worker that has died keeps its streams by default. It outlasts a failover. */
 export const DEFAULT_LEASE_SECONDS = 15;
+/** How long a page waits for an answer's next chunk, by default, before it gives up on its writer. */
+export const DEFAULT_STALL_MS = 300_000;
+/** How long an answer's tokens outlast their last reader by default. Only a dead writer's are needed for long. */
+export const DEFAULT_TOKEN_TTL_SECONDS = 3600;
+/** How often an answer's writer checks that its chat exists, and, if its model is silent, for a stop. */
+export const ANSWER_CHECK_EVERY_MS = 1000;
 /** For how long a shared tail's response may deliver before it is replaced, to add a stream. */
 export const TAIL_REOPEN_PAUSE_MS = 20;
 /** How long a stream that nobody follows stays in a shared tail, in case another change comes first. */

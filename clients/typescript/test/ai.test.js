@@ -2,9 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { AbstractChat, validateUIMessages } from "ai";
 import { Freshet } from "freshet-client";
-import { FreshetChatTransport, storeAnswer } from "freshet-client/ai";
+import { FreshetChatTransport, stopAnswer, storeAnswer } from "freshet-client/ai";
 
 import { range, startCluster, until, values } from "../../../testing/clients/rig.js";
 
@@ -38,16 +39,21 @@ async function* say(...words) {
 
 test("the AI SDK", { timeout: 180_000 }, async (t) => {
   const cluster = await startCluster(t);
-  const producer = new Freshet({ url: cluster.urls, token: cluster.token() }).producer({
-    create: true,
-  });
+  const admin = new Freshet({ url: cluster.urls, token: cluster.token() });
+  // A route needs no right to read.
+  const routeClient = () => new Freshet({ url: cluster.urls, token: cluster.token({ read: [] }) });
+  const producer = routeClient().producer({ create: true });
   // The answers that the model is to give, and what came of storing each.
   const answers = [];
   const outcomes = [];
 
   /** The application's route. */
-  async function route(_, { body }) {
-    const { id, messages } = JSON.parse(body);
+  async function route(url, { body }) {
+    const { id, messages, turns } = JSON.parse(body);
+    if (url === "/api/chat/stop") {
+      await stopAnswer({ client: routeClient(), stream: `chats/${id}`, turns });
+      return new Response();
+    }
     const turn = { stream: `chats/${id}`, message: messages.at(-1), answer: answers.shift() };
     const { response, stored } = await storeAnswer({ producer, ...turn });
     outcomes.push(stored.catch((error) => error));
@@ -60,6 +66,12 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     const client = new Freshet({ url: cluster.urls, token });
     const transport = new FreshetChatTransport({ client, fetch: route, ...options });
     return new Chat({ id, transport, messages: await transport.loadMessages(id) });
+  }
+
+  async function tokenStreams(id) {
+    const names = [];
+    for await (const { name } of admin.list(`chats/${id}/`)) names.push(name);
+    return names;
   }
 
   await t.test(
@@ -137,15 +149,20 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     await sent;
     await chat.regenerate();
     const client = new Freshet({ url: cluster.urls, token: cluster.token() });
-    const { next } = await client.info("chats/replaced");
-    step = 1;
-    await until(async () => (await client.info("chats/replaced")).next > next);
-
     const transport = new FreshetChatTransport({ client });
-    const resumed = await transport.reconnectToStream({ chatId: "replaced" });
+    const resumed = [await transport.reconnectToStream({ chatId: "replaced" })];
+    // The chat's last record is then that of the replaced answer.
     step = 2;
-    await resumed?.cancel();
-    assert.equal(resumed, null);
+    await outcomes.at(-2);
+    resumed.push(await transport.reconnectToStream({ chatId: "replaced" }));
+    for (const each of resumed) await each?.cancel();
+    assert.deepEqual(
+      [resumed, (await open("replaced")).texts],
+      [
+        [null, null],
+        ["Q", "new"],
+      ],
+    );
   });
 
   await t.test("the last answer is resumed though an earlier one has ended since", async () => {
@@ -271,11 +288,9 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
       [true, { type: "tool-output-available", toolCallId, output: "paid" }],
       [false, { type: "tool-output-denied", toolCallId }],
     ]) {
-      let hasBegun = false;
       let mayFinish = false;
       async function* goOn() {
         yield { type: "start" };
-        hasBegun = true;
         await until(() => mayFinish);
         yield outcome;
       }
@@ -283,8 +298,9 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
       const chat = await open(`approved-${approved}`);
       await chat.sendMessage({ text: "Q" });
       await chat.addToolApprovalResponse({ id: "a", approved });
+      const begun = outcomes.length;
       const sent = chat.sendMessage();
-      await until(() => hasBegun);
+      await until(() => outcomes.length > begun);
 
       const reloaded = await open(`approved-${approved}`);
       mayFinish = true;
@@ -342,9 +358,7 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     const json = ({ messages }) => JSON.parse(JSON.stringify(messages));
     assert.equal(chat.messages[1].parts.length, 2);
     assert.deepEqual(json(await open("early-parts")), json(chat));
-    const stored = await values(
-      new Freshet({ url: cluster.urls, token: cluster.token() }).read("chats/early-parts"),
-    );
+    const stored = await values(admin.read((await tokenStreams("early-parts"))[0]));
     assert.equal(new Set(stored.flatMap(({ chunk }) => chunk?.messageId ?? [])).size, 1);
 
     // An earlier release stored both IDs, and its page went on with the second.
@@ -458,11 +472,11 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     let chat = await open("twice");
     await chat.sendMessage({ text: "Q" });
     for (const _ of range(2)) {
-      let hasBegun = false;
       let mayFinish = false;
-      answers.push(say(() => ((hasBegun = true), until(() => mayFinish && "more"))));
+      answers.push(say(() => until(() => mayFinish && "more")));
+      const begun = outcomes.length;
       const sent = chat.sendMessage();
-      await until(() => hasBegun);
+      await until(() => outcomes.length > begun);
       chat = await open("twice");
       mayFinish = true;
       await Promise.all([sent, chat.resumeStream()]);
@@ -525,5 +539,267 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     const chat = await open("abandoned", { stallMs: 500 });
     await chat.sendMessage({ text: "Q" });
     assert.equal(chat.error.message, "The answer's writer has stopped.");
+    await chat.transport.stop("abandoned");
+    await outcomes.at(-1);
+  });
+
+  const never = () => new Promise(() => {});
+  const json = (value) => JSON.parse(JSON.stringify(value));
+  const userMessage = (id) => ({ id, role: "user", parts: [{ type: "text", text: id }] });
+
+  await t.test("a chat keeps two records of a turn, and its tokens expire", async () => {
+    answers.push(say(...range(100).map(String)));
+    const chat = await open("compact");
+    await chat.sendMessage({ text: "Q" });
+    const stored = await values(admin.read("chats/compact"));
+    assert.deepEqual(
+      stored.map((it) => it.message ?? it.answer),
+      json(chat.messages),
+    );
+    const [tokens] = await tokenStreams("compact");
+    assert.equal((await admin.info(tokens)).ttlSeconds, 3600);
+  });
+
+  await t.test("a stop from any page aborts the model, and all end at the same word", async () => {
+    const talks = async function* () {
+      yield* say(...range(1e5).map((number) => () => sleep(5, `${number} `)));
+    };
+    for (const [id, model] of Object.entries({
+      talking: talks,
+      silent: () => say("half", never),
+    })) {
+      let signal;
+      answers.push((given) => ((signal = given), model()));
+      const chat = await open(id);
+      chat.sendAutomaticallyWhen = () => assert.fail("a stopped answer must not go on by itself");
+      const sent = chat.sendMessage({ text: "Q" });
+      await until(() => chat.texts[1]);
+      const other = await open(id);
+      const resumed = other.resumeStream();
+      await (await open(id)).transport.stop(id);
+      await Promise.all([sent, resumed]);
+      assert.deepEqual([await outcomes.at(-1), signal.reason.name], [undefined, "AbortError"]);
+      for (const each of [chat, other, await open(id)]) {
+        assert.deepEqual([each.status, each.texts], ["ready", chat.texts]);
+      }
+    }
+  });
+
+  await t.test("a stop ends the answer that is being asked for, and not the next", async () => {
+    let isCancelled = false;
+    answers.push(new ReadableStream({ cancel: () => void (isCancelled = true) }), say("b"));
+    const chat = await open("hasty");
+    const sent = chat.sendMessage({ text: "A" });
+    await until(() => chat.status === "submitted");
+    const stopped = chat.transport.stop("hasty");
+    await chat.stop();
+    await chat.sendMessage({ text: "B" });
+    await Promise.all([sent, stopped, outcomes.at(-2)]);
+    assert.deepEqual([isCancelled, (await open("hasty")).texts], [true, ["A", "B", "b"]]);
+  });
+
+  await t.test("a stop closes nothing but the chat's token streams", async () => {
+    for (const turns of [
+      ["../../other"],
+      "a".repeat(24),
+      Array(17).fill("a".repeat(24)),
+      undefined,
+    ]) {
+      await assert.rejects(stopAnswer({ client: admin, stream: "chats/any", turns }), {
+        code: "invalid",
+      });
+    }
+  });
+
+  await t.test("deleting a chat aborts its model and deletes the answer's tokens", async () => {
+    let signal;
+    answers.push((given) => ((signal = given), say("secret", never)));
+    const chat = await open("deleted");
+    const sent = chat.sendMessage({ text: "Q" });
+    await until(() => chat.texts[1]);
+    await admin.delete("chats/deleted");
+    await sent;
+    const codes = [chat.error.code, (await outcomes.at(-1)).code];
+    assert.deepEqual(
+      [codes, signal.aborted, await tokenStreams("deleted")],
+      [["not_found", "not_found"], true, []],
+    );
+  });
+
+  await t.test("a page whose tokens have expired takes the rest from the chat", async () => {
+    const script = [
+      { type: "start-step" },
+      { type: "reasoning-start", id: "r" },
+      { type: "reasoning-delta", id: "r", delta: "hm" },
+      { type: "reasoning-end", id: "r" },
+      { type: "data-plan", id: "p", data: 1 },
+      callOfTool("t"),
+      { type: "start-step" },
+      { type: "text-start", id: "a" },
+      { type: "text-delta", id: "a", delta: "one " },
+      { type: "data-plan", id: "p", data: 2 },
+      { type: "tool-output-available", toolCallId: "t", output: "Oslo" },
+      { type: "text-delta", id: "a", delta: "two" },
+      { type: "text-end", id: "a" },
+      { type: "finish", messageMetadata: { cost: 1 } },
+    ];
+    const frozenAt = async (count) => {
+      const id = `expired-${count}`;
+      let isFrozen = false;
+      let hasExpired = false;
+      async function* answer() {
+        yield* script.slice(0, count);
+        await until(() => isFrozen);
+        yield* script.slice(count);
+      }
+      // The page's first read gets the chunks so far, and its tail is answered only after the expiry.
+      const frozen = async (url, init) => {
+        if (url.endsWith("/tail")) await until(() => (isFrozen = true) && hasExpired);
+        return fetch(url, init);
+      };
+      let stored;
+      const ownRoute = async (_, { body }) => {
+        const turn = { stream: `chats/${id}`, message: JSON.parse(body).messages[0], answer };
+        const begun = await storeAnswer({ producer, ...turn });
+        stored = begun.stored;
+        return begun.response;
+      };
+      const client = new Freshet({ url: cluster.urls, token: cluster.token(), fetch: frozen });
+      const chat = await open(id, { client, fetch: ownRoute });
+      const sent = chat.sendMessage({ text: "Q" });
+      await until(() => stored && [stored]).then(Promise.all.bind(Promise));
+      await admin.delete((await tokenStreams(id))[0]);
+      hasExpired = true;
+      await sent;
+      const gist = ({ messages: [, { id, metadata, parts }] }) =>
+        json([id, metadata, parts.map(({ rawInput, ...part }) => part)]);
+      assert.deepEqual([chat.error, gist(chat)], [undefined, gist(await open(id))]);
+    };
+    await Promise.all(range(script.length).map(frozenAt));
+  });
+
+  await t.test(
+    "what a dead writer has said outlasts its tokens once the chat goes on",
+    async () => {
+      const tokens = "d".repeat(24);
+      await producer.append("chats/orphan", { message: userMessage("Q"), tokens });
+      const chunks = [
+        { type: "start", messageId: "a" },
+        { type: "text-start", id: "0" },
+        { type: "text-delta", id: "0", delta: "half" },
+      ];
+      await producer.appendAll(
+        `chats/orphan/tokens/${tokens}`,
+        chunks.map((chunk) => ({ chunk })),
+      );
+      const chat = await open("orphan");
+      await Promise.all([chat.resumeStream(), chat.transport.stop("orphan")]);
+      answers.push(say("b"));
+      await chat.sendMessage({ text: "B" });
+      await admin.delete(`chats/orphan/tokens/${tokens}`);
+      assert.deepEqual((await open("orphan")).texts, ["Q", "half", "B", "b"]);
+    },
+  );
+
+  await t.test("an answer that is too large for one record is kept whole", async () => {
+    const words = range(9).map((number) => `${number}`.repeat(1 << 20));
+    const turn = { stream: "chats/huge", message: userMessage("Q"), answer: say(...words) };
+    await (
+      await storeAnswer({ producer, ...turn })
+    ).stored;
+    await admin.delete((await tokenStreams("huge"))[0]);
+    assert.ok((await open("huge")).texts[1] === words.join(""));
+  });
+
+  /** A chat's messages, loaded `size` at a time. */
+  async function pageThrough(id, size) {
+    let page = await new FreshetChatTransport({ client: admin }).loadPage(id, { size });
+    const messages = page.messages;
+    while (page.older) {
+      assert.equal(page.messages.length, size);
+      page = await page.older();
+      messages.unshift(...page.messages);
+    }
+    return messages;
+  }
+
+  await t.test("the newest messages take one short read, however long the chat", async () => {
+    const turns = range(2000).flatMap((number) => [
+      { message: userMessage(`q${number}`), tokens: "0" },
+      { turn: 2 * number, done: true, answer: { id: `a${number}`, role: "assistant", parts: [] } },
+    ]);
+    await producer.appendAll("chats/long", turns);
+    const counts = [];
+    const counting = async (url, init) => {
+      const response = await fetch(url, init);
+      if (url.endsWith("/batch"))
+        counts.push((await response.clone().json())[0].read?.records.length);
+      return response;
+    };
+    const client = new Freshet({ url: cluster.urls, token: cluster.token(), fetch: counting });
+    const { messages } = await new FreshetChatTransport({ client }).loadPage("long");
+    assert.deepEqual(
+      [messages.length, messages[0].id, counts.filter(Boolean)],
+      [20, "q1990", [24]],
+    );
+    assert.equal((await pageThrough("long", 1500)).length, 4000);
+  });
+
+  await t.test("pages leave out what an edit far back has dropped", async () => {
+    const chat = await open("edited");
+    const ask = (text, messageId) => (
+      answers.push(say(text.toLowerCase())),
+      chat.sendMessage({ text, messageId })
+    );
+    for (const text of "ABCDEFG") await ask(text);
+    await ask("X", chat.messages[2].id);
+    await ask("Y");
+    assert.deepEqual(chat.texts, [..."AaXxYy"]);
+    assert.deepEqual(await pageThrough("edited", 3), json(chat.messages));
+  });
+
+  await t.test("a chat that an earlier release has stored loads, pages and goes on", async () => {
+    const records = [];
+    for (const id of [..."ABCDEFGHB"]) {
+      const turn = records.push({ message: userMessage(id) }) - 1;
+      for await (const chunk of say(id.toLowerCase(), `${turn}`)) records.push({ turn, chunk });
+      records.push({ turn, done: true });
+    }
+    await producer.appendAll("chats/released", records.slice(0, -4));
+    const chat = await open("released");
+    const resumed = chat.resumeStream();
+    await producer.appendAll("chats/released", records.slice(-4));
+    await resumed;
+    answers.push(say("z"));
+    await chat.sendMessage({ text: "Z" });
+    const texts = ["A", "a0", "B", "b64", "Z", "z"];
+    const paged = (await pageThrough("released", 1)).map(({ parts }) => parts[0].text);
+    assert.deepEqual([chat.texts, paged], [texts, texts]);
+  });
+
+  await t.test("every chat of these tests has the same messages in pages of any size", async () => {
+    const ids = [];
+    for await (const { name } of admin.list("chats/")) ids.push(name.slice("chats/".length));
+    const compare = async (id) => {
+      const { messages } = await open(id);
+      for (const size of [1, 2, 3]) assert.deepEqual(await pageThrough(id, size), messages, id);
+    };
+    await Promise.all(ids.filter((it) => !/\/|long|huge/.test(it)).map(compare));
+  });
+
+  await t.test("twenty chats of a page share one tail", async () => {
+    const tails = new Set();
+    let most = 0;
+    const counting = (url, init) => {
+      if (url.endsWith("/tail")) most = Math.max(most, tails.add(init).size);
+      init.signal.addEventListener("abort", () => tails.delete(init));
+      return fetch(url, init);
+    };
+    const client = new Freshet({ url: cluster.urls, token: cluster.token(), fetch: counting });
+    const chats = await Promise.all(range(20).map((number) => open(`many-${number}`, { client })));
+    const rest = () => until(() => most && chats.every(({ texts }) => texts[1]) && "b");
+    answers.push(...chats.map(() => say("a", rest)));
+    await Promise.all(chats.map((chat) => chat.sendMessage({ text: "Q" })));
+    assert.deepEqual([most, new Set(chats.map(({ texts }) => texts[1]))], [1, new Set(["ab"])]);
   });
 });

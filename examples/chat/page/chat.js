@@ -9,6 +9,8 @@ if (!location.hash) history.replaceState(null, "", `#${crypto.randomUUID()}`);
 addEventListener("hashchange", () => location.reload());
 const id = location.hash.slice(1);
 const stream = `chats/${id}`;
+// Few, so that there is soon something to page back to.
+const PAGE_MESSAGES = 4;
 const main = document.querySelector("main");
 const form = document.querySelector("form");
 
@@ -22,10 +24,13 @@ function showMessages() {
     if (message.role === "user") return element("p", "question", text);
     return element("p", isBusy && message === chat.lastMessage ? "answer unfinished" : "answer", text);
   };
+  const wasAtEnd = main.scrollHeight - main.scrollTop - main.clientHeight < 30;
   main.replaceChildren(...chat.messages.map(paragraph));
   if (chat.error) main.append(element("p", "dead", chat.error.message));
-  main.scrollTop = main.scrollHeight;
-  form.querySelector("button").disabled = isBusy;
+  if (wasAtEnd) main.scrollTop = main.scrollHeight;
+  document.querySelector("#send").disabled = isBusy;
+  document.querySelector("#stop").hidden = !isBusy;
+  document.querySelector("#older").hidden = !oldestPage.older;
 }
 
 async function showNodes() {
@@ -50,9 +55,9 @@ async function token() {
 }
 
 const client = new Freshet({ url, token });
-const transport = new FreshetChatTransport({ client, api: `${stream}/ask` });
-const messages = await transport.loadMessages(id);
-const chat = new PlainChat({ id, transport, messages, onChange: showMessages });
+const transport = new FreshetChatTransport({ client, api: `${stream}/ask`, stopApi: `${stream}/stop` });
+let oldestPage = await transport.loadPage(id, { size: PAGE_MESSAGES });
+const chat = new PlainChat({ id, transport, messages: oldestPage.messages, onChange: showMessages });
 showMessages();
 chat.resumeStream();
 
@@ -61,5 +66,11 @@ form.addEventListener("submit", (event) => {
   chat.sendMessage({ text: form.question.value });
   form.question.value = "";
 });
+document.querySelector("#stop").onclick = () => transport.stop(id);
+document.querySelector("#older").onclick = async ({ target: button }) => {
+  button.disabled = true;
+  oldestPage = await oldestPage.older().finally(() => (button.disabled = false));
+  chat.messages = [...oldestPage.messages, ...chat.messages];
+};
 document.querySelector("#reload").onclick = () => location.reload();
 document.querySelector("#kill").onclick = () => fetch(`${stream}/kill`, { method: "POST" });
