@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::timing::SERVICE_RATE_WINDOW;
-use crate::{Claim, FairQueue, Flow, Patience, Tenant};
+use crate::{Claim, FairQueue, Flow, MemoryPool, Patience, Tenant};
 
 /// Estimates of CPU time in microseconds. Only their proportions need be right.
 pub mod cost {
@@ -53,9 +53,15 @@ const QUANTUM: u32 = 1000;
 /// and those must not shut out the HTTP/2 connections that send little.
 const SINGLE_REQUEST_BACKLOG: usize = 64;
 
+/// While more of a tenant's requests than this have [fallen back](Scheduler::fall_back), none of its work passes
+/// older work. Each of them holds its memory until its turn, so they would otherwise fill the node.
+const MAX_FALLEN_BACK: usize = 1024;
+
 /// Divides the CPU of the threads that serve requests between tenants.
 pub struct Scheduler {
     inner: Arc<SchedulerInner>,
+    /// It counts each tenant's requests that have fallen back, and limits nothing.
+    fallen_back: Arc<MemoryPool>,
     _refillers: Vec<Task<()>>,
 }
 
@@ -162,7 +168,11 @@ impl Scheduler {
             service: service.into(),
         });
         let refiller = |_| host.spawn(ThreadPool::Requests, inner.clone().refill_forever());
-        Self { _refillers: (0..threads).map(refiller).collect(), inner }
+        Self {
+            fallen_back: MemoryPool::new(0),
+            _refillers: (0..threads).map(refiller).collect(),
+            inner,
+        }
     }
 
     /// The predicted time for which a new request over HTTP/1.1 would wait for CPU.
@@ -202,8 +212,33 @@ impl Scheduler {
             self.inner.queue.claim(Claim { flow, rank, cost, remaining_cost: cost.into() })
         };
         let by_age = wait(Discipline::OldestFirst, rank_by_age(backlog.since));
-        let by_size = wait(Discipline::SmallestFirst, backlog.requests as u64);
-        select(by_age, by_size).await.factor_first().0.spend();
+        if self.may_pass(tenant) {
+            let by_size = wait(Discipline::SmallestFirst, backlog.requests as u64);
+            select(by_age, by_size).await.factor_first().0.spend();
+        } else {
+            by_age.await.spend();
+        }
+        self.inner.refill_if_low();
+    }
+
+    /// Whether the tenant's small backlogs may be served before its older ones.
+    pub fn may_pass(&self, tenant: Tenant) -> bool {
+        self.fallen_back.held_by(tenant) <= MAX_FALLEN_BACK
+    }
+
+    /// When the oldest work arrived that waits in this tenant's queue.
+    pub fn oldest_arrival(&self, tenant: Tenant, patience: Patience) -> Option<Instant> {
+        let rank = self.inner.queue.first_rank(Discipline::OldestFirst.flow(tenant, patience))?;
+        Some(Instant(Duration::from_nanos(rank)))
+    }
+
+    /// Waits until all work has begun that arrived before a request did. This is for a request that has passed
+    /// older work, and turns out to depend on it.
+    pub async fn fall_back(&self, tenant: Tenant, patience: Patience, arrived: Instant) {
+        let _counted = self.fallen_back.charge(tenant, 1);
+        let (flow, cost) = (Discipline::OldestFirst.flow(tenant, patience), cost::REQUEST);
+        let claim = Claim { flow, rank: rank_by_age(arrived), cost, remaining_cost: cost.into() };
+        self.inner.queue.claim(claim).await.spend();
         self.inner.refill_if_low();
     }
 

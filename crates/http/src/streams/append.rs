@@ -1,7 +1,7 @@
 //! `POST /v1/stream/{name}`: appends records to a stream, or closes it.
 
 use freshet_core::batch::Invalid;
-use freshet_core::stream::{Ack, Answer, Append, Expiry, Op, Terms};
+use freshet_core::stream::{Ack, Answer, Append, Expiry, Op, Refusal, Terms};
 use freshet_core::{StreamName, StreamTag};
 use freshet_node::Node;
 use http::StatusCode;
@@ -75,12 +75,21 @@ impl AppendRequest {
         let append = self
             .with_body(&receive(upload, access, context).await?, node.config().max_record_bytes)?;
         let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
-        let mut call = {
-            let mut op = Op::Append(append);
-            access.confine_producer(&name, &mut op);
-            node.streams(context.requester()).call_conditional(name, op, terms)
+        let mut op = Op::Append(append);
+        access.confine_producer(&name, &mut op);
+        let call = |requester, (name, op, terms)| {
+            node.streams(requester).call_conditional(name, op, terms)
         };
-        let (outcome, tag) = call.tagged().await;
+        let again = producer_epoch.map(|_| (name.clone(), op.clone(), terms.clone()));
+        let (mut outcome, mut tag) = call(context.requester(), (name, op, terms)).tagged().await;
+        // The append may have passed its predecessor in this node's own queue. If it were refused for that, its
+        // retry would come behind all of the producer's later appends, and each of those would be refused too.
+        if let (Err(Refusal::ProducerGap { .. }), Some(again)) = (&outcome, again)
+            && let Some(requester) = Box::pin(context.let_earlier_requests_begin()).await
+        {
+            access.check_unexpired()?;
+            (outcome, tag) = call(requester, again).tagged().await;
+        }
         match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {
             Answer::Appended(ack) => Ok(acknowledge(ack, tag, producer_epoch)),
             _ => Err(ApiError::unexpected_answer()),

@@ -191,7 +191,8 @@ impl<S: AsyncRead + Unpin> ThrottledSocket<S> {
         let now = connection.now();
         let backlog =
             if is_multiplexed { self.received.backlog(now) } else { Backlog::single(now) };
-        if !lacks_memory && debt < MAX_CPU_DEBT && backlog.requests <= MAX_REQUESTS_ON_CREDIT {
+        let is_small = debt < MAX_CPU_DEBT && backlog.requests <= MAX_REQUESTS_ON_CREDIT;
+        if !lacks_memory && is_small && connection.admission.scheduler.may_pass(tenant) {
             connection.cpu_debt.fetch_add(debt, Relaxed);
             return Ok(None);
         }

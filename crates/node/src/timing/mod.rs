@@ -132,6 +132,10 @@ const _: () = {
     assert!(ms(Patience::Waits.longest_wait()) + ms(MIN_CALL_TIME) <= ms(CALL_DEADLINE));
     // An out-of-order append outlasts the retry of a predecessor that its owner has refused.
     assert!(ms(REORDER_TIMEOUT) > 1000 * MIN_RETRY_AFTER_S as u128);
+    // Its longest wait ends within its lease, of which the allowance for drift takes a tenth.
+    assert!(
+        ms(REORDER_TIMEOUT) + ms(owner::REORDER_MAX_EXTENSION) < ms(relay::CHANGE_LEASE) * 9 / 10
+    );
     // A node whose peers have all failed hears of their seals before it takes itself to be isolated.
     // The first tick of a silence is counted when the ping is sent.
     let isolated = ms(PEER_UNREACHABLE_AFTER) - ms(PEER_TICK) + ms(ISOLATED_AFTER);

@@ -78,9 +78,9 @@ const _: () = assert!(WAL_HEDGE_AFTER.as_millis() < BACKPRESSURE_AFTER_LAG.as_mi
 /// How long an out-of-order append waits for its predecessor. It outlasts the retry of a
 /// predecessor that the owner has refused.
 pub const REORDER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The most by which a node that is short of CPU lengthens that wait. The append is still answered
-/// before its call's deadline.
-pub(crate) const REORDER_MAX_EXTENSION: Duration = Duration::from_secs(6);
+/// The most by which a node that is short of CPU lengthens that wait. The wait must end within the
+/// append's lease, or its relay would take the late refusal for an overload of the owner.
+pub(crate) const REORDER_MAX_EXTENSION: Duration = Duration::from_secs(4);
 /// How long an owner works on one list request. No relay waits longer for the answer.
 pub const LIST_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a feed's poll waits for a change. An idle owner renews its watermark this often.

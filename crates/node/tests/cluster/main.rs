@@ -31,6 +31,7 @@ mod lives;
 mod log_stores;
 mod many_nodes;
 mod objects;
+mod overload;
 mod packets;
 mod pairing;
 mod producers;
