@@ -22,6 +22,7 @@ pub(crate) struct Responder {
     /// Whether the call is a tail's. Its records go ahead of other reads', in chunks that suit the
     /// link.
     pub is_tail: bool,
+    pub is_change: bool,
     /// The memory that the call holds while it waits, or that its answer holds if that is a large one.
     pub memory: Option<MemoryPermit>,
 }

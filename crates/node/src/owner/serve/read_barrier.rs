@@ -75,6 +75,7 @@ impl ReadBarrier {
             tag: StreamTag::ANY,
             class: TrafficClass::default(),
             is_tail: false,
+            is_change: false,
             memory: None,
         };
         // The barrier passes answers, so it is sent one that has no content.
@@ -111,7 +112,13 @@ impl ReadBarrier {
                     self.context.host.note(Event::ReadBarrierPassedByBatch);
                     for (responder, outcome) in answers {
                         let mut batch = self.wal.open_batch(responder.key.hash);
-                        self.send_after_batch(&mut batch, responder, outcome);
+                        // Later changes of its stream may have been answered by now. After an overload
+                        // the relay would send this one again, behind those.
+                        if responder.is_change && batch.is_oversized() {
+                            responder.send(Err(Refusal::Unavailable));
+                        } else {
+                            self.send_after_batch(&mut batch, responder, outcome);
+                        }
                     }
                 }
             }

@@ -136,6 +136,7 @@ impl StreamServer {
             tag: StreamTag::ANY,
             class: call.class,
             is_tail: matches!(call.kind, CallKind::Subscribe(..)),
+            is_change: call.kind.is_change(),
             memory: None,
         };
         PendingCall {
