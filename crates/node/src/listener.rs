@@ -140,6 +140,12 @@ async fn serve_until_closed(
                     let calls = std::iter::once(first).chain(rest);
                     owner.server.submit(calls.filter_map(PeerRequest::into_call), &caller)
                 }
+                PeerRequest::Lease(end) => {
+                    let call = requests.next().and_then(PeerRequest::into_call);
+                    let leased =
+                        call.map(|(call, deadline)| (call, deadline.map(|it| it.min(end))));
+                    owner.server.submit(leased, &caller)
+                }
                 PeerRequest::Withdrawn(name, serial) => {
                     owner.server.refuse_withdrawn(&name, serial, &caller)
                 }
@@ -163,7 +169,7 @@ async fn serve_until_closed(
     // A durable batch has many answers and updates for each link, and they go in one packet.
     let gather = |_| owner.wal.until_acknowledged();
     let silence = Mutex::new(SilenceTimer::start(host.now()));
-    let trailer = |packet: &mut Vec<u8>| {
+    let trailer = |packet: &mut Vec<u8>, _| {
         // A full link is silent only because it is not being read.
         if let Some(ticks) = silence.lock().note_packet(host.now())
             && !link.send_buffer.is_full()

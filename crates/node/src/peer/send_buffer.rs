@@ -443,7 +443,8 @@ impl SendBuffer {
     }
 
     /// Writes packets until the buffer is closed. `gather` gets the time of the previous packet, and
-    /// returns a future that ends when gathering must. `trailer` may add a message to each packet.
+    /// returns a future that ends when gathering must. `trailer` may add a message to each packet, and
+    /// is told whether that packet ends a bulk message.
     /// It fails if the peer takes no byte, or does not answer a request for room, before a future from
     /// `give_up` ends.
     pub async fn drain<G: Future<Output = ()>, S: Future<Output = ()>>(
@@ -451,7 +452,7 @@ impl SendBuffer {
         host: &Host,
         mut writer: impl AsyncWrite + Unpin,
         gather: impl Fn(Instant) -> G,
-        trailer: impl Fn(&mut Vec<u8>),
+        trailer: impl Fn(&mut Vec<u8>, bool),
         give_up: impl Fn() -> S,
     ) -> io::Result<()> {
         let mut messages = Vec::new();
@@ -486,7 +487,7 @@ impl SendBuffer {
             };
             encode_packet(&mut packet, &header, |payload| {
                 payload.extend_from_slice(&messages);
-                trailer(payload);
+                trailer(payload, matches!(header, (_, Some((_, 0)))));
             });
             last_write = host.now();
             write_packet(&mut writer, &packet, &give_up).await?;
@@ -591,7 +592,7 @@ mod tests {
         tokio::select! {
             biased;
             () = buffer.until_not_full() => assert!(host.now() - began >= Duration::from_secs(1)),
-            _ = buffer.drain(&host, near, |_| ready(()), |_| {}, pending) => panic!("it has closed"),
+            _ = buffer.drain(&host, near, |_| ready(()), |_, _| {}, pending) => panic!("it has closed"),
             _ = relay => panic!("it has closed"),
             () = host.sleep(Duration::from_secs(2)) => panic!("it is still full"),
         }

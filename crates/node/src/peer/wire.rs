@@ -32,6 +32,9 @@ pub enum PeerRequest<C = Call> {
     /// A sealed node has readers of streams with a TTL, and cannot reach their owner, whom this names.
     /// Any other node passes the report on to that owner.
     CutOff(NodeEpoch),
+    /// Comes just before the last bytes of a call that was sent in slices. That call must not be decided from
+    /// this time on.
+    Lease(OwnerTime),
 }
 
 impl PeerRequest {
@@ -112,6 +115,12 @@ pub struct Call {
 }
 
 impl Call {
+    /// Whether the call may need all of its time to cross a slow link. A lease that began with its sending
+    /// would then be over before it had arrived.
+    pub(crate) fn is_large(&self) -> bool {
+        self.kind.record_bytes() > 1 << 20
+    }
+
     /// Whether the call keeps its place among its stream's calls. Every change does, and a read does if its
     /// class says so.
     pub(crate) fn is_ordered(&self) -> bool {

@@ -506,7 +506,6 @@ async fn a_cut_off_relay_ends_a_change_that_it_has_sent_in_time_for_a_retry_else
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 210")]
 async fn a_cut_off_relay_ends_a_large_append_in_time_for_a_retry_elsewhere() {
     assert_cut_off_relay_answers_in_time(2 << 20).await;
 }

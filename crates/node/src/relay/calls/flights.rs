@@ -21,9 +21,10 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use super::outcomes::{OutcomeBoard, OutcomeSender};
-use super::pending::{CallOrigin, RelayedCall, lease_end};
+use super::pending::{CallOrigin, RelayedCall};
 use crate::peer::wire::{Call, CallAnswer, CallKind};
 use crate::relay::peers::PeerLink;
+use crate::timing::relay::CHANGE_LEASE;
 
 /// Calls that were submitted together, and sent over one link.
 pub(super) struct Flight {
@@ -143,7 +144,7 @@ impl Flight {
         let sent = LogicalTime { epoch: call.epoch, batch: self.durable_prefix };
         pending.sent = Some((link.clone(), sent));
         pending.first_epoch = Some(call.epoch);
-        pending.lease_end = lease_end(call, self.sent_at, self.origin.deadline);
+        pending.leased_until = self.sent_at + CHANGE_LEASE;
         Some((*hash, pending))
     }
 }

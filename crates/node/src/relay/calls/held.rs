@@ -61,7 +61,7 @@ impl HeldCalls {
     fn is_overdue(&self, pending: &RelayedCall, now: Instant) -> bool {
         now >= pending.deadline
             || self.isolation.is_isolated()
-                && (!pending.may_have_applied() || now >= pending.lease_end)
+                && (!pending.may_have_applied() || now >= pending.lease_end())
                 && (pending.is_tail() || self.calls.pool.table.refused().is_empty())
     }
 
@@ -147,6 +147,7 @@ impl HeldCalls {
         let (link, sent) = pending.sent.as_ref().filter(|(link, _)| link.is_closed())?;
         let owner = link.peer;
         let sent = *sent;
+        pending.leased_until = pending.lease_end();
         let context = &self.calls.context;
         let is_repeatable = pending.call.kind.is_repeatable();
         if !is_repeatable || pending.successors != Successors::None {

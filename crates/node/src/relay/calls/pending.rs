@@ -14,14 +14,10 @@ use crate::peer::wire::{Call, CallKind};
 use crate::relay::peers::{PeerLink, PeerPool};
 use crate::timing::relay::CHANGE_LEASE;
 
-/// The most record bytes that a change with a [`CHANGE_LEASE`] has. A larger one may need all of its time to
-/// cross a slow link, and would have none left to be sent again.
-const MAX_LEASED_BYTES: usize = 1 << 20;
-
-/// From when no owner decides a change that is sent `now`. It is never after the call's `deadline`.
-pub(super) fn lease_end(call: &Call, now: Instant, deadline: Instant) -> Instant {
-    let is_large = call.kind.record_bytes() > MAX_LEASED_BYTES;
-    if is_large { deadline } else { deadline.min(now + CHANGE_LEASE) }
+/// The time from which the owner must not decide a change that is sent `now`. A [large](Call::is_large)
+/// change gets its lease from the link instead, with its last bytes.
+pub(super) fn deadline_at_owner(call: &Call, now: Instant, deadline: Instant) -> Instant {
+    if call.is_large() { deadline } else { deadline.min(now + CHANGE_LEASE) }
 }
 
 /// What the calls that are submitted together know of their client.
@@ -50,8 +46,8 @@ pub(crate) struct RelayedCall {
     /// The epoch of the call's shard when it was first sent or held. A later one shows that the shard has moved.
     pub(super) first_epoch: Option<StreamEpoch>,
     pub deadline: Instant,
-    /// From when no owner decides any sending so far of this change. It is never after the deadline.
-    pub(super) lease_end: Instant,
+    /// The end of a lease that began with the last sending, or of a later one on a link that has closed.
+    pub(super) leased_until: Instant,
     /// The tag that came with the owner's answer.
     pub(super) tag: StreamTag,
     pub(super) outcome: OutcomeSender,
@@ -95,7 +91,7 @@ impl RelayedCall {
             arrived: origin.arrived,
             first_epoch: None,
             deadline: origin.deadline,
-            lease_end: Instant::default(),
+            leased_until: Instant::default(),
             tag: StreamTag::ANY,
             outcome,
             call,
@@ -112,9 +108,20 @@ impl RelayedCall {
             self.call.epoch = epoch;
             self.first_epoch.get_or_insert(epoch);
             self.sent = Some((link.clone(), LogicalTime { epoch, batch: link.durable_prefix() }));
-            self.lease_end = lease_end(&self.call, now, self.deadline);
-            link.send_calls([(&self.call, self.is_change().then_some(self.lease_end))]);
+            self.leased_until = now + CHANGE_LEASE;
+            let deadline =
+                self.is_change().then(|| deadline_at_owner(&self.call, now, self.deadline));
+            link.send_calls([(&self.call, deadline)]);
         }
+    }
+
+    /// From when no owner decides any sending so far of this change. It is never after the deadline.
+    pub(super) fn lease_end(&self) -> Instant {
+        let end = match self.sent.as_ref().filter(|_| self.call.is_large()) {
+            Some((link, _)) => link.last_lease_end().unwrap_or(self.deadline),
+            None => self.leased_until,
+        };
+        end.max(self.leased_until).min(self.deadline)
     }
 
     /// Gives the client its outcome.

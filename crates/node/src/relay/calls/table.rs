@@ -19,7 +19,7 @@ use super::group::OrderGroup;
 use super::hold_signal::HoldSignal;
 use super::outcomes::{CallFuture, OutcomeBoard, OutcomeSender, OutcomesFuture};
 use super::pacer::CallPacer;
-use super::pending::{CallOrigin, RelayedCall, lease_end};
+use super::pending::{CallOrigin, RelayedCall, deadline_at_owner};
 use super::queue::CallQueue;
 use super::route::{CallRoute, RouteTable};
 use crate::admission::{Requester, TrafficClass};
@@ -163,7 +163,8 @@ impl CallTable {
         // The other owners can work on their parts meanwhile.
         departing.sort_by_key(|(link, _)| link.peer == node);
         for (link, calls) in departing {
-            let lease = |call: &Call| call.kind.is_change().then(|| lease_end(call, now, deadline));
+            let lease =
+                |call: &Call| call.kind.is_change().then(|| deadline_at_owner(call, now, deadline));
             link.send_calls(calls.iter().map(|(_, call)| (call, lease(call))));
         }
         for (hash, call, outcome) in waiting {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_core::NodeEpoch;
+use freshet_core::{NodeEpoch, codec};
 use freshet_host::{Connection, Event};
 use tokio_util::io::{InspectReader, InspectWriter};
 
@@ -26,7 +26,7 @@ use super::table::PeerTable;
 use crate::context::NodeContext;
 use crate::peer::handshake::Purpose;
 use crate::peer::receiver::{LinkEnd, LinkReceiver};
-use crate::peer::wire::{FlowSignal, PeerResponse};
+use crate::peer::wire::{Call, FlowSignal, PeerRequest, PeerResponse};
 use crate::timing::relay::{
     FAST_REDIAL_INTERVAL, JAM_EXPIRED_AFTER_TICKS, JAM_LINGER, LINK_BROKEN_AFTER_TICKS,
     LINK_UNUSED_AFTER_TICKS, MAX_PING_INTERVAL_TICKS, MAX_TAILED_PING_INTERVAL_TICKS,
@@ -268,6 +268,11 @@ impl PeerConnection {
                 }
             }
         };
+        let trailer = |packet: &mut Vec<u8>, ends_call: bool| {
+            if ends_call {
+                codec::encode(&PeerRequest::<Call>::Lease(remote.grant_lease(host.now())), packet);
+            }
+        };
         let receiver = LinkReceiver {
             context: &self.context,
             send_buffer: &remote.send_buffer,
@@ -279,7 +284,7 @@ impl PeerConnection {
         let ended = tokio::select! {
             biased;
             read = receiver.read_packets(reader, on_bytes, on_packet) => read,
-            written = remote.send_buffer.drain(host, writer, gather, |_| {}, pending) => written,
+            written = remote.send_buffer.drain(host, writer, gather, trailer, pending) => written,
         };
         ended.err().unwrap_or_else(|| io::ErrorKind::UnexpectedEof.into())
     }

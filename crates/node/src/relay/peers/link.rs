@@ -19,7 +19,7 @@ use crate::peer::wire::{
     Call, CallAnswer, CallKind, FeedPoll, ListRequest, PeerRequest, PeerResponse, Update,
 };
 use crate::peer::{Caller, OwnRelay};
-use crate::timing::relay::HOLD_CALLS_AFTER_TICKS;
+use crate::timing::relay::{CHANGE_LEASE, HOLD_CALLS_AFTER_TICKS};
 
 /// The number of unanswered pings at which a link is backlogged. A busy link gets a ping in each
 /// tick for as long as anything comes back, so four mean a queueing delay of 600 ms. A peer that is
@@ -97,6 +97,7 @@ pub(super) struct RemoteLink {
     pub is_tail_link: bool,
     pub gathering: Mutex<GatheringTimer>,
     pub owner_clock: Mutex<OwnerClock>,
+    leases: Mutex<LargeCallLeases>,
     /// The owner's durable prefix, as of its last packet.
     pub durable_prefix: AtomicU64,
     /// Ticks since the first ping that no sign of life has followed.
@@ -124,7 +125,25 @@ pub(super) struct RemoteLink {
     pub seems_jammed: Notify,
 }
 
+/// The leases that a link has given to the calls which it sent in slices.
+#[derive(Default)]
+struct LargeCallLeases {
+    latest_end: Instant,
+    /// Set when the link closes. Its task may still finish a packet, which must bring no new lease.
+    are_final: bool,
+}
+
 impl RemoteLink {
+    /// The end of the lease for a call whose last slice is written `now`.
+    pub fn grant_lease(&self, now: Instant) -> OwnerTime {
+        let mut leases = self.leases.lock();
+        if leases.are_final {
+            return OwnerTime::default();
+        }
+        leases.latest_end = now + CHANGE_LEASE;
+        self.owner_clock.lock().translate(leases.latest_end)
+    }
+
     pub fn for_tails() -> Self {
         Self { is_tail_link: true, ..Self::default() }
     }
@@ -156,17 +175,17 @@ impl RemoteLink {
             deadline.map_or(PeerRequest::Call(call), |it| PeerRequest::Change(call, translate(it)))
         };
         let window_bytes = self.send_buffer.peer_window_bytes();
+        let is_sliced =
+            |(call, _): &(&Call, _)| call.is_large() || call.kind.bytes() > window_bytes;
         let mut calls = calls.peekable();
         while calls.peek().is_some() {
-            let small = from_fn(|| calls.next_if(|(call, _)| call.kind.bytes() <= window_bytes));
+            let small = from_fn(|| calls.next_if(|it| !is_sliced(it)));
             self.send_buffer.send_all(
                 small.map(|(call, deadline)| {
                     (request(call, deadline), !call.kind.can_wait_for_cut())
                 }),
             );
-            if let Some((call, deadline)) =
-                calls.next_if(|(call, _)| call.kind.bytes() > window_bytes)
-            {
+            if let Some((call, deadline)) = calls.next_if(is_sliced) {
                 let substitute = PeerRequest::<Call>::Withdrawn(call.name.clone(), call.id.serial);
                 self.send_buffer.send_large_call(
                     &request(call, deadline),
@@ -291,7 +310,16 @@ impl PeerLink {
         self.is_closed.load(Relaxed)
     }
 
+    /// When the last lease of a large call ends. `None` while the link may still give another.
+    pub fn last_lease_end(&self) -> Option<Instant> {
+        let leases = self.as_remote()?.leases.lock();
+        leases.are_final.then_some(leases.latest_end)
+    }
+
     pub(super) fn close(&self) {
+        if let Some(remote) = self.as_remote() {
+            remote.leases.lock().are_final = true;
+        }
         self.is_closed.store(true, Relaxed);
     }
 
