@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use freshet_core::cluster::{Command, Job};
-use freshet_core::{BatchNo, HashRange, LogicalTime, StreamEpoch, Timestamp};
+use freshet_core::{BatchNo, HashRange, LogicalTime, StreamEpoch};
 use freshet_storage::lsm::compaction::{DueCompaction, Tiers};
 use freshet_storage::lsm::{Run, Table};
 use futures::StreamExt;
@@ -111,8 +111,8 @@ impl Compactor {
                     return true;
                 }
                 let mut start = stagger.start_of(shard.id(), spread, host);
-                if is_fork_check(shard, candidates[0].1) {
-                    start = start.max(stagger.earliest_fork_check(shard.id()));
+                if is_recheck(shard, candidates[0].1) {
+                    start = start.max(stagger.earliest_recheck(shard.id()));
                 }
                 let wait = start - host.now();
                 if !wait.is_zero() {
@@ -253,11 +253,12 @@ impl Compactor {
     }
 }
 
-/// Whether the shard is unchanged since its last compaction, and is due for the sake of a fork
-/// reference that keeps records. A table with such a reference [expires](Table::expires) at time zero.
-fn is_fork_check(shard: &OwnedShard, strategy: CompactionStrategy) -> bool {
-    let keeps_records_for_fork = |table: &Table| table.expires == Some(Timestamp(0));
+/// Whether the shard is unchanged since its last compaction, and is due for the sake of something that was
+/// [due](Table::expires) then already. That is a fork reference that keeps records, or a stream that its owner
+/// has not found expired, as while the cluster's time is ahead of a clock.
+fn is_recheck(shard: &OwnedShard, strategy: CompactionStrategy) -> bool {
+    let was_due = |table: &Table| table.expires.is_some_and(|expires| expires <= table.written);
     matches!(strategy, CompactionStrategy::Tiered { .. })
         && shard.purge_goal.is_none()
-        && matches!(&shard.manifest.runs[..], [run] if run.tables().iter().any(keeps_records_for_fork))
+        && matches!(&shard.manifest.runs[..], [run] if run.tables().iter().any(was_due))
 }

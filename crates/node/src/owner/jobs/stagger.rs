@@ -10,9 +10,9 @@ use freshet_host::{Host, Instant};
 
 use crate::timing::owner::{COMPACTION_BACKOFF_STEP, COMPACTION_MAX_STAGGER};
 
-/// A shard that is compacted only to check its forks again first rests for this many times as long
+/// A shard that is compacted only to check its forks or its overdue streams again first rests for this many times as long
 /// as its last compaction took.
-const REST_BEFORE_FORK_CHECK: u32 = 9;
+const REST_BEFORE_RECHECK: u32 = 9;
 /// After a small compaction, those that can wait do so for this many times as long as it took. Back to
 /// back, they would take what a busy node has to spare. Large ones are too slow to rest and be in time.
 const NODE_REST: u32 = 3;
@@ -20,7 +20,7 @@ const NODE_REST: u32 = 3;
 #[derive(Default)]
 pub(super) struct Stagger {
     shards: BTreeMap<NameHash, StaggerState>,
-    earliest_fork_checks: BTreeMap<NameHash, Instant>,
+    earliest_rechecks: BTreeMap<NameHash, Instant>,
     /// The wait after each shard's next abandoned compaction, if its last was abandoned too.
     backoffs: BTreeMap<NameHash, Duration>,
     end_of_node_rest: Instant,
@@ -48,14 +48,14 @@ impl Stagger {
         start
     }
 
-    /// When the shard may be compacted just to check its forks again. That falls due for as long as
-    /// the forks live, so a shard whose compaction outlasts the rewrite interval would never rest.
-    pub fn earliest_fork_check(&self, shard: NameHash) -> Instant {
-        self.earliest_fork_checks.get(&shard).copied().unwrap_or_default()
+    /// When the shard may be compacted just to check those again. That falls due for as long as
+    /// they live, so a shard whose compaction outlasts the rewrite interval would never rest.
+    pub fn earliest_recheck(&self, shard: NameHash) -> Instant {
+        self.earliest_rechecks.get(&shard).copied().unwrap_or_default()
     }
 
     pub fn note_compacted(&mut self, shard: NameHash, begun: Instant, now: Instant) {
-        self.earliest_fork_checks.insert(shard, now + (now - begun) * REST_BEFORE_FORK_CHECK);
+        self.earliest_rechecks.insert(shard, now + (now - begun) * REST_BEFORE_RECHECK);
         self.shards.insert(shard, StaggerState::Resting(now));
     }
 
@@ -84,7 +84,7 @@ impl Stagger {
 
     pub fn retain(&mut self, keep: impl Fn(NameHash) -> bool) {
         self.shards.retain(|&shard, _| keep(shard));
-        self.earliest_fork_checks.retain(|&shard, _| keep(shard));
+        self.earliest_rechecks.retain(|&shard, _| keep(shard));
         self.backoffs.retain(|&shard, _| keep(shard));
     }
 }

@@ -34,6 +34,10 @@ use crate::owner::shards::OwnedShard;
 use crate::owner::wal::{CREATE_COST, OpenBatch, WalBuffer};
 use crate::peer::wire::{Call, CallKind};
 
+/// A stream's whole head is noted with its first entry in each period of so many batches. That is nearly every
+/// entry of a device and few of a busy stream's, and a checkpoint seldom has fewer batches.
+const BATCHES_PER_HEAD_NOTE: u64 = 8;
+
 pub(super) struct Sequencer {
     pub context: Arc<NodeContext>,
     pub wal: Arc<WalBuffer>,
@@ -390,8 +394,13 @@ impl Sequencer {
             bytes +=
                 batch.add_entry(stream.key, Entry { name: stream.name.clone(), change, ..entry });
         }
+        let period_start = batch.number().0 / BATCHES_PER_HEAD_NOTE * BATCHES_PER_HEAD_NOTE;
+        let needs_note = stream.entries_end.0 <= period_start && !entry.change.is_fresh_start();
         stream.apply(&entry, batch.number(), self.context.hasher);
         bytes += batch.add_entry(stream.key, entry);
+        if needs_note {
+            bytes += batch.note_head(&stream.head);
+        }
         if stream.head.is_soft_deleted() {
             check_first_fork_ref(&self.context, stream);
             if let Some(lineage) = stream.head.lineage() {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use freshet_admission::{MemoryPermit, Tenant};
 use freshet_core::stream::Entry;
 use freshet_core::{BatchNo, HashSeed, NameHash};
-use freshet_storage::lsm::checkpoint::LogPart;
+use freshet_storage::lsm::checkpoint::{HeadNotes, LogPart};
 
 use super::answers::HeldAnswers;
 use crate::owner::lanes::Lane;
@@ -34,6 +34,7 @@ pub(crate) struct WalPart {
     pub entries: Arc<Vec<Entry>>,
     /// The key of each entry's stream, so that the stream can be found without hashing its name.
     pub keys: Arc<Vec<StreamKey>>,
+    head_notes: Arc<HeadNotes>,
 }
 
 /// What one lane has added to the open batch.
@@ -41,6 +42,7 @@ pub(crate) struct WalPart {
 pub(super) struct OpenPart {
     pub entries: Vec<Entry>,
     pub keys: Vec<StreamKey>,
+    pub head_notes: HeadNotes,
     pub charges: BTreeMap<Tenant, TenantCharge>,
     pub answers: HeldAnswers,
 }
@@ -65,7 +67,12 @@ impl WalBatch {
     ) -> Self {
         let (mut entries, mut charges, mut answers) = (Vec::new(), Vec::new(), Vec::new());
         for (lane, part) in parts.filter(|(_, part)| !part.is_empty()) {
-            entries.push(WalPart { lane, entries: part.entries.into(), keys: part.keys.into() });
+            entries.push(WalPart {
+                lane,
+                entries: part.entries.into(),
+                keys: part.keys.into(),
+                head_notes: part.head_notes.into(),
+            });
             charges.extend(part.charges.into_values());
             answers.push(part.answers);
         }
@@ -98,6 +105,10 @@ impl LogPart for WalPart {
     fn hash_of(&self, index: usize, _: HashSeed) -> NameHash {
         self.keys[index].hash
     }
+
+    fn head_notes(&self) -> Option<&HeadNotes> {
+        Some(&self.head_notes)
+    }
 }
 
 impl OpenPart {
@@ -111,6 +122,7 @@ impl OpenPart {
         let next = Self {
             entries: Vec::with_capacity(room),
             keys: Vec::with_capacity(room),
+            head_notes: self.head_notes.successor(),
             ..Self::default()
         };
         std::mem::replace(self, next)

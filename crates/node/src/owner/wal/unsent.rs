@@ -9,7 +9,7 @@ use std::mem::take;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use freshet_admission::Tenant;
-use freshet_core::stream::{Entry, Outcome};
+use freshet_core::stream::{Entry, Outcome, StreamHead};
 use freshet_core::{BatchNo, NameHash, StreamName, Timestamp};
 use freshet_host::Host;
 use parking_lot::{Mutex, MutexGuard};
@@ -233,6 +233,15 @@ impl OpenBatch<'_> {
         log.clock.note_entry();
         log.part.entries.push(entry);
         log.part.keys.push(key);
+        bytes
+    }
+
+    /// Notes the whole `head` that the last entry has left its stream with, for the checkpoint. Returns the
+    /// note's bytes.
+    pub fn note_head(&mut self, head: &StreamHead) -> usize {
+        let part = &mut self.log.part;
+        let bytes = part.head_notes.note(part.entries.len() - 1, head);
+        self.added.entry_bytes += bytes;
         bytes
     }
 

@@ -65,6 +65,12 @@ impl HeadNotes {
         self.bytes.len() - start + size_of::<(u32, u32)>()
     }
 
+    /// No notes, with room for somewhat more than these.
+    pub fn successor(&self) -> Self {
+        let (ends, bytes) = (self.ends.len() * 5 / 4, self.bytes.len() * 5 / 4);
+        Self { ends: Vec::with_capacity(ends), bytes: Vec::with_capacity(bytes) }
+    }
+
     /// The index of each note's entry, and where the note is.
     fn places(&self) -> impl Iterator<Item = (u32, Range<u32>)> {
         self.ends.iter().scan(0, |start, &(index, end)| Some((index, replace(start, end)..end)))

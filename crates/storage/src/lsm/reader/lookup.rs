@@ -235,7 +235,8 @@ impl RunReader {
     ) -> Result<&'a [Run], ReadError> {
         let creates = async |run: &Run| {
             let Some(table) = run.table_of(name.as_str()) else { return Ok(false) };
-            let head = self.head_in(tenant, table, name.as_str(), hash).await?;
+            // It takes the row's own head. A whole head stands for older heads, but not for producers' rows.
+            let head = self.row(tenant, table, name.as_str(), hash, |row| row.value.head()).await?;
             Ok(head.is_some_and(|head| head.is_fresh_start()))
         };
         let count = back_to(manifest.runs.iter().map(creates), |&creates| creates).await?.len();
