@@ -8,6 +8,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 
 - [Carry](carry.md): each WAL object repeats the batches that are not yet durable, so one slow PUT delays no append.
 - [The WAL in rings](wal-rings.md): each batch replaces a key that exists, and is acknowledged once two objects hold it. Receipts and their checks are gone.
+- [Unsettled fault tests](unsettled-fault-tests.md): the traces of the tests that were narrowed, replaced or lost with the rings.
 - [Sealing a ring](sealing-a-ring.md): one table of cases serves every reader of a WAL. It excuses one hole, and fences none.
 - [A log in three zones](three-zones.md): an object counts in two of three fast buckets, and a bucket only if its cookie is found afterwards. Carry and the fixed interval stay.
 - [A model of the commit protocol](sealing-model.md): the node's own writer and sealer, in every interleaving.

@@ -29,3 +29,10 @@ A whole fix would make the links before the stream, as for a real fork. That nee
 - An import gets its ID only when a node submits it, so the ancestors must travel with the import.
 - A stand-in checks its first reference as soon as it is soft-deleted, which would abort the creation that the reference is for.
 - That check fences nothing while another stream has the name, so a replacement could follow the removal of its link.
+
+| Other ways that were weighed | What each leaves |
+|---|---|
+| Every stream begins empty, as a fork does | No record escapes, but empty streams still do. It doubles the appends of a restore of small streams, and `--overwrite` no longer replaces one at once. |
+| The empty fork has a short TTL until it is linked | Its name stays for that long, and a restore that stalls loses the stream. |
+| The copy is made as a real fork of an empty, linked placeholder | Nothing, but a fork can neither begin at a later number nor have an import's producer and offsets. |
+| Owners refuse an import that has seen less of the erasure log than an erasure's listing has told them of | The empty forks. It needs a new term in batch calls, which must outlast a failover. |

@@ -8,8 +8,9 @@
 |---|---|
 | Always send the second copy | It halves what a narrow store can take. |
 | Raise the 2 KiB | That only moves the line. |
-| **Undo the cuts once PUTs are prompt, but only once between two calms of 18 s** | Built. A narrow store pays with one more bout of congestion at the start of a shortage. |
+| Undo the cuts once PUTs are prompt, but only once between two calms of 18 s | A store with four times the records' bandwidth got a late second bout of congestion. Its p99 was 432 to 538 ms in 6 of 12 seeds, where 425 at most is allowed. |
+| **The same, but only if PUTs stayed late for two more cuts after all carry had stopped** | Built. None of 12 seeds failed on that store. Second copies are back within 1.3 s of the spell's end, in 10 seeds. |
 
-**The test** is `every_batch_has_two_copies_again_a_second_after_a_slow_spell`.
+**The test** is `every_batch_has_two_copies_again_two_seconds_after_a_slow_spell`.
 
-**What is left.** During the spell, and after a second one within 18 s, the store counts as short of bandwidth.
+**What is left.** During the spell, after one so short that it brings only three or four cuts, and after a second one within 18 s, the store counts as short of bandwidth.

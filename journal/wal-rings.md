@@ -106,5 +106,4 @@ from the tenth (one run of a development build). That is the size of the limit o
 
 - **A standby could wait for ever.** It makes keys when a shard is planned for it, and so can find its log bucket emptied before any adoption. It then asked for no shards, and only an adoption
   ended such an epoch. It now joins again by itself: `a_standby_that_finds_its_bucket_emptied_during_a_recovery_joins_again`.
-- **Not traced.** In seed 16 of the simulation a tail waited 2.19 s at `3cc2fe82`, and a change of the writer's timing hid that. The test that swaps the bucket for a checkpoint's PUT alone
-  failed 4% of its seeds in a ring, and was narrowed to divert only `runs/`.
+- **Some fault tests** were changed or passed without a trace. [They have been traced since](unsettled-fault-tests.md).

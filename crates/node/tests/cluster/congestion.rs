@@ -266,11 +266,11 @@ async fn a_store_that_stalls_again_and_again_gets_every_append() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn every_batch_has_two_copies_again_a_second_after_a_slow_spell() {
+async fn every_batch_has_two_copies_again_two_seconds_after_a_slow_spell() {
     let cluster = Cluster::start(Floor::TwoObjects).await;
     let spell = Limits { extra_latency: Duration::from_millis(600), ..Limits::default() };
     cluster.load_from(Requester::default(), spell, 6).await;
-    cluster.load(Limits::default(), 1).await;
+    cluster.load(Limits::default(), 2).await;
     let before = wal_objects(&*cluster.rig.store).await;
     cluster.load(Limits::default(), 3).await;
     let objects = wal_objects(&*cluster.rig.store).await;

@@ -6,8 +6,9 @@
 //! while a narrow store keeps cutting it, and is soon whole once that is over.
 //!
 //! A store that is slow for a while delays its requests just as a narrow one does, and a batch that is not
-//! carried has only one copy. So the first cuts after a calm are *undone* once PUTs are prompt again, as TCP
-//! undoes those of a spurious timeout. A store that is really narrow has the limit cut anew, and those cuts stand.
+//! carried has only one copy. So if PUTs have stayed late without any carry, the first cuts after a calm are
+//! *undone* once PUTs are prompt again, as TCP undoes those of a spurious timeout. A store that is really narrow
+//! has the limit cut anew, and those cuts stand.
 
 use freshet_host::Instant;
 
@@ -16,11 +17,13 @@ use crate::timing;
 
 /// About how many batches an object carries on a healthy store, at the default rate of PUTs.
 const USUAL_BATCHES: f64 = 4.0;
+/// A limit this low has been cut twice more after all carry had stopped.
+const CUT_IN_VAIN_BELOW: f64 = 0.2;
 
 #[derive(Default)]
 pub(super) struct CarryLimit {
     cut: Option<LimitCut>,
-    /// Whether no cut has been undone since the last calm.
+    /// Whether no round has been prompt since the first cut after a calm.
     may_undo: bool,
 }
 
@@ -48,7 +51,8 @@ impl CarryLimit {
 
     /// Notes a round in which the log's PUTs were prompt.
     pub fn note_prompt(&mut self, now: Instant) {
-        if self.batches(now) < 1.0 && std::mem::take(&mut self.may_undo) {
+        let was_in_vain = self.cut.is_some_and(|cut| cut.to < CUT_IN_VAIN_BELOW);
+        if std::mem::take(&mut self.may_undo) && was_in_vain {
             self.cut = self.cut.map(|cut| LimitCut { to: f64::INFINITY, ..cut });
         }
     }
