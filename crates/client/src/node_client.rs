@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io;
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -105,6 +106,15 @@ impl NodeClient {
             answering: AtomicBool::new(true),
             last_answer: None.into(),
             progress: Default::default(),
+        }
+    }
+
+    /// Whether the node's address means the machine that uses it, whichever that is.
+    pub fn is_on_loopback(&self) -> bool {
+        let host = self.endpoint.address.host().trim_matches(['[', ']']).to_ascii_lowercase();
+        match host.parse::<IpAddr>().map(|address| address.to_canonical()) {
+            Ok(address) => address.is_loopback() || address.is_unspecified(),
+            Err(_) => host.rsplit('.').next() == Some("localhost"),
         }
     }
 

@@ -138,14 +138,16 @@ impl RoutingTable {
         Self { config: self.config.clone(), routes, nodes, given: self.given, owners }
     }
 
-    /// The node at a URL from the map of `cluster`, if the user trusts that. It is what the node calls
-    /// itself, and from the client's machine it may lead to a stranger, who would get the token.
+    /// The node at a URL from the map of `cluster`, unless it is unsafe to go there.
     fn advertised(&self, url: &str, cluster: &str) -> Option<(String, Arc<NodeClient>)> {
-        let is_trusted = self.config.trusted_nodes.iter().any(|pattern| pattern.matches(url));
-        if !is_trusted || cluster.is_empty() {
-            return None;
-        }
-        Some((url.to_owned(), Arc::new(NodeClient::new(url, &self.config)?.of_cluster(cluster)?)))
+        let link = NodeClient::new(url, &self.config)?.of_cluster(cluster)?;
+        let given = || self.links().take(self.given);
+        // Nodes behind a proxy that ends TLS may advertise plain URLs, which would expose the token.
+        let exposes_token = !link.is_encrypted() && given().any(|it| it.is_encrypted());
+        // A remote node's loopback address would lead to whatever runs on the client's machine.
+        let is_astray = link.is_on_loopback() && !given().any(|it| it.is_on_loopback());
+        let is_safe = !(cluster.is_empty() || exposes_token || is_astray);
+        is_safe.then(|| (url.to_owned(), Arc::new(link)))
     }
 
     /// Whether `routes` replace this table's. Only a node that the client was given answers for
@@ -158,7 +160,7 @@ impl RoutingTable {
 }
 
 fn node(url: String, config: &Config) -> Option<(String, Arc<NodeClient>)> {
-    NodeClient::new(&url, config).map(|link| (url.trim_end_matches('/').to_owned(), Arc::new(link)))
+    NodeClient::new(&url, config).map(|link| (url, Arc::new(link)))
 }
 
 async fn fetch_routes(link: &NodeClient) -> Result<Routes, Error> {
@@ -212,9 +214,7 @@ mod tests {
     fn a_request_goes_to_the_owner_unless_that_has_failed() {
         let nodes = Vec::from_iter(node("http://balancer".into(), &Config::default()));
         let shards = vec![ShardRoute { start: 0, url: Some("http://owner:4437".into()) }];
-        let trusted_nodes = vec!["http://owner:*".parse().unwrap()];
-        let config = Config { trusted_nodes, ..Config::default() };
-        let given = RoutingTable { config, given: 1, nodes, ..RoutingTable::default() };
+        let given = RoutingTable { given: 1, nodes, ..RoutingTable::default() };
         let view = given.with(Routes { cluster: "a".into(), shards, ..Routes::default() });
         let [(_, balancer), (_, owner)] = &view.nodes[..] else { panic!("two nodes") };
         let name = StreamName::new("s").unwrap();
@@ -227,7 +227,7 @@ mod tests {
     }
 
     #[test]
-    fn a_url_in_the_map_that_is_not_trusted_is_followed_only_if_it_was_given() {
+    fn a_loopback_url_in_the_map_is_followed_only_if_the_cluster_was_reached_on_loopback() {
         let is_followed = |given: &str, url: &str| {
             let nodes = Vec::from_iter(node(given.into(), &Config::default()));
             let shards = vec![ShardRoute { start: 0, url: Some(url.into()) }];
@@ -235,11 +235,10 @@ mod tests {
             let view = RoutingTable { given: 1, nodes, ..RoutingTable::default() }.with(routes);
             view.owner_url(&StreamName::new("s").unwrap()).is_some()
         };
-        for host in ["127.0.0.1", "[::1]", "0.0.0.0", "localhost", "10.0.0.7"] {
+        for host in ["127.0.0.1", "[::1]", "0.0.0.0", "localhost"] {
             let url = format!("http://{host}:4437");
             assert!(!is_followed("http://remote:4437", &url), "{url}");
-            assert!(!is_followed("http://127.0.0.1:4000", &url), "{url}");
-            assert!(is_followed(&format!("{url}/"), &url), "{url}");
+            assert!(is_followed("http://127.0.0.1:4000", &url), "{url}");
         }
     }
 

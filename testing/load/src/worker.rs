@@ -202,14 +202,8 @@ impl Worker {
 async fn connect_producer(shared: &Shared, token: Option<Token>) -> Result<Producer, Error> {
     let backends = shared.backends.borrow().clone();
     let urls = backends.iter().map(|backend| format!("http://{}", backend.address));
-    // Nodes join while the load runs.
-    let trusted_nodes = vec!["http://*.*.*.*:*".parse().expect("a valid pattern")];
-    let config = Config {
-        token,
-        trusted_nodes,
-        patience: ClientKind::Batching.stuck_after(),
-        ..Config::default()
-    };
+    let config =
+        Config { token, patience: ClientKind::Batching.stuck_after(), ..Config::default() };
     let text = ContentType::new("text/plain").expect("a valid content type");
     Ok(Client::connect_with(urls, config).await?.producer(ProducerConfig::of(text)))
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use freshet_client::{Client, Config, NodePattern, Token, Trust};
+use freshet_client::{Client, Config, Token, Trust};
 
 use super::failure::CommandFailure;
 
@@ -16,9 +16,6 @@ pub struct ConnectionFlags {
     #[arg(long, env = "FRESHET_SERVER", value_name = "URL", value_delimiter = ',')]
     #[arg(default_value = "http://127.0.0.1:4437", value_parser = url)]
     server: Vec<String>,
-    /// Further nodes to call if they own a stream, such as http://10.0.1.*:4437. Separate several with commas
-    #[arg(long, env = "FRESHET_TRUSTED_NODES", value_name = "PATTERN", value_delimiter = ',')]
-    trusted_nodes: Vec<NodePattern>,
     #[command(flatten)]
     common: CommonConnectionFlags,
 }
@@ -58,7 +55,6 @@ impl ConnectionFlags {
             patience: self.common.patience,
             token: self.common.token()?,
             trust: self.common.authority(|pem| Ok(Trust::only(pem)?))?.unwrap_or_default(),
-            trusted_nodes: self.trusted_nodes.clone(),
             ..Config::default()
         };
         Ok(Client::connect_with(&self.server, config).await.map_err(CommandFailure::from)?)

@@ -69,8 +69,6 @@ impl IdleStreams {
 }
 
 async fn connect(state: &State) -> Result<Client> {
-    let trusted_nodes = vec!["http://*.*.*.*:*".parse()?];
-    let config =
-        Config { token: state.tokens()?.into_iter().next(), trusted_nodes, ..Config::default() };
+    let config = Config { token: state.tokens()?.into_iter().next(), ..Config::default() };
     Ok(Client::connect_with(state.urls(), config).await?)
 }
