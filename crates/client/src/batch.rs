@@ -6,9 +6,9 @@
 //!
 //! A stamped append, a closing, a trim and a deletion name the last deletion too, so that no copy of them
 //! reaches a later stream. That is looked up first: after a lost answer, a refusal would not tell whether
-//! the change had been made.
+//! the change had been made. An append that is in doubt keeps its condition, so it may also keep creating
+//! its stream: if that has been deleted since, the retry is refused.
 
-use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 
 use freshet_core::batch::{self, ConditionalItem, Item, MAX_ITEMS, MAX_READS, MAX_REQUEST_BYTES};
@@ -33,7 +33,7 @@ pub struct ItemAttempts {
 }
 
 impl ItemAttempts {
-    /// The item's result. Only a success ends a doubt: a refusal may be given before the stream is
+    /// The item's result. Few refusals [end a doubt](settles_doubt): a refusal may be given before the stream is
     /// asked, or by a later stream of the same name.
     pub fn result(self) -> Result<Answer, Error> {
         self.last.map_err(|error| if self.in_doubt { Error::UNKNOWN } else { error })
@@ -92,7 +92,13 @@ async fn look_up_streams(
     let needs_stream = |op| is_stamped_append(op) || is_destructive(op);
     let changes = items.iter().filter(|it| it.last_deletion.is_none() && needs_stream(&it.item.op));
     let names = HashSet::<_>::from_iter(changes.map(|it| &it.item.name));
-    let look_up = |name: &StreamName| Item { name: name.clone(), op: Op::LookUp }.into();
+    let creators =
+        items.iter().filter(|it| is_stamped_append(&it.item.op) && may_create(&it.item.op));
+    let created = HashSet::<_>::from_iter(creators.map(|it| &it.item.name));
+    let look_up = |name: &StreamName| {
+        let op = if created.contains(name) { Op::LookUpName } else { Op::LookUp };
+        Item { name: name.clone(), op }.into()
+    };
     let look_ups = Vec::from_iter(names.into_iter().map(look_up));
     let mut entries = Vec::from_iter(look_ups.iter().map(BatchEntry::new));
     send_entries(cluster, &mut entries).await;
@@ -177,7 +183,7 @@ async fn exchange(
 
 /// An item, and the result of its attempts so far.
 struct BatchEntry<'a> {
-    item: Cow<'a, Item>,
+    item: &'a Item,
     last_deletion: Option<LogicalTime>,
     offsets: Option<Box<OffsetTerm>>,
     /// Whether the item is meant for the stream that followed `last_deletion`, and for no later one.
@@ -194,7 +200,7 @@ struct BatchEntry<'a> {
 impl<'a> BatchEntry<'a> {
     fn new(ConditionalItem { item, last_deletion, offsets }: &'a ConditionalItem) -> Self {
         Self {
-            item: Cow::Borrowed(item),
+            item,
             last_deletion: *last_deletion,
             offsets: offsets.clone(),
             is_pinned: last_deletion.is_some(),
@@ -207,7 +213,7 @@ impl<'a> BatchEntry<'a> {
 
     fn attempt(&self) -> ConditionalItem<&Item> {
         ConditionalItem {
-            item: &self.item,
+            item: self.item,
             last_deletion: self.last_deletion,
             offsets: self.offsets.clone(),
         }
@@ -215,6 +221,7 @@ impl<'a> BatchEntry<'a> {
 
     fn answer(&mut self, outcome: Outcome) {
         let in_doubt = matches!(outcome, Err(Refusal::Unknown));
+        self.in_doubt &= !settles_doubt(&self.item.op, &outcome);
         let may_be_in_deleted_stream = self.in_doubt && is_stamped_append(&self.item.op);
         match outcome {
             Err(Refusal::DeletedSince { .. }) if self.is_pinned || may_be_in_deleted_stream => {
@@ -240,15 +247,6 @@ impl<'a> BatchEntry<'a> {
         self.open = harmless && result.as_ref().is_err_and(Error::is_transient);
         self.result = result;
         self.is_corrected = false;
-        // The stream that the earlier attempt created may have been erased since. A pinned item is refused then.
-        if self.in_doubt
-            && !self.is_pinned
-            && matches!(self.item.op, Op::Append(Append { or_create: Some(_), .. }))
-            && let Op::Append(append) = &mut self.item.to_mut().op
-        {
-            append.or_create = None;
-            append.retention = None;
-        }
     }
 
     fn finish(self) -> ItemAttempts {
@@ -268,11 +266,8 @@ fn add_conditions(
     let mut conditional = HashSet::new();
     let mut created = HashSet::new();
     for entry in entries.iter_mut().filter(|entry| entry.open && !entry.is_pinned) {
-        let Item { name, op } = &*entry.item;
-        let may_create = matches!(
-            op,
-            Op::Create(_) | Op::Import(_) | Op::Append(Append { or_create: Some(_), .. })
-        );
+        let Item { name, op } = entry.item;
+        let may_create = may_create(op);
         if may_create {
             created.insert(name.clone());
         }
@@ -299,6 +294,20 @@ fn is_destructive(op: &Op) -> bool {
     match op {
         Op::Append(append) => append.bodies.is_empty(),
         op => op.logs_anonymously(),
+    }
+}
+
+fn may_create(op: &Op) -> bool {
+    matches!(op, Op::Create(_) | Op::Import(_) | Op::Append(Append { or_create: Some(_), .. }))
+}
+
+/// Whether the outcome shows that no attempt at a conditional append has been stored, or ever will be. An owner
+/// recognizes a repeat before it tests the condition, and a stream's end never goes back.
+fn settles_doubt(op: &Op, outcome: &Outcome) -> bool {
+    let Op::Append(Append { stamp: Some(_), if_next: Some(wanted), .. }) = op else { return false };
+    match outcome {
+        Err(Refusal::NotNext { next }) => next > wanted,
+        outcome => matches!(outcome, Err(Refusal::Closed { .. })),
     }
 }
 
@@ -341,14 +350,14 @@ struct DoubtedChanges(HashMap<StreamName, Option<ProducerId>>);
 impl DoubtedChanges {
     fn note(&mut self, entry: &BatchEntry) {
         if entry.in_doubt && entry.result.is_err() {
-            let producer = producer(&entry.item.op).filter(|_| !self.would_overtake(&entry.item));
+            let producer = producer(&entry.item.op).filter(|_| !self.would_overtake(entry.item));
             self.0.insert(entry.item.name.clone(), producer.cloned());
         }
     }
 
     /// Gives up on an item that comes after those noted, if it could be done before one of them.
     fn stop_overtaking(&self, entry: &mut BatchEntry) {
-        entry.open &= !self.would_overtake(&entry.item);
+        entry.open &= !self.would_overtake(entry.item);
     }
 
     fn would_overtake(&self, Item { name, op }: &Item) -> bool {
@@ -367,7 +376,7 @@ fn keep_order(entries: &mut [BatchEntry]) {
     // same.
     let mut later = HashMap::new();
     for entry in entries.iter_mut().rev() {
-        let Item { name, op } = &*entry.item;
+        let Item { name, op } = entry.item;
         let producer = producer(op);
         let in_order = later.get(name).is_none_or(|&sole| producer.is_some() && sole == producer);
         entry.open &= in_order;
@@ -489,7 +498,34 @@ mod tests {
         let op = Op::Append(Append { or_create: Some(Expiry::Never), ..append });
         let creating = Item { op, ..plain.clone() }.into();
         let mut entry = BatchEntry::new(&creating);
+        add_conditions(std::slice::from_mut(&mut entry), &HashMap::new());
         entry.answer(Err(Refusal::Unknown));
-        assert_eq!((entry.open, &*entry.item), (true, &plain));
+        let last_deletion = LogicalTime::parse("3.7").unwrap();
+        assert_eq!(
+            (entry.open, entry.attempt().last_deletion),
+            (true, Some(LogicalTime::default()))
+        );
+        entry.answer(Err(Refusal::DeletedSince { last_deletion }));
+        assert!(!entry.open);
+        assert_eq!(entry.finish().result(), Err(Error::UNKNOWN));
+    }
+
+    #[test]
+    fn a_conditional_append_in_doubt_learns_that_it_failed_only_if_it_can_never_be_stored() {
+        let Item { name, op: Op::Append(append) } = append("a", Some(0)) else { panic!() };
+        let item = Item { name, op: Op::Append(Append { if_next: Some(Seq(5)), ..append }) }.into();
+        for (refusal, is_settled) in [
+            (Refusal::NotNext { next: Seq(6) }, true),
+            (Refusal::Closed { next: Seq(5) }, true),
+            (Refusal::NotNext { next: Seq(4) }, false),
+            (Refusal::StaleProducer { epoch: 1 }, false),
+            (Refusal::NotFound, false),
+        ] {
+            let mut entry = BatchEntry::new(&item);
+            entry.answer(Err(Refusal::Unknown));
+            entry.answer(Err(refusal.clone()));
+            let expected = if is_settled { refusal } else { Refusal::Unknown };
+            assert_eq!(entry.finish().result(), Err(expected.into()));
+        }
     }
 }

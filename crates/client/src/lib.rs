@@ -25,6 +25,7 @@
 //! ```
 
 mod batch;
+mod claim;
 mod client;
 mod cluster;
 mod config;
@@ -38,6 +39,7 @@ mod frames;
 mod handshake;
 mod http1;
 mod in_hand;
+mod lanes;
 mod listing;
 mod node_client;
 mod producer;
@@ -57,14 +59,15 @@ pub use freshet_core::feed::{
 };
 pub use freshet_core::listing::{ListPage, ListedStream};
 pub use freshet_core::stream::{
-    Ack, Activity, Answer, Append, Chunk, ContentType, Create, Expiry, Info, OffsetTerm, Op,
-    ProducerId, Read, Refusal, Retention, Settings, Stamp, Start,
+    Ack, Activity, Answer, Append, Chunk, Configure, ContentType, Create, Expiry, Info, OffsetTerm,
+    Op, Page, Paging, ProducerId, Read, Refusal, Retention, Settings, Stamp, Start,
 };
 pub use freshet_core::{
     BadHeaders, BadOffset, Bodies, Headers, Offset, Record, Seq, Span, StreamId, StreamName,
     StreamTag, Timestamp,
 };
 
+pub use self::claim::ClaimHolder;
 pub use self::client::Client;
 pub use self::config::Config;
 pub use self::credentials::{Token, Trust};

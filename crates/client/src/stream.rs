@@ -5,24 +5,34 @@ use std::ops::Range;
 use freshet_core::batch::{ConditionalItem, Item};
 use freshet_core::erasure::{ErasedPage, ForksPage};
 use freshet_core::stream::{Ack, Answer, Append, Chunk, ContentType, Create, Info, Op, Refusal};
-use freshet_core::stream::{Settings, Start};
-use freshet_core::{Bodies, Offset, Seq, StreamName};
+use freshet_core::stream::{
+    Configure, OffsetTerm, Page, Paging, Read, Settings, Start, read_after,
+};
+use freshet_core::{Bodies, LogicalTime, Offset, Seq, StreamName};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::cluster::ClusterHandle;
-use crate::{Error, batch, erasure, fork, tail};
+use crate::lanes::Lane;
+use crate::{ClaimHolder, Error, batch, erasure, fork, tail};
 
 /// A handle on one stream. Cheap to clone.
 #[derive(Clone)]
 pub struct Stream {
     cluster: ClusterHandle,
     name: StreamName,
+    last_deletion: Option<LogicalTime>,
 }
 
 impl Stream {
     pub(crate) fn new(cluster: ClusterHandle, name: StreamName) -> Self {
-        Self { cluster, name }
+        Self { cluster, name, last_deletion: None }
+    }
+
+    /// A handle whose appends, claims, trims, closing, deletion and changes of settings are only for the stream
+    /// that followed `last_deletion`, which an [`Op::LookUp`] has given. They fail with `NotFound` once that is gone.
+    pub fn pinned_to(self, last_deletion: LogicalTime) -> Self {
+        Self { last_deletion: Some(last_deletion), ..self }
     }
 
     pub fn name(&self) -> &StreamName {
@@ -65,11 +75,38 @@ impl Stream {
     }
 
     /// Appends with a condition, a stamp of the caller's own, or any other option.
+    ///
+    /// An append that has `if_next` or `trim` is retried after a lost answer, and learns whether it was stored.
     pub async fn append_with(&self, append: Append) -> Result<Ack, Error> {
-        match self.call(Op::Append(append)).await? {
+        self.send_append(append, None).await
+    }
+
+    /// Like [`Self::append_with`], but only if the stream ends at this number, or at this [`Offset`], which no
+    /// later stream of the name accepts. [`Refusal::NotNext`] means that nothing has been or will be stored.
+    pub async fn append_if(&self, next: impl Into<Offset>, append: Append) -> Result<Ack, Error> {
+        let next = next.into();
+        self.send_append(Append { if_next: Some(next.seq), ..append }, Some(next)).await
+    }
+
+    async fn send_append(&self, append: Append, offset: Option<Offset>) -> Result<Ack, Error> {
+        let must_learn = (append.if_next.is_some() || append.trim) && !append.bodies.is_empty();
+        let lane = (must_learn && append.stamp.is_none()).then(Lane::take);
+        let stamp = append.stamp.or(lane.as_ref().map(Lane::stamp));
+        match self.call_at(offset, Op::Append(Append { stamp, ..append })).await? {
             Answer::Appended(ack) => Ok(ack),
             _ => Err(Error::UNKNOWN),
         }
+    }
+
+    /// Makes the caller the stream's one writer: from now on, the holders of all earlier claims are refused.
+    /// Appends without a claim are not.
+    pub async fn claim(&self) -> Result<ClaimHolder, Error> {
+        ClaimHolder::claim(&self.cluster, &self.name, self.last_deletion).await
+    }
+
+    /// Changes the stream's expiry or retention. No later stream of the name is changed.
+    pub async fn configure(&self, change: Configure) -> Result<Info, Error> {
+        self.describe(Op::Configure(change)).await
     }
 
     /// Ends the stream for good, and returns the number that follows its last record.
@@ -81,8 +118,7 @@ impl Stream {
     /// Drops the records `before` a record's number, or an [`Offset`], which no later stream of the name accepts.
     pub async fn trim(&self, before: impl Into<Offset>) -> Result<Info, Error> {
         let before = before.into();
-        let item = Item { name: self.name.clone(), op: Op::Trim { before: before.seq } };
-        match batch::send(&self.cluster, [ConditionalItem::at(before, item)]).await.remove(0)? {
+        match self.call_at(Some(before), Op::Trim { before: before.seq }).await? {
             Answer::Found(info) => Ok(info),
             _ => Err(Error::UNKNOWN),
         }
@@ -117,6 +153,31 @@ impl Stream {
         }
     }
 
+    /// Reads one page of the range that begins at `from`. It may be short, though [`Page::more`] follow.
+    pub async fn page(&self, from: Start, paging: Paging) -> Result<Page, Error> {
+        self.read_page(Read { from, stream: None, paging: Some(paging) }).await
+    }
+
+    /// Reads all pages of the range, each when it is asked for. Forwards, that ends at the tail which the first
+    /// page has found. No page is from a later stream of the name.
+    pub fn pages(&self, from: Start, paging: Paging) -> BoxStream<'static, Result<Page, Error>> {
+        let first = Read { from, stream: None, paging: Some(paging) };
+        let pages = stream::try_unfold((self.clone(), Some(first)), |(this, read)| async move {
+            let Some(read) = read else { return Ok(None) };
+            let page = this.read_page(read).await?;
+            let next = read_after(&page, &read);
+            Ok(Some((page, (this, next))))
+        });
+        pages.boxed()
+    }
+
+    async fn read_page(&self, read: Read) -> Result<Page, Error> {
+        match self.call(Op::Read(read)).await? {
+            Answer::Page(page) => Ok(*page),
+            _ => Err(Error::UNKNOWN),
+        }
+    }
+
     /// Reads from `from` on, at least as far as the stream reached when the reading began.
     pub fn replay(&self, from: Start) -> BoxStream<'static, Result<Chunk, Error>> {
         let chunks = stream::try_unfold(Some((self.tail(from), None)), |reading| async move {
@@ -142,6 +203,13 @@ impl Stream {
     }
 
     async fn call(&self, op: Op) -> Result<Answer, Error> {
-        batch::send(&self.cluster, [Item { name: self.name.clone(), op }.into()]).await.remove(0)
+        self.call_at(None, op).await
+    }
+
+    /// Makes a call whose number, if it has one, was given as this offset.
+    async fn call_at(&self, offset: Option<Offset>, op: Op) -> Result<Answer, Error> {
+        let (item, offsets) = (Item { name: self.name.clone(), op }, OffsetTerm::requiring(offset));
+        let item = ConditionalItem { item, last_deletion: self.last_deletion, offsets };
+        batch::send(&self.cluster, [item]).await.remove(0)
     }
 }

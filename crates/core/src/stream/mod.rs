@@ -43,7 +43,7 @@ pub use producer::{ProducerState, Producers, Stamp};
 pub use replay::renew_replayed;
 pub use retention::{BadRetention, CohortChoice, Cohorts, Retention};
 pub use rules::{decide, due_renewals, due_retention_trim, import};
-pub use selection::{PageBudget, Selection};
+pub use selection::{PageBudget, Selection, read_after};
 pub use settings::{BadContentType, ContentType, Expiry, Settings};
 pub use skipped_time::SkippedTime;
 pub use terms::{OffsetTerm, Terms};

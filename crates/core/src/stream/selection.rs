@@ -171,3 +171,19 @@ impl PageBudget<'_> {
         Some(Paging { before: None, limit, max_bytes: NonZeroU64::new(self.bytes), ..paging })
     }
 }
+
+/// The read of the page after this one, which answered `read`, unless this is the last. It is for the same
+/// stream, and leaves out what has been appended meanwhile.
+pub fn read_after(page: &Page, read: &Read) -> Option<Read> {
+    let Chunk { info, start, .. } = &page.chunk;
+    let paging = read.paging.filter(|_| page.more)?;
+    let Range { start: first, end } = Selection::resolve(read, info).ok()?.records;
+    let (from, paging) = match (page.backwards, read.from) {
+        (false, _) => (Start::At(page.chunk.end()), Paging { before: Some(end.into()), ..paging }),
+        (true, from) => (
+            if matches!(from, Start::Last(_)) { Start::Last(*start - first) } else { from },
+            Paging { before: Some((*start).into()), until: None, ..paging },
+        ),
+    };
+    Some(Read { from, stream: Some(info.id), paging: Some(paging) })
+}

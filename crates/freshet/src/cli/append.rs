@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use anyhow::Context;
 use clap::Args;
-use freshet_client::{Append, ConditionalItem, Error, Item, Op, Producer, ProducerConfig};
+use freshet_client::{Ack, Append, Error, Offset, Producer, ProducerConfig};
 use freshet_client::{Receipt, Refusal, Seq, StreamName};
 use indicatif::{HumanCount, ProgressBar};
 use rustix::fs::{FileType, fstat};
@@ -13,12 +13,15 @@ use serde_json::json;
 use tokio::sync::mpsc::{self, Receiver, Sender};
 
 use super::failure::About;
+use super::gatherer::Gatherer;
 use super::input;
 use super::output::{count, progress};
-use super::streams::{SettingsFlags, StreamFlags, look_up};
+use super::streams::{SettingsFlags, StreamFlags, look_up, position};
 
 /// How many records are read ahead while the producer's buffer is full.
 const READ_AHEAD: usize = 64;
+/// The same while a claim's holder, which has one append in flight, waits for that.
+const CLAIM_READ_AHEAD: usize = 1024;
 /// The most receipts that are awaited. It is more than a producer's buffer holds, so that the
 /// buffer sets the pace.
 const UNSETTLED: usize = 1 << 17;
@@ -32,6 +35,15 @@ pub struct AppendFlags {
     /// Close the stream once all of the input is stored
     #[arg(long)]
     close: bool,
+    /// Claim the stream first, and fail once another writer has claimed it
+    #[arg(long, conflicts_with_all = ["if_next", "trim"])]
+    claim: bool,
+    /// Store all of the input at once, and only if the stream ends at this `next_offset` or number
+    #[arg(long, value_name = "POSITION", value_parser = position)]
+    if_next: Option<Offset>,
+    /// Store all of the input at once, and with it drop all earlier records
+    #[arg(long)]
+    trim: bool,
     #[command(flatten)]
     settings: SettingsFlags,
     #[command(flatten)]
@@ -46,8 +58,15 @@ struct StoredPrefix {
     numbers: Option<Range<Seq>>,
 }
 
+impl StoredPrefix {
+    fn add(&mut self, numbers: Range<Seq>) {
+        self.records += numbers.end - numbers.start;
+        self.numbers.get_or_insert(numbers.clone()).end = numbers.end;
+    }
+}
+
 pub async fn append(
-    AppendFlags { create, close, settings, stream: flags }: AppendFlags,
+    AppendFlags { create, close, claim, if_next, trim, settings, stream: flags }: AppendFlags,
 ) -> anyhow::Result<()> {
     let name = &flags.name;
     let client = flags.connection.open().await?;
@@ -62,35 +81,69 @@ pub async fn append(
     let content_type = found.about(name)?.settings.content_type;
     let cut = if content_type.is_json() { input::values } else { input::lines };
     // The records and the closing are for this stream, and for no later one of the name.
-    let last_deletion = Some(look_up(&client, name).await?);
-    let config = ProducerConfig { last_deletion, ..ProducerConfig::of(content_type) };
+    let last_deletion = look_up(&client, name).await?;
+    let stream = stream.pinned_to(last_deletion);
+    let mut holder = if claim { Some(stream.claim().await.about(name)?) } else { None };
+    let template = Append { content_type: content_type.clone(), ..Append::default() };
 
     let bar = bar();
     let mut stored = StoredPrefix::default();
+    let read_ahead = if claim { CLAIM_READ_AHEAD } else { READ_AHEAD };
     let ((records, inbox), (receipts, settling)) =
-        (mpsc::channel(READ_AHEAD), mpsc::channel(UNSETTLED));
+        (mpsc::channel(read_ahead), mpsc::channel(UNSETTLED));
     let reader = tokio::task::spawn_blocking(move || {
         let take = move |record| records.blocking_send(record).is_ok();
         cut(BufReader::new(stdin().lock()), take)
     });
-    let sent = tokio::try_join!(
-        send(client.producer(config), name, inbox, receipts),
-        settle(settling, &mut stored, &bar),
-    );
+    if trim || if_next.is_some() {
+        let bodies = Gatherer::new(inbox).all().await?;
+        reader.await?.context(format!("{name}: stored nothing"))?;
+        let append = Append { bodies, close, trim, ..template };
+        let ack = match if_next {
+            Some(next) => stream.append_if(next, append).await,
+            None => stream.append_with(append).await,
+        };
+        ack.about(name)?.records.into_iter().for_each(|numbers| stored.add(numbers));
+        drop(bar);
+        return report(&flags, stored, close);
+    }
+    let sent = match &mut holder {
+        Some(holder) => {
+            let note = |ack: Ack, bytes| {
+                ack.records.into_iter().for_each(|numbers| stored.add(numbers));
+                bar.inc(bytes);
+                bar.set_message(HumanCount(stored.records).to_string());
+            };
+            Gatherer::new(inbox).append_as(holder, template, note).await
+        }
+        None => {
+            let config = ProducerConfig {
+                last_deletion: Some(last_deletion),
+                ..ProducerConfig::of(content_type)
+            };
+            let sending = send(client.producer(config), name, inbox, receipts);
+            tokio::try_join!(sending, settle(settling, &mut stored, &bar)).map(drop)
+        }
+    };
     drop(bar);
     let records = count(stored.records, "record");
     let so_far = format!("{name}: stopped with the first {records} of the input stored");
     sent.about(&so_far)?;
     reader.await?.context(so_far)?;
     if close {
-        let op = Op::Append(Append { close: true, ..Append::default() });
-        let item = Item { name: name.clone(), op };
-        let mut closed = client
-            .batch_with_conditions([ConditionalItem { item, last_deletion, offsets: None }])
-            .await;
-        closed.remove(0).about(format_args!("{name}: stored all {records}, but cannot close"))?;
+        let closed = match &mut holder {
+            Some(holder) => {
+                holder.append(Append { close: true, ..Append::default() }).await.map(drop)
+            }
+            None => stream.close().await.map(drop),
+        };
+        closed.about(format_args!("{name}: stored all {records}, but cannot close"))?;
     }
+    report(&flags, stored, close)
+}
 
+fn report(flags: &StreamFlags, stored: StoredPrefix, close: bool) -> anyhow::Result<()> {
+    let (name, records) = (&flags.name, count(stored.records, "record"));
     let (first, next) = stored.numbers.map(|numbers| (numbers.start, numbers.end)).unzip();
     flags.format.print(
         json!({ "stream": name, "records": stored.records, "first": first, "next": next }),
@@ -118,8 +171,7 @@ async fn settle(
 ) -> Result<(), Error> {
     while let Some((receipt, bytes)) = receipts.recv().await {
         let number = receipt.await?;
-        stored.records += 1;
-        stored.numbers.get_or_insert(number..number).end = number + 1;
+        stored.add(number..number + 1);
         bar.inc(bytes as u64);
         if stored.records.is_multiple_of(1024) || receipts.is_empty() {
             bar.set_message(HumanCount(stored.records).to_string());

@@ -97,6 +97,9 @@ impl From<Refusal> for CommandFailure {
             Refusal::Closed { .. } => {
                 FailureCode::Conflict.because("the stream is closed for good; append to a new one")
             }
+            Refusal::StaleProducer { .. } => {
+                FailureCode::Conflict.because("another writer has claimed the stream since")
+            }
             Refusal::Trimmed { first } => FailureCode::Conflict
                 .because(format!("the records before {first} are gone; read --from {first}")),
             Refusal::BeyondTail { next } => FailureCode::Conflict

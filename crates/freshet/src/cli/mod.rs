@@ -2,11 +2,13 @@
 
 mod append;
 mod cluster;
+mod configure;
 mod connection;
 mod erasure;
 mod export;
 mod failure;
 mod feed;
+mod gatherer;
 mod group;
 mod input;
 mod list;
@@ -33,7 +35,7 @@ pub enum ClientCommand {
     Append(append::AppendFlags),
     /// Print a stream's records, from the oldest
     #[command(alias = "cat")]
-    Read(read::ReadFlags),
+    Read(read::RangeFlags),
     /// Print a stream's last 10 records and each new one, until the stream is closed
     Tail {
         #[command(flatten)]
@@ -58,6 +60,10 @@ pub enum ClientCommand {
     Forks(streams::StreamFlags),
     /// End a stream for good, so that its readers know that nothing follows
     Close(streams::StreamFlags),
+    /// Change a stream's expiry or retention
+    Configure(configure::ConfigureFlags),
+    /// Refuse all earlier holders of a claim on a stream, and print the new holder's producer and epoch
+    Claim(streams::StreamFlags),
     /// Drop a stream's oldest records
     Trim(streams::TrimFlags),
     /// Delete streams. Their forks keep the records that they have inherited
@@ -100,6 +106,8 @@ impl ClientCommand {
             Self::Info(flags) => streams::info(flags).await,
             Self::Forks(flags) => erasure::forks(flags).await,
             Self::Close(flags) => streams::close(flags).await,
+            Self::Configure(flags) => configure::configure(flags).await,
+            Self::Claim(flags) => streams::claim(flags).await,
             Self::Trim(flags) => streams::trim(flags).await,
             Self::Rm(flags) => streams::remove(flags).await,
             Self::Erase(flags) => erasure::erase(flags).await,

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use freshet_client::{
-    Answer, Client, ConditionalItem, ContentType, Error, Expiry, Info, Item, Offset, Op, Refusal,
+    Answer, Client, ContentType, Error, Expiry, Info, Item, Offset, Op, ProducerId, Refusal,
     Retention, Seq, Settings, Stream, StreamName, Timestamp,
 };
 use freshet_core::LogicalTime;
@@ -63,7 +63,7 @@ pub async fn look_up(client: &Client, name: &StreamName) -> anyhow::Result<Logic
     }
 }
 
-/// What is fixed when a stream is created.
+/// The settings of a new stream.
 #[derive(Args)]
 #[group(id = "settings")]
 pub struct SettingsFlags {
@@ -79,24 +79,30 @@ pub struct SettingsFlags {
     /// Drop each record once it is this old, such as 24h
     #[arg(long, value_name = "TIME", value_parser = retention)]
     retention: Option<Retention>,
+    /// Have the retention spare this many of the latest records
+    #[arg(long, value_name = "COUNT", requires = "retention")]
+    keep_last: Option<u32>,
 }
 
 impl SettingsFlags {
     pub fn settings(&self) -> Settings {
-        let idle = self.ttl.map(|ttl| Expiry::Idle { seconds: whole_seconds(ttl) });
         Settings {
             content_type: self.content_type.clone().unwrap_or(ContentType::JSON),
-            expiry: idle.or(self.expires_at.map(Expiry::At)).unwrap_or_default(),
-            retention: self.retention,
+            expiry: expiry(self.ttl, self.expires_at).unwrap_or_default(),
+            retention: self.retention.map(|it| it.keeping_last(self.keep_last.unwrap_or(0))),
         }
     }
+}
+
+pub fn expiry(ttl: Option<Duration>, at: Option<Timestamp>) -> Option<Expiry> {
+    ttl.map(|ttl| Expiry::Idle { seconds: whole_seconds(ttl) }).or(at.map(Expiry::At))
 }
 
 fn whole_seconds(time: Duration) -> u64 {
     time.as_secs().saturating_add((time.subsec_nanos() > 0).into())
 }
 
-fn retention(text: &str) -> anyhow::Result<Retention> {
+pub fn retention(text: &str) -> anyhow::Result<Retention> {
     Ok(Retention::from_secs(whole_seconds(humantime::parse_duration(text)?))?)
 }
 
@@ -117,7 +123,7 @@ pub fn instant(text: &str) -> Result<Timestamp, &'static str> {
 
 /// Parses a time that must be in the future. The protocol would accept an expiry in the past, and
 /// make a stream that nobody can ever see.
-fn future(text: &str) -> Result<Timestamp, &'static str> {
+pub fn future(text: &str) -> Result<Timestamp, &'static str> {
     let at = instant(text)?;
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     if at > Timestamp(0) + now { Ok(at) } else { Err("that time has passed") }
@@ -159,12 +165,7 @@ pub async fn create(
 pub async fn info(flags: StreamFlags) -> anyhow::Result<()> {
     let name = &flags.name;
     let info = flags.open().await?.info().await.about(name)?;
-    let expires = match info.settings.expiry {
-        Expiry::Never => "never".into(),
-        Expiry::Idle { seconds } => format!("when unused for {}", period(seconds)),
-        Expiry::At(at) => time(at),
-    };
-    let keeps = info.settings.retention.map(|it| format!("records for {}", period(it.as_secs())));
+    let (keeps, expires) = lifetimes(&info.settings);
     let activity = info.activity.clone().unwrap_or_default();
     let rows = [
         ("stream", name.to_string()),
@@ -174,10 +175,37 @@ pub async fn info(flags: StreamFlags) -> anyhow::Result<()> {
         ("next", if info.closed { "none: it is closed".into() } else { info.next.to_string() }),
         ("appended", count(activity.bytes, "byte")),
         ("changed", time(activity.changed)),
-        ("keeps", keeps.unwrap_or("every record".into())),
+        ("keeps", keeps),
         ("expires", expires),
     ];
     flags.format.print(describe(name, &info), table(&rows.map(|(key, value)| [key.into(), value])))
+}
+
+/// In words: which records a stream keeps, and when it expires.
+pub fn lifetimes(settings: &Settings) -> (String, String) {
+    let keeps = match settings.retention.map(|it| (period(it.as_secs()), it.keep_last())) {
+        None => "every record".into(),
+        Some((period, 0)) => format!("records for {period}"),
+        Some((period, last)) => format!("records for {period}, and always the last {last}"),
+    };
+    let expires = match settings.expiry {
+        Expiry::Never => "never".into(),
+        Expiry::Idle { seconds } => format!("when unused for {}", period(seconds)),
+        Expiry::At(at) => time(at),
+    };
+    (keeps, expires)
+}
+
+pub async fn claim(flags: StreamFlags) -> anyhow::Result<()> {
+    let name = &flags.name;
+    let holder = flags.open().await?.claim().await.about(name)?;
+    let (info, epoch) = (holder.info(), holder.epoch());
+    let producer = ProducerId::of_claims(info.id);
+    let mut described = describe(name, info);
+    described["producer"] = json!({ "id": producer, "epoch": epoch });
+    let text =
+        format!("{name} is claimed at {}, for {} in epoch {epoch}", info.next, producer.as_str());
+    flags.format.print(described, text)
 }
 
 pub async fn close(flags: StreamFlags) -> anyhow::Result<()> {
@@ -209,19 +237,13 @@ struct TrimPoint {
 pub async fn trim(TrimFlags { cut, stream: flags }: TrimFlags) -> anyhow::Result<()> {
     let name = &flags.name;
     let client = flags.connection.open().await?;
-    let stream = client.stream(name.as_str())?;
     // This comes before the count, which would be wrong for a later stream of the name.
-    let last_deletion = Some(look_up(&client, name).await?);
+    let stream = client.stream(name.as_str())?.pinned_to(look_up(&client, name).await?);
     let before = match cut.keep {
         Some(keep) => Seq(stream.info().await.about(name)?.next.0.saturating_sub(keep)).into(),
         None => cut.before.context("give --before or --keep")?,
     };
-    let item = Item { name: name.clone(), op: Op::Trim { before: before.seq } };
-    let item = ConditionalItem { last_deletion, ..ConditionalItem::at(before, item) };
-    let mut trimmed = client.batch_with_conditions([item]).await;
-    let Answer::Found(info) = trimmed.remove(0).about(name)? else {
-        return Err(Error::UNKNOWN).about(name);
-    };
+    let info = stream.trim(before).await.about(name)?;
     flags.format.print(describe(name, &info), format_args!("{name} holds {}", extent(&info)))
 }
 
@@ -311,7 +333,7 @@ fn check_deletions(
 }
 
 /// The stream as JSON, with the field names that batch calls use.
-fn describe(name: &StreamName, info: &Info) -> Value {
+pub fn describe(name: &StreamName, info: &Info) -> Value {
     let mut described = json!({
         "stream": name,
         "id": info.id.to_string(),
@@ -332,6 +354,9 @@ fn describe(name: &StreamName, info: &Info) -> Value {
     }
     if let Some(retention) = info.settings.retention {
         described["retention"] = retention.as_secs().into();
+        if retention.keep_last() > 0 {
+            described["keep_last"] = retention.keep_last().into();
+        }
     }
     described
 }

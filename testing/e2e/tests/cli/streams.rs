@@ -3,8 +3,9 @@
 use freshet_client::{Client, Create, Item, Op, StreamName};
 use freshet_harness::{Cluster, ClusterOptions};
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
 
-use crate::shell::{Shell, failed, start, succeeded};
+use crate::shell::{Shell, failed, finish, start, succeeded};
 
 #[tokio::test]
 async fn a_stream_goes_from_its_creation_to_its_deletion() {
@@ -206,5 +207,73 @@ async fn a_printed_offset_reads_forks_and_trims_only_its_own_stream() {
     assert_eq!(shell.text(&format!("read s --from {own}")).await, "2\n");
     assert_eq!(shell.json(&format!("create f --fork-of s --before {own}")).await["next"], 1);
     assert_eq!(shell.json(&format!("trim s --before {own}")).await["first"], 1);
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_read_ends_where_it_is_told_to_and_can_go_backwards() {
+    let (cluster, shell) = start(1).await;
+    let input = String::from_iter((0..100).map(|number| format!("{number}\n")));
+    succeeded(shell.feed("append s --create", input).await);
+    for (flags, printed) in [
+        ("--from 50 --limit 2", "50 51"),
+        ("--from 50 --before 53", "50 51 52"),
+        ("--before 53 --last 2", "51 52"),
+        ("--backwards --limit 3", "99 98 97"),
+        ("--backwards --from 8 --before 11", "10 9 8"),
+        ("--from 8 --max-bytes 5", "8 9 10"),
+        ("--backwards --max-bytes 1", "99"),
+        ("--until 1h", ""),
+        ("--limit 0", ""),
+    ] {
+        let lines = shell.text(&format!("read s {flags}")).await;
+        assert_eq!(Vec::from_iter(lines.lines()).join(" "), printed, "{flags}");
+    }
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_snapshot_replaces_the_records_before_it_only_if_all_of_it_is_stored() {
+    let (cluster, shell) = start(1).await;
+    succeeded(shell.feed("append s --create", "1 2").await);
+    failed(shell.feed("append s --trim --if-next 1", "3").await, 4, "next sequence number is 2");
+    failed(shell.feed("append s --trim", "3 }").await, 1, "stored nothing");
+    assert_eq!(shell.text("read s").await, "1\n2\n");
+    succeeded(shell.feed("append s --trim --if-next 2", "3 4").await);
+    assert_eq!(shell.text("read s").await, "3\n4\n");
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn an_append_under_a_claim_stops_once_another_writer_has_claimed_the_stream() {
+    let (cluster, shell) = start(1).await;
+    shell.text("create s").await;
+    let mut earlier = shell.spawn("append s --claim");
+    let mut input = earlier.stdin.take().unwrap();
+    input.write_all(b"[1]\n").await.unwrap();
+    assert_eq!(shell.text("tail s --from 0 --limit 1").await, "[1]\n");
+
+    assert_eq!(shell.json("claim s").await["next"], 1);
+    input.write_all(b"[2]\n").await.unwrap();
+    failed(finish(earlier).await, 4, "another writer has claimed");
+    succeeded(shell.feed("append s --claim --close", "3 4").await);
+    assert_eq!(shell.text("tail s").await, "[1]\n3\n4\n");
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn settings_change_one_at_a_time() {
+    let (cluster, shell) = start(1).await;
+    shell.text("create s --ttl 1h --retention 1h --keep-last 2").await;
+    for (flags, settings) in [
+        ("--retention 1m", json!([3600, 60, 2])),
+        ("--no-expiry --keep-last 1", json!([null, 60, 1])),
+        ("--no-retention --ttl 1m", json!([60, null, null])),
+    ] {
+        let state = shell.json(&format!("configure s {flags}")).await;
+        assert_eq!(json!([state["ttl"], state["retention"], state["keep_last"]]), settings);
+    }
+    shell.refuses("configure s --keep-last 1", 4, "retention too").await;
+    shell.refuses("configure s", 2, "required").await;
     cluster.stop().await.unwrap();
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use freshet_client::{
-    Append, Bodies, Client, Config, ContentType, Create, Expiry, Item, Op, ProducerConfig,
-    ProducerId, Refusal, Seq, Stamp, Start, Stream,
+    Append, Bodies, Client, Config, Configure, ContentType, Create, Expiry, Item, Op,
+    ProducerConfig, ProducerId, Refusal, Seq, Stamp, Start, Stream,
 };
 use freshet_harness::Cluster;
 use h2::RecvStream;
@@ -26,6 +26,8 @@ struct CopyingProxy {
     copies: Arc<Mutex<Vec<reqwest::Request>>>,
     /// Streams of which one is created and deleted before each call is forwarded.
     churn: Arc<Mutex<Vec<Stream>>>,
+    /// The answer to the next request with this text is lost, and another writer appends to this stream.
+    loss: Arc<Mutex<Option<(&'static str, Stream)>>>,
 }
 
 impl CopyingProxy {
@@ -41,6 +43,7 @@ impl CopyingProxy {
             http: reqwest::Client::builder().no_proxy().build()?,
             copies: Arc::default(),
             churn: Arc::default(),
+            loss: Arc::default(),
         };
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let url = format!("http://{}", listener.local_addr()?);
@@ -77,12 +80,18 @@ impl CopyingProxy {
             stream.create(ContentType::JSON).await?;
             stream.delete().await?;
         }
+        let has = |text: &str| String::from_utf8_lossy(&body).contains(text);
+        let loss = self.loss.lock().unwrap().take_if(|(text, _)| has(text));
         head.headers.remove(CONTENT_LENGTH);
         let url = format!("{}{}", self.node_url, head.uri.path_and_query().unwrap());
         let request =
             self.http.request(head.method, url).headers(head.headers).body(body).build()?;
         self.copies.lock().unwrap().extend(request.try_clone());
         let answer = self.http.execute(request).await?;
+        if let Some((_, stream)) = loss {
+            stream.append(ContentType::JSON, &["0"]).await?;
+            return Ok(());
+        }
         let mut response = Response::new(());
         *response.status_mut() = answer.status();
         *response.headers_mut() = answer.headers().clone();
@@ -255,5 +264,63 @@ async fn a_batch_keeps_its_order_though_its_creates_must_learn_of_deletions() ->
         assert!(results.iter().all(Result::is_ok), "{results:?}");
         assert_eq!(stream.info().await?.next, Seq(1));
     }
+    cluster.stop().await
+}
+
+fn json_record(text: &str) -> Append {
+    let bodies = Bodies::one(text.as_bytes()).unwrap();
+    Append { content_type: ContentType::JSON, bodies, ..Append::default() }
+}
+
+#[tokio::test]
+async fn a_conditional_append_whose_answer_is_lost_learns_its_true_outcome() -> Result<()> {
+    let (cluster, proxy, client) = CopyingProxy::start().await?;
+    let (stream, direct) = (client.stream("s")?, Client::connect(cluster.state().urls()).await?);
+    let append_unheard = async |next| {
+        *proxy.loss.lock().unwrap() = Some(("123456", direct.stream("s").unwrap()));
+        let creating = Append { or_create: Some(Expiry::Never), ..json_record("123456") };
+        stream.append_if(Seq(next), creating).await.map(|ack| (ack.records, ack.duplicate))
+    };
+    assert_eq!(append_unheard(0).await, Ok((Some(Seq(0)..Seq(1)), true)));
+    assert_eq!(append_unheard(1).await, Err(Refusal::NotNext { next: Seq(3) }.into()));
+    assert_eq!(stream.read(Start::Oldest).await?.bodies().count(), 3);
+    cluster.stop().await
+}
+
+#[tokio::test]
+async fn no_claim_fences_a_later_holder() -> Result<()> {
+    let (cluster, proxy, client) = CopyingProxy::start().await?;
+    let stream = client.stream("s")?;
+    stream.create(ContentType::JSON).await?;
+    let mut copies = proxy.copies_of(stream.claim()).await;
+    let mut earlier = stream.claim().await?;
+    copies.extend(proxy.copies_of(stream.claim()).await);
+    let mut holder = stream.claim().await?;
+    proxy.deliver(copies).await?;
+
+    let stale = Refusal::StaleProducer { epoch: holder.epoch() };
+    assert_eq!(earlier.append(json_record("1")).await, Err(stale.into()));
+    for seq in 0..2 {
+        assert_eq!(holder.append(json_record("2")).await?.records, Some(Seq(seq)..Seq(seq + 1)));
+    }
+    cluster.stop().await
+}
+
+#[tokio::test]
+async fn no_change_of_settings_or_trimming_append_shortens_a_later_stream() -> Result<()> {
+    let (cluster, proxy, client) = CopyingProxy::start().await?;
+    let stream = client.stream("s")?;
+    stream.create(ContentType::JSON).await?;
+    let brief = Configure { expiry: Some(Expiry::Idle { seconds: 600 }), ..Configure::default() };
+    let mut copies = proxy.copies_of(stream.configure(brief)).await;
+    copies.extend(
+        proxy.copies_of(stream.append_with(Append { trim: true, ..json_record("1") })).await,
+    );
+    stream.delete().await?;
+    stream.create(ContentType::JSON).await?;
+    stream.append(ContentType::JSON, &["2"]).await?;
+    proxy.deliver(copies).await?;
+    let info = stream.info().await?;
+    assert_eq!((info.settings.expiry, info.first..info.next), (Expiry::Never, Seq(0)..Seq(1)));
     cluster.stop().await
 }

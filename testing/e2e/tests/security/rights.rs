@@ -120,3 +120,40 @@ async fn an_expiry_needs_the_right_to_delete_and_a_retention_the_right_to_trim_e
         }
     }
 }
+
+#[tokio::test]
+async fn claims_trimming_appends_and_changes_of_settings_each_need_their_rights() {
+    let node = Node::start(AUTH).await;
+    node.ask("PUT /v1/stream/s 1").bearer_auth(node.vault.token("--write s")).expect(201).await;
+    let item = |kind: &str, mut fields: Value| {
+        fields["stream"] = "s".into();
+        format!("POST /v1/batch {}", json!([{ kind: fields }]))
+    };
+    let holder = json!({"id": "freshet-claim:99.99", "epoch": 1, "seq": 0});
+    let held =
+        [("producer-id", "freshet-claim:99.99"), ("producer-epoch", "1"), ("producer-seq", "0")];
+    let (post, patch) = ("POST /v1/stream/s", "PATCH /v1/stream/s");
+    let requests = [
+        ("write", item("claim", json!({})), &[][..]),
+        ("write", post.into(), &[("freshet-claim", "true")]),
+        ("write", item("append", json!({"records": [1], "producer": holder})), &[]),
+        ("write", format!("{post} 1"), &held),
+        ("append trim", item("append", json!({"records": [1], "trim": true})), &[]),
+        ("append trim", format!("{post} 1"), &[("freshet-trim", "true")]),
+        ("trim", item("configure", json!({"ttl": null, "retention": 600})), &[]),
+        ("trim", patch.into(), &[("stream-ttl", "none")]),
+        ("trim delete", item("configure", json!({"ttl": 600})), &[]),
+        ("trim delete", patch.into(), &[("stream-ttl", "600")]),
+        ("append", item("look_up", json!({"create": true})), &[]),
+    ];
+    for rights in ["append", "trim", "delete", "append trim", "append trim delete fork", "write"] {
+        let flags = String::from_iter(rights.split(' ').map(|right| format!(" --{right} s")));
+        let token = node.vault.token(&format!("--read s{flags}"));
+        for (needed, line, headers) in &requests {
+            let request = node.ask(line).bearer_auth(&token);
+            let request = headers.iter().fold(request, |it, &(name, value)| it.header(name, value));
+            let is_allowed = rights == "write" || needed.split(' ').all(|it| rights.contains(it));
+            assert_eq!(status_of(request).await != 403, is_allowed, "{line} {headers:?}: {rights}");
+        }
+    }
+}
