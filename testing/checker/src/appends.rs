@@ -2,13 +2,13 @@
 
 use std::collections::HashMap;
 
-use crate::{Breach, Mark, Operation, Promise, Reply};
+use crate::{Append, Breach, Mark, Operation, Promise, Reply, Request};
 
 /// Records that are stored together or not at all, however often they are sent.
 pub struct Sent<'a> {
     /// The first attempt that was not refused, or else the first of all.
     pub op: &'a Operation,
-    /// How many attempts were not refused.
+    /// How many streams may have it: one for each attempt that was not refused, unless it is pinned.
     pub chances: usize,
 }
 
@@ -43,7 +43,9 @@ impl<'a> Appends<'a> {
             let append = &mut sent[places[first].0];
             if op.may_apply() {
                 append.op = if append.chances == 0 { op } else { append.op };
-                append.chances += 1;
+                let is_pinned =
+                    matches!(op.request, Request::Append(Append { is_pinned: true, .. }));
+                append.chances = if is_pinned { 1 } else { append.chances + 1 };
             }
         }
         Self { sent, inherited, places }

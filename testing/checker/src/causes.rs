@@ -44,13 +44,14 @@ pub fn check_trims(
     Ok(())
 }
 
-/// That of its creation, or else the shortest among the requests that may have been its creation.
+/// The shortest among the changes of settings, and the requests that may have been its creation.
 fn shortest_retention(life: &Life, ageing: &[&Operation]) -> Option<Retention> {
-    if let Some(made) = life.creation() {
-        return made.retention();
-    }
-    let in_time = ageing.iter().filter(|op| op.start <= life.extent.born_by());
-    in_time.filter_map(|op| op.retention()).min()
+    let may_have_set = |op: &&&Operation| match life.creation() {
+        _ if matches!(op.request, Request::Configure { .. }) => true,
+        Some(made) => std::ptr::eq(made, **op),
+        None => op.start <= life.extent.born_by(),
+    };
+    ageing.iter().filter(may_have_set).filter_map(|op| op.retention()).min()
 }
 
 /// A record ages from when its owner takes it in. That may be long before it is durable and can be
@@ -102,6 +103,16 @@ impl Trims {
                 (&Request::Trim { before: first }, _)
                 | (Request::Fork { .. }, &Reply::Created(View { first: Some(first), .. })) => {
                     trims.to.entry(first).or_insert(op.start)
+                }
+                (Request::Append(Append { trim: true, if_next, .. }), reply) => {
+                    let acked = match reply {
+                        Reply::Appended { records, .. } => records.as_ref().map(|it| it.start),
+                        _ => None,
+                    };
+                    match acked.or(*if_next) {
+                        Some(first) => trims.to.entry(first).or_insert(op.start),
+                        None => &mut trims.to_anywhere,
+                    }
                 }
                 (Request::Fork { .. }, Reply::Found(_)) => continue,
                 (Request::Fork { .. }, _) => &mut trims.to_anywhere,

@@ -7,7 +7,7 @@ pub type Interval = (Micros, Micros);
 
 /// Every delete and expiry that may have ended a stream.
 pub fn endings(operations: &[&Operation]) -> Vec<Interval> {
-    let ending = |op: &&Operation| match op.may_create() {
+    let ending = |op: &&Operation| match op.expiry() {
         Some(Expiry::At(deadline)) => Some((deadline.max(op.start), Micros::MAX)),
         Some(Expiry::Idle(idle)) => Some((op.start + idle, Micros::MAX)),
         _ => may_delete(op).then(|| (op.start, op.settled())),

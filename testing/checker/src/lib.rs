@@ -10,6 +10,7 @@
 mod appends;
 mod breach;
 mod causes;
+mod conditions;
 mod earlier;
 mod endings;
 mod feeds;
@@ -18,6 +19,7 @@ mod lives;
 mod operation;
 mod progress;
 mod records;
+mod settings;
 mod sighting;
 mod succession;
 mod tails;
@@ -71,6 +73,8 @@ fn check_stream(
     succession::check(operations, &lives)?;
     records::check(&lives, &appends)?;
     lives.iter().try_for_each(progress::check_life)?;
+    lives.iter().try_for_each(|life| conditions::check(life, &appends))?;
+    lives.iter().try_for_each(|life| settings::check(operations, life))?;
     causes::check_closings(operations, &sightings)?;
     causes::check_trims(operations, &lives, &appends)?;
     progress::check_epochs(&sightings)?;

@@ -53,6 +53,8 @@ pub enum Request {
     Read {
         from: Option<u64>,
     },
+    /// A read with an end or a limit, which may rightly give any part of the stream, or none.
+    Page,
     /// One delivery to a tailing reader. All of a tail's deliveries have the same `reader` and
     /// `from`. They start when it was opened, though records may count from when it last asked
     /// while behind. A last one with [`Reply::Unknown`] says how long the reader stayed.
@@ -65,6 +67,16 @@ pub enum Request {
         before: u64,
     },
     Delete,
+    /// Asks about the name's last deletion. Its reply says nothing about the stream.
+    LookUp,
+    Claim,
+    /// Replaces both the expiry and the retention.
+    Configure {
+        expiry: Expiry,
+        retention: Option<Retention>,
+        /// The [`View::settings`] of the stream afterwards.
+        settings: u64,
+    },
 }
 
 /// Adds records, closes the stream, or both.
@@ -77,6 +89,12 @@ pub struct Append {
     pub or_create: Option<Expiry>,
     /// Of the stream that it may create.
     pub retention: Option<Retention>,
+    /// The number that its first record must get.
+    pub if_next: Option<u64>,
+    /// Whether it trims all records before its own.
+    pub trim: bool,
+    /// Whether all of its attempts name the same last deletion, so that at most one stream can get it.
+    pub is_pinned: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +102,11 @@ pub struct Stamp {
     pub producer: u64,
     pub epoch: u64,
     pub counter: u64,
+}
+
+impl Stamp {
+    /// The producer as which the holders of claims append.
+    pub const HOLDER: u64 = u64::MAX;
 }
 
 /// How soon a stream may expire, less whatever the servers' clocks may be off by.
@@ -102,7 +125,7 @@ pub struct Retention(pub Micros);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     Created(View),
-    /// To an inspect, a trim, or a create of a stream that was there already.
+    /// To an inspect, a trim, a change of settings, or a create of a stream that was there already.
     Found(View),
     /// `records` is `None` if the reply had no numbers.
     Appended {
@@ -117,6 +140,10 @@ pub enum Reply {
         view: View,
     },
     Deleted,
+    Claimed {
+        epoch: u64,
+        view: View,
+    },
     NotFound,
     /// Deleted, and kept for its forks.
     Gone,
@@ -145,6 +172,8 @@ pub struct View {
     pub next: Option<u64>,
     pub closed: Option<bool>,
     pub epoch: Option<u64>,
+    /// Anything that differs between two settings of the stream.
+    pub settings: Option<u64>,
 }
 
 impl Operation {
@@ -155,7 +184,7 @@ impl Operation {
 
     /// Whether it asks once, and changes nothing.
     pub fn is_read(&self) -> bool {
-        matches!(self.request, Request::Read { .. } | Request::Inspect)
+        matches!(self.request, Request::Read { .. } | Request::Page | Request::Inspect)
     }
 
     pub fn is_tail(&self) -> bool {
@@ -216,12 +245,21 @@ impl Operation {
         }
     }
 
-    /// The retention of the stream that this operation may have created.
+    /// The expiry that this operation may have given a stream.
+    pub(crate) fn expiry(&self) -> Option<Expiry> {
+        match self.request {
+            Request::Configure { expiry, .. } => self.may_apply().then_some(expiry),
+            _ => self.may_create(),
+        }
+    }
+
+    /// The retention that this operation may have given a stream.
     pub(crate) fn retention(&self) -> Option<Retention> {
         match self.request {
             Request::Create { retention, .. }
             | Request::Fork { retention, .. }
             | Request::Append(Append { retention, .. }) => self.may_create().and(retention),
+            Request::Configure { retention, .. } => retention.filter(|_| self.may_apply()),
             _ => None,
         }
     }

@@ -52,6 +52,7 @@ impl<'a> Sighting<'a> {
             _ if is_missing_or_empty(op) => return None,
             Reply::Created(view) | Reply::Found(view) | Reply::Conflict(view) => view,
             Reply::Appended { view, .. } | Reply::Records { view, .. } => view,
+            Reply::Claimed { view, .. } => view,
             Reply::Deleted => View::default(),
             Reply::ProducerGap { .. } if !would_create(op) => View::default(),
             _ => return None,
@@ -71,6 +72,7 @@ impl<'a> Sighting<'a> {
             (Request::Append(append), Reply::Appended { records, duplicate, .. }) => {
                 next.at_least(records.as_ref().map_or(0, |records| records.end));
                 closed.at_least(append.close.into());
+                first.at_least(records.as_ref().filter(|_| append.trim).map_or(0, |it| it.start));
                 if !duplicate && !append.marks.is_empty() {
                     next.at_most(records.as_ref().map_or(u64::MAX, |records| records.start));
                     closed.at_most(0);

@@ -88,7 +88,7 @@ pub fn check(operations: &[&Operation], lives: &[Life]) -> Result<(), Breach> {
 
 /// How long every stream of the name lasts after a use, if idleness alone can end it.
 fn shortest_idle(operations: &[&Operation]) -> Option<Micros> {
-    let lasts = |op: &&Operation| match op.may_create() {
+    let lasts = |op: &&Operation| match op.expiry() {
         Some(Expiry::Idle(idle)) => Some(idle),
         Some(Expiry::At(_)) => Some(0),
         _ => may_delete(op).then_some(0),

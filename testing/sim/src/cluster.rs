@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use freshet_admission::{Patience, Tenant, cost};
 use freshet_core::StreamName;
-use freshet_core::stream::{Op, Outcome, Refusal, Shortage};
+use freshet_core::stream::{Op, Outcome, Refusal, Shortage, Terms};
 use freshet_host::{Event, Host, ThreadPool};
 use freshet_meta::MemoryDatabase;
 use freshet_node::{Environment, Node, NodeConfig, Requester};
@@ -50,7 +50,7 @@ pub struct Server {
 
 impl Server {
     /// Admits and answers a client's call, as the HTTP port does. It must run in the server's process.
-    pub async fn call(self, name: StreamName, op: Op) -> Outcome {
+    pub async fn call(self, name: StreamName, op: Op, terms: Terms) -> Outcome {
         let (host, scheduler) = (self.node.host(), &self.node.admission().scheduler);
         let Self { patience, .. } = self;
         let requester = Requester { patience, arrived: Some(host.now()), ..Tenant::DEFAULT.into() };
@@ -62,7 +62,7 @@ impl Server {
         let node = self.node.clone();
         let handler = async move {
             cpu::charge(cpu::cost::REQUEST);
-            node.streams(requester).call(name, op).await
+            node.streams(requester).call_conditional(name, op, terms).await
         };
         host.spawn(ThreadPool::Requests, handler).await
     }

@@ -53,6 +53,8 @@ pub enum Suite {
     Mass,
     /// The same as `faults`, with the database's clock or the store's wrong by up to a day.
     Clocks,
+    /// The same as `faults`, with clients that also page, claim, change settings and append with conditions.
+    Extensions,
 }
 
 impl Suite {
@@ -76,6 +78,7 @@ impl Suite {
                 let wrong_clocks = [WrongClocks::Database, WrongClocks::Store][seed as usize % 2];
                 Plan { skew: Duration::from_secs(86_400), wrong_clocks, ..Plan::draw() }
             }
+            Self::Extensions => Plan { extensions_percent: 40, ..Plan::draw() },
             Self::Peak => peak::trouble::plan(Trouble::ALL[seed as usize % Trouble::ALL.len()]),
             Self::Mass => {
                 peak::mass::plan(MassFailure::ALL[seed as usize % MassFailure::ALL.len()])

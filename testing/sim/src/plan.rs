@@ -166,6 +166,8 @@ pub struct Plan {
     pub listings_percent: u64,
     /// How many of them are from producers that write seldom, and so have to be read from the runs.
     pub occasional_percent: u64,
+    /// How many of them page, claim, change settings, or append with a condition or a trim.
+    pub extensions_percent: u64,
     pub dabblers: usize,
     pub producers: usize,
     pub tailers: usize,
@@ -227,6 +229,7 @@ impl Plan {
             retention_percent: dice::pick(&[0, 0, 20, 60]),
             pins_percent: dice::pick(&[0, 20, 60]),
             occasional_percent: dice::pick(&[0, 10, 50]),
+            extensions_percent: 0,
             feeds: dice::pick(&[0, 0, 1, 3]),
         }
     }

@@ -22,6 +22,11 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn pages_claims_conditions_and_changes_of_settings_keep_every_promise() {
+    keep_every_promise(Suite::Extensions, 200);
+}
+
+#[test]
 fn a_cluster_at_peak_load_recovers_from_each_kind_of_trouble() {
     keep_every_promise(Suite::Peak, 7);
 }

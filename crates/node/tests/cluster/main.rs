@@ -2,6 +2,7 @@
 
 mod answers;
 mod backups;
+mod claims_and_settings;
 mod clocked_store;
 mod clocks;
 mod cold;
@@ -33,6 +34,7 @@ mod many_nodes;
 mod objects;
 mod overload;
 mod packets;
+mod paging;
 mod pairing;
 mod producers;
 mod quarantine;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use freshet_checker::Request;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Op, Outcome, Refusal, Start};
-use freshet_core::{Bodies, StreamName};
+use freshet_core::{Bodies, LogicalTime, StreamName};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Either, join_all, select};
@@ -45,14 +45,39 @@ impl Clients {
 
     /// Dropping the future hangs up, and leaves the outcome unknown.
     pub async fn call(&self, server: &Server, name: &StreamName, op: Op) -> Outcome {
-        let request = self.transcript.lock().request(&op);
+        self.call_pinned(server, name, op, None).await
+    }
+
+    /// Like [`Self::call`], on condition that the name has had no deletion after `last_deletion`.
+    pub async fn call_pinned(
+        &self,
+        server: &Server,
+        name: &StreamName,
+        op: Op,
+        last_deletion: Option<LogicalTime>,
+    ) -> Outcome {
+        let mut request = self.transcript.lock().request(&op);
+        if let Request::Append(append) = &mut request {
+            append.is_pinned = last_deletion.is_some();
+        }
         let place = self.transcript.lock().note(name, executor::now(), request);
         executor::sleep(dice::millis(0..2)).await;
         let asked = op.clone();
-        let outcome = serve(server.process, server.clone().call(name.clone(), op)).await;
+        let outcome =
+            serve(server.process, server.clone().call(name.clone(), op, last_deletion.into()))
+                .await;
         let outcome = outcome.unwrap_or(UNKNOWN);
-        if let (Op::Read(read), Ok(Answer::Read(chunk))) = (asked, &outcome) {
-            self.transcript.lock().timestamps.check_start(read.from, chunk);
+        match (asked, &outcome) {
+            (Op::Read(read), Ok(Answer::Read(chunk))) => {
+                self.transcript.lock().timestamps.check_start(read.from, chunk);
+            }
+            (Op::Read(read), Ok(Answer::Page(page))) => {
+                self.transcript.lock().timestamps.check_page(&read, page);
+            }
+            (_, Err(Refusal::DeletedSince { .. })) => {
+                assert!(last_deletion.is_some(), "a call without a condition has failed it");
+            }
+            _ => {}
         }
         self.transcript.lock().settle(place, &outcome);
         outcome

@@ -1,6 +1,7 @@
 //! Clients that reach the cluster through any node, and keep a transcript.
 
 mod calls;
+mod extensions;
 mod feeds;
 mod listing;
 mod occasional;

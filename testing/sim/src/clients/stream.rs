@@ -16,7 +16,7 @@ pub struct Stream {
     pub(super) habit: Habit,
     /// The earlier stream that this one is nearly always created as a fork of.
     pub source: Option<usize>,
-    /// Every stream of this name has the same, and a fork has one if its source does.
+    /// Every stream of this name begins with the same, and a fork has one if its source does.
     pub retention: Option<Retention>,
     /// The last tail that anybody saw, as a guess at where to read and trim.
     tail: AtomicU64,
@@ -61,6 +61,9 @@ impl Stream {
         let ages = source.is_some_and(|source| earlier[source].retention.is_some())
             || dice::percent(plan.retention_percent);
         let retention = ages.then(|| Retention::from_secs(dice::scale(1..20)).expect("not zero"));
+        let keeps_last = plan.extensions_percent > 0 && dice::percent(50);
+        let keep_last = if keeps_last { dice::scale(1..30) as u32 } else { 0 };
+        let retention = retention.map(|retention| retention.keeping_last(keep_last));
         Self { name, habit, source, retention, tail: AtomicU64::new(0) }
     }
 
@@ -95,6 +98,10 @@ impl Stream {
         // What a fork inherits counts as no older than the fork, whatever its timestamps.
         let retention = chunk.info.settings.retention.filter(|_| self.source.is_none());
         let (Some(retention), Some(oldest)) = (retention, chunk.spans.first()) else { return };
+        let is_spared = chunk.info.next - oldest.first <= retention.keep_last().into();
+        if is_spared || transcript.is_configured(self.name.as_str()) {
+            return;
+        }
         let longest = Duration::from_secs(retention.as_secs()) * 17 / 16;
         let first_heard = || transcript.first_heard_of(oldest);
         let renewed = replayed.map(|at| at + CALL_ENDS_WITHIN).filter(|&at| at > oldest.timestamp);

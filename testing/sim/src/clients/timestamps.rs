@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshet_core::stream::{Chunk, Info, Start};
+use freshet_core::stream::{Chunk, Info, Page, Read, Start};
 use freshet_core::{Seq, StreamId, Timestamp};
 
 /// Of the first record of each span that any client has read.
@@ -23,6 +23,41 @@ impl Timestamps {
             }
         };
         assert!(is_right, "a read of {} from {from:?} began at {start}", info.id);
+    }
+
+    /// A page lies within its range and its limits, leaves out nothing at its near end, and denies nothing
+    /// at its far end.
+    pub fn check_page(&self, read: &Read, page: &Page) {
+        let (Chunk { info, start, spans }, end) = (&page.chunk, page.chunk.end());
+        let paging = read.paging.expect("only a read with paging gets a page");
+        let last = paging.before.map_or(info.next, |before| before.seq.min(info.next));
+        let (first, since) = match read.from {
+            Start::At(seq) | Start::Offset(freshet_core::Offset { seq, .. }) => (seq, Timestamp(0)),
+            Start::Oldest => (info.first, Timestamp(0)),
+            Start::Last(count) => (Seq(last.0.saturating_sub(count)).max(info.first), Timestamp(0)),
+            Start::Time(since) => (info.first, since),
+        };
+        let times = since..paging.until.unwrap_or(Timestamp(u64::MAX));
+        // Whether a record among these numbers is sure to be in the range.
+        let has_any = |from: Seq, to: Seq| {
+            let is_timed = times != (Timestamp(0)..Timestamp(u64::MAX));
+            let known = || self.0.range((info.id, from)..(info.id, to));
+            from < to && (!is_timed || known().any(|(_, at)| times.contains(at)))
+        };
+        let (older, newer) = match spans.is_empty() {
+            true => (has_any(first, last), has_any(first, last)),
+            false => (has_any(first, *start), has_any(end, last)),
+        };
+        let (near, far) = if paging.backwards { (newer, older) } else { (older, newer) };
+        let bytes = page.chunk.records().map(|record| record.size() as u64).sum::<u64>();
+        let is_right = !near
+            && (page.more || !far)
+            && !(page.more && spans.is_empty())
+            && (spans.is_empty() || first <= *start && end <= last)
+            && spans.iter().all(|span| times.contains(&span.timestamp))
+            && paging.limit.is_none_or(|limit| end - *start <= limit.get())
+            && paging.max_bytes.is_none_or(|most| bytes <= most.get() || end - *start == 1);
+        assert!(is_right, "{read:?} gave {start}..{end} of {info:?}, and more: {}", page.more);
     }
 
     /// The last record that the stream has lost, if its retention was not over by `latest`.

@@ -1,5 +1,6 @@
 //! Writes down what clients sent and got back, in the checker's terms.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_checker::{
@@ -22,6 +23,8 @@ pub struct Transcript {
     /// How far any node's time of day may be from the truth.
     skew: Duration,
     pub timestamps: Timestamps,
+    /// The names that somebody has asked to change the settings of.
+    configured: BTreeSet<String>,
 }
 
 pub fn micros(time: Duration) -> Micros {
@@ -44,6 +47,7 @@ impl Transcript {
             damage: None,
             skew,
             timestamps: Timestamps::default(),
+            configured: BTreeSet::new(),
         }
     }
 
@@ -51,6 +55,9 @@ impl Transcript {
     pub fn note(&mut self, name: &StreamName, start: Duration, request: Request) -> usize {
         let (stream, end) = (name.as_str().into(), micros(executor::now()));
         let reply = Reply::Unknown;
+        if matches!(request, Request::Configure { .. }) {
+            self.configured.insert(name.to_string());
+        }
         self.operations.push(Operation { stream, start: micros(start), end, request, reply });
         self.operations.len() - 1
     }
@@ -65,7 +72,11 @@ impl Transcript {
         let is_about_a_source = matches!(operation.request, Request::Fork { .. })
             && matches!(reply, Reply::NotFound | Reply::Gone | Reply::Conflict(_))
             && *outcome != Err(Refusal::Exists);
-        let reply = if is_about_a_source { Reply::Rejected } else { reply };
+        // A claim's holder is also told so if another stream has the name.
+        let is_about_a_claim = reply == Reply::NotFound
+            && matches!(&operation.request, Request::Append(it)
+                if it.stamp.is_some_and(|stamp| stamp.producer == checker::Stamp::HOLDER));
+        let reply = if is_about_a_source || is_about_a_claim { Reply::Rejected } else { reply };
         (operation.end, operation.reply) = (micros(executor::now()), reply);
         tracing::debug!(target: "client", "{operation:?}");
     }
@@ -101,10 +112,32 @@ impl Transcript {
 
     /// A history can count a record's age only from its sending. Its timestamp may be seconds later.
     fn check_retention(&self, name: &str, info: &Info) {
-        let Some(young) = self.timestamps.trimmed_young(info, self.fastest_clock()) else { return };
-        let trim = Request::Trim { before: info.first.0 };
-        let is_asked = self.operations.iter().any(|op| op.request == trim && *op.stream == *name);
-        assert!(is_asked, "record {young} of {name} was trimmed too soon after its timestamp");
+        let first = info.first.0;
+        let asks_for_trim = |request: &Request| match request {
+            Request::Trim { before } => *before == first,
+            Request::Append(it) => it.trim && it.if_next.is_none_or(|next| next == first),
+            _ => false,
+        };
+        if let Some(young) = self.timestamps.trimmed_young(info, self.fastest_clock()) {
+            let is_asked = self.has_had(name, asks_for_trim) || self.is_configured(name);
+            assert!(is_asked, "record {young} of {name} was trimmed too soon after its timestamp");
+        }
+        let keep_last = info.settings.retention.map_or(0, |it| it.keep_last().into());
+        if first > 0 && info.next - info.first < keep_last {
+            let may_begin_there = |request: &Request| {
+                asks_for_trim(request) || matches!(request, Request::Fork { .. })
+            };
+            assert!(self.has_had(name, may_begin_there), "{name} lost its last records: {info:?}");
+        }
+    }
+
+    /// Whether the name's retention may have changed, so that its present one does not say what is due.
+    pub fn is_configured(&self, name: &str) -> bool {
+        self.configured.contains(name)
+    }
+
+    fn has_had(&self, name: &str, is_meant: impl Fn(&Request) -> bool) -> bool {
+        self.operations.iter().any(|op| is_meant(&op.request) && *op.stream == *name)
     }
 
     /// When the span's first record was first acknowledged or read, by the fastest clock. A producer's
@@ -144,20 +177,35 @@ impl Transcript {
             Op::Append(append) => Request::Append(checker::Append {
                 marks: marks_of(&append.bodies),
                 stamp: append.stamp.as_ref().map(|stamp| checker::Stamp {
-                    producer: stamp.producer.as_str().parse().expect("producers have numbers"),
+                    producer: match stamp.producer.is_of_claims() {
+                        true => checker::Stamp::HOLDER,
+                        false => stamp.producer.as_str().parse().expect("producers have numbers"),
+                    },
                     epoch: stamp.epoch,
                     counter: stamp.counter,
                 }),
                 close: append.close,
                 or_create: append.or_create.map(|expiry| self.expiry(expiry)),
                 retention: self.retention(append.retention),
+                if_next: append.if_next.map(|next| next.0),
+                trim: append.trim,
+                is_pinned: false,
             }),
+            Op::Read(read) if read.paging.is_some() => Request::Page,
             Op::Read(read) => Request::Read { from: start_of(read.from) },
             Op::Inspect => Request::Inspect,
             Op::Trim { before } => Request::Trim { before: before.0 },
             Op::Delete => Request::Delete,
-            Op::LookUp | Op::LookUpName | Op::Claim { .. } | Op::Configure(_) => {
-                unreachable!("no workload has this op")
+            Op::LookUp | Op::LookUpName => Request::LookUp,
+            Op::Claim { .. } => Request::Claim,
+            Op::Configure(change) => {
+                let expiry = change.expiry.expect("a history needs all settings changed at once");
+                let retention = change.retention.flatten().map(Retention::from);
+                Request::Configure {
+                    expiry: self.expiry(expiry),
+                    retention: self.retention(retention),
+                    settings: number_of_settings(expiry, retention),
+                }
             }
             Op::Import(_) | Op::Skip(_) | Op::DeleteUnlessForked | Op::Replace(_) => {
                 unreachable!("no workload imports a stream")
@@ -199,6 +247,12 @@ impl Transcript {
         }
     }
 
+    fn records(&mut self, chunk: &Chunk) -> Reply {
+        self.timestamps.check_spans(chunk, self.fastest_clock());
+        let marks = chunk.records().map(mark_of).collect();
+        Reply::Records { start: chunk.start.0, marks, view: view(&chunk.info) }
+    }
+
     fn reply(&mut self, outcome: &Outcome) -> Reply {
         let nothing = View::default();
         let tail = |next: &Seq| View { next: Some(next.0), ..nothing };
@@ -215,29 +269,20 @@ impl Transcript {
                     view: View { epoch: Some(ack.epoch.0), ..view },
                 }
             }
-            Ok(Answer::Read(chunk)) => {
-                self.timestamps.check_spans(chunk, self.fastest_clock());
-                let marks = chunk.records().map(mark_of).collect();
-                Reply::Records { start: chunk.start.0, marks, view: view(&chunk.info) }
-            }
+            Ok(Answer::Read(chunk)) => self.records(chunk),
+            Ok(Answer::Page(page)) => self.records(&page.chunk),
             Ok(Answer::Deleted) => Reply::Deleted,
-            Ok(
-                word @ (Answer::Fork(_)
-                | Answer::LookedUp { .. }
-                | Answer::Page(_)
-                | Answer::Claimed { .. }),
-            ) => {
-                panic!("a client was told {word:?}")
+            Ok(Answer::Claimed { epoch, info }) => {
+                Reply::Claimed { epoch: *epoch, view: view(info) }
             }
+            Ok(Answer::LookedUp { .. }) | Err(Refusal::DeletedSince { .. }) => Reply::Rejected,
+            Ok(word @ Answer::Fork(_)) => panic!("a client was told {word:?}"),
             Err(
-                Refusal::DeletedSince { .. }
-                | Refusal::TimeStepped
+                refusal @ (Refusal::TimeStepped
                 | Refusal::OtherStream
                 | Refusal::Unpinned { .. }
-                | Refusal::NoRetention,
-            ) => {
-                panic!("a call without a condition has failed it")
-            }
+                | Refusal::NoRetention),
+            ) => panic!("no call gives a reason for {refusal:?}"),
             Err(Refusal::Gone) => Reply::Gone,
             Err(Refusal::BeyondRecord | Refusal::ForkTooDeep | Refusal::TooManyForks) => {
                 Reply::Rejected
@@ -278,7 +323,17 @@ fn view(info: &Info) -> View {
         next: Some(info.next.0),
         closed: Some(info.closed),
         epoch: Some(info.epoch.0),
+        settings: Some(number_of_settings(info.settings.expiry, info.settings.retention)),
     }
+}
+
+fn number_of_settings(expiry: Expiry, retention: Option<Retention>) -> u64 {
+    let expiry = match expiry {
+        Expiry::Never => 0,
+        Expiry::Idle { seconds } => seconds,
+        Expiry::At(at) => at.0,
+    };
+    expiry << 8 | retention.map_or(0, Retention::as_secs)
 }
 
 fn number_of(id: StreamId) -> u64 {

@@ -8,7 +8,7 @@ use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{
     Answer, Append, ContentType, Create, Op, Outcome, ProducerId, Refusal, Settings, Stamp,
 };
-use freshet_core::{StreamName, Timestamp};
+use freshet_core::{LogicalTime, StreamName, Timestamp};
 use futures::future::join_all;
 
 use super::Clients;
@@ -52,13 +52,24 @@ impl Workload {
         &self.streams[dice::scale(1..self.streams.len() as u64 + 1) as usize - 1]
     }
 
-    async fn call(&self, stream: &Stream, op: Op) -> Outcome {
-        let call = async |clients: Clients, server, name| clients.call(&server, &name, op).await;
+    pub(super) async fn call(&self, stream: &Stream, op: Op) -> Outcome {
+        self.call_pinned(stream, op, None).await
+    }
+
+    pub(super) async fn call_pinned(
+        &self,
+        stream: &Stream,
+        op: Op,
+        last_deletion: Option<LogicalTime>,
+    ) -> Outcome {
+        let call = async move |clients: Clients, server, name| {
+            clients.call_pinned(&server, &name, op, last_deletion).await
+        };
         let slowest_clock =
             Timestamp(Machine::ORIGIN.0 - self.cluster.plan.clock_error().as_millis() as u64);
         let asked = slowest_clock + executor::now();
         let outcome = self.send(stream, call).await;
-        if let Ok(Answer::Read(chunk)) = &outcome {
+        if let Some(chunk) = outcome.as_ref().ok().and_then(Answer::chunk) {
             let fastest_clock = Machine::ORIGIN + self.cluster.plan.clock_error();
             let replayed = self.cluster.audit.last_replay().map(|at| fastest_clock + at);
             stream.check_ages(chunk, asked, replayed, &self.clients.transcript.lock());
@@ -104,7 +115,7 @@ impl Workload {
         outcome
     }
 
-    fn append(&self, stream: &Stream) -> Append {
+    pub(super) fn append(&self, stream: &Stream) -> Append {
         Append {
             bodies: self.clients.bodies(dice::scale(1..5)),
             or_create: dice::percent(if stream.source.is_some() { 2 } else { 50 })
@@ -120,6 +131,12 @@ impl Workload {
             return self.list().await;
         }
         let stream = self.stream();
+        // The other suites draw no die for this, so that their seeds stay as they are.
+        if let percent @ 1.. = self.cluster.plan.extensions_percent
+            && dice::percent(percent)
+        {
+            return self.use_an_extension(stream).await;
+        }
         if dice::percent(self.cluster.plan.occasional_percent) {
             let fresh = self.clients.fresh();
             let appends = self.occasional.draw(&stream.name, fresh, || self.append(stream));
@@ -182,8 +199,10 @@ impl Workload {
                 sent.push(Op::Append(Append { stamp: Some(stamp), ..self.append(stream) }));
             }
             let repeated = dice::percent(20).then(|| &sent[dice::below(sent.len())]);
-            let sendings =
-                sent[known..].iter().chain(repeated).map(|op| self.retry_until_done(stream, op));
+            let sendings = sent[known..]
+                .iter()
+                .chain(repeated)
+                .map(|op| self.retry_until_done(stream, op, None));
             let stored = join_all(sendings).await.into_iter().all(|stored| stored);
             if self.over.load(Relaxed) {
                 return;
@@ -194,10 +213,15 @@ impl Workload {
         }
     }
 
-    async fn retry_until_done(&self, stream: &Stream, op: &Op) -> bool {
+    pub(super) async fn retry_until_done(
+        &self,
+        stream: &Stream,
+        op: &Op,
+        last_deletion: Option<LogicalTime>,
+    ) -> bool {
         use Refusal::*;
         for _ in 0..dice::scale(1..12) {
-            match self.call(stream, op.clone()).await {
+            match self.call_pinned(stream, op.clone(), last_deletion).await {
                 Err(
                     Unknown | Unavailable | Overloaded(_) | ProducerGap { .. } | EpochStartsLate,
                 ) if !self.over.load(Relaxed) => sleep(dice::millis(1..300)).await,
