@@ -30,6 +30,10 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [A year of history](a-year-of-history.md): small streams get objects too, once rewriting them has cost as much, and tiers merge 20 runs.
 - [Large records](large-records.md): checkpoints go in parallel parts, and a WAL batch has a largest size. Small appends beside them are still slow.
 - [Forks](forks.md): a source keeps a named reference for each fork, and drops it only on the word of the fork's owner.
+- [Paging](paging.md): every source of records gives them from the page's near end until there are enough, and one function cuts the page.
+- [Claims of streams](stream-claims.md): a claim's holder is a producer whose epoch only the owner begins, and a conditional append borrows a producer to learn its outcome.
+- [A first record in one commit](first-record.md): a look-up of the free name, which writes nothing, makes an append that creates safe to repeat.
+- [Settings that change](changing-settings.md): one entry replaces the settings and the cohorts, and a change that shortens must name its stream.
 - [Erasure](erasure.md): soft-deleted streams are an erasure's only state, and a purge is confirmed by commits and listings, not by a clock.
 - [Listing and retention](listing.md): a listing reads the runs and the durable log, and there is no index of names.
 - [Subscriptions](subscriptions.md): each is one record that is replaced by compare-and-swap, and a task that follows the feed.
