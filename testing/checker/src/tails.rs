@@ -12,6 +12,7 @@ pub fn check(operations: &[&Operation]) -> Result<(), Breach> {
         let (from, previous) = match op.request {
             Request::Read { from } => (from, None),
             Request::Tail { reader, from } => (from, tails.insert(reader, (end, view, op))),
+            Request::Page => (None, None),
             Request::Inherit => continue,
             _ => return Err(Promise::P2.broken("records came unasked", &[op])),
         };
@@ -25,7 +26,10 @@ pub fn check(operations: &[&Operation]) -> Result<(), Breach> {
             }
         } else if from.is_some_and(|from| from != start) {
             return Err(Promise::P2.broken("a read began in the wrong place", &[op]));
-        } else if marks.is_empty() && view.next.is_some_and(|next| next > start) {
+        } else if op.request != Request::Page
+            && marks.is_empty()
+            && view.next.is_some_and(|next| next > start)
+        {
             return Err(Promise::P3.broken("a read held back its records", &[op]));
         }
         if view.next.is_some_and(|next| next < end) {

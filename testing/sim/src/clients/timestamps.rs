@@ -51,8 +51,7 @@ impl Timestamps {
         let (near, far) = if paging.backwards { (newer, older) } else { (older, newer) };
         let bytes = page.chunk.records().map(|record| record.size() as u64).sum::<u64>();
         let is_right = !near
-            && (page.more || !far)
-            && !(page.more && spans.is_empty())
+            && if page.more { !spans.is_empty() } else { !far }
             && (spans.is_empty() || first <= *start && end <= last)
             && spans.iter().all(|span| times.contains(&span.timestamp))
             && paging.limit.is_none_or(|limit| end - *start <= limit.get())

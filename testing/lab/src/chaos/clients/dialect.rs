@@ -48,7 +48,14 @@ pub fn phrase(stream: &str, request: &Request) -> http::Request<Bytes> {
         Request::Read { from } => return protocol::read(&uri, from.unwrap_or(0), Mode::CatchUp),
         Request::Inspect => (builder.method(Method::HEAD), None),
         Request::Delete => (builder.method(Method::DELETE), None),
-        Request::Tail { .. } | Request::Trim { .. } | Request::Fork { .. } | Request::Inherit => {
+        Request::Tail { .. }
+        | Request::Trim { .. }
+        | Request::Fork { .. }
+        | Request::Inherit
+        | Request::Page
+        | Request::LookUp
+        | Request::Claim
+        | Request::Configure { .. } => {
             unreachable!("{request:?} is not asked")
         }
     };
