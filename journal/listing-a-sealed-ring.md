@@ -14,7 +14,7 @@
 | Reading every key that the writer had chosen | 68 more GETs | Runs of up to 2.6 s |
 | Reading every 16th key | 86 more GETs | Not the likeliest case, in which the writer dies just after the store has stopped forgetting |
 | A survey if the last heartbeat is old | A survey after every pause or cut | All, if the writer keeps its usual pace |
-| **A listing beside the reads, and a survey if it shows a newer object than those at the end** | One listing of two pages, beside the reads and the fences | All, if the listing comes within 1 s |
+| **A listing beside the reads, and reads of its newest objects unless they are those at the end** | One listing of two pages, beside the reads and the fences | All, if the listing comes within 1 s |
 
 | For bug 276 | |
 |---|---|
@@ -27,7 +27,9 @@ These figures are counts from the code. Nothing was timed. So listings now give 
 
 ## What failed
 
-A store's times are whole seconds, so the 256 slots before the end may tie with it. They were first passed over whatever the ring's size. In a ring of 182 keys that hid every survivor.
+A store's times are whole seconds, so the 256 slots before the end may tie with it. They were first passed over whatever the ring's size. In a small ring that hid every survivor.
+
+Any doubt then led to a whole survey. In a small ring that was one failover in five, and `an_outage_that_fills_the_wal_leaves_less_than_a_checkpoint_to_replay` saw some 780 keys read. Now only the objects of the last second are.
 
 ## The tests
 

@@ -5,7 +5,7 @@
 //!
 //! | The key | The listing shows | The reader |
 //! |---|---|---|
-//! | Lies far beyond the end | An object that is newer than those at the end | Surveys the WAL, since the store may have forgotten the writes in between. |
+//! | Lies far beyond the end | An object that is newer than those at the end | Reads the newest objects, since the store may have forgotten the writes in between. |
 //! | Is in the final window, and does not answer | A blank, a fence or an earlier lap | Does without it. Otherwise it waits, since the store may have forgotten the other copy. |
 //!
 //! The times are the store's own, and are only compared with each other.
@@ -18,16 +18,18 @@ use freshet_core::{BatchNo, Timestamp};
 
 use super::object::{BLANK_BYTES, FENCE_BYTES};
 use super::sealer::slots;
+use super::survey::WalSurvey;
 use super::{WalBucket, WalBuckets};
 use crate::keys::WalKeys;
-use crate::{ListedObject, StorePriority, timing};
+use crate::{ListedObject, RetryingStore, StorePriority, timing};
 
 /// How many windows of slots before the end may have been written in the same second as the end, which is
-/// all that a store's times can tell. A writer that is quicker still costs its sealer a survey.
+/// all that a store's times can tell. A writer that is quicker still costs its sealer some more reads.
 const WINDOWS_IN_A_SECOND: u64 = 8;
 
 /// The objects with batches that one bucket has of one WAL.
 pub(super) struct WalListing {
+    store: RetryingStore,
     log: WalKeys,
     objects: Vec<ListedObject>,
 }
@@ -39,14 +41,19 @@ impl WalListing {
             let store = bucket.store.with_priority(StorePriority::Recovery);
             let mut objects = store.list_all_unless_deleted(&log.folder()).await;
             objects.retain(|it| ![BLANK_BYTES, FENCE_BYTES].contains(&it.bytes));
-            Self { log, objects }
+            Self { store, log, objects }
         };
         buckets.ask_all(timing::LAST_LOG_BUCKET_WAIT, list).await
     }
 
-    /// Whether the writer may have gone on far beyond `end`: an object is no older than all of those in the
-    /// slots that the sealer has `read`.
-    pub fn may_go_beyond(&self, rings: &Rings, read: Range<BatchNo>, end: BatchNo) -> bool {
+    /// Surveys the objects of the listing's last second, unless they are those at the WAL's `end`. The sealer
+    /// has `read` some slots around that. A healthy WAL has no such objects, and so costs no request.
+    pub async fn survey_newest(
+        &self,
+        rings: &Rings,
+        read: Range<BatchNo>,
+        end: BatchNo,
+    ) -> WalSurvey {
         let keys_from = |first: BatchNo| {
             let keys = slots(first..read.end).filter_map(|slot| rings.key(slot));
             BTreeSet::from_iter(keys.map(|key| self.log.key(key)))
@@ -56,9 +63,16 @@ impl WalListing {
         let behind = second.min(u64::from(rings.size()).saturating_sub(second));
         let last = keys_from(read.start);
         let recent = keys_from(read.start.min(BatchNo(end.0.saturating_sub(behind))));
-        let ended_at = self.times().filter(|(key, _)| last.contains(*key)).map(|it| it.1).max();
-        self.times()
-            .any(|(key, at)| Some(at) > ended_at || Some(at) == ended_at && !recent.contains(key))
+        let Some(newest) = self.times().map(|(_, at)| at).max() else {
+            return WalSurvey::default();
+        };
+        let mut objects =
+            Vec::from_iter(self.objects.iter().filter(|it| it.written_at == Some(newest)).cloned());
+        if objects.iter().any(|it| last.contains(&it.key)) {
+            objects.retain(|it| !recent.contains(&it.key));
+        }
+        let survey = WalSurvey::of_keys(&self.store, self.log, objects);
+        self.store.host().timeout(timing::SLOW_LOG_BUCKET_WAIT, survey).await.unwrap_or_default()
     }
 
     /// Whether `key`, which is that of a slot in the final window, lacks that slot's object.

@@ -17,7 +17,7 @@ use freshet_core::codec::DecodeError;
 use freshet_core::stream::{Entry, renew_replayed};
 use freshet_host::{Event, Instant, Task, ThreadPool};
 use futures::FutureExt;
-use futures::future::Shared;
+use futures::future::{Shared, join_all};
 use futures::stream::FuturesUnordered;
 use tokio::sync::mpsc;
 
@@ -27,10 +27,9 @@ use super::known_log::KnownLog;
 use super::listing::WalListing;
 use super::object::decode_batch;
 use super::sealer::{Awaited, KeyAction, KeyFinding, KeyRequest, ReadPurpose, Sealer, WalEnding};
-use super::survey::WalSurvey;
 use super::visit::{KeyAnswer, SMALLEST_READ, SlotKey};
 use crate::keys::WalKeys;
-use crate::{StorePriority, Tag, Unreadable, timing};
+use crate::{Tag, Unreadable, timing};
 
 /// How many slots beyond the final window are read. With that window they cover the writer's
 /// [reach](WalKeys::reach).
@@ -290,8 +289,8 @@ impl WalReader {
         }
     }
 
-    /// Surveys the WAL if its listing suggests that it goes on beyond the end that has been found. Returns
-    /// whether it did.
+    /// Returns whether the newest objects in the WAL's listing show that it goes on beyond the end that has
+    /// been found.
     async fn look_beyond_end(&mut self) -> bool {
         let (Some((WalEnding::Ends(end), _)), Some(listing)) =
             (self.sealer.conclusion(), self.listing.clone())
@@ -300,16 +299,13 @@ impl WalReader {
         };
         let read = self.first..end + u64::from(self.log.window) + LOOK_AHEAD;
         let listings = listing.await;
-        let is_suspect =
-            listings.iter().any(|it| it.may_go_beyond(self.rings(), read.clone(), end));
-        if is_suspect {
-            let known =
-                KnownLog { log: self.log, trim: end, stated: end, rings: self.rings().clone() };
-            let survey = WalSurvey::of(&self.buckets, &known, StorePriority::Recovery).await;
+        let surveys =
+            listings.iter().map(|it| it.survey_newest(self.sealer.rings(), read.clone(), end));
+        for survey in join_all(surveys).await.into_iter().filter(|it| it.stated > end) {
             self.sealer.witnessed(survey.stated, &survey.rings);
         }
         self.listing = None;
-        is_suspect
+        self.sealer.end() > end
     }
 
     /// The end of the WAL, or else what is wrong with it. Ask when there are no more batches.

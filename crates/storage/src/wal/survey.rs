@@ -2,7 +2,7 @@
 //!
 //! A [`Sealer`](super::Sealer) looks only a little beyond the end that it finds, so a long run of writes
 //! that the store has forgotten can pass for that end. A survey finds whatever lies further on. It costs a
-//! GET for each key, so a failover makes one only if [its listing](super::listing) gives cause. The [`audit`] always does.
+//! GET for each key, so a failover surveys only [the newest keys](super::listing), and the [`audit`] all of them.
 
 use std::collections::BTreeMap;
 
@@ -73,7 +73,11 @@ impl WalSurvey {
     }
 
     /// Surveys the `listed` keys of one WAL in one bucket.
-    async fn of_keys(store: &RetryingStore, log: WalKeys, listed: Vec<ListedObject>) -> Self {
+    pub(super) async fn of_keys(
+        store: &RetryingStore,
+        log: WalKeys,
+        listed: Vec<ListedObject>,
+    ) -> Self {
         let mut survey = Self::default();
         for (slot, key) in written_slots(store, listed).await.into_iter().rev() {
             // Whatever the header says, no slot is started a whole window beyond the durable prefix.
