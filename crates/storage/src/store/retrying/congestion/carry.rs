@@ -50,7 +50,7 @@ impl CarryLimit {
     }
 
     /// Notes a round in which the log's PUTs were prompt.
-    pub fn note_prompt(&mut self, now: Instant) {
+    pub fn note_prompt(&mut self) {
         let was_in_vain = self.cut.is_some_and(|cut| cut.to < CUT_IN_VAIN_BELOW);
         if std::mem::take(&mut self.may_undo) && was_in_vain {
             self.cut = self.cut.map(|cut| LimitCut { to: f64::INFINITY, ..cut });

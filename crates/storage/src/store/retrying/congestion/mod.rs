@@ -239,7 +239,7 @@ impl CongestionState {
             if self.class(StorePriority::Log).signal.is_mostly_prompt()
                 && !self.is_log_backed_up(now)
             {
-                self.carry.note_prompt(now);
+                self.carry.note_prompt();
             }
             return false;
         };
