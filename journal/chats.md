@@ -39,3 +39,22 @@ The SDK's reader copies the message after every chunk. So deltas are joined firs
 
 The server cannot add a stream to an open tail, and over HTTP/1.1 a browser cannot send on a request that has begun. A second request that changes the first would have to reach the same node.
 So the client replaces its request. A follower first reads by itself, which gives the first token without waiting for that, and keeps a stream that is missing or forbidden out of the shared request.
+
+## Figures
+
+Three nodes with the stand-in store (30 to 150 ms a request) on a shared machine with a load of 60 to 80. Each cell has three runs, in ms, unless it says otherwise.
+
+| | Before | After |
+|---|---|---|
+| An append, median of 100 | 144, 135, 133 | 135, 138, 131 |
+| A new chat's first token | 413, 394, 383 | 163, 162, 160 |
+| A later first token | 281, 265, 261 | 162, 161, 157 |
+| `loadMessages`, ten turns with tools' results, stored as tokens | 13,982, 14,918, 15,932 | 188, 236, 272 |
+| The same, stored whole | | 23, 32, 23 |
+| `loadMessages`, 400 turns of 300 tokens, stored as tokens | 2,782, 2,721, 2,461 | 815, 880, 652 |
+| The same, stored whole | | 17, 30, 15 |
+| The newest 20 messages of 20 turns, and of 10,000: median of 100, one run, warm streams | | 2.9, and 2.8 |
+| Twenty answers of 3 s in Chromium over HTTP/1.1, until all have a token | 4,043, 3,966, 4,047 | 659, 712, 726 |
+
+`testing/clients/bench-chats.js` gives the first three rows and that of 10,000 turns. The first rows compare the old client and server, in a release build, with the new in a development build. The others use one new server.
+A first token takes 1.17 to 1.22 times an append. It waits for the slower of two streams' commits, and then for the page's read. Answering before the message is durable would hide the first, and show an answer to a question that may be lost.

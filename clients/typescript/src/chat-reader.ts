@@ -22,6 +22,7 @@ import {
   LONGEST_RETRY_PAUSE_MS,
   sleep,
   startTimer,
+  TOKENS_PATIENCE_MS,
 } from "./timing.js";
 
 export class AnswerReader {
@@ -48,7 +49,7 @@ export class AnswerReader {
 
   /** Yields the answer's chunks until it is in the chat. It throws an `AbortError` if it has been stopped. */
   async *chunks(): AsyncGenerator<UIMessageChunk> {
-    const giveUpAt = awakeNow() + this.#stallMs;
+    let giveUpAt: number | undefined;
     for (let pauseMs = FIRST_RETRY_PAUSE_MS; ; pauseMs *= 2) {
       const end = yield* this.#follow();
       if (end === "done") return;
@@ -61,6 +62,7 @@ export class AnswerReader {
       const turn = this.#address.tokens ? await this.#readTurn() : undefined;
       if (turn?.isDone) return yield* this.#restOf(turn);
       // The token stream is created beside the turn's message, and so may be yet to come.
+      giveUpAt ??= awakeNow() + Math.min(this.#stallMs, TOKENS_PATIENCE_MS);
       if (end === "silent" || this.#from !== undefined || awakeNow() >= giveUpAt) {
         throw new Error("The answer's writer has stopped.");
       }

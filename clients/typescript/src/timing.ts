@@ -39,6 +39,8 @@ export const HANDOVER_CHECK_MS = 50;
 export const DEFAULT_LEASE_SECONDS = 15;
 /** How long a page waits for an answer's next chunk, by default, before it gives up on its writer. */
 export const DEFAULT_STALL_MS = 300_000;
+/** How long a page waits for a turn's token stream to appear, before it takes that to have expired. */
+export const TOKENS_PATIENCE_MS = 10_000;
 /** How long an answer's tokens outlast their last reader by default. Only a dead writer's are needed for long. */
 export const DEFAULT_TOKEN_TTL_SECONDS = 3600;
 /** How often an answer's writer checks that its chat exists, and, if its model is silent, for a stop. */

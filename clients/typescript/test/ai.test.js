@@ -588,7 +588,8 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
   await t.test("a stop ends the answer that is being asked for, and not the next", async () => {
     let isCancelled = false;
     answers.push(new ReadableStream({ cancel: () => void (isCancelled = true) }), say("b"));
-    const chat = await open("hasty");
+    const slowRoute = (...request) => sleep(200).then(() => route(...request));
+    const chat = await open("hasty", { fetch: slowRoute });
     const sent = chat.sendMessage({ text: "A" });
     await until(() => chat.status === "submitted");
     const stopped = chat.transport.stop("hasty");
@@ -801,5 +802,35 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     answers.push(...chats.map(() => say("a", rest)));
     await Promise.all(chats.map((chat) => chat.sendMessage({ text: "Q" })));
     assert.deepEqual([most, new Set(chats.map(({ texts }) => texts[1]))], [1, new Set(["ab"])]);
+  });
+
+  await t.test("stops agree with reloads through lost responses and a node's kill", async () => {
+    const lossy = async (url, init) => {
+      const response = await fetch(url, init);
+      if (url.endsWith("/batch") && Math.random() < 0.1) throw new TypeError("lost");
+      return response;
+    };
+    const client = new Freshet({ url: cluster.urls, token: cluster.token(), fetch: lossy });
+    const stopOne = async (number) => {
+      const id = `lossy-${number}`;
+      let stored;
+      const lossyRoute = async (_, { body }) => {
+        const { messages, turns } = JSON.parse(body);
+        const stream = `chats/${id}`;
+        if (turns) return new Response(await stopAnswer({ client, stream, turns }));
+        const answer = say(...range(1e4).map((word) => () => sleep(100, `${word} `)));
+        const producer = client.producer({ create: true });
+        const begun = await storeAnswer({ producer, stream, message: messages[0], answer });
+        stored = begun.stored;
+        return begun.response;
+      };
+      const chat = await open(id, { client, fetch: lossyRoute });
+      const sent = chat.sendMessage({ text: "Q" });
+      await until(() => chat.texts[1]?.length > 2 * number);
+      if (number === 5) cluster.kill(cluster.urls[0]);
+      await Promise.all([chat.transport.stop(id), sent, stored]);
+      assert.deepEqual([chat.error, chat.texts], [undefined, (await open(id)).texts]);
+    };
+    await Promise.all(range(12).map(stopOne));
   });
 });
