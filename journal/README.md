@@ -15,6 +15,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Holes in the starting design](holes-in-the-design.md): each upload attempt has its own key, each commit states a floor for garbage collection, and other safeguards that the design lacked.
 - [Failover time](failover-time.md): a failover overlaps its round trips to the store, and sends each fence twice.
 - [No LIST in a failover](marks-off-the-failover.md): progress markers are listed only when the database may have been restored.
+- [Serving before the checkpoint](serving-before-the-checkpoint.md): a recovery commits only a WAL's end, and new owners serve from runs in memory.
 - [Recovering a long log](recovery-memory.md): recoveries share one memory budget, and replay a range of batches at a time.
 - [Liveness](liveness.md): silence only starts a probe, on a thread that serves no client, so a busy node is not sealed.
 - [Many nodes at once](many-nodes-at-once.md): each node takes only its share of the recoveries. A restart of all 80 still takes 20 s.
@@ -63,7 +64,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Bug 253](bug-253-a-proxys-404.md): a proxy's plain 404 passed for an absent object, and made every node exit. So did its notice with an `ETag`.
 - [Bug 251](bug-251-console-understated-the-cost.md): the console's cost counted only the WALs' PUTs.
 - [Bug 241](bug-241-purge-on-a-bucket-with-versions.md): a purge was confirmed although the bucket kept old versions.
-- [Proving uploads by listings](proving-uploads.md): how checkpoints and compactions know their bucket (bug 26), and why a failover's checkpoint does not yet.
+- [Proving uploads by listings](proving-uploads.md): how checkpoints and compactions know their bucket (bug 26).
 - [Bug 254](bug-254-partial-answers.md): one failed key made a node repeat a whole bulk delete, and other answers that providers document.
 - [Conditional replacement](conditional-replacement.md): tags and `If-Match` on every store, how a directory swaps without a lock, and what nodes test.
 
@@ -174,8 +175,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 67](bug-67-quarantine-and-false-damage.md): a hung recovery is taken over after 5 s, and a sealed node reports no damage. A chance quarantine still lasts 30 s (open).
 - [Bug 80](bug-80-copied-progress-reports.md): `adopt-copy` deletes the progress reports, which can be newer than a copy's WALs.
 - [Bug 93](bug-93-tools-over-a-reported-gap.md): a gap is reported in the bucket too, so that backups and rebuilds stop at it.
-- [Bug 81](bug-81-failover-in-a-flood.md): a failover is slow while appends fill the store's bandwidth (open).
-- [Bug 189](bug-189-recovery-on-a-narrow-store.md): a recovery reads a long WAL many times from a narrow store (open).
+- [Bug 81](bug-81-failover-in-a-flood.md): a failover was slow while appends filled the store's bandwidth.
+- [Bug 189](bug-189-recovery-on-a-narrow-store.md): a recovery read a long WAL many times from a narrow store.
 - [Bugs 154 and 159](bug-154-commands-on-a-swapped-bucket.md): a rebuild, a backup and a prune believed a swapped bucket, and now confirm their requests by a landmark.
 - [Bug 151](bug-151-compaction-missed-its-own-deletion.md): a compaction took the uploads that it had deleted itself for missing.
 - [Bug 152](bug-152-confirmations-swamped-a-store.md): while receipts and read-backs queue, batches are cut further apart, and hedges wait.

@@ -6,7 +6,7 @@ Found by the promise check, with `scripts/promise-check --only floods`. It is at
 
 **The cause.** Checkpoints yield to the WAL, so a flooded writer dies with a long WAL. Its recovery must upload all of that again, and yields to its own node's WAL too.
 
-**Open.** The test is `a_failover_takes_under_ten_seconds_though_appends_fill_the_stores_bandwidth`. At first it gave the store a quarter of its usual bandwidth, which
+**The test** is `a_failover_takes_under_ten_seconds_though_appends_fill_the_stores_bandwidth`. At first it gave the store a quarter of its usual bandwidth, which
 did not fill it, and failovers took 1 to 5 s. It now gives a tenth. A tester judged that to be as strict: the fault is harsher, with the same seeds, limit and symptom.
 
 **What failed.** Each attempt ran the test's first 8 seeds, with the kill after 25 s of flood. The times are until every shard was open again.
@@ -22,3 +22,6 @@ did not fill it, and failovers took 1 to 5 s. It now gives a tenth. A tester jud
 
 So the two goals conflict as long as a recovery reads and uploads a WAL before its shards are served. What a writer accepts beyond the store's capacity for checkpoints
 is exactly what its failover must wait for.
+
+**The fix** was therefore to [serve before the checkpoint](serving-before-the-checkpoint.md). A failover now uploads only fences, a marker and a copy of the batches that were in flight, unless the new owner lacks the memory for its runs.
+The test looks at the map, so it shows that the shards have new owners in time. Those must still download the WAL before they serve.

@@ -23,10 +23,9 @@ With over a thousand old ones for each new one in a commit, each takes a LIST an
 
 **What is open.**
 
-- A failover must wait for no listing, so its checkpoint is only read back, unless the node's last proof has failed. `no_recovery_is_committed_while_the_address_leads_to_two_buckets_at_once` is expected to fail.
-  The fix is to serve a shard before its recovery's checkpoint is committed. Rebuilds and the runs that skip lost numbers are likewise only read back, and so is a handoff's checkpoint if its listing takes over 0.5 s.
+- A rebuild's checkpoints are only read back, and so is a handoff's if its listing takes over 0.5 s. A failover's is proved, since [its shards are served meanwhile](serving-before-the-checkpoint.md).
 - A store may cut a page short. The client then joins two answers, which could be from two buckets.
 
-**The tests** are `no_checkpoint_is_committed_while_the_address_leads_to_two_buckets_at_once`, its twin for a compaction, `a_slow_listing_holds_up_no_append_but_the_commit_of_a_stray_checkpoint`, and `crates/storage/tests/upload_proof.rs`.
+**The tests** are `no_checkpoint_is_committed_while_the_address_leads_to_two_buckets_at_once`, its twins for a compaction and a recovery, `a_slow_listing_holds_up_no_append_but_the_commit_of_a_stray_checkpoint`, and `crates/storage/tests/upload_proof.rs`.
 
 **What failed.** On SeaweedFS a node's first checkpoint was never committed: a listing that starts after `claims` skips that whole folder. It now starts earlier. `clients_see_no_error_when_a_node_joins` showed it.

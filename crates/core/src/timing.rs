@@ -59,6 +59,15 @@ pub const fn silent_after(nodes: usize) -> Duration {
     heartbeat_interval(nodes).saturating_mul(3).saturating_add(LOST_HEARTBEAT_ALLOWANCE)
 }
 
+/// Replaces [`silent_after`] for a node that several peers cannot reach either, so that no lost heartbeat explains its
+/// silence. It is over twice the stalls of half a second that shared hosts have.
+pub const fn silent_to_all_after(nodes: usize) -> Duration {
+    late_after(nodes).saturating_add(STALL_ALLOWANCE)
+}
+
+/// What is added to the age at which a node is first probed. Its probes have failed three times by then.
+const STALL_ALLOWANCE: Duration = Duration::from_millis(700);
+
 /// The lower bound of [`recently_alive_within`], so that one slow heartbeat hides no partition.
 pub const MIN_RECENTLY_ALIVE_WITHIN: Duration = Duration::from_millis(500);
 
@@ -143,6 +152,7 @@ pub const MAX_TTL_SLACK: Duration = Duration::from_secs(600);
 const _: () = assert!(sole_refuser_dead_after(1).as_millis() > heartbeat_interval(1).as_millis());
 const _: () = assert!(sole_refuser_dead_after(1).as_millis() < dead_after(1).as_millis());
 const _: () = assert!(dead_after(1).as_millis() < late_after(1).as_millis());
+const _: () = assert!(silent_to_all_after(1).as_millis() < silent_after(1).as_millis());
 const _: () = assert!(late_after(1000).as_millis() < silent_after(1000).as_millis());
 // `NodeReport::may_be_stalled` subtracts twice the first from the second.
 const _: () = assert!(2 * STORE_STALL_TIMEOUT.as_millis() < WAL_STUCK_TIMEOUT.as_millis());

@@ -11,8 +11,8 @@ use freshet_storage::{Store, keys};
 use crate::config::NodeConfig;
 use crate::context::NodeContext;
 use crate::fatal::{Fatal, Mismatch};
+use crate::known_log::known_to_database;
 use crate::metadata::{Claimant, IfEmpty, retry_until_answered};
-use crate::wal_replay::known_to_database;
 
 /// What an operator says of a database and a bucket.
 #[derive(Clone, Copy, PartialEq)]

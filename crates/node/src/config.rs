@@ -255,7 +255,12 @@ impl NodeConfig {
 
     /// The memory for reading other nodes' WALs. Its floor keeps a failover quick on a tiny node.
     pub(crate) fn recovery_bytes(&self) -> usize {
-        self.share(memory::RECOVERY).clamp(1 << 20, 1 << 30)
+        (self.share(memory::RECOVERY) * 2 / 3).clamp(1 << 20, 1 << 30)
+    }
+
+    /// The memory for the runs that are made of those WALs, until they are uploaded.
+    pub(crate) fn held_run_bytes(&self) -> usize {
+        self.share(memory::RECOVERY) / 3
     }
 
     /// About the most bytes of a sealed node's WAL that a recovery puts into one checkpoint. It

@@ -6,12 +6,12 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use freshet_admission::Admission;
-use freshet_core::cluster::{ClusterMap, Command};
+use freshet_core::cluster::{ClusterMap, Command, WalGap};
 use freshet_core::{NameHash, NodeEpoch, StreamName};
 use freshet_host::{Host, Task, ThreadPool};
 use freshet_meta::{Database, Pairing};
 use freshet_storage::lsm::RunReader;
-use freshet_storage::wal::{LogStores, RecoveryBudget, StoreOpener};
+use freshet_storage::wal::{GapReport, LogStores, RecoveryBudget, StoreOpener};
 use freshet_storage::{RetryingStore, Store, keys};
 use parking_lot::Mutex;
 
@@ -56,6 +56,15 @@ pub(crate) struct NodeContext {
 }
 
 impl NodeContext {
+    /// Tells backups and rebuilds of a gap in the WAL of `node`, unless another database's nodes have deleted it.
+    pub async fn report_gap(&self, node: NodeEpoch, gap: &WalGap) {
+        self.claims.check_not_deposed().await;
+        let reason = gap.reason.clone();
+        GapReport { stated_end: gap.stated_end, gone_on: Vec::new(), reason }
+            .save(&self.bucket, node)
+            .await;
+    }
+
     /// Waits for the database, and reads the cluster's identity from it. Starts no task.
     pub async fn open(
         host: Host,

@@ -15,6 +15,7 @@ mod context;
 mod control;
 mod fatal;
 mod fork_ref_checks;
+mod known_log;
 mod listener;
 mod memory;
 mod metadata;
@@ -40,7 +41,6 @@ mod third_bucket;
 mod timing;
 mod verify;
 mod wait;
-mod wal_replay;
 
 pub use admission::Requester;
 pub use adopt::{Adoption, adopt};

@@ -59,7 +59,7 @@ shares! {
     READS = 3,
     /// Compactions' input windows and output tables.
     COMPACTION = 4,
-    /// Other nodes' WALs, as read by recoveries and by the relay for its in-doubt writes.
+    /// Other nodes' WALs, as read by recoveries, new owners and the relay, and the runs that are made of them.
     RECOVERY = 8,
     /// The cache of verified tokens. It has room for a typical token for every connection.
     TOKEN_CACHE = 1,

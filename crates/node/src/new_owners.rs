@@ -17,14 +17,11 @@ pub(crate) fn choose(
     let map = &context.map();
     let mut fit = failure_detector::fit_nodes(map, heartbeats);
     fit.remove(&node);
-    // If the replay of the WAL is deferred, the new owners must read it. So avoid the nodes that
-    // have already hung while reading it.
-    if map.jobs().must_defer(node) {
-        let hung = map.jobs().overdue().filter(|&(job, ..)| job == Job::Recovery(node));
-        let others = &fit - &hung.map(|(_, hung, _)| hung).collect();
-        if !others.is_empty() {
-            fit = others;
-        }
+    // The new owners must read the WAL. So avoid the nodes that have already hung while reading it.
+    let hung = map.jobs().overdue().filter(|&(job, ..)| job == Job::Recovery(node));
+    let others = &fit - &hung.map(|(_, hung, _)| hung).collect();
+    if !others.is_empty() {
+        fit = others;
     }
     let may_choose = map.is_live(node) || !failover::is_mass_failure(map);
     let shards = map.shards_of(node).filter(|shard| may_choose || shard.is_moving_to_one_of(&fit));

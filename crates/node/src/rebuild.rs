@@ -10,9 +10,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, Ownership, Shard, TimeSetting, WalGap};
+use freshet_core::cluster::{ClusterMap, Ownership, Shard, TimeSetting, WalGap, deferred_logs};
 use freshet_core::codec::{DecodeError, Versioned};
-use freshet_core::{ClusterLife, Generation, HashRange, LogPosition, NodeEpoch, Timestamp};
+use freshet_core::{
+    ClusterLife, Generation, HashRange, HashSeed, LogPosition, NodeEpoch, Timestamp,
+};
 use freshet_host::{Host, Instant, ThreadPool};
 use freshet_meta::{BucketClaim, Database, Incarnation, Pairing, Rebuilt, TableRow, Wanted};
 use freshet_storage::keys;
@@ -21,10 +23,10 @@ use freshet_storage::lsm::{LostWalEnd, RunReader};
 use freshet_storage::markers::{Adoptions, MarkerBody, ProgressMarker, Root, Roots, UnnamedRuns};
 use freshet_storage::time_setting;
 use freshet_storage::wal::{
-    BatchRange, GapReport, LogStores, ReadPurpose, RecoveryBudget, StoreOpener, WalReader,
-    add_stored_witnesses, fence_all_keys,
+    BatchRange, DeferredReader, GapReport, LogStores, ReadPurpose, RecoveryBudget, StoreOpener,
+    WalReader, WantedEntries, add_stored_witnesses, fence_all_keys,
 };
-use freshet_storage::{ObjectIdAllocator, ReadError, RetryingStore, Store, claim};
+use freshet_storage::{ObjectIdAllocator, ObjectIdLease, ReadError, RetryingStore, Store, claim};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::config::NodeConfig;
@@ -325,7 +327,10 @@ fn life_under_name(
     let Some(other_name) = latest.bucket_name.clone().filter(|recorded| recorded != name) else {
         return Ok(latest.life);
     };
-    let needs_log_buckets = roots.all().iter().any(|root| !root.body.log_buckets.is_empty());
+    let needs_log_buckets = roots.all().iter().any(|root| {
+        let deferred = root.deferred().iter().map(|log| &log.wal.log_buckets);
+        deferred.chain([&root.body.log_buckets]).any(|buckets| !buckets.is_empty())
+    });
     if needs_log_buckets && !consent.accept_loss {
         return Err(RebuildError::OtherName(other_name));
     }
@@ -348,54 +353,113 @@ struct Replayer {
 impl Replayer {
     /// Fences and replays the WAL of one node, given its `roots`. Returns their whole manifests.
     async fn recover(self: Arc<Self>, roots: Vec<Root>) -> Result<Vec<TableRow>, RebuildError> {
-        let Self { bucket, log_stores, runs, budget, config, consent } = &*self;
+        let Self { bucket, log_stores, runs, budget, config, .. } = &*self;
         let node = roots[0].node;
         let MarkerBody { seed, trim, .. } = *roots[0].body;
-        let buckets = log_stores.buckets(&roots[0].body.log_buckets);
         let rows = |root: &Root| {
             Vec::from_iter(root.shard().tables.iter().map(|it| it.row(root.range.start)))
         };
-        let mut tables = Vec::from_iter(roots.iter().flat_map(rows));
+        let mut rebuilt = RebuiltShards {
+            replayer: &self,
+            seed,
+            lease: ObjectIdAllocator::on_behalf_of(node, bucket.host().random()).lease(),
+            tables: roots.iter().flat_map(rows).collect(),
+            cut_short: Vec::new(),
+        };
+        let shards = Vec::from_iter(roots.iter().map(Root::free_shard));
+        for (log, awaiting) in deferred_logs(&shards) {
+            let wanted = WantedEntries::of(seed, &awaiting);
+            let mut reader = DeferredReader::open(bucket, log_stores, budget, &log, wanted).await;
+            while let Some(range) = reader.next_range(config.largest_checkpoint_bytes()).await? {
+                rebuilt.add_checkpoint(&awaiting, range).await;
+            }
+            if let Some(gap) = reader.gap() {
+                rebuilt.cut_short_at(gap, log.wal.node, &awaiting).await?;
+            }
+        }
 
-        let shards = Vec::from_iter(roots.iter().map(free_shard));
-        let lease = ObjectIdAllocator::on_behalf_of(node, bucket.host().random()).lease();
+        let buckets = log_stores.buckets(&roots[0].body.log_buckets);
         let (mut known, _) = add_stored_witnesses(bucket, &buckets, roots[0].wal()).await;
         // The root may be an older marker than its node's last, with all that follows it trimmed.
         known.stated = known.stated.max(runs.wal_end(node));
         let log = known.log;
         let mut reader = WalReader::open(&buckets, budget, known, ReadPurpose::Seal).await;
         while let Some(range) = reader.next_range(config.largest_checkpoint_bytes()).await? {
-            let BatchRange { mut batches, end } = range;
-            // The other entries are of shards that have moved on, and are in their new roots.
-            for batch in &mut batches {
-                batch.retain(|entry| {
-                    let hash = seed.hash(&entry.name);
-                    shards.iter().any(|shard| shard.range.contains(hash))
-                });
-            }
-            let checkpoint = Checkpoint {
-                seed,
-                sizes: config.sizes(),
-                stream_object_bytes: config.stream_object_bytes,
-                shards: &shards,
-                end,
-            };
-            let written = checkpoint.write(bucket, &lease, batches).await;
-            let written = written.expect("a node marks a shard before it logs entries for it");
-            tables.extend(written.iter().map(|it| it.table.row(it.table.hashes.start)));
+            rebuilt.add_checkpoint(&shards, range).await;
         }
-        if let Err(WalGap { from: end, reason: gap, .. }) = reader.outcome() {
-            if !consent.accept_loss {
-                return Err(RebuildError::Gap(gap));
-            }
-            tracing::warn!(%node, gap, "going on without the rest of this log");
+        if let Err(gap) = reader.outcome() {
+            rebuilt.cut_short_at(gap, node, &shards).await?;
             fence_all_keys(&buckets, log, trim).await;
-            let run_reader = &RunReader::new(bucket.clone(), config.cache_sizes());
-            let lost =
-                LostWalEnd { run_reader, lease: &lease, seed, sizes: config.sizes(), from: end };
-            tables.extend(lost.write_runs(&shards, &tables).await?);
         }
-        Ok(tables)
+        Ok(rebuilt.tables)
+    }
+}
+
+/// The shards of one root's node, while WALs are replayed into them.
+struct RebuiltShards<'a> {
+    replayer: &'a Replayer,
+    seed: HashSeed,
+    lease: Arc<ObjectIdLease>,
+    tables: Vec<TableRow>,
+    /// The shards that have met a gap. Their later entries build on what is lost, and are left out.
+    cut_short: Vec<HashRange>,
+}
+
+impl RebuiltShards<'_> {
+    fn still_whole(&self, shards: &[Shard]) -> Vec<Shard> {
+        shards.iter().filter(|shard| !self.cut_short.contains(&shard.range)).cloned().collect()
+    }
+
+    async fn add_checkpoint(
+        &mut self,
+        shards: &[Shard],
+        BatchRange { mut batches, end }: BatchRange,
+    ) {
+        let (Replayer { bucket, config, .. }, seed) = (self.replayer, self.seed);
+        let shards = self.still_whole(shards);
+        // The other entries are of shards that have moved on, and are in their new roots.
+        for batch in &mut batches {
+            batch.retain(|entry| {
+                let hash = seed.hash(&entry.name);
+                shards.iter().any(|shard| shard.range.contains(hash))
+            });
+        }
+        let checkpoint = Checkpoint {
+            seed,
+            sizes: config.sizes(),
+            stream_object_bytes: config.stream_object_bytes,
+            shards: &shards,
+            end,
+        };
+        let written = checkpoint.write(bucket, &self.lease, batches).await;
+        let written = written.expect("the other shards' entries have been dropped");
+        self.tables.extend(written.iter().map(|it| it.table.row(it.table.hashes.start)));
+    }
+
+    /// Ends the `shards` at a gap in the WAL of `node`, if the operator has allowed that.
+    async fn cut_short_at(
+        &mut self,
+        gap: WalGap,
+        node: NodeEpoch,
+        shards: &[Shard],
+    ) -> Result<(), RebuildError> {
+        let Replayer { bucket, config, consent, .. } = self.replayer;
+        if !consent.accept_loss {
+            return Err(RebuildError::Gap(gap.reason));
+        }
+        tracing::warn!(%node, gap = gap.reason, "going on without the rest of this log");
+        let shards = self.still_whole(shards);
+        let lost = LostWalEnd {
+            run_reader: &RunReader::new(bucket.clone(), config.cache_sizes()),
+            lease: &self.lease,
+            seed: self.seed,
+            sizes: config.sizes(),
+            from: gap.from,
+        };
+        let skips = lost.write_runs(&shards, &self.tables).await?;
+        self.tables.extend(skips);
+        self.cut_short.extend(shards.iter().map(|shard| shard.range));
+        Ok(())
     }
 }
 

@@ -152,13 +152,14 @@ impl Inventory {
     }
 
     /// The keys of the objects that may hold records which no manifest accounts for: the WAL slots but
-    /// for fences and blanks, and the run objects that nothing refers to, even if a commit still may.
+    /// for fences and blanks, their copies, and the run objects that nothing refers to, even if a commit still may.
     pub fn unaccounted_keys(&self, snapshot: &MetadataSnapshot) -> impl Iterator<Item = &String> {
         let referenced: BTreeSet<_> = snapshot.tables.iter().map(|row| row.key.object).collect();
         let is_unreferenced = move |listed: &&ListedObject| {
             keys::parse_run_object(&listed.key).is_some_and(|it| !referenced.contains(&it))
         };
         self.filled_slots()
+            .chain(self.reports.iter().filter(|listed| keys::is_end_copy(&listed.key)))
             .chain(self.runs.iter().filter(is_unreferenced))
             .map(|listed| &listed.key)
     }

@@ -4,6 +4,7 @@
 //! claims/{generation}                                 whose bucket this is
 //! log/{node epoch}-{window}/r{ring}-{index}           write-ahead objects, blanks and fences
 //! progress/{node epoch}-{turn}                        progress reports
+//! progress/{node epoch}-end-{first batch}-{end}       the copy of a sealed WAL's last batches
 //! seals/{node epoch}                                  notices of seals
 //! runs/{object}                                       checkpoints and parts of runs
 //! streams/{name hash}-{stream}-{object}               stream objects
@@ -28,6 +29,8 @@
 //! backup-pruning                                      the last prune that has begun
 //! backup-source                                       the cluster that the backups are of
 //! ```
+
+use std::ops::Range;
 
 use freshet_core::cluster::RingKey;
 use freshet_core::{
@@ -178,6 +181,15 @@ pub(crate) fn gap_report(node: NodeEpoch) -> String {
 
 pub(crate) fn parse_gap_report(key: &str) -> Option<NodeEpoch> {
     parse_progress_report(key).filter(|&node| key == gap_report(node))
+}
+
+/// The copy of these last batches of the node's WAL. It too is swept with the progress reports.
+pub(crate) fn end_copy(node: NodeEpoch, batches: &Range<BatchNo>) -> String {
+    format!("{PROGRESS}{node}-end-{}-{}", batches.start.0, batches.end.0)
+}
+
+pub(crate) fn is_end_copy(key: &str) -> bool {
+    key.starts_with(PROGRESS) && key.contains("-end-")
 }
 
 pub(crate) fn parse_progress_report(key: &str) -> Option<NodeEpoch> {

@@ -11,6 +11,7 @@ pub mod claim;
 mod compression;
 pub mod frame;
 pub mod gc;
+mod held_checkpoint;
 pub mod keys;
 pub mod lsm;
 pub mod markers;
@@ -22,6 +23,7 @@ pub mod upload_proof;
 pub mod verify;
 pub mod wal;
 
+pub use held_checkpoint::HeldCheckpoint;
 pub use object_ids::{ObjectIdAllocator, ObjectIdLease};
 pub use store::backend::ObjectStoreBackend;
 pub use store::contract;

@@ -14,6 +14,7 @@ mod design;
 mod promises;
 mod reader;
 mod store;
+pub mod takeover;
 mod world;
 mod writer;
 

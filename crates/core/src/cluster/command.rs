@@ -49,9 +49,8 @@ pub enum Command {
     Pin { shard: NameHash, node: Option<NodeEpoch> },
     /// Records an event for each of these jobs, so that jobs that crash nodes can be quarantined.
     Jobs(JobEvent, Vec<Job>),
-    /// The owner has replayed and committed the shard's entries from its deferred WAL. With a `gap`,
-    /// it has committed nothing, and gives the shard up.
-    Replayed { node: NodeEpoch, shard: NameHash, gap: Option<WalGap> },
+    /// What earlier releases wrote for [`Replayed`](Self::Replayed). Their replays skipped lost numbers too.
+    FormerReplayed { node: NodeEpoch, shard: NameHash, gap: Option<WalGap> },
     /// The owner's compaction has met this damage, or no longer meets any.
     ReportDamage { node: NodeEpoch, shard: NameHash, damage: Option<String> },
     /// An operator gives up whatever cannot be read in the shard's runs and stream objects.
@@ -95,8 +94,10 @@ pub enum Command {
     /// Raises the cluster's version, provided that every live member supports the new one.
     RaiseVersion(ClusterVersion),
     /// Says where the WAL of `node` is. Its writer commits this before it cuts its first slot, and before
-    /// any trim point once its rings have changed. A recovery adds the rings that only the WAL names.
+    /// any trim point once its rings have changed.
     NameRings { node: NodeEpoch, rings: Rings },
+    /// The owner has committed the runs that it has made of these shards' deferred WALs.
+    Replayed { node: NodeEpoch, shards: Vec<NameHash>, outcome: ReplayOutcome },
 }
 
 impl Versioned for Command {
@@ -122,11 +123,35 @@ impl Versioned for Command {
 pub enum RecoveryOutcome {
     /// The node had no shards, so its WAL was not read.
     Unread,
-    /// The batches before this one have taken effect, and no others ever will.
+    /// An earlier release has committed a checkpoint of the batches before this one.
     Ends(BatchNo),
-    /// The WAL is fenced, but not checkpointed: each shard's next owner replays the batches from
-    /// `trim` up to `end` for that shard alone.
+    /// An earlier release has left the batches from `trim` up to `end` to the shards' next owners, because nodes
+    /// had died during the recovery.
     Deferred { trim: BatchNo, end: BatchNo },
+    /// The batches before the end have taken effect, and no others ever will. The shards' next owners replay them.
+    Fenced(FencedLog),
+}
+
+/// What a recovery has found of a WAL. [`DeferredLog`](super::DeferredLog) explains the first fields.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FencedLog {
+    pub trim: BatchNo,
+    pub copied: BatchNo,
+    pub end: BatchNo,
+    /// With those that only the WAL itself names.
+    pub rings: Rings,
+    /// Whether the end is a gap whose loss has been accepted, so that the shards must skip numbers.
+    pub is_cut_short: bool,
+}
+
+/// How far the replay of a shard's deferred WALs has got.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplayOutcome {
+    Whole,
+    /// To a gap whose loss has been accepted. All that follows it is given up, and the shard must skip numbers.
+    CutShort,
+    /// To the WAL of this node, which has a gap. That WAL stays deferred, and the owner gives the shard up.
+    Stopped(NodeEpoch, WalGap),
 }
 
 #[cfg(test)]

@@ -15,6 +15,9 @@ use super::{ClusterMap, Heartbeat, Heartbeats, NodeReport};
 use crate::NodeEpoch;
 use crate::timing::{self, STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT, WIDESPREAD_TROUBLE_TIMEOUT};
 
+/// How many peers must fail to reach a silent node for it to be sealed early. One may be cut off itself.
+const WITNESSES_OF_SILENCE: usize = 2;
+
 /// The interval between a node's heartbeats in this cluster.
 pub fn heartbeat_interval(map: &ClusterMap) -> Duration {
     timing::heartbeat_interval(map.members.len())
@@ -166,9 +169,22 @@ impl<'a> ClusterHealth<'a> {
         {
             Some(SealCause::Dead)
         } else {
-            (silence > self.silent_after() && !maybe_alive.contains(&node))
-                .then_some(SealCause::Silent)
+            let is_silent = silence > self.silent_after() || self.is_silent_to_all(node, silence);
+            (is_silent && !maybe_alive.contains(&node)).then_some(SealCause::Silent)
         }
+    }
+
+    /// Whether the node has been silent for long enough, given that several peers have probed it in vain.
+    fn is_silent_to_all(&self, node: NodeEpoch, silence: Duration) -> bool {
+        let nodes = self.map.members.len();
+        let is_witness = |&(&peer, heartbeat): &(&NodeEpoch, &Heartbeat)| {
+            self.map.is_live(peer)
+                && heartbeat.age < timing::recently_alive_within(nodes)
+                && heartbeat.report.doubted.contains(&node)
+        };
+        silence > timing::silent_to_all_after(nodes)
+            && !self.is_widespread
+            && self.heartbeats.iter().filter(is_witness).count() >= WITNESSES_OF_SILENCE
     }
 
     /// The reason to consider a node that may be alive cut off from the database, the store or its

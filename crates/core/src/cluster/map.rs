@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::command::{Command, RecoveryOutcome};
+use super::command::{Command, FencedLog, RecoveryOutcome, ReplayOutcome};
 use super::fingerprint::{Fingerprint, Fingerprints};
 use super::member::{self, FinishedLog, LogBucket, Member, Members, UnversionedMember};
 use super::purge::{PurgeRequest, Purges};
-use super::quarantine::{Job, JobEvent, JobStatus, JobTable, WalGap};
+use super::quarantine::{Job, JobEvent, JobStatus, JobTable};
 use super::ref_repair::RefRepair;
 use super::rings::Rings;
 use super::shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, Shard};
@@ -67,7 +67,8 @@ impl Versioned for ClusterMap {
             codec::take(&mut bytes)?;
         let members = members.into_iter().map(|(node, member)| (node, Arc::new(member.into())));
         let mut map = Self { position, members: Members::from_iter(members), ..Self::default() };
-        (map.shards, map.fingerprints, map.finished, map.jobs) = codec::take(&mut bytes)?;
+        map.shards = ShardTable::take_earlier(&mut bytes)?;
+        (map.fingerprints, map.finished, map.jobs) = codec::take(&mut bytes)?;
         (map.audits, map.keeps_tombstones_until, map.purges) = codec::take(&mut bytes)?;
         if version == 8 {
             codec::decode::<()>(bytes)?;
@@ -272,7 +273,7 @@ impl ClusterMap {
 
     /// The finished nodes whose WALs the garbage collector must not delete yet.
     pub fn kept_logs(&self) -> BTreeSet<NodeEpoch> {
-        let deferred = self.shards.iter().filter_map(|shard| Some(shard.deferred.as_ref()?.node));
+        let deferred = self.shards.iter().flat_map(|shard| &shard.deferred).map(|log| log.wal.node);
         self.audits.writers().chain(deferred).collect()
     }
 
@@ -286,7 +287,7 @@ impl ClusterMap {
             Some(StopReason { node, reason, is_retried: false })
         };
         (shard.owner().and_then(|owner| gap(Job::Recovery(owner), owner)))
-            .or_else(|| gap(Job::Adoption(shard.id()), shard.deferred.as_ref()?.node))
+            .or_else(|| gap(Job::Adoption(shard.id()), shard.deferred.first()?.wal.node))
             .or_else(failed_audit)
     }
 
@@ -405,7 +406,14 @@ impl ClusterMap {
                     self.jobs.record(&event, job, &self.members, &mut self.shards);
                 }
             }
-            Command::Replayed { node, shard, gap } => self.replayed(node, shard, gap),
+            Command::FormerReplayed { node, shard, gap } => {
+                let writer = self.shard_of(shard).deferred.first().map(|log| log.wal.node);
+                let stopped = gap.map(|gap| ReplayOutcome::Stopped(writer.unwrap_or(node), gap));
+                self.replayed(node, shard, &stopped.unwrap_or(ReplayOutcome::Whole));
+            }
+            Command::Replayed { node, shards, outcome } => {
+                shards.into_iter().for_each(|shard| self.replayed(node, shard, &outcome));
+            }
             Command::ReportDamage { node, shard, damage } => {
                 if let Some(shard) = self.shards.owned_mut(node, shard, &self.members)
                     && shard.loss_accepted_in().is_none()
@@ -496,8 +504,6 @@ impl ClusterMap {
     fn name_rings(&mut self, node: NodeEpoch, rings: Rings) {
         if self.is_live(node) {
             self.rings.insert(node, rings);
-        } else if self.members.contains_key(&node) {
-            self.rings.entry(node).or_default().merge(&rings);
         }
     }
 
@@ -529,17 +535,24 @@ impl ClusterMap {
         let Some(member) = self.members.remove(&node) else { return };
         let Member { window, ref log_buckets, .. } = *member;
         self.retire_log_buckets(log_buckets.iter().map(|bucket| &bucket.url));
-        if let RecoveryOutcome::Ends(end) | RecoveryOutcome::Deferred { end, .. } = outcome {
-            let log = FinishedLog { node, window, log_buckets: log_buckets.clone(), end };
-            if matches!(outcome, RecoveryOutcome::Ends(_)) {
-                self.finished.truncate(REMEMBERED_LOGS - 1);
-                self.finished.push_front(log.clone());
+        let ending_at = |end| FinishedLog { node, window, log_buckets: log_buckets.clone(), end };
+        match outcome {
+            RecoveryOutcome::Unread => {}
+            RecoveryOutcome::Ends(end) => self.note_end(ending_at(end)),
+            RecoveryOutcome::Deferred { trim, end } => {
+                self.schedule_audit(ending_at(end));
+                // That release served no shard that still awaited a WAL, so such a shard is not in this one.
+                for shard in self.shards.iter_mut().filter(|it| it.owner() == Some(node)) {
+                    if shard.deferred.is_empty() {
+                        shard.deferred.push(DeferredLog::after_crashes(
+                            ending_at(end),
+                            trim,
+                            shard.epoch,
+                        ));
+                    }
+                }
             }
-            // If an operator has accepted a loss, an audit would only report that loss again.
-            if self.jobs().accepted_end(Job::Recovery(node)).is_none() {
-                let ranges = self.shards_of(node).map(|shard| shard.range).collect();
-                self.audits.schedule(log, ranges);
-            }
+            RecoveryOutcome::Fenced(fenced) => self.defer(ending_at(fenced.end), fenced),
         }
         self.jobs.remove(Job::Recovery(node));
         for id in Vec::from_iter(self.shards_of(node).map(Shard::id)) {
@@ -548,14 +561,45 @@ impl ClusterMap {
             shard.ownership = ownership;
             shard.plan = None;
             shard.inherited = true;
-            // A shard that still awaits an earlier WAL was never served, so is not in this one.
-            if let (&RecoveryOutcome::Deferred { trim, end }, None) = (&outcome, &shard.deferred) {
-                let log_buckets = log_buckets.clone();
-                let log = DeferredLog { node, window, log_buckets, trim, end, epoch: shard.epoch };
-                shard.deferred = Some(log.into());
-            }
         }
         self.shards.assign(new_owners, &self.members, self.position);
+    }
+
+    /// Leaves a fenced WAL to the next owners of its writer's shards.
+    fn defer(&mut self, wal: FinishedLog, fenced: FencedLog) {
+        let FencedLog { trim, copied, end, rings, is_cut_short } = fenced;
+        for shard in self.shards.iter_mut().filter(|shard| shard.owner() == Some(wal.node)) {
+            if trim < end {
+                let (wal, rings, epoch) = (wal.clone(), rings.clone(), shard.epoch);
+                shard.deferred.push(DeferredLog {
+                    wal,
+                    rings,
+                    trim,
+                    copied,
+                    epoch,
+                    has_crashed_nodes: false,
+                });
+            }
+            self.unskipped.extend(is_cut_short.then_some(shard.range));
+        }
+        if !rings.is_earlier() {
+            self.rings.insert(wal.node, rings);
+        }
+        self.note_end(wal);
+    }
+
+    fn note_end(&mut self, wal: FinishedLog) {
+        self.finished.truncate(REMEMBERED_LOGS - 1);
+        self.finished.push_front(wal.clone());
+        self.schedule_audit(wal);
+    }
+
+    fn schedule_audit(&mut self, wal: FinishedLog) {
+        // If an operator has accepted a loss, an audit would only report that loss again.
+        if self.jobs().accepted_end(Job::Recovery(wal.node)).is_none() {
+            let ranges = self.shards_of(wal.node).map(|shard| shard.range).collect();
+            self.audits.schedule(wal, ranges);
+        }
     }
 
     fn release(&mut self, node: NodeEpoch, ids: &[NameHash], new_owners: &[NewOwner]) {
@@ -569,22 +613,36 @@ impl ClusterMap {
         self.shards.assign(new_owners, &self.members, self.position);
     }
 
-    fn replayed(&mut self, node: NodeEpoch, id: NameHash, gap: Option<WalGap>) {
+    fn replayed(&mut self, node: NodeEpoch, id: NameHash, outcome: &ReplayOutcome) {
         let Some(shard) = self.shards.owned_mut(node, id, &self.members) else { return };
         let job = Job::Adoption(id);
-        if let Some(gap) = gap {
-            shard.ownership = Ownership::Suspended;
-            shard.plan = None;
-            self.jobs.record(&JobEvent::Stopped(node, gap), job, &self.members, &mut self.shards);
-        } else {
-            shard.deferred = None;
+        let left = match outcome {
+            ReplayOutcome::Stopped(writer, _) => {
+                shard.deferred.iter().position(|log| log.wal.node == *writer)
+            }
+            ReplayOutcome::Whole | ReplayOutcome::CutShort => None,
+        };
+        // A gap and its acceptance are about the first of the WALs.
+        if left != Some(0) {
+            shard.deferred.drain(..left.unwrap_or(shard.deferred.len()));
             self.jobs.forget_gap(job);
+        }
+        match outcome {
+            ReplayOutcome::Whole => {}
+            ReplayOutcome::CutShort => self.unskipped.push(shard.range),
+            ReplayOutcome::Stopped(_, gap) => {
+                shard.ownership = Ownership::Suspended;
+                shard.plan = None;
+                let stopped = JobEvent::Stopped(node, gap.clone());
+                self.jobs.record(&stopped, job, &self.members, &mut self.shards);
+            }
         }
     }
 
     /// Accepts the gaps that have been reported so far in the WAL of `node`, and no others.
     fn accept_gaps(&mut self, node: NodeEpoch) {
-        let awaits_log = |shard: &&Shard| shard.deferred.as_ref().is_some_and(|it| it.node == node);
+        let awaits_log =
+            |shard: &&Shard| shard.deferred.first().is_some_and(|it| it.wal.node == node);
         let replays = self.shards.iter().filter(awaits_log).map(|it| Job::Adoption(it.id()));
         for job in Vec::from_iter(replays.chain([Job::Recovery(node)])) {
             self.jobs.accept_gap(job, &self.members, &mut self.shards);

@@ -31,7 +31,7 @@ mod version;
 mod wal_audit;
 pub mod writers;
 
-pub use command::{Command, RecoveryOutcome};
+pub use command::{Command, FencedLog, RecoveryOutcome, ReplayOutcome};
 pub use fingerprint::Fingerprint;
 pub use map::{ClusterMap, StopReason};
 pub use member::{FinishedLog, LogBucket, LogBuckets, Member};
@@ -40,7 +40,7 @@ pub use quarantine::{Job, JobEvent, JobStatus, RETRIES_BEFORE_QUARANTINE, WalGap
 pub use ref_repair::RefRepair;
 pub use report::{BilledRequests, FailingRequest, Heartbeat, Heartbeats, NodeReport, ShardLoad};
 pub use rings::{MOST_WAL_BUCKETS, RingKey, Rings};
-pub use shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, PlanChange, Shard};
+pub use shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, PlanChange, Shard, deferred_logs};
 pub use time::{Moment, TimeSetting};
 pub use version::{ClusterVersion, SupportedVersions};
 pub use wal_audit::FailedAudit;

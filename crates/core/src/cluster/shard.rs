@@ -1,10 +1,11 @@
 //! One shard's entry in the cluster map.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::member::LogBuckets;
+use super::member::{FinishedLog, LogBuckets};
+use super::rings::Rings;
 use crate::{BatchNo, HashRange, NameHash, NodeEpoch, StreamEpoch};
 
 /// The streams whose names hash into one range: the unit of ownership, handoff and compaction.
@@ -20,9 +21,35 @@ pub struct Shard {
     pub pin: Option<NodeEpoch>,
     /// Whether the last owner was sealed while it had the shard, whose data may have crashed it.
     pub inherited: bool,
-    /// A WAL that must be replayed into the shard's runs before the shard is served.
-    pub deferred: Option<Box<DeferredLog>>,
+    /// The WALs that follow the shard's runs, oldest first. There are several if an owner has failed before it
+    /// had committed its replay of the earlier ones.
+    pub deferred: Vec<DeferredLog>,
     pub damage: Option<Box<Damage>>,
+}
+
+/// A [`Shard`] as it was stored while only a WAL that had crashed nodes was deferred.
+#[derive(Deserialize)]
+pub(super) struct EarlierShard {
+    range: HashRange,
+    epoch: StreamEpoch,
+    ownership: Ownership,
+    plan: Option<Plan>,
+    pin: Option<NodeEpoch>,
+    inherited: bool,
+    deferred: Option<(NodeEpoch, u16, LogBuckets, BatchNo, BatchNo, StreamEpoch)>,
+    damage: Option<Box<Damage>>,
+}
+
+impl From<EarlierShard> for Shard {
+    fn from(stored: EarlierShard) -> Self {
+        let EarlierShard { range, epoch, ownership, plan, pin, inherited, deferred, damage } =
+            stored;
+        let deferred = deferred.map(|(node, window, log_buckets, trim, end, epoch)| {
+            DeferredLog::after_crashes(FinishedLog { node, window, log_buckets, end }, trim, epoch)
+        });
+        let deferred = Vec::from_iter(deferred);
+        Self { range, epoch, ownership, plan, pin, inherited, deferred, damage }
+    }
 }
 
 /// Whether a shard has an owner.
@@ -63,16 +90,36 @@ pub struct NewOwner {
 /// A fenced WAL whose entries for a shard are not in the shard's runs yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeferredLog {
-    /// The WAL's writer.
-    pub node: NodeEpoch,
-    pub window: u16,
-    pub log_buckets: LogBuckets,
+    pub wal: FinishedLog,
+    pub rings: Rings,
     /// The first batch to replay.
     pub trim: BatchNo,
-    /// The batch after the last one to replay.
-    pub end: BatchNo,
+    /// The batches from here to the end were not known to be durable, so the recovery has stored a copy of them.
+    pub copied: BatchNo,
     /// The shard's epoch while the WAL was written. It orders the replayed runs among the others.
     pub epoch: StreamEpoch,
+    /// Whether an earlier release has deferred the WAL, which it did only after two crashes.
+    pub has_crashed_nodes: bool,
+}
+
+impl DeferredLog {
+    pub(super) fn after_crashes(wal: FinishedLog, trim: BatchNo, epoch: StreamEpoch) -> Self {
+        Self { copied: wal.end, wal, rings: Rings::default(), trim, epoch, has_crashed_nodes: true }
+    }
+}
+
+/// The deferred WALs of `shards`, each with the shards that await it, in the epochs that those had in it.
+/// Every shard meets its WALs oldest first.
+pub fn deferred_logs(shards: &[Shard]) -> Vec<(DeferredLog, Vec<Shard>)> {
+    let mut logs = BTreeMap::<_, (DeferredLog, Vec<Shard>)>::new();
+    for shard in shards {
+        for (place, log) in shard.deferred.iter().enumerate() {
+            let (_, awaiting) =
+                logs.entry((place, log.wal.node)).or_insert_with(|| (log.clone(), Vec::new()));
+            awaiting.push(Shard::new(shard.range, log.epoch, Ownership::Free));
+        }
+    }
+    logs.into_values().collect()
 }
 
 /// The state of a shard that has an unreadable run or stream object.
@@ -94,7 +141,7 @@ impl Shard {
             plan: None,
             pin: None,
             inherited: false,
-            deferred: None,
+            deferred: Vec::new(),
             damage: None,
         }
     }

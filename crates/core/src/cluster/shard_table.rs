@@ -6,7 +6,8 @@ use std::ops::{Deref, DerefMut};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::member::{Members, is_live};
-use super::shard::{NewOwner, Ownership, Plan, PlanChange, Shard};
+use super::shard::{EarlierShard, NewOwner, Ownership, Plan, PlanChange, Shard};
+use crate::codec::{self, DecodeError};
 use crate::{HashRange, LogPosition, NameHash, NodeEpoch, StreamEpoch};
 
 /// A new cluster has 2 to the power of this many shards.
@@ -60,6 +61,13 @@ impl DerefMut for ShardTable {
 }
 
 impl ShardTable {
+    /// Takes the table of an earlier release from the front of `bytes`.
+    pub fn take_earlier(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
+        let stored: Vec<EarlierShard> = codec::take(bytes)?;
+        let shards = Vec::from_iter(stored.into_iter().map(Shard::from));
+        covers_every_hash(&shards).then_some(Self(shards)).ok_or(DecodeError::Malformed)
+    }
+
     pub fn new(shards: Vec<Shard>) -> Self {
         assert!(covers_every_hash(&shards));
         Self(shards)

@@ -87,6 +87,25 @@ fn a_node_that_all_peers_refuse_does_not_take_one_late_heartbeat_for_a_death() {
 }
 
 #[test]
+fn silence_is_suspected_sooner_only_if_several_living_peers_cannot_reach_the_node_either() {
+    let suspects_at = |silent_ms, witnesses: &[(u64, u64)], answers_probes: bool| {
+        let mut scene = Scene::of(&[1; 6]);
+        scene.node(2).age = Duration::from_millis(silent_ms);
+        scene.observer.maybe_alive.extend(answers_probes.then_some(NodeEpoch(2)));
+        for &(witness, age_ms) in witnesses {
+            scene.node(witness).report.doubted.push(NodeEpoch(2));
+            scene.node(witness).age = Duration::from_millis(age_ms);
+        }
+        scene.suspects()
+    };
+    assert_eq!(suspects_at(1300, &[(3, 0), (4, 0)], false), [(2, SealCause::Silent)]);
+    assert_eq!(suspects_at(1000, &[(3, 0), (4, 0), (5, 0)], false), []);
+    assert_eq!(suspects_at(1300, &[(3, 0)], false), []);
+    assert_eq!(suspects_at(1300, &[(3, 0), (4, 900)], false), []);
+    assert_eq!(suspects_at(1300, &[(3, 0), (4, 0)], true), []);
+}
+
+#[test]
 fn the_end_of_an_outage_of_the_database_seals_nobody() {
     let mut scene = Scene::of(&[1; 3]);
     scene.heartbeats.values_mut().for_each(|heartbeat| heartbeat.age = LONG);

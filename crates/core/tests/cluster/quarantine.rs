@@ -1,7 +1,10 @@
 //! Which deaths count against a job, and which do not.
 
+use std::ops::Range;
+
 use freshet_core::cluster::{
-    ClusterMap, Command, Job, JobEvent, NewOwner, Ownership, RecoveryOutcome,
+    ClusterMap, Command, FencedLog, Job, JobEvent, NewOwner, Ownership, RecoveryOutcome,
+    ReplayOutcome,
 };
 use freshet_core::{BatchNo, NameHash, NodeEpoch};
 
@@ -29,6 +32,26 @@ fn adopt_and_die(map: &mut ClusterMap, final_report: Option<JobEvent>) -> NodeEp
         outcome: RecoveryOutcome::Ends(BatchNo(0)),
         nonce: 0,
     });
+    node
+}
+
+fn fenced(batches: Range<u64>) -> RecoveryOutcome {
+    let (trim, end) = (BatchNo(batches.start), BatchNo(batches.end));
+    RecoveryOutcome::Fenced(FencedLog {
+        trim,
+        copied: end,
+        end,
+        rings: <_>::default(),
+        is_cut_short: false,
+    })
+}
+
+/// A new node is given the shard, and is sealed and recovered with this `outcome`.
+fn own_and_fail(map: &mut ClusterMap, outcome: RecoveryOutcome) -> NodeEpoch {
+    let node = join(map);
+    map.apply(Command::Assign(vec![NewOwner { shard: SHARD, node }]));
+    map.apply(Command::Seal(node));
+    map.apply(Command::Finish { node, new_owners: vec![], outcome, nonce: 0 });
     node
 }
 
@@ -77,17 +100,39 @@ fn the_last_attempt_at_a_recovery_goes_to_one_node() {
 }
 
 #[test]
-fn after_a_crash_the_third_recovery_defers_without_waiting_for_the_second_to_be_sealed() {
+fn only_a_wal_that_an_earlier_release_has_deferred_counts_as_having_crashed_nodes() {
+    let (trim, end) = (BatchNo(0), BatchNo(5));
+    for (outcome, is_suspect) in
+        [(RecoveryOutcome::Deferred { trim, end }, true), (fenced(0..5), false)]
+    {
+        let mut map = ClusterMap::default();
+        own_and_fail(&mut map, outcome);
+        assert_eq!(map.jobs().is_suspect(ADOPTION), is_suspect);
+    }
+}
+
+#[test]
+fn a_shard_keeps_the_wal_of_each_owner_that_failed_before_its_replay_was_committed() {
     let mut map = ClusterMap::default();
-    let [sealed, first, second, third] = [(); 4].map(|()| join(&mut map));
-    map.apply(Command::Seal(sealed));
-    let defers = |map: &mut ClusterMap, node| {
-        map.apply(Command::Jobs(JobEvent::Begun(node), vec![Job::Recovery(sealed)]));
-        map.jobs().must_defer(sealed)
+    let [first, _idle, second] = [0..5, 3..3, 2..4].map(|it| own_and_fail(&mut map, fenced(it)));
+    let deferred = |map: &ClusterMap| {
+        Vec::from_iter(map.shard_of(SHARD).deferred.iter().map(|log| log.wal.node))
     };
-    assert!(!defers(&mut map, first));
-    map.apply(Command::Seal(first));
-    assert_eq!([second, third].map(|node| defers(&mut map, node)), [false, true]);
+    assert_eq!(deferred(&map), [first, second]);
+
+    let node = join(&mut map);
+    let replay = |map: &mut ClusterMap, outcome| {
+        map.apply(Command::Assign(vec![NewOwner { shard: SHARD, node }]));
+        map.apply(Command::Replayed { node, shards: vec![SHARD], outcome });
+    };
+    replay(&mut map, ReplayOutcome::Stopped(second, gap(3)));
+    assert_eq!(deferred(&map), [second]);
+    assert!(map.has_stopped(second) && !map.has_stopped(first));
+
+    map.apply(Command::Resume(second));
+    replay(&mut map, ReplayOutcome::CutShort);
+    assert_eq!(deferred(&map), []);
+    assert!(map.must_skip_numbers(map.shard_of(SHARD)));
 }
 
 #[test]

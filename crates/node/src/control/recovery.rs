@@ -1,5 +1,5 @@
-//! The recovery of a sealed node: fence its WAL, write its last checkpoints, and give its shards to
-//! new owners. This is BookKeeper's ledger recovery, with a checkpoint at the end.
+//! The recovery of a sealed node: fence its WAL, commit where that ends, and give its shards to new owners, which
+//! replay it. This is BookKeeper's ledger recovery. It reads only the WAL's last batches, however long that is.
 //!
 //! Any number of nodes may recover one node at once. Each finds all that was acknowledged, and only
 //! the first commit counts. A recovery that finds a gap in the WAL commits nothing, so the node stays
@@ -7,18 +7,24 @@
 
 use std::sync::Arc;
 
-use freshet_core::NodeEpoch;
-use freshet_core::cluster::{ClusterMap, Command, Heartbeats, Job, RecoveryOutcome, Shard, WalGap};
-use freshet_host::Event;
+use freshet_core::cluster::{
+    ClusterMap, Command, FencedLog, Heartbeats, Job, RecoveryOutcome, Shard, WalGap,
+};
+use freshet_core::timing::late_after;
+use freshet_core::{BatchNo, NodeEpoch};
+use freshet_host::{Event, ThreadPool};
 use freshet_meta::{EpochRow, TableRow, Wanted};
-use freshet_storage::wal::{ProgressReport, WalSurvey, post_seal_notice};
-use freshet_storage::{ObjectIdAllocator, StorePriority};
+use freshet_storage::StorePriority;
+use freshet_storage::wal::{
+    KnownLog, ProgressReport, ReadPurpose, WalBuckets, WalReader, WalSurvey, fence_all_keys,
+    post_seal_notice,
+};
 use futures::future::join;
 
 use crate::context::NodeContext;
+use crate::known_log::known_to_database;
 use crate::metadata::retry_until_answered;
 use crate::new_owners;
-use crate::wal_replay::{ReplayScope, ReplayedWal, WalReplay, known_to_database};
 
 /// Returns once the recovery of `node` has been committed, by this node or by another.
 pub(crate) async fn recover(context: Arc<NodeContext>, node: NodeEpoch) {
@@ -36,21 +42,29 @@ pub(crate) async fn recover(context: Arc<NodeContext>, node: NodeEpoch) {
 
 async fn try_to_recover(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(), WalGap> {
     // The WAL's trim point and the node's set of shards are final only once the seal is committed.
-    let (snapshot, map) = context.claims.trusted_snapshot(&Wanted::Objects(node, Vec::new())).await;
+    let wanted = Wanted::Objects(node, Vec::new());
+    let ((snapshot, map), mut heartbeats) =
+        join(context.claims.trusted_snapshot(&wanted), read_heartbeats(context)).await;
+    let read_at = context.host.now();
     let Some(row) = snapshot.epoch(node).filter(|row| row.is_sealed()) else { return Ok(()) };
     if !map.members.contains_key(&node) {
         return Ok(());
     }
-    let shards: Arc<[Shard]> = map.shards_of(node).cloned().collect();
+    let shards = Vec::from_iter(map.shards_of(node).cloned());
     // A node without shards has no entries to lose, so its WAL is neither fenced nor read.
     let (tables, outcome) = if shards.is_empty() {
         (Vec::new(), RecoveryOutcome::Unread)
     } else {
         post_seal_notice(&context.bucket, node);
-        replay_wal(context, &map, row, &shards).await?
+        let buckets = context.log_stores.buckets(&map.members[&node].log_buckets);
+        let recovery = Recovery { context, map: &map, row, heartbeats: &heartbeats, buckets };
+        let (tables, fenced) = recovery.end_wal(&shards).await?;
+        (tables, RecoveryOutcome::Fenced(fenced))
     };
 
-    let heartbeats = read_heartbeats(context).await;
+    if context.host.now() - read_at > late_after(map.members.len()) {
+        heartbeats = read_heartbeats(context).await;
+    }
     if let Some(heartbeat) = heartbeats.get(&node) {
         context.clock.record_missed_step(heartbeat.report.last_step).await;
     }
@@ -60,21 +74,13 @@ async fn try_to_recover(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(
     {
         context.metadata.propose_with_retries(&Command::TimeReached(time)).await;
     }
-    let command = Command::Finish {
-        node,
-        new_owners: new_owners::choose(context, node, &heartbeats),
-        outcome: outcome.clone(),
-        nonce: context.host.random(),
-    };
-    match (context.metadata.finish(*row, &tables, &command).await, outcome) {
-        (None, _) => context.host.note(Event::RecoveryOvertaken),
-        (Some(_), RecoveryOutcome::Deferred { .. }) => {
-            tracing::warn!(%node, "nodes died recovering this one; going on shard by shard");
-        }
-        (Some(_), RecoveryOutcome::Unread | RecoveryOutcome::Ends(_)) => {
-            context.host.note(Event::RecoveryFinished);
-            tracing::info!(%node, shards = shards.len(), "recovered a sealed node");
-        }
+    let new_owners = new_owners::choose(context, node, &heartbeats);
+    let command = Command::Finish { node, new_owners, outcome, nonce: context.host.random() };
+    if context.metadata.finish(*row, &tables, &command).await.is_some() {
+        context.host.note(Event::RecoveryFinished);
+        tracing::info!(%node, shards = shards.len(), "recovered a sealed node");
+    } else {
+        context.host.note(Event::RecoveryOvertaken);
     }
     context.map_watcher.refresh_soon();
     Ok(())
@@ -84,60 +90,120 @@ async fn read_heartbeats(context: &NodeContext) -> Heartbeats {
     retry_until_answered(&context.host, || context.metadata.read_heartbeats()).await
 }
 
-/// Fences and reads the WAL. Returns the tables to commit, and where the WAL ends.
-async fn replay_wal(
-    context: &Arc<NodeContext>,
-    map: &ClusterMap,
-    row: &EpochRow,
-    shards: &Arc<[Shard]>,
-) -> Result<(Vec<TableRow>, RecoveryOutcome), WalGap> {
-    let node = row.node;
-    let job = Job::Recovery(node);
-    let buckets = context.log_stores.buckets(&map.members[&node].log_buckets);
-    let (heartbeats, report) =
-        join(read_heartbeats(context), ProgressReport::latest(&context.bucket, node)).await;
-    let mut sealed =
-        known_to_database(map, row, &heartbeats).witnessed(report.durable, &report.rings);
-    if let Some(gap) = map.jobs().gap(job) {
-        sealed.stated = sealed.stated.max(gap.stated_end);
-    }
-    if sealed.rings.is_earlier() || heartbeats.get(&node).is_some_and(|it| it.durable().is_none()) {
-        let survey = WalSurvey::of(&buckets, &sealed, StorePriority::Recovery).await;
-        sealed = sealed.witnessed(survey.stated, &survey.rings);
-    }
-    let mut replay = WalReplay {
-        sealed,
-        committed_trim: row.trim,
-        reused: Vec::new(),
-        buckets,
-        lease: ObjectIdAllocator::on_behalf_of(node, context.host.random()).lease(),
-        may_end_at: map.jobs().accepted_end(job),
-        known_end: None,
-        had_gap: map.jobs().unaccepted_gap(job).is_some(),
-    };
-    // Earlier attempts have crashed or hung, so each new owner will replay its own shard instead.
-    let is_deferred = map.jobs().must_defer(node);
-    let ReplayedWal { tables, end, rings } = if is_deferred {
-        replay.checkpoint(context, ReplayScope::Nothing).await?
-    } else {
-        let reused = report.reusable(&context.bucket, row.trim, shards).await;
-        replay.sealed.trim = reused.batches.end;
-        replay.reused = reused.tables.iter().map(|table| table.row(table.hashes.start)).collect();
-        let announce_new_owners = async {
-            if !replay.had_gap {
-                new_owners::announce(context, node, &heartbeats).await;
+/// One attempt to end a sealed node's WAL.
+struct Recovery<'a> {
+    context: &'a Arc<NodeContext>,
+    /// An operator's acceptance of a loss must be read from this map, which is older than all reads of the WAL.
+    /// Otherwise the attempt could miss objects that were restored just before the operator gave them up.
+    map: &'a ClusterMap,
+    row: &'a EpochRow,
+    heartbeats: &'a Heartbeats,
+    buckets: WalBuckets,
+}
+
+/// A WAL that has been read and fenced as far as it can be.
+struct ClosedWal {
+    reader: WalReader,
+    /// The batches from here on are in a copy too.
+    copied: BatchNo,
+}
+
+impl Recovery<'_> {
+    /// Fences the WAL. Also returns the tables of the checkpoints that its writer had made and could not commit.
+    async fn end_wal(&self, shards: &[Shard]) -> Result<(Vec<TableRow>, FencedLog), WalGap> {
+        let Self { context, map, row, .. } = *self;
+        let (node, job) = (row.node, Job::Recovery(row.node));
+        let (known, reused, mut reader) = self.begin(shards).await;
+        // The new owners read the WAL too, so they are not told before it has failed to crash this node.
+        reader.advance().await;
+        let _announcement = map.jobs().unaccepted_gap(job).is_none().then(|| {
+            let (context, heartbeats) = (context.clone(), self.heartbeats.clone());
+            self.context.host.spawn(ThreadPool::Compute, async move {
+                new_owners::announce(&context, node, &heartbeats).await
+            })
+        });
+
+        let mut closed = self.close(reader).await;
+        // A new gap is looked for twice, because every key is missing while the store's address leads elsewhere.
+        // The second look reads all, so that an operator is told of the first gap.
+        if closed.reader.outcome().is_err() && map.jobs().gap(job).is_none() {
+            drop(closed);
+            closed = self.close(self.open(&known, known.trim).await).await;
+        }
+        let ClosedWal { reader, copied } = closed;
+        let (end, rings, gap) = (reader.next(), reader.rings().clone(), reader.outcome().err());
+        drop(reader);
+        if let Some(gap) = &gap {
+            if map.jobs().accepted_end(job).is_none_or(|accepted| end < accepted) {
+                context.report_gap(node, gap).await;
+                return Err(gap.clone());
             }
-        };
-        let checkpoint = replay.checkpoint(context, ReplayScope::All(shards.clone()));
-        join(checkpoint, announce_new_owners).await.0?
-    };
-    // Those who read the WAL once it is finished have only the map to find its keys by.
-    if !rings.firsts().is_subset(map.rings(node).firsts()) {
-        context.metadata.propose_with_retries(&Command::NameRings { node, rings }).await;
+            fence_all_keys(&self.buckets, known.log, row.trim).await;
+        }
+        let is_cut_short = gap.is_some();
+        Ok((reused, FencedLog { trim: known.trim, copied, end, rings, is_cut_short }))
     }
-    let outcome = match is_deferred {
-        true => RecoveryOutcome::Deferred { trim: row.trim, end },
-        false => RecoveryOutcome::Ends(end),
-    };
-    Ok((tables, outcome))
+
+    /// Asks the witnesses and checks the store, with the first reads beside that. Returns what is known of the WAL,
+    /// and the tables of the checkpoints that hold the batches before the trim point in there.
+    async fn begin(&self, shards: &[Shard]) -> (KnownLog, Vec<TableRow>, WalReader) {
+        let Self { context, map, row, heartbeats, .. } = *self;
+        let gap = map.jobs().gap(Job::Recovery(row.node));
+        let mut known = known_to_database(map, row, heartbeats);
+        known.stated = known.stated.max(gap.map(|gap| gap.stated_end).unwrap_or_default());
+        let needs_survey = known.rings.is_earlier()
+            || heartbeats.get(&row.node).is_some_and(|it| it.durable().is_none());
+        // The batches that a witness knows to be durable are left to the new owners. What a gap or a survey states
+        // may only have landed.
+        let start = |it: &KnownLog| {
+            if gap.is_some() || needs_survey { it.trim } else { it.stated.max(it.trim) }
+        };
+
+        let (of_database, mut reader) = (known.clone(), self.open(&known, start(&known)).await);
+        let report = ProgressReport::latest(&context.bucket, row.node);
+        let (mut report, ()) = join(report, self.check_store()).await;
+        known = known.witnessed(report.durable, &report.rings);
+        if needs_survey {
+            let survey = WalSurvey::of(&self.buckets, &known, StorePriority::Recovery).await;
+            known = known.witnessed(survey.stated, &survey.rings);
+        }
+        // A shard's checkpoints build on its deferred WALs, so none is committed before those are.
+        report.checkpoints.retain(|_| shards.iter().all(|shard| shard.deferred.is_empty()));
+        let reused = report.reusable(&context.bucket, row.trim, shards).await;
+        known.trim = reused.batches.end;
+        if known != of_database {
+            drop(reader);
+            reader = self.open(&known, start(&known)).await;
+        }
+        (known, reused.tables.iter().map(|table| table.row(table.hashes.start)).collect(), reader)
+    }
+
+    async fn open(&self, known: &KnownLog, start: BatchNo) -> WalReader {
+        let budget = &self.context.recovery_budget;
+        WalReader::open_at(&self.buckets, budget, known.clone(), ReadPurpose::Seal, start).await
+    }
+
+    async fn check_store(&self) {
+        self.context.bucket_check.check_fencing(self.row.node, &self.buckets).await;
+    }
+
+    /// Fences the WAL, and copies its last batches while the fences are under way.
+    async fn close(&self, mut reader: WalReader) -> ClosedWal {
+        let node = self.row.node;
+        loop {
+            let copy = reader.skip_to_fences().await;
+            let fence = async {
+                if let Err(error) = reader.skip_to_end().await {
+                    tracing::error!(%node, %error, "leaving a sealed node's log to a node that can read it");
+                    std::future::pending().await
+                }
+                // The fences count only in the cluster's bucket, and only if the writer cannot overwrite them.
+                self.check_store().await;
+            };
+            join(fence, copy.save(&self.context.bucket, node)).await;
+            if reader.next() == copy.batches.end {
+                return ClosedWal { reader, copied: copy.batches.start };
+            }
+        }
+    }
 }

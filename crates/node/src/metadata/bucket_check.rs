@@ -45,21 +45,6 @@ impl BucketCheck {
         outcome
     }
 
-    /// Like [`check_during`](Self::check_during), for requests that upload objects under `lease`. They are
-    /// repeated until all of their objects read back.
-    pub async fn check_uploading<F: Future>(
-        &self,
-        lease: &ObjectIdLease,
-        requests: impl Fn() -> F,
-    ) -> F::Output {
-        loop {
-            let outcome = self.check_during(requests()).await;
-            if self.has_uploads(lease).await {
-                return outcome;
-            }
-        }
-    }
-
     /// Whether the objects that were uploaded under `lease` are in the bucket. A [`check`](Self::check)
     /// must have come between the uploads and this call.
     ///
@@ -88,24 +73,15 @@ impl BucketCheck {
         Box::pin(self.proofs.prove(bucket, &claim, committed, uploads)).await
     }
 
-    /// Like [`check_during`](Self::check_during), for requests that fence the WAL of `node`. It also
-    /// tests conditional writes in the WAL's buckets: first, so that no fence overwrites a batch, and
-    /// afterwards, so that the WAL's writer overwrites no fence.
-    pub async fn check_fencing<T>(
-        &self,
-        node: NodeEpoch,
-        wal: &WalBuckets,
-        requests: impl Future<Output = T>,
-    ) -> T {
-        let check_conditions = async || {
+    /// Like [`check`](Self::check), and also tests conditional writes in the buckets of the WAL of `node`. A
+    /// recovery does this before it fences, so that no fence overwrites a batch, and again afterwards.
+    pub async fn check_fencing(&self, node: NodeEpoch, wal: &WalBuckets) {
+        let check_conditions = async {
             if wal.ignore_conditions(node).await {
                 self.stop_for_conditions().await
             }
         };
-        join(check_conditions(), self.check()).await;
-        let outcome = requests.await;
-        join(check_conditions(), self.check()).await;
-        outcome
+        join(check_conditions, self.check()).await;
     }
 
     /// Stops the node unless the store honours conditional writes, which fencing needs. That can

@@ -85,8 +85,7 @@ impl Owner {
         let handoff =
             Handoff::new(&context, &wal, &committer, &shards, &server, &gc, &checkpointer);
         let refuser = ShardRefuser::new(&context, &wal, &committer, &server, &handoff);
-        let adopter =
-            Adopter::new(&context, &wal.rings, &committer, &shards, &server, &markers, &refuser);
+        let adopter = Adopter::new(&context, &committer, &shards, &server, &markers, &gc, &refuser);
         Arc::new(Self {
             send_buffer_memory: MemoryPool::new(context.config.send_buffer_bytes()),
             context,

@@ -149,9 +149,12 @@ impl Quarantine {
     ) -> Option<Task<()>> {
         let wal_prefix = match *jobs.first()? {
             Job::Recovery(sealed) => Some(keys::log_prefix(sealed)),
-            Job::Adoption(shard) => {
-                self.map().shard_of(shard).deferred.as_ref().map(|wal| keys::log_prefix(wal.node))
-            }
+            Job::Adoption(shard) => self
+                .map()
+                .shard_of(shard)
+                .deferred
+                .first()
+                .map(|log| keys::log_prefix(log.wal.node)),
             // A compaction may rightly take an hour, and no client waits for it.
             Job::Compaction { .. } => return None,
         };

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use freshet_core::cluster::RETRIES_BEFORE_QUARANTINE;
-use freshet_core::timing::{STORE_STALL_TIMEOUT, heartbeat_interval, late_after, longer, scaled};
+use freshet_core::timing::{
+    STORE_STALL_TIMEOUT, heartbeat_interval, late_after, longer, scaled, silent_to_all_after,
+};
 
 // Calls to the database.
 
@@ -239,7 +241,7 @@ pub const LONGEST_SWEEP_TICK: Duration = Duration::from_secs(60);
 pub const PAUSE_DETECTOR_TICK: Duration = Duration::from_millis(500);
 /// A gap between ticks on the control pool that shows that the whole process was paused. By then the
 /// node has been sealed, or is about to be.
-pub const PAUSED_TICK_GAP: Duration = Duration::from_millis(1500);
+pub const PAUSED_TICK_GAP: Duration = silent_to_all_after(1);
 /// A delay of a tick on the request pool that shows that the node is busy.
 pub const BUSY_TICK_DELAY: Duration = Duration::from_millis(200);
 /// A delay of a tick on the request pool that shows that the pool has hung. However busy a node is,

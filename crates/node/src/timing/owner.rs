@@ -123,9 +123,9 @@ pub const SHARD_LOAD_DOUBLING_TIME: Duration = Duration::from_secs(10);
 /// How long a planned move waits for the new owner to fill its caches. After that the shard is
 /// released anyway, so that a slow node cannot hold up a drain.
 pub const NEW_OWNER_READY_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long an adoption waits for a marker whose upload keeps failing, before its shards go to another
+/// How long an adoption waits for a marker or a WAL whose requests keep failing, before its shards go to another
 /// node. That leaves the other node time to adopt them within a handoff's 10 s.
-pub const ADOPTION_MARKER_PATIENCE: DoublingWait =
+pub const ADOPTION_PATIENCE: DoublingWait =
     DoublingWait { first: Duration::from_secs(3), longest: Duration::from_secs(60) };
 /// How long the database must have been silent before planned moves and splits are put off. They
 /// could not be committed, and would hold up the checkpoints that keep memory free.

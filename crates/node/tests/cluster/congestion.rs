@@ -318,7 +318,6 @@ async fn batches_become_few_while_some_confirmations_are_stuck_and_others_are_pr
 
 /// The WAL's bytes need 3 s, and its objects are read side by side, so each GET outlasts its timeout.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 189")]
 async fn a_recovery_reads_a_long_wal_only_once_from_a_narrow_store() {
     const APPEND_BYTES: usize = 100_000;
     let mut rig = Rig::new();
@@ -339,7 +338,7 @@ async fn a_recovery_reads_a_long_wal_only_once_from_a_narrow_store() {
     drop(doomed);
     rig.until("the failover", async || owns(&nodes[0], &stream)).await;
     let read = store.traffic.lock().log_bytes_read;
-    assert!(read < written * 3 / 2, "bug 189: {read} bytes were read of {written}");
+    assert!(read < written * 3 / 2, "{read} bytes were read of {written}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -216,7 +216,7 @@ async fn a_node_whose_reads_or_writes_alone_hang_is_sealed_as_soon_as_one_that_i
     }
 }
 
-/// Whether an append is answered in time that is sent as its owner's GETs begin to hang, and the shards move in time.
+/// Whether an append is answered in time that is sent as its owner's GETs begin to hang, and other nodes serve its shards in time.
 async fn fails_over_in_time(latency: Duration) -> bool {
     let rig = Rig::new();
     let nodes = [rig.start_faulty().await, rig.start_faulty().await, rig.start_faulty().await];
@@ -231,12 +231,15 @@ async fn fails_over_in_time(latency: Duration) -> bool {
     let is_answered = nodes[0].0.call(name, stamped(0, "x")).await.is_ok();
     // An append needs no GET, so the owner may have answered it.
     deadline.await;
-    is_answered && nodes[0].0.map().shards_of(owner).next().is_none()
+    let (map, served) = (nodes[0].0.map(), nodes[0].0.gauges().shards + nodes[1].0.gauges().shards);
+    is_answered && map.shards_of(owner).next().is_none() && served == map.shards().len()
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_node_whose_reads_of_a_slow_store_hang_loses_its_shards_in_time() {
-    assert!(fails_over_in_time(Duration::from_millis(400)).await);
+    for latency in [400, 700] {
+        assert!(fails_over_in_time(Duration::from_millis(latency)).await, "{latency} ms");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -55,6 +55,7 @@ mod skipped_numbers;
 mod spills;
 mod stress;
 mod subscriptions;
+mod takeover;
 mod tenants;
 mod three_zones;
 mod ttl;

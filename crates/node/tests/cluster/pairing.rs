@@ -484,7 +484,6 @@ async fn no_compaction_is_committed_while_the_address_leads_to_two_buckets_at_on
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 26")]
 async fn no_recovery_is_committed_while_the_address_leads_to_two_buckets_at_once() {
     let rig = without_checkpoints();
     let ((sealer, faults), owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
@@ -494,7 +493,27 @@ async fn no_recovery_is_committed_while_the_address_leads_to_two_buckets_at_once
     rig.host.sleep(Duration::from_secs(60)).await;
     drop(sealer);
     let read = read_all(&rig.try_start().await.unwrap(), &name).await;
-    assert!(read.as_ref().is_ok_and(|it| it == &["paid"]), "bug 26: {read:?}");
+    assert!(read.as_ref().is_ok_and(|it| it == &["paid"]), "{read:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_recovery_commits_a_stray_checkpoint_of_the_dead_node_whose_proof_was_late() {
+    let (rig, other) = (Rig::new(), empty_store());
+    let (owner, faults) = rig.start_faulty().await;
+    let _silence = ["list", "sql"].map(|calls| faults.hold(calls));
+    faults.divert("runs/", other.clone());
+    let name = crate::rig::name(0);
+    create(&owner, &name).await;
+    append(&owner, &name, 0, "paid").await;
+    rig.host.sleep(Duration::from_secs(10)).await;
+    drop(owner);
+
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    faults.divert("runs/", other);
+    let sealer = rig.try_start_with(faults.clone(), faults).await.unwrap();
+    rig.host.sleep(Duration::from_secs(10)).await;
+    drop(sealer);
+    assert_eq!(read_all(&rig.try_start().await.unwrap(), &name).await.unwrap(), ["paid"]);
 }
 
 #[tokio::test(start_paused = true)]

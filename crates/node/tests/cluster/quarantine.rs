@@ -165,7 +165,7 @@ impl Supervisor {
         let is_quiet = |map: &ClusterMap| {
             let mut shards = map.shards().iter();
             map.jobs().quarantined().next().is_some()
-                && shards.all(|it| map.outage(it).is_some() || it.deferred.is_none())
+                && shards.all(|it| map.outage(it).is_some() || it.deferred.is_empty())
         };
         self.supervise_until(|this| this.nodes.iter().all(|it| is_quiet(&it.0.map()))).await;
         let calm_until = self.rig.host.now() + Duration::from_secs(10);
@@ -252,7 +252,7 @@ async fn a_log_that_is_damaged_during_its_quarantine_stops_the_shard_and_is_not_
     cluster.poison_the_log().await;
     let job = cluster.supervise_until_quarantine().await;
     let node = cluster.node();
-    let log = node.map().shard_of(node.seed().hash(&name(0))).deferred.clone().unwrap();
+    let log = node.map().shard_of(node.seed().hash(&name(0))).deferred[0].wal.clone();
     let slots = cluster.rig.keys(&format!("log/{}-{}/", log.node, log.window)).await;
     let store = cluster.rig.store.clone();
     let objects = join_all(slots.iter().map(|key| store.get(key, None))).await;
@@ -277,7 +277,7 @@ async fn a_shard_whose_deferred_log_is_lost_is_served_once_the_loss_is_accepted(
     cluster.poison_the_log().await;
     let job = cluster.supervise_until_quarantine().await;
     let node = cluster.node();
-    let dead = node.map().shard_of(node.seed().hash(&name(0))).deferred.as_ref().unwrap().node;
+    let dead = node.map().shard_of(node.seed().hash(&name(0))).deferred[0].wal.node;
     cluster.rig.store.delete(&cluster.rig.keys(&format!("log/{dead}-32/")).await).await.unwrap();
     cluster.retry(job).await;
     cluster.supervise_until(|_| node.map().has_stopped(dead)).await;
@@ -457,7 +457,6 @@ async fn two_deaths_by_chance_during_a_recovery_still_leave_a_failover_within_te
     let mut cluster = Supervisor::start(Rig::new(), 1).await;
     cluster.poison_the_log().await;
     cluster.supervise_until(|this| this.crashes == 3).await;
-    assert!(cluster.node().map().shards().iter().all(|it| it.deferred.is_none()));
     cluster.set(Trigger::Latency(Duration::from_millis(200)));
     let begun = cluster.rig.host.now();
     cluster.append_to_bystanders(2).await;

@@ -72,8 +72,9 @@ async fn the_damage_that_an_overtaken_sealer_sees_counts_for_nothing() {
     let reading = faults.hold("get log/");
     let slow = rig.try_start_with(faults.clone(), faults).await.unwrap();
     reading.caught(1).await;
-    let _quick = rig.try_start().await.unwrap();
+    let quick = rig.try_start().await.unwrap();
     rig.until("the recovery", async || rig.host.count(Event::RecoveryFinished) > 0).await;
+    rig.until_replayed(&quick).await;
 
     lose_a_batch(&rig).await;
     drop(reading);

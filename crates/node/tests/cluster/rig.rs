@@ -144,6 +144,15 @@ impl Rig {
         self.until_trimmed_where(|_| true).await;
     }
 
+    /// Waits until the map of `node` has no sealed node, and no WAL that is not in a committed checkpoint.
+    pub async fn until_replayed(&self, node: &Node) {
+        self.until("the replay's commit", async || {
+            let map = node.map();
+            !map.is_failing_over() && map.shards().iter().all(|shard| shard.deferred.is_empty())
+        })
+        .await;
+    }
+
     /// The same, for the WALs of some nodes.
     pub async fn until_trimmed_where(&self, is_meant: impl Fn(NodeEpoch) -> bool) {
         let is_trimmed = async || {

@@ -593,6 +593,7 @@ async fn move_to_another_bucket() -> (Rig, Vec<String>) {
     let rig = rig_with(&ZONES);
     let original = rig.start(1).await.remove(0);
     stream_at(&original).await;
+    original.drain().await;
     original.leave().await;
     let mut moved = rig.copy().await;
     moved.config.bucket_name = "moved".to_owned();

@@ -945,6 +945,7 @@ async fn a_recovery_that_was_overtaken_does_not_report_the_deleted_wal_as_lost()
     own_recovery.1.caught(1).await;
     let peer = rig.try_start().await.unwrap();
     assert_eq!(read_all(&peer, &name(0)).await.unwrap(), ["kept"]);
+    rig.until_replayed(&peer).await;
     // The sweep would do this, but its listings are held up too.
     let mut wal = rig.keys("log/").await;
     wal.retain(|key| key.starts_with(&keys::log_prefix(epoch)));

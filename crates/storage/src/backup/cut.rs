@@ -1,6 +1,6 @@
 //! Cutting shards: fixing the moment of each that a backup holds.
 //!
-//! A cut is a root's manifest, and a prefix of the WAL that follows it. The WAL's end is found first,
+//! A cut is a root's manifest, its deferred WALs, and a prefix of its node's WAL. The WAL's end is found first,
 //! and the root is read afterwards. That order has two effects:
 //!
 //! - The WAL up to that end has no entry from an adoption that the root does not show.
@@ -10,9 +10,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use freshet_core::cluster::{Ownership, Shard};
+use freshet_core::cluster::{DeferredLog, Ownership, Shard, deferred_logs};
 use freshet_core::stream::Entry;
-use freshet_core::{BatchNo, HashRange, HashSeed, LogicalTime, NodeEpoch};
+use freshet_core::{BatchNo, Generation, HashRange, HashSeed, LogicalTime, NodeEpoch};
 use freshet_host::ThreadPool;
 use futures::future::{join, try_join_all};
 
@@ -24,7 +24,8 @@ use crate::lsm::TableSizes;
 use crate::lsm::checkpoint::Checkpoint;
 use crate::markers::{MarkedShard, Root, Roots, UnnamedRuns};
 use crate::wal::{
-    BatchRange, KnownLog, LogStores, ReadPurpose, RecoveryBudget, WalReader, add_stored_witnesses,
+    BatchRange, DeferredReader, KnownLog, LogStores, ReadPurpose, RecoveryBudget, WalReader,
+    WantedEntries, add_stored_witnesses,
 };
 use crate::{ObjectIdAllocator, RetryingStore, timing};
 
@@ -93,6 +94,21 @@ impl WalEnd {
             return Ok(false);
         }
         outcome.map(|_| true).map_err(|gap| BackupError::DamagedCluster(gap.reason))
+    }
+}
+
+/// Reads the rest of a deferred WAL. Returns `false` if it may have been swept first. An error describes a gap.
+async fn is_whole(
+    source: &RetryingStore,
+    log: &DeferredLog,
+    mut reader: DeferredReader,
+) -> Result<bool, BackupError> {
+    while reader.next_range(0).await?.is_some() {}
+    let Some(gap) = reader.gap() else { return Ok(true) };
+    drop(reader);
+    match read_roots(source).await?.need_wal_from(log.wal.node) {
+        Some(_) => Err(BackupError::DamagedCluster(gap.reason)),
+        None => Ok(false),
     }
 }
 
@@ -192,6 +208,15 @@ impl ShardCutter {
     ) -> Result<Option<Vec<MarkedShard>>, BackupError> {
         let narrowed = |root: &Root| MarkedShard { range: root.range, ..root.shard().clone() };
         let mut shards = Vec::from_iter(roots.iter().map(narrowed));
+        for (log, awaiting) in deferred_logs(&Vec::from_iter(roots.iter().map(Root::free_shard))) {
+            let Some(replayed) = self.replay_deferred(&log, &awaiting).await? else {
+                return Ok(None);
+            };
+            for MarkedShard { range, tables, .. } in replayed {
+                let shard = shards.iter_mut().find(|shard| shard.range == range);
+                shard.expect("it is one of the roots").tables.extend(tables);
+            }
+        }
         if wal_end.written < roots[0].body.trim {
             return Ok(Some(shards));
         }
@@ -200,6 +225,29 @@ impl ShardCutter {
             self.add_checkpoint(roots[0].node, &mut shards, range).await;
         }
         Ok(wal_end.is_reached(&self.source, wal).await?.then_some(shards))
+    }
+
+    /// Returns the `awaiting` shards with the runs of an earlier owner's WAL alone, or `None` if that WAL has been
+    /// swept meanwhile.
+    async fn replay_deferred(
+        &self,
+        log: &DeferredLog,
+        awaiting: &[Shard],
+    ) -> Result<Option<Vec<MarkedShard>>, BackupError> {
+        let without_runs = |&Shard { range, epoch, .. }: &Shard| MarkedShard {
+            range,
+            adopted_under: Generation::default(),
+            epoch,
+            tables: Vec::new(),
+        };
+        let mut shards = Vec::from_iter(awaiting.iter().map(without_runs));
+        let wanted = WantedEntries::of(self.seed, awaiting);
+        let mut wal =
+            DeferredReader::open(&self.source, &self.log_stores, &self.budget, log, wanted).await;
+        while let Some(range) = wal.next_range(CHECKPOINT_BYTES).await? {
+            self.add_checkpoint(log.wal.node, &mut shards, range).await;
+        }
+        Ok(is_whole(&self.source, log, wal).await?.then_some(shards))
     }
 
     /// Writes those of the entries that belong to `shards` into the destination, as one more run of
@@ -256,6 +304,11 @@ pub async fn check_wals(
     let mut problems = Vec::new();
     for (node, roots) in roots_within(roots, &[HashRange::ALL]) {
         if let Some(&durable) = nodes.get(&node) {
+            for (log, _) in deferred_logs(&Vec::from_iter(roots.iter().map(Root::free_shard))) {
+                let nothing = WantedEntries::of(roots[0].body.seed, &[]);
+                let reader = DeferredReader::open(source, log_stores, &budget, &log, nothing).await;
+                problems.extend(is_whole(source, &log, reader).await.err().map(describe));
+            }
             problems.extend(check(&roots[0], durable).await.err().map(describe));
         }
     }

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::fmt;
 
 use bytes::Bytes;
-use freshet_core::cluster::{ClusterMap, Fingerprint, LogBuckets, Rings};
+use freshet_core::cluster::{ClusterMap, DeferredLog, Fingerprint, LogBuckets, Rings};
 use freshet_core::codec::{self, DecodeError, Versioned};
 use freshet_core::{
     BatchNo, ClusterLife, Generation, HashRange, HashSeed, LogPosition, NodeEpoch, StreamEpoch,
@@ -59,6 +59,17 @@ pub struct MarkerBody {
     pub uncleared_log_buckets: Vec<String>,
     /// The rings of the node's WAL. There were none before version 6.
     pub rings: Rings,
+    /// The WALs of earlier owners that lie between a shard's manifest and the node's own WAL.
+    pub deferred: Vec<DeferredShard>,
+}
+
+/// One adoption of a shard, whose manifest lacks the entries of these WALs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeferredShard {
+    pub range: HashRange,
+    pub epoch: StreamEpoch,
+    /// Oldest first.
+    pub logs: Vec<DeferredLog>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -104,7 +115,7 @@ impl Versioned for MarkerBody {
             _ => return Err(DecodeError::Version(version)),
         };
         let mut extended = [bytes, missing].concat();
-        codec::encode(&Rings::default(), &mut extended);
+        codec::encode(&(Rings::default(), Vec::<DeferredShard>::new()), &mut extended);
         codec::decode(&extended)
     }
 }

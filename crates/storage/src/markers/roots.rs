@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshet_core::cluster::ClusterMap;
+use freshet_core::cluster::{ClusterMap, DeferredLog, Ownership, Shard};
 use freshet_core::{BatchNo, HashRange, NameHash, NodeEpoch, ObjectId, StreamEpoch};
 use futures::future::join_all;
 
@@ -28,7 +28,7 @@ pub struct Roots {
     damaged: Vec<ReadError>,
 }
 
-/// The state of one range of hashes: a manifest, and a WAL that may have later entries.
+/// The state of one range of hashes: a manifest, and the WALs that may have later entries.
 #[derive(Clone)]
 pub struct Root {
     /// It is narrower than the shard's if a part was split off since, and adopted by another node.
@@ -44,7 +44,20 @@ impl Root {
         &self.body.shards[self.index]
     }
 
-    /// The WAL that follows the manifest.
+    /// The WALs of earlier owners that follow the manifest, oldest first.
+    pub fn deferred(&self) -> &[DeferredLog] {
+        let MarkedShard { range, epoch, .. } = *self.shard();
+        let deferred = self.body.deferred.iter().find(|it| (it.range, it.epoch) == (range, epoch));
+        deferred.map_or(&[], |it| &it.logs)
+    }
+
+    /// Its range as a shard without an owner, with those WALs.
+    pub fn free_shard(&self) -> Shard {
+        let shard = Shard::new(self.range, self.shard().epoch, Ownership::Free);
+        Shard { deferred: self.deferred().to_vec(), ..shard }
+    }
+
+    /// The node's own WAL, which follows those.
     pub fn wal(&self) -> KnownLog {
         let MarkerBody { window, trim, ref rings, .. } = *self.body;
         KnownLog {
@@ -209,7 +222,9 @@ impl Roots {
 
     /// The first batch of this node's WAL that a rebuild would replay, if it would replay any.
     pub fn need_wal_from(&self, node: NodeEpoch) -> Option<BatchNo> {
-        Some(self.root_of(node)?.1.trim)
+        let deferred =
+            self.roots.iter().flat_map(Root::deferred).filter(|log| log.wal.node == node);
+        deferred.map(|log| log.trim).chain(self.root_of(node).map(|(_, body)| body.trim)).min()
     }
 
     /// The trim point in the latest marker of `node`, if that has shards. No later one has less.

@@ -6,7 +6,7 @@ use freshet_core::cluster::{FinishedLog, Rings};
 use crate::keys::WalKeys;
 
 /// What is known of a WAL before it is read.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct KnownLog {
     pub log: WalKeys,
     /// The batch to begin with. Every one before it is in a checkpoint, or is not wanted.

@@ -84,11 +84,11 @@ impl ProgressReport {
     }
 
     /// Deletes the reports of all nodes. Their recoveries then rely on the heartbeats and the WALs. The
-    /// [gap reports](super::GapReport) beside them stay.
+    /// [gap reports](super::GapReport) and the [copies](super::EndCopy) beside them stay.
     pub async fn delete_all(bucket: &RetryingStore) {
         let listed = bucket.list_all(keys::PROGRESS).await;
         let mut reports = Vec::from_iter(listed.into_iter().map(|object| object.key));
-        reports.retain(|key| keys::parse_gap_report(key).is_none());
+        reports.retain(|key| keys::parse_gap_report(key).is_none() && !keys::is_end_copy(key));
         bucket.delete(&reports).await;
     }
 

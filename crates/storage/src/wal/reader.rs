@@ -23,9 +23,11 @@ use tokio::sync::mpsc;
 
 use super::WalBuckets;
 use super::budget::{RecoveryBudget, RecoveryReservation};
+use super::end_copy::EndCopy;
 use super::known_log::KnownLog;
 use super::listing::WalListing;
 use super::object::decode_batch;
+use super::read_pace::ReadPace;
 use super::sealer::{Awaited, KeyAction, KeyFinding, KeyRequest, ReadPurpose, Sealer, WalEnding};
 use super::visit::{KeyAnswer, SMALLEST_READ, SlotKey};
 use crate::keys::WalKeys;
@@ -65,6 +67,8 @@ pub struct WalReader {
     answers: mpsc::UnboundedReceiver<(Place, u64, KeyAnswer)>,
     answer_sender: mpsc::UnboundedSender<(Place, u64, KeyAnswer)>,
     visits_begun: u64,
+    /// One for each bucket.
+    paces: Vec<Arc<ReadPace>>,
     /// The objects that did not fit in a first read, with their lengths.
     oversized: BTreeMap<Place, u64>,
     /// The tags of the keys that were open when they were last read.
@@ -81,8 +85,11 @@ pub struct WalReader {
     /// A seal's listing, until it has been compared with the end. It is empty if it was too slow.
     listing: Option<Shared<Task<Arc<[WalListing]>>>>,
     has_fenced: bool,
-    /// Whether a range has been handed out early, to be checkpointed while the fences go in.
-    has_cut_early: bool,
+    /// The highest durable prefix that the writer is known to have had.
+    durable: BatchNo,
+    /// A seal's batches from there on, as far as they have been handed out. They fit in one window.
+    undurable: BTreeMap<BatchNo, Bytes>,
+    is_wanted: Box<dyn Fn(&Entry) -> bool + Send + Sync>,
 }
 
 /// A request that is under way.
@@ -115,8 +122,20 @@ impl WalReader {
     pub async fn open(
         buckets: &WalBuckets,
         budget: &RecoveryBudget,
+        known: KnownLog,
+        purpose: ReadPurpose,
+    ) -> Self {
+        let start = known.trim;
+        Self::open_at(buckets, budget, known, purpose, start).await
+    }
+
+    /// The same, but it leaves out the batches before `start`, which must have been durable.
+    pub async fn open_at(
+        buckets: &WalBuckets,
+        budget: &RecoveryBudget,
         KnownLog { log, trim, stated, rings }: KnownLog,
         purpose: ReadPurpose,
+        start: BatchNo,
     ) -> Self {
         let (answer_sender, answers) = mpsc::unbounded_channel();
         let has_listing = purpose == ReadPurpose::Seal && !rings.is_earlier();
@@ -126,7 +145,7 @@ impl WalReader {
                 log.window,
                 buckets.count(),
                 rings,
-                trim,
+                start,
                 stated,
                 LOOK_AHEAD,
             ),
@@ -138,6 +157,7 @@ impl WalReader {
             answers,
             answer_sender,
             visits_begun: 0,
+            paces: buckets.all().map(|bucket| ReadPace::new(&bucket.store)).collect(),
             oversized: BTreeMap::new(),
             tags: BTreeMap::new(),
             batches: BTreeMap::new(),
@@ -147,10 +167,17 @@ impl WalReader {
             concluded: None,
             listing: has_listing.then(|| begin_listing(buckets, log).shared()),
             has_fenced: false,
-            has_cut_early: false,
+            durable: start,
+            undurable: BTreeMap::new(),
+            is_wanted: Box::new(|_| true),
         };
         reader.begin_visits();
         reader
+    }
+
+    /// Leaves the other entries out of the [ranges](Self::next_range).
+    pub(super) fn keep_only(&mut self, is_wanted: impl Fn(&Entry) -> bool + Send + Sync + 'static) {
+        self.is_wanted = Box::new(is_wanted);
     }
 
     /// The first batch that has not been handed out.
@@ -187,13 +214,11 @@ impl WalReader {
     ) -> Result<Option<BatchRange>, DecodeError> {
         let (mut batches, mut bytes) = (Vec::new(), 0);
         while self.next() < end && bytes <= most_bytes.min(self.entry_allowance()) {
-            if let Some(entries) = self.take_batch() {
+            if let Some(mut entries) = self.take_batch() {
+                entries.retain(&self.is_wanted);
                 let entries = renew_replayed(entries, self.buckets.host().wall());
                 bytes += entries.iter().map(Entry::bytes).sum::<usize>();
                 batches.extend(Some(entries).filter(|entries| !entries.is_empty()));
-            } else if !batches.is_empty() && !self.has_cut_early && self.waits_only_for_fences() {
-                self.has_cut_early = true;
-                break;
             } else if !self.advance().await {
                 break;
             }
@@ -208,6 +233,18 @@ impl WalReader {
     pub async fn skip_to_end(&mut self) -> Result<(), DecodeError> {
         while self.next_range(0).await?.is_some() {}
         Ok(())
+    }
+
+    /// Reads and checks the batches of a seal until only its fences are under way. Returns those that the WAL may
+    /// hold only once. They are the last ones, unless an object beats a fence.
+    pub async fn skip_to_fences(&mut self) -> EndCopy {
+        while self.take_batch().is_some() || !self.waits_only_for_fences() && self.advance().await {
+        }
+        let batches = self.durable.min(self.next())..self.next();
+        EndCopy {
+            frames: self.undurable.range(batches.clone()).map(|(_, it)| it.clone()).collect(),
+            batches,
+        }
     }
 
     /// Passes each batch up to an observer's limit to `take`, as it was logged, with `None` for one that has
@@ -339,6 +376,10 @@ impl WalReader {
         };
         let entries = decode_batch(frame).ok();
         self.held_bytes -= frame.len() as u64;
+        if entries.is_some() && self.sealer.purpose() == ReadPurpose::Seal {
+            self.undurable.insert(next, frame.clone());
+            self.undurable = self.undurable.split_off(&self.durable);
+        }
         self.batches.remove(&next);
         self.concluded = None;
         match entries {
@@ -455,14 +496,16 @@ impl WalReader {
     }
 
     fn begin_visit(&mut self, place @ (slot, bucket): Place, kind: VisitKind, bytes: u64) {
+        let pace = (slot < self.sealer.end()).then(|| self.paces[bucket].clone());
         let bucket = self.buckets.all().nth(bucket).expect("the sealer counts the same buckets");
         let key = SlotKey::new(bucket, self.log, self.rings(), slot);
         let (purpose, tag) = (self.sealer.purpose(), self.tags.remove(&place));
         let (number, answers) = (self.visits_begun, self.answer_sender.clone());
         let visit = async move {
-            let answer = match kind {
-                VisitKind::FirstRead | VisitKind::Fetch => key.read(bytes, purpose).await,
-                VisitKind::Fence => key.fence(tag, bytes).await,
+            let answer = match (kind, pace) {
+                (VisitKind::FirstRead, Some(pace)) => pace.run(key.read(bytes, purpose)).await,
+                (VisitKind::FirstRead | VisitKind::Fetch, _) => key.read(bytes, purpose).await,
+                (VisitKind::Fence, _) => key.fence(tag, bytes).await,
             };
             _ = answers.send((place, number, answer));
         };
@@ -494,7 +537,8 @@ impl WalReader {
                 self.oversized.insert(place, bytes);
                 return;
             }
-            KeyAnswer::Object { stated, rings, frames, bytes } => {
+            KeyAnswer::Object { durable, stated, rings, frames, bytes } => {
+                self.durable = self.durable.max(durable);
                 let is_whole = frames.iter().all(|(_, frame)| frame.is_some());
                 let mut batches = Vec::new();
                 for (batch, frame) in frames.into_iter().filter_map(|(n, it)| Some((n, it?))) {

@@ -22,6 +22,7 @@ pub(super) const SMALLEST_READ: u64 = 128;
 pub(super) enum KeyAnswer {
     /// The slot's object, whose header is sound.
     Object {
+        durable: BatchNo,
         stated: BatchNo,
         rings: Rings,
         /// `None` for a batch that fails its checksum.
@@ -186,6 +187,7 @@ impl SlotKey {
         };
         match contents {
             Contents::Batches { durable, landed, rings, batches } => KeyAnswer::Object {
+                durable,
                 stated: durable.max(landed),
                 rings,
                 frames: batches,

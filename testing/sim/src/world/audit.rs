@@ -6,7 +6,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_core::cluster::{ClusterMap, Command, LogBucket, LogBuckets, RecoveryOutcome};
+use freshet_core::cluster::{
+    ClusterMap, Command, FencedLog, LogBucket, LogBuckets, RecoveryOutcome,
+};
 use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, LogPosition, NodeEpoch};
 use freshet_meta::{
@@ -169,7 +171,7 @@ impl Audit {
             return;
         }
         state.stale.committed(commit, before);
-        // A deferred replay is committed, with a command, before its shard is marked.
+        // A replay is committed with a command, and may be so before its shard is marked.
         if let (Some(roots), None) = (&state.roots, &commit.command) {
             commit.add.iter().for_each(|row| roots.checkpointed(commit.node, row.key.shard));
         }
@@ -214,7 +216,7 @@ impl Audit {
         let Ok(Command::Finish { outcome, .. }) = Command::from_bytes(command) else {
             unreachable!()
         };
-        let (RecoveryOutcome::Ends(end) | RecoveryOutcome::Deferred { end, .. }) = outcome else {
+        let RecoveryOutcome::Fenced(FencedLog { end, .. }) = outcome else {
             return assert!(state.suspended, "the log of {} was not read", log.node);
         };
         if state.suspended {

@@ -3,6 +3,7 @@
 //! It finds the roots in its own, plainer way, so that it does not share a mistake with the server.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
 use freshet_core::codec::Versioned;
@@ -19,6 +20,8 @@ pub(super) struct RootAudit {
     roots: BTreeMap<NameHash, Option<RootState>>,
     /// The run objects of the roots' manifests.
     objects: BTreeSet<ObjectId>,
+    /// The batches of earlier owners that follow those manifests.
+    deferred: Vec<(NodeEpoch, Range<BatchNo>)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +64,8 @@ impl RootAudit {
             let mut roots = self.roots.values().flatten();
             let needed = roots.find(|root| root.node == node && root.trim <= slot);
             assert!(needed.is_none(), "{key} was removed, and {needed:?} needs it");
+            let is_deferred = self.deferred.iter().any(|it| it.0 == node && it.1.contains(&slot));
+            assert!(!is_deferred, "{key} was removed, and a root has yet to replay it");
         }
     }
 
@@ -93,6 +98,13 @@ impl RootAudit {
         }
         let tables = painted.values().flatten().flat_map(|(_, shard)| &shard.tables);
         self.objects = tables.map(|table| table.object).collect();
+        let logs = painted.values().flatten().flat_map(|(state, shard)| {
+            let deferred = latest[&state.node].deferred.iter();
+            deferred
+                .filter(|it| it.range == shard.range && it.epoch == shard.epoch)
+                .flat_map(|it| &it.logs)
+        });
+        self.deferred = logs.map(|log| (log.wal.node, log.trim..log.wal.end)).collect();
         self.roots = painted.iter().map(|(&hash, it)| (hash, it.map(|(state, _)| state))).collect();
     }
 }

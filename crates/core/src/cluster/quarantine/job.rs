@@ -9,9 +9,9 @@ use crate::{BatchNo, LogicalTime, NameHash, NodeEpoch};
 /// A piece of background work that reads stored data, and so may crash every node that tries it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Job {
-    /// The recovery of this sealed node's WAL.
+    /// The fencing of this sealed node's WAL.
     Recovery(NodeEpoch),
-    /// The loading of this shard by its new owner, with the replay of its deferred WAL, if any.
+    /// The loading of this shard by its new owner, with the replay and the checkpoint of its deferred WALs.
     Adoption(NameHash),
     /// A compaction of this shard's runs, beginning with the run whose rank is `from`.
     Compaction { shard: NameHash, from: LogicalTime },

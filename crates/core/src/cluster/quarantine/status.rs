@@ -9,9 +9,6 @@ use crate::cluster::shard::Ownership;
 use crate::cluster::shard_table::ShardTable;
 use crate::{BatchNo, NameHash, NodeEpoch};
 
-/// After this many crashes of a recovery, the WAL is only fenced, and each shard's new owner replays
-/// that shard's entries. A further crash then takes one shard out of service, and not all of them.
-const CRASHES_BEFORE_DEFERRAL: usize = 2;
 /// A job that is suspended again after this many retries is quarantined.
 pub const RETRIES_BEFORE_QUARANTINE: u32 = 3;
 
@@ -52,7 +49,11 @@ impl<'a> JobStatus<'a> {
     /// Whether the job is one crash from suspension, or has found a gap. A node runs such jobs one
     /// at a time, so that a crash is blamed on the right one.
     pub fn is_suspect(self, job: Job) -> bool {
-        self.crashes_left(job) <= 1 || self.gap(job).is_some()
+        self.is_near_suspension(job) || self.gap(job).is_some()
+    }
+
+    pub fn is_near_suspension(self, job: Job) -> bool {
+        self.crashes_left(job) <= 1
     }
 
     pub fn is_suspended(self, job: Job) -> bool {
@@ -117,16 +118,6 @@ impl<'a> JobStatus<'a> {
         self.attempts.get(&job)?.accepted_end
     }
 
-    /// Whether the WAL of this sealed node should only be fenced, and left to the shards' new owners.
-    /// Ask after declaring the attempt. Once one node has crashed, every earlier attempt counts as a
-    /// crash, since its node may be dead and not sealed yet.
-    pub fn must_defer(self, node: NodeEpoch) -> bool {
-        let job = Job::Recovery(node);
-        let crashes = self.crashes(job);
-        crashes >= CRASHES_BEFORE_DEFERRAL
-            || (crashes > 0 && self.declarers(job).count() > CRASHES_BEFORE_DEFERRAL)
-    }
-
     /// The message that tells clients and operators about a quarantined job.
     pub fn explain_quarantine(self, job: Job) -> String {
         format!(
@@ -141,13 +132,14 @@ impl<'a> JobStatus<'a> {
         if self.is_suspended(Job::Adoption(shard)) { Ownership::Suspended } else { Ownership::Free }
     }
 
-    /// The number of crashes at which a job is first suspended. Each budget leaves room for the
-    /// steps that narrow down the cause: a WAL is deferred, and shards that were adopted or
-    /// compacted side by side are tried one at a time.
+    /// The number of crashes at which a job is first suspended. Each budget leaves room for the step that
+    /// narrows down the cause: shards that were adopted or compacted side by side are tried one at a time.
     pub(super) fn first_budget(self, job: Job) -> usize {
+        let has_crashed_nodes =
+            |shard| self.shards.containing(shard).deferred.iter().any(|log| log.has_crashed_nodes);
         match job {
-            Job::Recovery(_) => CRASHES_BEFORE_DEFERRAL + 2,
-            Job::Adoption(shard) if self.shards.containing(shard).deferred.is_some() => 1,
+            Job::Recovery(_) => 4,
+            Job::Adoption(shard) if has_crashed_nodes(shard) => 1,
             Job::Adoption(_) => 3,
             Job::Compaction { .. } => 2,
         }

@@ -87,9 +87,12 @@ impl JobTable {
     fn begin(&mut self, node: NodeEpoch, job: Job, members: &Members, shards: &ShardTable) {
         let is_due = match job {
             Job::Recovery(sealed) => is_sealed(members, sealed),
-            Job::Adoption(shard) | Job::Compaction { shard, .. } => {
-                shards.containing(shard).owner() == Some(node)
+            Job::Adoption(shard) => {
+                let shard = shards.containing(shard);
+                let is_failing_over = shard.owner().is_some_and(|owner| is_sealed(members, owner));
+                shard.owner() == Some(node) || is_failing_over && shard.destination() == Some(node)
             }
+            Job::Compaction { shard, .. } => shards.containing(shard).owner() == Some(node),
         };
         if is_due && is_live(members, node) && self.status(members, shards).allows_attempt(job) {
             self.attempts_at(job, members, shards).nodes.insert(node, None);

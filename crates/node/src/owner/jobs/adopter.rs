@@ -8,19 +8,24 @@ use std::sync::Arc;
 
 use freshet_core::Generation;
 use freshet_core::NameHash;
-use freshet_core::cluster::{ClusterMap, Heartbeats, Job, Plan, Shard};
+use freshet_core::cluster::{
+    ClusterMap, Heartbeats, Job, Plan, ReplayOutcome, Shard, deferred_logs,
+};
 use freshet_host::Event;
 use freshet_meta::{MetadataSnapshot, Wanted};
+use freshet_storage::StorePriority;
 use freshet_storage::lsm::Manifest;
-use freshet_storage::markers::MarkedShard;
+use freshet_storage::markers::{DeferredShard, MarkedShard};
 use futures::StreamExt;
 use futures::future::{join, join_all, join3};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
-use super::deferred_replay::replay_deferred;
+use super::early_replay::EarlyReplays;
+use super::gc::GarbageCollector;
 use super::number_skip::skip_numbers;
 use super::refusal::ShardRefuser;
+use super::replay::{ReplayedRuns, Replayer};
 use crate::context::NodeContext;
 use crate::owner::serve::StreamServer;
 use crate::owner::shards::{Committer, Markers, OwnedShard, OwnedShards, ShardSet};
@@ -38,6 +43,9 @@ pub(crate) struct Adopter {
     server: Arc<StreamServer>,
     markers: Arc<Markers>,
     refuser: Arc<ShardRefuser>,
+    gc: Arc<GarbageCollector>,
+    replayer: Replayer,
+    early_replays: EarlyReplays,
     ready_for: Mutex<Vec<NameHash>>,
     /// Each expected shard's requests a second at its previous owner. Measured afresh, the requests
     /// that piled up during the handoff would make it look hot, and get shards moved in the middle
@@ -48,21 +56,30 @@ pub(crate) struct Adopter {
 impl Adopter {
     pub fn new(
         context: &Arc<NodeContext>,
-        rings: &Arc<WalRings>,
         committer: &Arc<Committer>,
         shards: &Arc<OwnedShards>,
         server: &Arc<StreamServer>,
         markers: &Arc<Markers>,
+        gc: &Arc<GarbageCollector>,
         refuser: &Arc<ShardRefuser>,
     ) -> Arc<Self> {
+        let replayer = Replayer {
+            context: context.clone(),
+            committer: committer.clone(),
+            shards: shards.clone(),
+            server: server.clone(),
+        };
         Arc::new(Self {
             context: context.clone(),
-            rings: rings.clone(),
+            rings: markers.rings.clone(),
+            gc: gc.clone(),
             committer: committer.clone(),
             shards: shards.clone(),
             server: server.clone(),
             markers: markers.clone(),
             refuser: refuser.clone(),
+            early_replays: EarlyReplays::new(replayer.clone()),
+            replayer,
             ready_for: Mutex::default(),
             previous_loads: Mutex::default(),
         })
@@ -89,9 +106,10 @@ impl Adopter {
             });
             let known = std::mem::replace(&mut expected, planned.cloned().collect());
             let added: Vec<_> = expected.iter().filter(|it| !known.contains(it)).cloned().collect();
+            self.early_replays.drop_needless(&map, self.committer.epoch);
             if !added.is_empty() {
                 self.rings.prepare();
-                self.prefetch(&added).await;
+                join(self.prefetch(&added), self.replay_early(&map, &expected, &added)).await;
             }
             if map.shards_of(self.committer.epoch).next().is_none() {
                 self.refuser.retire_if_wal_is_lost();
@@ -104,18 +122,39 @@ impl Adopter {
     async fn prefetch(&self, shards: &[Shard]) {
         let NodeContext { host, metadata, run_reader, .. } = &*self.context;
         let (manifests, _) = self.read_manifests(shards).await;
-        let filters = run_reader.load_recent_filters(&manifests);
-        // Reading every node's heartbeat is not worth it for idle shards.
-        if manifests.iter().any(|manifest| manifest.is_active(host.wall()))
-            && let Ok(heartbeats) = metadata.read_heartbeats().await
-        {
-            self.note_previous_loads(shards, &heartbeats);
-        }
-        let directories = async {
-            filters.await;
-            join_all(manifests.iter().map(|it| run_reader.prefetch_directories(it))).await;
+        let loads = async {
+            // Reading every node's heartbeat is not worth it for idle shards.
+            if manifests.iter().any(|manifest| manifest.is_active(host.wall()))
+                && let Ok(heartbeats) = metadata.read_heartbeats().await
+            {
+                self.note_previous_loads(shards, &heartbeats);
+            }
         };
-        join(directories, run_reader.load_older_filters(&manifests)).await;
+        join(run_reader.warm(&manifests), loads).await;
+    }
+
+    /// Begins the early replay of each sealed node's WAL from which shards have been `added` to the `expected` ones.
+    async fn replay_early(&self, map: &ClusterMap, expected: &[Shard], added: &[Shard]) {
+        let metadata = &self.context.metadata;
+        let writers = BTreeSet::from_iter(
+            added.iter().filter_map(Shard::owner).filter(|&it| !map.is_live(it)),
+        );
+        if writers.is_empty() {
+            return;
+        }
+        let (snapshot, Ok(heartbeats)) =
+            join(metadata.snapshot(&Wanted::Epochs), metadata.read_heartbeats()).await
+        else {
+            return;
+        };
+        for row in writers.into_iter().filter_map(|writer| snapshot.epoch(writer)) {
+            let shards =
+                expected.iter().filter(|it| it.owner() == Some(row.node) && it.deferred.is_empty());
+            let shards = Vec::from_iter(shards.cloned());
+            if !shards.is_empty() {
+                self.early_replays.begin(map, row, &heartbeats, shards);
+            }
+        }
     }
 
     fn note_previous_loads(&self, shards: &[Shard], heartbeats: &Heartbeats) {
@@ -139,12 +178,7 @@ impl Adopter {
             let map = maps.borrow_and_update().clone();
             let is_new = |it: &&Shard| set.find(it.id()).is_none() && in_progress.insert(it.id());
             let arrived = map.shards_of(self.committer.epoch).filter(is_new).cloned();
-            // A shard that may crash the node is adopted alone, so that only it gets the blame.
-            let (suspects, others): (Vec<_>, Vec<_>) = arrived.partition(|shard| {
-                shard.deferred.is_some() || map.jobs().is_suspect(Job::Adoption(shard.id()))
-            });
-            let groups = suspects.into_iter().map(|shard| vec![shard]).chain([others]);
-            for shards in groups.filter(|shards| !shards.is_empty()) {
+            for shards in in_groups(&map, arrived) {
                 adoptions.push(self.adopt(shards, map.clone()));
             }
             tokio::select! {
@@ -160,44 +194,124 @@ impl Adopter {
 
     /// Adopts shards that the map `assigned_by` gives to this epoch. Returns them, whether they are
     /// now owned, have been refused, or must be tried again.
-    async fn adopt(&self, shards: Vec<Shard>, assigned_by: Arc<ClusterMap>) -> Vec<Shard> {
-        let Self { context, committer, server, .. } = self;
+    async fn adopt(&self, mut shards: Vec<Shard>, assigned_by: Arc<ClusterMap>) -> Vec<Shard> {
+        let Self { context, committer, .. } = self;
         self.rings.prepare();
         if self.refuser.refuse_if_wal_is_lost(&shards).await {
             return shards;
         }
         context.clock.catch_up_with(&assigned_by).await;
-        let inherited = shards.iter().filter(|shard| shard.inherited);
+        let inherited = shards.iter().filter(|shard| shard.inherited || !shard.deferred.is_empty());
         let jobs = inherited.map(|shard| Job::Adoption(shard.id())).collect();
         let declared = context.quarantine.declare(jobs);
         // The marker below covers this commit, so no database that lacks it can recover the WAL.
         let named = committer.name_first_ring(|| self.rings.current());
-        let (Some(attempt), (mut manifests, mut snapshot), ()) =
+        let (Some(attempt), mut manifests, ()) =
             join3(declared, self.read_manifests(&shards), named).await
         else {
             // Either this epoch is sealed, or it must be so that the shard can be suspended.
             committer.end_epoch_and_hang().await
         };
-        if let [shard] = &shards[..]
-            && let Some(wal) = &shard.deferred
-        {
-            if !replay_deferred(context, committer, shard, wal).await {
-                attempt.forget();
-                // The shard has stopped. An empty change dispatches its waiting calls, to be
-                // refused.
-                server.change_shards(|_| {});
+
+        if shards.iter().any(|shard| needs_committed_runs(&assigned_by, shard)) {
+            if !self.commit_runs(&shards).await {
                 return shards;
             }
-            (manifests, snapshot) = self.read_manifests(&shards).await;
+            shards.iter_mut().for_each(|shard| shard.deferred.clear());
+            manifests = self.read_manifests(&shards).await;
         }
-        let unskipped =
-            Vec::from_iter(shards.iter().filter(|it| assigned_by.must_skip_numbers(it)));
-        if !unskipped.is_empty() {
-            for shard in unskipped {
-                skip_numbers(context, committer, shard).await;
+        match self.mark_and_open(&shards, manifests, &assigned_by).await {
+            Some((runs, outcome)) if !shards[0].deferred.is_empty() => {
+                if !self.commit_replay(runs, &shards, outcome, StorePriority::Checkpoint).await {
+                    return shards;
+                }
+                attempt.complete();
+                // The WALs are swept once a marker shows that they are no longer needed.
+                self.gc.save_marker().await;
             }
-            (manifests, snapshot) = self.read_manifests(&shards).await;
+            Some(_) => attempt.complete(),
+            None => drop(attempt),
         }
+        shards
+    }
+
+    /// Commits all that must be in the shards' runs before they are served. Returns `false` if they have been given up.
+    async fn commit_runs(&self, shards: &[Shard]) -> bool {
+        let Self { context, committer, .. } = self;
+        if !shards[0].deferred.is_empty() {
+            let replayed = self.refuser.refuse_if_hung(shards, async {}, self.replay(shards));
+            let Some(((), (runs, outcome))) = replayed.await else { return false };
+            if !self.commit_replay(runs, shards, outcome, StorePriority::Recovery).await {
+                return false;
+            }
+        }
+        let map = context.map();
+        for shard in shards.iter().filter(|shard| map.must_skip_numbers(shard)) {
+            skip_numbers(context, committer, &self.shards, shard).await;
+        }
+        true
+    }
+
+    /// Replays the deferred WALs of a [group](in_groups) of shards, up to their first gap.
+    async fn replay(&self, shards: &[Shard]) -> (ReplayedRuns, ReplayOutcome) {
+        // An operator's acceptance must be read first. Otherwise the replay could miss objects that were restored just
+        // before the operator gave them up.
+        let (map, job) = (self.context.map(), Job::Adoption(shards[0].id()));
+        let mut accepted_end = map.jobs().accepted_end(job);
+        let is_gap_known = map.jobs().gap(job).is_some();
+        let logs = deferred_logs(shards);
+        let replays =
+            logs.iter().map(|(log, shards)| self.early_replays.replay(log, shards, is_gap_known));
+        let mut runs = ReplayedRuns::default();
+        for ((replayed, gap), (log, _)) in
+            join_all(Vec::from_iter(replays)).await.into_iter().zip(&logs)
+        {
+            // It is about the first WAL alone.
+            let accepted_end = accepted_end.take();
+            let Some(gap) = gap else {
+                runs.append(replayed);
+                continue;
+            };
+            if accepted_end.is_some_and(|end| end <= gap.from) {
+                runs.append(replayed);
+                return (runs, ReplayOutcome::CutShort);
+            }
+            return (runs, ReplayOutcome::Stopped(log.wal.node, gap));
+        }
+        (runs, ReplayOutcome::Whole)
+    }
+
+    /// Returns `false` if the `outcome` stops the shards.
+    async fn commit_replay(
+        &self,
+        runs: ReplayedRuns,
+        shards: &[Shard],
+        outcome: ReplayOutcome,
+        priority: StorePriority,
+    ) -> bool {
+        let is_stopped = matches!(outcome, ReplayOutcome::Stopped(..));
+        if let ReplayOutcome::Stopped(node, gap) = &outcome {
+            self.context.report_gap(*node, gap).await;
+            tracing::error!(%node, damage = gap.reason, "stopped a sealed node's shards");
+        }
+        let position = self.replayer.commit(runs, shards, outcome, priority).await;
+        self.context.map_watcher.reach(position).await;
+        if is_stopped {
+            // An empty change dispatches the shards' waiting calls, to be refused.
+            self.server.change_shards(|_| {});
+        }
+        !is_stopped
+    }
+
+    /// Saves a marker with the shards, replays their WALs meanwhile, and opens them unless those have a gap. Returns
+    /// what is to be committed, or `None` if the shards have been refused or must be adopted again.
+    async fn mark_and_open(
+        &self,
+        shards: &[Shard],
+        (manifests, snapshot): (Vec<Arc<Manifest>>, MetadataSnapshot),
+        assigned_by: &ClusterMap,
+    ) -> Option<(ReplayedRuns, ReplayOutcome)> {
+        let Self { context, server, .. } = self;
         // Readers must not be shown a head, from a cached row, that a salvage is bound to lose.
         for (shard, manifest) in shards.iter().zip(&manifests) {
             if shard.loss_accepted_in().is_some() {
@@ -212,28 +326,34 @@ impl Adopter {
         self.start_loading_older_filters(manifests.clone());
         let generation = snapshot.generation();
         server.change_shards(|set| {
-            for (shard, manifest) in shards.iter().zip(&manifests) {
+            for (&Shard { range, epoch, ref deferred, .. }, manifest) in
+                shards.iter().zip(&manifests)
+            {
                 set.arriving.push(manifest.clone());
-                set.also_marked.retain(|it| it.range != shard.range);
-                set.also_marked.push(MarkedShard::new(manifest, generation, shard.epoch));
+                set.also_marked.retain(|it| it.range != range);
+                set.also_marked.push(MarkedShard::new(manifest, generation, epoch));
+                set.deferred.retain(|it| it.range != range);
+                if !deferred.is_empty() {
+                    set.deferred.push(DeferredShard { range, epoch, logs: deferred.clone() });
+                }
             }
         });
         let marker =
             self.markers.save_and_then(&snapshot, || context.claims.is_still_held(&snapshot));
-        let marker = self.refuser.refuse_if_hung(&shards, marker);
-        let (Some(is_claim_current), ()) = join(marker, filters).await else { return shards };
+        let marked = self.refuser.refuse_if_hung(shards, marker, self.replay(shards));
+        let (is_claim_current, (runs, outcome)) = join(marked, filters).await.0?;
         // The marker covers the current map, which must descend from the one that assigned the
         // shards. If the map has jumped too far ahead to tell, the adoption is tried again.
         let fingerprint = context.map().fingerprint_at(assigned_by.position);
         let is_covered = is_claim_current && fingerprint == Some(assigned_by.fingerprint());
         server.change_shards(|set| {
             set.arriving.retain(|manifest| shards.iter().all(|it| it.range != manifest.range));
-            if is_covered {
-                self.open_shards(set, &shards, manifests, generation);
+            if is_covered && outcome == ReplayOutcome::Whole {
+                let manifests = manifests.iter().map(|manifest| runs.added_to(manifest));
+                self.open_shards(set, shards, manifests.collect(), generation);
             }
         });
-        attempt.complete();
-        shards
+        is_covered.then_some((runs, outcome))
     }
 
     /// Adds the shards to the set, so that they accept calls.
@@ -241,13 +361,12 @@ impl Adopter {
         &self,
         set: &mut ShardSet,
         shards: &[Shard],
-        manifests: Vec<Arc<Manifest>>,
+        manifests: Vec<Manifest>,
         adopted_under: Generation,
     ) {
         let host = &self.context.host;
-        for (shard, manifest) in shards.iter().zip(manifests) {
+        for (shard, mut manifest) in shards.iter().zip(manifests) {
             host.note(Event::ShardAdopted);
-            let mut manifest = Arc::unwrap_or_clone(manifest);
             let had_readers = manifest.await_readers(host.wall() + READER_RECONNECT_GRACE);
             let owned = OwnedShard {
                 uncommitted_grace: had_readers.then(|| host.now()),
@@ -289,4 +408,27 @@ impl Adopter {
         let run_reader = self.context.run_reader.clone();
         self.context.host.detach(async move { run_reader.load_older_filters(&manifests).await });
     }
+}
+
+/// Divides the shards that have arrived into those that are adopted together. A group has the same deferred WALs.
+fn in_groups(map: &ClusterMap, arrived: impl Iterator<Item = Shard>) -> Vec<Vec<Shard>> {
+    let mut groups = BTreeMap::<_, Vec<Shard>>::new();
+    for shard in arrived {
+        let (jobs, job) = (map.jobs(), Job::Adoption(shard.id()));
+        // A shard that may crash the node is adopted alone, so that only it gets the blame.
+        let alone = jobs.is_near_suspension(job).then(|| shard.id());
+        let writers = Vec::from_iter(shard.deferred.iter().map(|log| log.wal.node));
+        let alike =
+            (needs_committed_runs(map, &shard), jobs.gap(job).is_some(), jobs.accepted_end(job));
+        groups.entry((alone, writers, alike)).or_default().push(shard);
+    }
+    groups.into_values().collect()
+}
+
+/// Whether the shard is served only once all of its entries are in committed runs. A skip and a salvage work on
+/// those, and a shard that has crashed nodes or met a gap is likely to do so again.
+fn needs_committed_runs(map: &ClusterMap, shard: &Shard) -> bool {
+    let is_doubtful =
+        shard.loss_accepted_in().is_some() || map.jobs().is_suspect(Job::Adoption(shard.id()));
+    map.must_skip_numbers(shard) || is_doubtful && !shard.deferred.is_empty()
 }

@@ -18,7 +18,8 @@ use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{Run, WrittenTable};
 use freshet_storage::wal::UncommittedCheckpoint;
 use freshet_storage::{ObjectIdLease, StorePriority};
-use futures::future::join;
+use futures::FutureExt;
+use futures::future::{Shared, join};
 use parking_lot::Mutex;
 
 use super::gc::GarbageCollector;
@@ -37,8 +38,10 @@ pub(crate) struct Checkpointer {
     server: Arc<StreamServer>,
     gc: Arc<GarbageCollector>,
     /// The installed checkpoints that are not known to be committed, oldest first.
-    uncommitted: Mutex<Vec<UncommittedCheckpoint>>,
+    uncommitted: Mutex<Vec<(UncommittedCheckpoint, Option<LateProof>)>>,
 }
+
+type LateProof = Shared<Task<bool>>;
 
 /// A checkpoint that is in the bucket, and has yet to be installed.
 pub(super) struct WrittenCheckpoint {
@@ -47,7 +50,7 @@ pub(super) struct WrittenCheckpoint {
     /// Whether its batches count against the WAL's limit until its commit, to hold back appends.
     pub keeps_room: bool,
     /// The proof that its objects are in the cluster's bucket, if that is still under way.
-    late_proof: Option<Task<bool>>,
+    late_proof: Option<LateProof>,
     /// Keeps garbage collection away from its objects.
     lease: Arc<ObjectIdLease>,
 }
@@ -57,7 +60,7 @@ pub(super) struct InstalledCheckpoint {
     batches: Range<BatchNo>,
     rows: Vec<TableRow>,
     kept_room: Option<WalRoom>,
-    late_proof: Option<Task<bool>>,
+    late_proof: Option<LateProof>,
     oldest_durable_at: Option<Instant>,
     lease: Arc<ObjectIdLease>,
 }
@@ -82,13 +85,20 @@ impl Checkpointer {
         })
     }
 
+    /// The checkpoints that a recovery may commit as they are, since their objects are proved to be in the bucket.
     pub(super) fn uncommitted(&self) -> Vec<UncommittedCheckpoint> {
-        self.uncommitted.lock().clone()
+        let uncommitted = self.uncommitted.lock();
+        uncommitted.iter().take_while(|it| is_proved(&it.1)).map(|it| it.0.clone()).collect()
     }
 
     /// The batch after the last one in those checkpoints.
     pub(super) fn uncommitted_end(&self) -> Option<BatchNo> {
-        self.uncommitted.lock().last().map(|checkpoint| checkpoint.batches.end)
+        self.uncommitted
+            .lock()
+            .iter()
+            .take_while(|it| is_proved(&it.1))
+            .last()
+            .map(|it| it.0.batches.end)
     }
 
     /// The configured interval with jitter, so that nodes which start together drift apart.
@@ -164,7 +174,7 @@ impl Checkpointer {
             let in_time = context.host.timeout(UPLOAD_PROOF_PATIENCE, &mut proof);
             match join(context.bucket_check.has_uploads(&lease), in_time).await {
                 (true, Some(true)) => break (written, None),
-                (true, None) => break (written, Some(proof)),
+                (true, None) => break (written, Some(proof.shared())),
                 _ => context.host.sleep(UPLOAD_PROOF_PATIENCE).await,
             }
         };
@@ -183,10 +193,13 @@ impl Checkpointer {
         let covered_end = batches.start + input.batch_count as u64;
         assert_eq!(covered_end, input.end, "checkpoints must leave out no batch");
         let rows = tables.iter().map(|it| it.table.row(it.table.hashes.start)).collect();
-        self.uncommitted.lock().push(UncommittedCheckpoint {
-            batches: batches.clone(),
-            tables: tables.iter().map(|written| written.table.clone()).collect(),
-        });
+        self.uncommitted.lock().push((
+            UncommittedCheckpoint {
+                batches: batches.clone(),
+                tables: tables.iter().map(|written| written.table.clone()).collect(),
+            },
+            late_proof.clone(),
+        ));
         tables.iter().for_each(|written| context.run_reader.admit(written));
         server.change_shards(|set| {
             set.checkpointed = input.end;
@@ -220,6 +233,7 @@ impl Checkpointer {
                 committer.end_epoch_and_hang().await
             }
         }
+        self.shards.until_replays_are_committed().await;
         let mut guard = committer.lock().await;
         guard.name_rings(|| wal.rings.current()).await;
         let oldest_durable_at = checkpoints.iter().find_map(|it| it.oldest_durable_at);
@@ -248,7 +262,7 @@ impl Checkpointer {
                 oldest_durable_at.map(|at| context.host.now() - at).unwrap_or_default();
         };
         self.shards.change(show_commit, |_| {});
-        self.uncommitted.lock().retain(|checkpoint| checkpoint.batches.end > trim_point);
+        self.uncommitted.lock().retain(|(checkpoint, _)| checkpoint.batches.end > trim_point);
         drop(guard);
         drop(leases);
         kept_rooms.into_iter().for_each(|room| wal.give_back(room));
@@ -257,4 +271,8 @@ impl Checkpointer {
         self.gc.add_trim_point(trim_point);
         position
     }
+}
+
+fn is_proved(late_proof: &Option<LateProof>) -> bool {
+    late_proof.as_ref().is_none_or(|proof| proof.clone().now_or_never() == Some(true))
 }

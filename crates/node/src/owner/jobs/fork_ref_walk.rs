@@ -54,6 +54,7 @@ impl ForkRefWalker {
     /// Waits until all that the WAL has accepted so far is in committed runs.
     pub async fn await_checkpoint(&self) {
         let end = self.wal.flush().await;
+        self.shards.until_replays_are_committed().await;
         while self.shards.current().trim_point < end {
             self.context.host.sleep(PURGE_POLL_INTERVAL).await;
         }

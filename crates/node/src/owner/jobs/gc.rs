@@ -200,7 +200,10 @@ impl GarbageCollector {
             delay = HANDOVER_CHECK_DELAY;
             let hand_over = |set: &mut ShardSet| {
                 let dropped = set.also_marked.extract_if(.., |it| roots.supersede(it));
-                set.handed_over += dropped.count() as u64;
+                for marked in Vec::from_iter(dropped) {
+                    set.handed_over += 1;
+                    set.deferred.retain(|it| (it.range, it.epoch) != (marked.range, marked.epoch));
+                }
             };
             self.shards.change(hand_over, |_| {});
             self.prepare_deletion(BTreeSet::new()).await;

@@ -60,14 +60,15 @@ impl Handoff {
         self.is_draining.store(true, Relaxed);
     }
 
-    /// The cluster map's entries for the owned shards, where it has them in the same stream epoch.
+    /// The cluster map's entries for the owned shards, where it has them in the same stream epoch. There are
+    /// none while a replay awaits its commit, for which a split or a release would have to wait.
     fn shards_in_map(&self) -> Vec<Shard> {
         let set = self.shards.current();
         let map = self.context.map();
         let in_map = |owned: &OwnedShard| {
             Some(map.shard_of(owned.id())).filter(|shard| shard.epoch == owned.epoch).cloned()
         };
-        set.shards.iter().filter_map(in_map).collect()
+        set.shards.iter().filter(|_| !set.serves_uncommitted_replay()).filter_map(in_map).collect()
     }
 
     /// Splits the shards for which that is planned. Both halves keep the parent's runs, and WAL
@@ -210,12 +211,13 @@ impl Handoff {
     /// `leaving`.
     pub(super) async fn commit_graces(&self, leaving: &[NameHash]) {
         let now = self.context.host.now();
+        let set = self.shards.current();
         let is_due = |shard: &&OwnedShard| {
             let is_leaving = leaving.contains(&shard.id());
-            shard.uncommitted_grace.is_some_and(|at| is_leaving || now - at >= COMMIT_GRACE_AFTER)
+            let is_time = |at| now - at >= COMMIT_GRACE_AFTER && !set.serves_uncommitted_replay();
+            shard.uncommitted_grace.is_some_and(|at| is_leaving || is_time(at))
         };
-        let due: Vec<_> =
-            self.shards.current().shards.iter().filter(is_due).map(OwnedShard::id).collect();
+        let due: Vec<_> = set.shards.iter().filter(is_due).map(OwnedShard::id).collect();
         if due.is_empty() {
             return;
         }

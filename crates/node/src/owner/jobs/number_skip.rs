@@ -1,7 +1,7 @@
-//! Skips the numbers of a loss that only the audit of a WAL has found.
+//! Skips the numbers that the lost batches of a WAL may have given out, once an operator has accepted their loss.
 //!
-//! The recovery was committed by then, so it could not skip them itself. The owner hands the shards to
-//! itself, and skips before it opens them again, while no head is in memory and no entry in its WAL.
+//! An owner skips before it opens the shards, while no head is in memory and no entry in its WAL. If only the audit
+//! has found the loss, it first hands the shards to itself.
 
 use std::sync::Arc;
 
@@ -10,13 +10,20 @@ use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, StreamEpoch};
 use freshet_host::ThreadPool;
 use freshet_meta::{Commit, Wanted};
+use freshet_storage::StorePriority;
 use freshet_storage::lsm::LostWalEnd;
 
+use super::upload_proof::upload_and_prove;
 use crate::context::NodeContext;
-use crate::owner::shards::Committer;
+use crate::owner::shards::{Committer, OwnedShards};
 
 /// Commits a run in which every open stream of the shard skips numbers. The shard must not be open.
-pub(super) async fn skip_numbers(context: &Arc<NodeContext>, committer: &Committer, shard: &Shard) {
+pub(super) async fn skip_numbers(
+    context: &Arc<NodeContext>,
+    committer: &Committer,
+    owned: &Arc<OwnedShards>,
+    shard: &Shard,
+) {
     let wanted = Wanted::Shards(committer.epoch, vec![shard.id()]);
     let tables = committer.checked_snapshot(wanted).await.tables;
     // The lease is held until the commit, so that the new objects are not swept before then.
@@ -25,7 +32,7 @@ pub(super) async fn skip_numbers(context: &Arc<NodeContext>, committer: &Committ
     let shards = [Shard { epoch: StreamEpoch(0), ..shard.clone() }];
     let write = {
         let context = context.clone();
-        let lease = lease.clone();
+        let (lease, owned) = (lease.clone(), owned.clone());
         async move {
             let lost = LostWalEnd {
                 run_reader: &context.run_reader,
@@ -34,10 +41,10 @@ pub(super) async fn skip_numbers(context: &Arc<NodeContext>, committer: &Committ
                 sizes: context.config.sizes(),
                 from: BatchNo(0),
             };
-            let runs = context
-                .bucket_check
-                .check_uploading(&lease, || lost.write_runs(&shards, &tables))
-                .await;
+            let runs = upload_and_prove(&context, &owned, &lease, StorePriority::Recovery, || {
+                lost.write_runs(&shards, &tables)
+            })
+            .await;
             context.fatal.unwrap_or_stop(runs).await
         }
     };

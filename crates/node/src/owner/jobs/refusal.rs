@@ -3,7 +3,6 @@
 //! A shard that was never opened has no entries here, so it is released without a checkpoint. The
 //! epoch's heartbeats then ask for no more shards, until the cause is gone.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -12,6 +11,7 @@ use freshet_core::codec::Versioned;
 use freshet_core::timing::late_after;
 use freshet_meta::Commit;
 use freshet_storage::keys;
+use futures::future::{join, maybe_done};
 use tokio::sync::Notify;
 
 use super::handoff::Handoff;
@@ -20,7 +20,7 @@ use crate::new_owners;
 use crate::owner::serve::StreamServer;
 use crate::owner::shards::Committer;
 use crate::owner::wal::WalBuffer;
-use crate::timing::owner::ADOPTION_MARKER_PATIENCE;
+use crate::timing::owner::ADOPTION_PATIENCE;
 
 pub(crate) struct ShardRefuser {
     context: Arc<NodeContext>,
@@ -30,7 +30,7 @@ pub(crate) struct ShardRefuser {
     handoff: Arc<Handoff>,
     /// How many adoptions are waiting for a marker whose upload keeps failing.
     hung_markers: AtomicU32,
-    /// How many adoptions in a row have been given up for that. Each doubles the patience, or shards
+    /// How many adoptions in a row have been given up for a request that kept failing. Each doubles the patience, or shards
     /// would go round for ever on a store that is slow for every node.
     given_up: AtomicU32,
     wal_lost: Notify,
@@ -93,26 +93,32 @@ impl ShardRefuser {
         map_watcher.wait_for(|map| map.shards_of(node).next().is_none()).await;
     }
 
-    /// Waits for the `marker` of an adoption. Returns `None` if its upload kept failing, so that the
-    /// shards have meanwhile been released to other nodes.
-    pub(super) async fn refuse_if_hung<T>(
+    /// Waits for the `marker` of an adoption, and for the `replay` of its WALs. Returns `None` if a request of either
+    /// kept failing, so that the shards have meanwhile been released to other nodes.
+    pub(super) async fn refuse_if_hung<M, R>(
         &self,
         shards: &[Shard],
-        marker: impl Future<Output = T>,
-    ) -> Option<T> {
-        let NodeContext { host, bucket, .. } = &*self.context;
-        let mut marker = pin!(marker);
-        let patience = ADOPTION_MARKER_PATIENCE.doubled(self.given_up.load(Relaxed));
-        loop {
-            if let Some(saved) = host.timeout(patience, &mut marker).await {
-                self.given_up.store(0, Relaxed);
-                return Some(saved);
+        marker: impl Future<Output = M>,
+        replay: impl Future<Output = R>,
+    ) -> Option<(M, R)> {
+        let NodeContext { host, bucket, log_stores, .. } = &*self.context;
+        let (mut marker, mut replay) = (Box::pin(maybe_done(marker)), Box::pin(maybe_done(replay)));
+        let patience = ADOPTION_PATIENCE.doubled(self.given_up.load(Relaxed));
+        while host.timeout(patience, join(&mut marker, &mut replay)).await.is_none() {
+            let mut failing = Vec::new();
+            if marker.as_mut().output_mut().is_none() {
+                failing
+                    .extend([keys::MARKERS, keys::RECEIPTS].map(|it| bucket.longest_failing(it)));
             }
-            let failing = |folder| bucket.longest_failing(folder);
-            if let Some(reason) = failing(keys::MARKERS).or_else(|| failing(keys::RECEIPTS))
+            if replay.as_mut().output_mut().is_none() {
+                let wals = shards[0].deferred.iter().map(|log| keys::log_prefix(log.wal.node));
+                failing.extend(wals.map(|prefix| log_stores.longest_failing(&prefix)));
+            }
+            if let Some(reason) = failing.into_iter().flatten().next()
                 && let Some(new_owners) = self.other_owners(shards).await
             {
                 tracing::warn!(reason, "an adoption hangs; releasing its shards to other nodes");
+                drop(replay);
                 self.given_up.fetch_add(1, Relaxed);
                 self.hung_markers.fetch_add(1, Relaxed);
                 self.release(shards, new_owners).await;
@@ -121,6 +127,8 @@ impl ShardRefuser {
                 return None;
             }
         }
+        self.given_up.store(0, Relaxed);
+        marker.as_mut().take_output().zip(replay.as_mut().take_output())
     }
 
     /// `None` if no other node is fit to take the shards.

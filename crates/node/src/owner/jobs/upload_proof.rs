@@ -5,9 +5,29 @@ use std::sync::Arc;
 use freshet_host::{Task, ThreadPool};
 use freshet_storage::upload_proof::CommittedObjects;
 use freshet_storage::{ObjectIdLease, StorePriority};
+use futures::future::join;
 
 use crate::context::NodeContext;
 use crate::owner::shards::OwnedShards;
+use crate::timing::owner::UPLOAD_PROOF_PATIENCE;
+
+/// Repeats an `upload` under `lease` until its objects read back, and are proved to be in the cluster's bucket.
+pub(super) async fn upload_and_prove<F: Future>(
+    context: &Arc<NodeContext>,
+    shards: &OwnedShards,
+    lease: &ObjectIdLease,
+    priority: StorePriority,
+    upload: impl Fn() -> F,
+) -> F::Output {
+    loop {
+        let uploaded = context.bucket_check.check_during(upload()).await;
+        let proof = start_proof(context, shards, lease, priority);
+        if join(context.bucket_check.has_uploads(lease), proof).await == (true, true) {
+            return uploaded;
+        }
+        context.host.sleep(UPLOAD_PROOF_PATIENCE).await;
+    }
+}
 
 /// Starts to prove that the objects uploaded under `lease` are in the cluster's bucket.
 pub(super) fn start_proof(

@@ -20,7 +20,7 @@ pub(crate) struct Markers {
     committer: Arc<Committer>,
     shards: Arc<OwnedShards>,
     log_buckets: LogBuckets,
-    rings: Arc<WalRings>,
+    pub rings: Arc<WalRings>,
     /// The latest marker whose saving has begun.
     begun: Mutex<ProgressMarker>,
     /// The latest marker that is known to be in the bucket.
@@ -141,6 +141,7 @@ impl Markers {
             life,
             uncleared_log_buckets: uncleared.collect(),
             rings: self.rings.current(),
+            deferred: set.deferred.clone(),
         }
     }
 

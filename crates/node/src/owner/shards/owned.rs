@@ -14,6 +14,7 @@ use super::committer::Committer;
 use super::damage::DamageTracker;
 use super::shard_set::{OwnedShard, ShardSet};
 use crate::context::NodeContext;
+use crate::wait::until;
 
 pub(crate) struct OwnedShards {
     context: Arc<NodeContext>,
@@ -38,6 +39,11 @@ impl OwnedShards {
 
     pub fn subscribe(&self) -> watch::Receiver<Arc<ShardSet>> {
         self.current.subscribe()
+    }
+
+    /// Waits until no shard [is served from an uncommitted replay](ShardSet::serves_uncommitted_replay).
+    pub async fn until_replays_are_committed(&self) {
+        until(&self.current, |set| (!set.serves_uncommitted_replay()).then_some(())).await
     }
 
     /// Makes a new version of the set, and passes it to `install` before anyone else can see it.

@@ -4,14 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{Ownership, Shard};
+use freshet_core::cluster::{DeferredLog, Ownership, Shard};
 use freshet_core::{
     BatchNo, Generation, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, StreamEpoch,
 };
 use freshet_host::{Host, Instant};
 use freshet_storage::lsm::Manifest;
 use freshet_storage::lsm::compaction::PurgeGoal;
-use freshet_storage::markers::MarkedShard;
+use freshet_storage::markers::{DeferredShard, MarkedShard};
 
 use super::load_meter::LoadMeter;
 use super::recent_reads::RecentReads;
@@ -26,6 +26,9 @@ pub(crate) struct ShardSet {
     /// Shards that are not owned, but belong in this node's progress markers: those that it has begun
     /// to adopt, and those that it has released, until a later owner has marked them.
     pub also_marked: Vec<MarkedShard>,
+    /// The owned and the marked shards whose committed runs lack the entries of earlier owners' WALs. An owned
+    /// one has those entries in runs that are only in memory.
+    pub deferred: Vec<DeferredShard>,
     /// How many shards have left `also_marked` because a later owner had marked them.
     pub handed_over: u64,
     /// The manifests hold the entries of every batch before this one.
@@ -108,15 +111,33 @@ impl ShardSet {
     /// this epoch is sealed, so they serve reads alone: no commit, marker or deletion may rest on them.
     pub fn committed(self: &Arc<Self>) -> Arc<Self> {
         let mut set = self.clone();
-        if self.trim_point < self.checkpointed {
+        if self.trim_point < self.checkpointed || self.serves_uncommitted_replay() {
             let set = Arc::make_mut(&mut set);
             set.checkpointed = self.trim_point;
             for shard in &mut set.shards {
-                let newest = LogicalTime { epoch: shard.epoch, batch: self.trim_point };
+                let newest = match self.first_deferred_log(shard) {
+                    Some(log) => LogicalTime { epoch: log.epoch, batch: log.trim },
+                    None => LogicalTime { epoch: shard.epoch, batch: self.trim_point },
+                };
                 Arc::make_mut(&mut shard.manifest).runs.retain(|run| run.rank() <= newest);
             }
         }
         set
+    }
+
+    fn first_deferred_log(&self, shard: &OwnedShard) -> Option<&DeferredLog> {
+        self.deferred
+            .iter()
+            .find(|it| (it.range, it.epoch) == (shard.range(), shard.epoch))?
+            .logs
+            .first()
+    }
+
+    /// Whether some shard has runs of an earlier owner's WAL that are not committed. Its later entries build on
+    /// those, so no checkpoint is committed meanwhile, and no shard is split or released.
+    pub fn serves_uncommitted_replay(&self) -> bool {
+        !self.deferred.is_empty()
+            && self.shards.iter().any(|it| self.first_deferred_log(it).is_some())
     }
 
     fn index_of(&self, hash: NameHash) -> Option<usize> {

@@ -34,11 +34,6 @@ impl RunReader {
         join(directories, self.load_older_filters(manifests)).await;
     }
 
-    /// The part of [`Self::warm`] that loads one shard's directories.
-    pub async fn prefetch_directories(&self, manifest: &Manifest) {
-        self.prefetch_within(manifest, self.sizes.block_bytes / 16).await;
-    }
-
     /// Brings whole directories into the cache, newest first, as far as they fit in `room`. A run is skipped if
     /// it has more blocks than the active streams would ask for one by one.
     async fn prefetch_within(&self, manifest: &Manifest, mut room: usize) {

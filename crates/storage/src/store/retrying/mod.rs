@@ -4,6 +4,7 @@ mod billed;
 mod congestion;
 mod error;
 mod failing;
+mod held;
 mod landmark;
 mod pages;
 mod priority;
@@ -28,6 +29,8 @@ pub(crate) use self::congestion::Requesters;
 use self::congestion::{CongestionController, StoreRequest};
 pub use self::error::{ReadError, Unreadable};
 use self::failing::FailingKeys;
+pub(crate) use self::held::HeldObject;
+use self::held::HeldObjects;
 pub use self::pages::ListingPages;
 pub use self::priority::StorePriority;
 pub(crate) use self::read::READS_BEFORE_DAMAGE;
@@ -44,6 +47,9 @@ pub struct RetryingStore {
     health: Arc<Mutex<StoreHealth>>,
     failing: Arc<Mutex<FailingKeys>>,
     landmark: Option<Arc<Landmark>>,
+    pub(crate) held: HeldObjects,
+    /// Whether an [upload](Self::upload) only names its object, which the caller then holds.
+    skips_uploads: bool,
 }
 
 /// An object that only the right bucket has. See [`RetryingStore::with_landmark`].
@@ -94,12 +100,33 @@ impl RetryingStore {
         let failing = Arc::default();
         let requesters = Requesters::new(Tenant::DEFAULT);
         let priority = StorePriority::Load;
-        Self { store, host, priority, requesters, controller, health, failing, landmark: None }
+        Self {
+            store,
+            host,
+            priority,
+            requesters,
+            controller,
+            health,
+            failing,
+            landmark: None,
+            held: HeldObjects::default(),
+            skips_uploads: false,
+        }
     }
 
     /// A handle whose requests are of this class.
     pub fn with_priority(&self, priority: StorePriority) -> Self {
         Self { priority, ..self.clone() }
+    }
+
+    /// A handle whose [uploads](Self::upload) send nothing.
+    pub(crate) fn without_uploads(&self) -> Self {
+        Self { skips_uploads: true, ..self.clone() }
+    }
+
+    /// The size of the objects that are only in this node's memory.
+    pub fn held_bytes(&self) -> usize {
+        self.held.bytes()
     }
 
     /// A handle whose requests wait in the queues of these tenants.

@@ -113,6 +113,9 @@ impl RetryingStore {
         if range.is_empty() {
             return Err(ReadError::Damaged(format!("no block can lie at {range:?} of {key}")));
         }
+        if let Some(value) = self.held.get(key, &range).and_then(&check) {
+            return Ok(value);
+        }
         let patience = if self.priority.is_background() {
             timing::BACKGROUND_READ_PATIENCE
         } else {

@@ -68,6 +68,9 @@ impl RetryingStore {
         key_of: impl Fn(ObjectId) -> String,
         body: &[Bytes],
     ) -> ObjectId {
+        if self.skips_uploads {
+            return lease.allocate();
+        }
         let mut tried = Vec::new();
         let mut call = |store: Arc<dyn Store>| {
             let object = lease.allocate();

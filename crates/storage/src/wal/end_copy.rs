@@ -1,0 +1,59 @@
+//! The copy of a sealed WAL's last batches.
+//!
+//! A batch beyond the writer's durable prefix may be in one object, or in one of three buckets. A recovery keeps
+//! it all the same, and readers see it before any checkpoint has it. So the recovery stores it a second time.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use freshet_core::codec::Versioned;
+use freshet_core::{BatchNo, NodeEpoch};
+use serde::{Deserialize, Serialize};
+
+use crate::store::retrying::READS_BEFORE_DAMAGE;
+use crate::{Put, RetryingStore, StorePriority, frame, keys};
+
+/// A guess at a copy's size, for the timeout of its read.
+const USUAL_BYTES: u64 = 2 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct EndCopy {
+    pub batches: Range<BatchNo>,
+    /// One for each batch, as the WAL has it.
+    pub(super) frames: Vec<Bytes>,
+}
+
+impl Versioned for EndCopy {
+    const VERSION: u8 = 1;
+}
+
+impl EndCopy {
+    /// Recoveries that copy the same batches write the same bytes, so they may share the key.
+    pub async fn save(&self, bucket: &RetryingStore, writer: NodeEpoch) {
+        if self.batches.is_empty() {
+            return;
+        }
+        let mut body = Vec::new();
+        frame::write(&mut body, |payload| payload.extend(self.to_bytes()));
+        let bucket = bucket.with_priority(StorePriority::Recovery);
+        bucket.put(&keys::end_copy(writer, &self.batches), &[body.into()], Put::Overwrite).await;
+    }
+
+    /// `None` if there is no sound copy of these `batches`.
+    pub(super) async fn read(
+        bucket: &RetryingStore,
+        writer: NodeEpoch,
+        batches: Range<BatchNo>,
+    ) -> Option<Self> {
+        let bucket = bucket.with_priority(StorePriority::Recovery);
+        let key = keys::end_copy(writer, &batches);
+        for _ in 0..READS_BEFORE_DAMAGE {
+            let found = bucket.try_get(&key, USUAL_BYTES, None).await.ok()??;
+            if let Some(copy) = frame::read(&found).and_then(|it| Self::from_bytes(&it).ok()) {
+                let is_whole = copy.frames.len() as u64 == batches.end - batches.start;
+                return (copy.batches == batches && is_whole).then_some(copy);
+            }
+        }
+        None
+    }
+}

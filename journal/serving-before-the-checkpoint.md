@@ -1,0 +1,37 @@
+# Serving before the checkpoint
+
+**The problem.** A recovery read a dead node's whole WAL, uploaded a checkpoint of it, checked that, and only then gave the shards away. That was slow, and it was not safe either:
+a failover must wait for no listing, so this was the one checkpoint without [a proof of its uploads](proving-uploads.md) (bug 26). In a flood its upload starved (bug 81).
+
+**The design** is in [the commit protocol](../docs/commit-protocol.md#taking-over). The recovery commits only the WAL's end. Each new owner replays its own shards' entries, serves, and commits afterwards.
+
+## Where the replayed entries live
+
+Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| In the resident streams and the WAL's batches in memory, as if the new owner had logged them | Listings, feeds, eviction and checkpoints would each need to know of batches from another epoch. |
+| Logged again in the new owner's WAL | One WAL less to name in markers, but every byte is uploaded before the first append, as before. |
+| **In ordinary runs, whose objects are only in memory** | The store's handle answers reads of those keys itself, so no reader of runs has changed. It costs the sorting and compression of a checkpoint before the shards open. |
+
+Those runs get their real IDs at the upload, since each attempt has an ID of its own. So they have no stream objects, which a table would name by ID, and compaction moves large streams out later.
+
+## What the model showed
+
+[The model](../testing/model/src/takeover.rs) has three owners in a row, each of which may be sealed at any step, with a sweep, a backup and one lost object. It was written before the code, and fails without each of seven safeguards.
+Two of them decided the formats: a shard needs a *list* of deferred WALs, and markers must name them. It leaves out the database's loss of commits, which the simulation covers.
+
+## Who reads what
+
+A recovery begins at the prefix in the last heartbeat, so its time no longer follows the WAL's length, and a hedged one costs little. A gap before that prefix is found by the new owners.
+They begin on the durable part as soon as they are announced, beside the fences. The announcement follows the recovery's first reads, so that a WAL that crashes its readers does not take the new owners with it.
+
+**The cost.** Each new owner reads the whole WAL for its part of the shards, so a failover's GETs and decoding grow with the number of new owners. A batch that crashes whoever *decodes* it used to stop at the recovery, after seven deaths.
+If it lies before the last heartbeat's prefix, it now counts against each shard's adoption by itself.
+
+## Wrong guesses
+
+- The second test of conditional writes seemed able to go beside the fences, which saves a round trip. That reopened [bug 13](bug-13-fences-without-conditions.md), and its test said so.
+- A new owner whose reads of the WAL hung kept its shards for ever, where a recovery would have been hedged. It now releases them after 3 s, as it does for a marker.
+- A node that leaves without draining no longer leaves a checkpoint behind. `serve` drains first, so this shows only if that times out.
