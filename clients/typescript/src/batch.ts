@@ -23,6 +23,7 @@ export interface Attempts<Reply> {
 export interface CallOptions {
   /** The node to try first. */
   owner?: string;
+  hasReads?: boolean;
   signal?: AbortSignal;
 }
 
@@ -85,6 +86,7 @@ async function sendWithRetries<Reply>(
       path: "/v1/batch",
       body,
       route,
+      hasSmallAnswer: !options.hasReads,
       signal: options.signal,
     } as const;
     const outcomes = await attempt<Reply>(cluster, request, backoff, open.length);

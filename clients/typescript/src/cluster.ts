@@ -19,15 +19,22 @@ import {
   sleep,
   startTimer,
 } from "./timing.js";
+import {
+  type Exchange,
+  type HttpRequest,
+  type HttpResponse,
+  sendByFetch,
+  sendByUndici,
+} from "./transport.js";
 
 export interface ClientOptions {
-  /** A load balancer, or some nodes. A call goes to its stream's owner, if that is one of them. */
+  /** A load balancer, or some nodes. The client stays with one until a request to it fails. */
   url: string | readonly string[];
   /**
-   * Further nodes that may get calls and the token if the cluster names them as owners, such as
-   * `http://10.0.1.*:4437`. A `*` stands for one part of a name or an address, or for a port.
+   * Whether a call goes straight to its stream's owner, where that is within reach: true by default. A
+   * browser goes only to the owners that are in `url`.
    */
-  trustedNodes?: readonly string[];
+  direct?: boolean;
   /** A token, or a function that gets one. It is called again whenever a node refuses the last. */
   token?: string | (() => string | Promise<string>);
   /** How long a call or a broken tail is retried: 60 s by default, and for ever with `Infinity`. */
@@ -52,10 +59,12 @@ export interface NodeRequest {
   effect?: Effect;
   /** By default, the node that the client stays with. */
   route?: Route;
+  /** Whether the answer has no records, and so is not worth compressing, or reading in pieces. */
+  hasSmallAnswer?: boolean;
   /** For a call that must be quick: it has this timeout, and does not wait its turn behind others. */
   urgentMs?: number;
   /** Takes the headers of a successful response. */
-  onResponse?: (headers: Headers) => void;
+  onResponse?: (headers: HttpResponse["headers"]) => void;
 }
 
 /**
@@ -104,9 +113,11 @@ export class Cluster {
 
   constructor(options: ClientOptions) {
     this.#options = options;
-    const getMap = (route: Route) =>
-      this.call({ method: "GET", path: "/v1/map", route, urgentMs: MAP_TIMEOUT_MS });
-    this.router = new Router([options.url].flat(), [options.trustedNodes ?? []].flat(), getMap);
+    this.router = new Router([options.url].flat(), options.direct ?? true, {
+      getMap: (route) =>
+        this.call({ method: "GET", path: "/v1/map", route, urgentMs: MAP_TIMEOUT_MS }),
+      askForCluster: (url, id) => this.#askForCluster(url, id),
+    });
     if (typeof options.token === "string") checkToken(options.token);
   }
 
@@ -182,7 +193,7 @@ export class Cluster {
   async #receive<Reply>(request: NodeRequest): Promise<Reply> {
     let text = "";
     for await (const piece of this.open(request)) text += piece;
-    return parseJson(text || (request.method === "PUT" ? "null" : ""));
+    return parseJson(text || (request.method === "PUT" ? "null" : ""), !request.hasSmallAnswer);
   }
 
   /** Makes a request once, with a new token if need be, and yields its response as it arrives. */
@@ -221,57 +232,67 @@ export class Cluster {
     return pending;
   }
 
+  /** The status with which an address answers a request for a cluster. It is not given the token. */
+  async #askForCluster(url: string, id: string): Promise<number> {
+    const headers = { "freshet-cluster": id };
+    const { response, cancel } = this.#send({ url: `${url}/v1/map`, method: "OPTIONS", headers });
+    const stopTimer = startTimer(cancel, MAP_TIMEOUT_MS);
+    return (await response.finally(stopTimer).finally(cancel)).status;
+  }
+
+  #send(request: HttpRequest, hasSmallAnswer = false): Exchange {
+    const own = this.#options.fetch;
+    const exchange = hasSmallAnswer && !own ? sendByUndici(request) : undefined;
+    return exchange ?? sendByFetch(own ?? fetch, request);
+  }
+
   async *#exchange(request: NodeRequest, token: string | undefined): AsyncGenerator<string> {
-    const { method, path, body, signal } = request;
+    const { method, path, body, signal, hasSmallAnswer } = request;
     const route = request.route ?? this.router.route();
     const { url } = route;
-    const headers = new Headers(request.headers);
-    if (route.cluster) headers.set("freshet-cluster", route.cluster);
-    headers.set("prefer", `wait=${RESPONSE_TIMEOUT_MS / 1000}`);
-    if (token) headers.set("authorization", `Bearer ${token}`);
-    if (body) headers.set("content-type", "application/json");
+    const headers: Record<string, string> = { ...request.headers };
+    headers.prefer = `wait=${RESPONSE_TIMEOUT_MS / 1000}`;
+    if (route.cluster) headers["freshet-cluster"] = route.cluster;
+    if (token) headers.authorization = `Bearer ${token}`;
+    if (body) headers["content-type"] = "application/json";
+    if (hasSmallAnswer) headers["accept-encoding"] = "identity";
 
     signal?.throwIfAborted();
-    const controller = new AbortController();
-    const abort = () => controller.abort();
-    signal?.addEventListener("abort", abort);
-    const stopWatching = this.router.watch(route, abort);
+    const { response: head, cancel } = this.#send(
+      { url: url + path, method, headers, body },
+      hasSmallAnswer,
+    );
+    signal?.addEventListener("abort", cancel);
+    const stopWatching = this.router.watch(route, cancel);
     // The timer runs only while the node is awaited, so a slow reader is not taken for a dead node.
     const inTime = <T>(step: Promise<T>) =>
-      step.finally(startTimer(abort, request.urgentMs ?? RESPONSE_TIMEOUT_MS));
+      step.finally(startTimer(cancel, request.urgentMs ?? RESPONSE_TIMEOUT_MS));
     try {
-      const send = this.#options.fetch ?? fetch;
-      // A redirect could lead to an address that the user has not configured.
-      const init = {
-        method,
-        headers,
-        body,
-        signal: controller.signal,
-        redirect: "manual",
-      } as const;
-      const response = await inTime(send(url + path, init));
-      if (!response.ok) throw rejection(response, await inTime(response.text()));
-      // The answer to a PUT has no body by which to tell that it is a node's.
-      if (method === "PUT" && !response.headers.has("freshet-stream-epoch")) throw foreignAnswer();
-      request.onResponse?.(response.headers);
-      const reader = response.body?.getReader();
-      const decoder = new TextDecoder();
-      while (reader) {
-        const { done, value } = await inTime(reader.read());
-        if (done) break;
-        yield decoder.decode(value, { stream: true });
+      const response = await inTime(head);
+      if (response.status < 200 || response.status > 299) {
+        throw rejection(response, await inTime(readToEnd(response)));
       }
+      // The answer to a PUT has no body by which to tell that it is a node's.
+      if (method === "PUT" && !response.headers.get("freshet-stream-epoch")) throw foreignAnswer();
+      request.onResponse?.(response.headers);
+      for (let piece; (piece = await inTime(response.read())) !== undefined;) yield piece;
     } catch (cause) {
       signal?.throwIfAborted();
-      const error = cause instanceof FreshetError ? cause : noAnswer(`${url}`, cause);
+      const error = cause instanceof FreshetError ? cause : noAnswer(url, cause);
       this.router.moveOnAfter(error, route);
       throw error;
     } finally {
-      signal?.removeEventListener("abort", abort);
+      signal?.removeEventListener("abort", cancel);
       stopWatching();
-      abort();
+      cancel();
     }
   }
+}
+
+async function readToEnd(response: HttpResponse): Promise<string> {
+  let text = "";
+  for (let piece; (piece = await response.read()) !== undefined;) text += piece;
+  return text;
 }
 
 /** The deletion that an outcome tells of, unless that is the one which its request has named. */
@@ -282,9 +303,9 @@ export function laterDeletion(outcome: unknown, named: string | undefined): stri
 }
 
 /** Parses a node's JSON. A proxy can cut a response short with no other sign that it has. */
-export function parseJson<T>(text: string): T {
+export function parseJson<T>(text: string, mayHaveRecords = true): T {
   try {
-    return parseExactly(text) as T;
+    return (mayHaveRecords ? parseExactly(text) : JSON.parse(text)) as T;
   } catch (cause) {
     throw new FreshetError({ code: "unknown", message: "the response was cut short" }, { cause });
   }
@@ -306,7 +327,7 @@ function checkToken(text: string | undefined): string | undefined {
   return token;
 }
 
-function rejection({ status, headers }: Response, text: string): FreshetError {
+function rejection({ status, headers }: HttpResponse, text: string): FreshetError {
   const message = `status ${status}: ${text.trim()}`;
   const last_deletion = headers.get(LAST_DELETION_HEADER);
   if (last_deletion) return new FreshetError({ code: "deleted_since", message, last_deletion });

@@ -138,9 +138,9 @@ export class Executor {
       if (effect === "none" && steps[place]!.operation.isRead) call.reads++;
     });
     const attempts: Attempts<unknown>[] = Array(items.length);
-    const send = async ({ owner, places }: (typeof calls)[number]) => {
+    const send = async ({ owner, places, reads }: (typeof calls)[number]) => {
       const own = places.map((place) => items[place]!);
-      const results = await sendBatch(this.#cluster, own, { owner, signal });
+      const results = await sendBatch(this.#cluster, own, { owner, hasReads: reads > 0, signal });
       places.forEach((place, nth) => (attempts[place] = results[nth]!));
     };
     await Promise.all(calls.map(send));

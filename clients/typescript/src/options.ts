@@ -9,7 +9,7 @@ const CHANGES = ["from", "records", "onDeletionsForgotten", "signal"];
 const GROUP = [...CHANGES, "group", "worker", "leaseSeconds"];
 
 const KNOWN_OPTIONS = {
-  Freshet: ["url", "trustedNodes", "token", "patienceMs", "fetch"],
+  Freshet: ["url", "direct", "token", "patienceMs", "fetch"],
   create: SETTINGS,
   fork: ["source", "before"],
   configure: LIFE,

@@ -1,15 +1,27 @@
-// Chooses the node for a request: its stream's owner if that is trusted and within reach, or else any.
+// Chooses the node for a request: its stream's owner if that is within reach, or else any.
 //
 // The map is only a hint, since any node relays. It is fetched in the background, so no call waits for it,
 // and an owner gets calls only once it has answered a request for the map itself.
 
 import { hasCode } from "./error.js";
+import { endsWorkWithItsRequest, isBrowser } from "./runtime.js";
 import { MAP_TIMEOUT_MS, REFRESH_MAP_EVERY_MS, startTimer } from "./timing.js";
 
 /** A client that makes fewer calls than this would spend more on the map than it saves. */
 const CALLS_BEFORE_THE_MAP = 16;
 /** A scheme, a host and perhaps a port. */
-const NODE_PATTERN = /^https?:\/\/[\w.*:[\]-]+$/;
+const NODE_URL = /^https?:\/\/[\w.:[\]-]+$/;
+/** A host, as `URL` writes it, that means the machine which uses it. */
+const LOOPBACK = /^(127\.[\d.]+|0\.0\.0\.0|\[::1?\]|\[::ffff:(7f..:.+|0:0)\]|(.+\.)?localhost\.?)$/;
+/** The status of a node that is asked for another cluster than its own. */
+const MISDIRECTED = 421;
+
+/** The requests that the router makes for itself. */
+export interface MapRequests {
+  getMap(route: Route): Promise<unknown>;
+  /** The status with which an address answers a request, without the token, for the cluster `id`. */
+  askForCluster(url: string, id: string): Promise<number>;
+}
 
 /** Where one request goes. */
 export interface Route {
@@ -39,8 +51,7 @@ interface Table {
 
 export class Router {
   readonly #given: string[];
-  readonly #patterns: RegExp[];
-  readonly #getMap: (route: Route) => Promise<unknown>;
+  readonly #requests: MapRequests;
   #table: Table | undefined;
   /** The owners that have answered, and have not failed since. */
   readonly #reached = new Set<string>();
@@ -51,16 +62,12 @@ export class Router {
   #refreshedAt = -Infinity;
   #wantsMap: boolean;
 
-  constructor(
-    urls: readonly string[],
-    trustedNodes: readonly string[],
-    getMap: (route: Route) => Promise<unknown>,
-  ) {
+  constructor(urls: readonly string[], direct: boolean, requests: MapRequests) {
     if (urls.length === 0) throw new TypeError("give at least one URL");
     this.#given = urls.map((url) => new URL(url).href.replace(/\/$/, ""));
-    this.#patterns = trustedNodes.map(parsePattern);
-    this.#getMap = getMap;
-    this.#wantsMap = this.#given.length > 1 || this.#patterns.length > 0;
+    this.#requests = requests;
+    const hasChoice = this.#given.length > 1 || !isBrowser();
+    this.#wantsMap = direct && hasChoice && !endsWorkWithItsRequest();
   }
 
   /** The URL of the stream's owner, unless the client does not know it, or cannot use it. */
@@ -139,12 +146,21 @@ export class Router {
   }
 
   async #refresh(suspect: string | undefined): Promise<void> {
-    const nodes = this.#nodes().filter((url) => url !== suspect);
-    const url = nodes[this.#refreshes++ % nodes.length] ?? suspect!;
-    await this.#fetchMap(url).catch((error) => {
-      if (!this.#table) throw error;
-    });
+    // The nodes that were given take turns. The others are asked only while those do not answer.
+    const given = this.#given.filter((url) => url !== suspect);
+    const home = given[this.#refreshes++ % given.length];
+    const others = this.#nodes().filter((url) => url !== suspect && url !== home);
+    try {
+      await this.#fetchMap(home ?? others[0]!);
+      const nodes = this.#nodes();
+      const isAway = this.#turn % nodes.length >= this.#given.length;
+      while (home && isAway && this.route().url !== home) this.#turn++;
+    } catch (error) {
+      if (!this.#table || others.length === 0) throw error;
+      await this.#fetchMap(others[this.#refreshes % others.length]!);
+    }
     const probe = async (owner: string) => {
+      if (!this.#given.includes(owner) && !(await this.#isOfThisCluster(owner))) return;
       await this.#fetchMap(owner);
       if (this.#table!.trusted.has(owner)) this.#reached.add(owner);
     };
@@ -154,9 +170,18 @@ export class Router {
     await Promise.allSettled(untried.map(probe));
   }
 
+  /**
+   * A URL in the map is what a node calls itself, and from here it may lead to a stranger. So an address gets
+   * the token only once it has accepted this cluster's ID, and refused another.
+   */
+  async #isOfThisCluster(url: string): Promise<boolean> {
+    if ((await this.#requests.askForCluster(url, "none")) !== MISDIRECTED) return false;
+    return (await this.#requests.askForCluster(url, this.#table!.map.cluster)) < 300;
+  }
+
   /** Takes a node's map if it is the newest. It throws unless the node has answered with one. */
   async #fetchMap(url: string): Promise<void> {
-    const map = (await this.#getMap(this.#routeTo(url, -1))) as ClusterMap;
+    const map = (await this.#requests.getMap(this.#routeTo(url, -1))) as ClusterMap;
     if (!map.cluster || !map.shards.length) throw new TypeError("this is no map");
     const hash =
       map.seed === this.#table?.map.seed ? this.#table.hash : await this.#hasher(map.seed);
@@ -170,7 +195,15 @@ export class Router {
   }
 
   #trusts(url: string): boolean {
-    return this.#given.includes(url) || this.#patterns.some((pattern) => pattern.test(url));
+    if (this.#given.includes(url)) return true;
+    if (isBrowser() || !NODE_URL.test(url) || !URL.canParse(url)) return false;
+    const isEncrypted = (it: string) => it.startsWith("https:");
+    const isOnLoopback = (it: string) => LOOPBACK.test(new URL(it).hostname);
+    // Nodes behind a proxy that ends TLS may advertise plain URLs, which would expose the token.
+    const exposesToken = !isEncrypted(url) && this.#given.some(isEncrypted);
+    // A remote node's loopback address would lead to whatever runs on the client's machine.
+    const isAstray = isOnLoopback(url) && !this.#given.some(isOnLoopback);
+    return !exposesToken && !isAstray;
   }
 
   /** XXH3 is in WebAssembly, which a page's policy or a serverless runtime may forbid. */
@@ -185,13 +218,4 @@ export class Router {
       throw error;
     }
   }
-}
-
-/** In a pattern, `*` stands for one part of a name or an address, or for a port. */
-function parsePattern(text: string): RegExp {
-  const pattern = `${text}`.replace(/\/$/, "");
-  if (!NODE_PATTERN.test(pattern)) {
-    throw new TypeError(`${text} is no pattern for nodes; give one such as http://10.0.1.*:4437`);
-  }
-  return new RegExp(`^${pattern.replace(/[.[\]]/g, "\\$&").replace(/\*+/g, "[a-z\\d-]+")}$`, "i");
 }

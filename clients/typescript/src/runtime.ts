@@ -8,11 +8,14 @@ export function endsWorkWithItsRequest(): boolean {
   return globalThis.navigator?.userAgent === "Cloudflare-Workers" || "EdgeRuntime" in globalThis;
 }
 
+export function isBrowser(): boolean {
+  return "document" in globalThis || "importScripts" in globalThis;
+}
+
 /**
  * Whether `fetch` sends a request again by itself when its connection breaks, as in browsers, Bun and
  * React Native. Then a refusal may be the second copy's, and does not prove that the first did nothing.
  */
 export function resendsRequests(): boolean {
-  const isBrowser = "document" in globalThis || "importScripts" in globalThis;
-  return isBrowser || "Bun" in globalThis || globalThis.navigator?.product === "ReactNative";
+  return isBrowser() || "Bun" in globalThis || globalThis.navigator?.product === "ReactNative";
 }

@@ -93,7 +93,7 @@ export async function* tail<T>(
   // it, so that a `last` whose start is not yet known skips nothing that was appended since.
   let began: string | null = null;
   let hasGivenRecords = false;
-  const onResponse = (headers: Headers) => {
+  const onResponse = (headers: Pick<Headers, "get">) => {
     began = headers.get(AS_OF_HEADER) ?? began;
     onOpen?.();
   };

@@ -29,6 +29,8 @@ class Item:
     effect: Effect
     json: str
     """What the next attempt sends."""
+    is_read: bool = False
+    """Whether it returns records."""
     correct: Callable[[FreshetError, bool], str | None] | None = None
     """Takes a refusal and `in_doubt`. If that tells the right condition, gives the JSON with it."""
     last: Result = _UNSENT
@@ -61,11 +63,12 @@ async def send_batch(cluster: Cluster, items: Sequence[Item], owner: str | None)
 async def _send_with_retries(cluster: Cluster, items: Sequence[Item], owner: str | None) -> None:
     backoff = cluster.backoff()
     router = cluster.router
+    is_small = not any(item.is_read for item in items)
     has_given_up = False
     while True:
         route = router.route(owner)
         body = f"[{','.join([item.json for item in items])}]"
-        request = Request("POST", "/v1/batch", body, route=route)
+        request = Request("POST", "/v1/batch", body, route=route, has_small_answer=is_small)
         outcomes = await _attempt(cluster, request, backoff, len(items))
         to_send = []
         needs_pause = False

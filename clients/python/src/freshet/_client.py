@@ -143,9 +143,7 @@ class AsyncFreshet:
     `url` is a load balancer, or some nodes. `token` is a token, or a function that gets one, which is
     called again whenever a node refuses the last. A call or a broken tail is retried for `patience`
     seconds. `transport` takes httpx's settings for TLS and proxies.
-
-    A call goes to its stream's owner if that is in `url`, or matches one of `trusted_nodes`, such as
-    `http://10.0.1.*:4437`. A `*` stands for one part of a name or an address, or for a port.
+    With `direct`, a call goes straight to its stream's owner, where that is within reach.
 
     After `fork()` the child has connections and producer IDs of its own. That cannot be so for a
     `transport` that the parent has used, so then the child's calls raise.
@@ -158,9 +156,9 @@ class AsyncFreshet:
         token: Token | None = None,
         patience: float = _timing.DEFAULT_PATIENCE,
         transport: httpx.AsyncBaseTransport | None = None,
-        trusted_nodes: str | Sequence[str] = (),
+        direct: bool = True,
     ) -> None:
-        self._cluster = Cluster(url, token, patience, transport, trusted_nodes)
+        self._cluster = Cluster(url, token, patience, transport, direct)
         self._executors = ProcessLocal(partial(Executor, self._cluster))
         self._on_close: ProcessLocal[AsyncExitStack] = ProcessLocal(AsyncExitStack)
         self._producers = ProcessLocal(partial(SharedProducerState, self._cluster))

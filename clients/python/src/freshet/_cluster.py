@@ -3,7 +3,7 @@
 import asyncio
 import inspect
 import re
-from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping, Sequence
 from contextlib import aclosing, nullcontext
 from dataclasses import dataclass, field, replace
 from typing import Any, Literal
@@ -16,7 +16,7 @@ from ._error import DeletedSince, FreshetError, after_doubt, foreign_answer
 from ._json import parse_json
 from ._process import ProcessLocal, current_process
 from ._retry import Backoff, RetryBudget
-from ._router import Route, Router, parse_pattern
+from ._router import Route, Router
 
 Token = str | Callable[[], str | Awaitable[str]]
 
@@ -66,6 +66,8 @@ class Request:
     """For `call_with_retries`."""
     route: Route | None = None
     """By default, to the node that the client stays with."""
+    has_small_answer: bool = False
+    """Whether it is a POST whose answer has no records, and so is not worth compressing."""
 
 
 class Cluster:
@@ -75,14 +77,14 @@ class Cluster:
         token: Token | None,
         patience: float,
         transport: httpx.AsyncBaseTransport | None,
-        trusted_nodes: str | Sequence[str],
+        direct: bool,
     ) -> None:
         urls = [each.rstrip("/") for each in ([url] if isinstance(url, str) else url)]
         if not urls or not all(it.startswith(("http://", "https://")) for it in urls):
             raise ValueError("give at least one URL, such as http://127.0.0.1:4437")
-        trusted = [trusted_nodes] if isinstance(trusted_nodes, str) else trusted_nodes
-        patterns = [parse_pattern(each) for each in trusted]
-        self._routers = ProcessLocal(lambda: Router(urls, patterns, self._get_map))
+        self._routers = ProcessLocal(
+            lambda: Router(urls, direct, self._get_map, self._ask_for_cluster)
+        )
         self._get_token = token if callable(token) else None
         self._token = None if callable(token) else _check_token(token)
         self._renewals = 0
@@ -105,6 +107,11 @@ class Cluster:
     async def _get_map(self, route: Route) -> Any:
         request = Request("GET", "/v1/map", urgent_timeout=_timing.MAP_TIMEOUT, route=route)
         return await self.call(request)
+
+    async def _ask_for_cluster(self, url: str, cluster: str) -> int:
+        http, headers = self._connections.get().http, {"freshet-cluster": cluster}
+        response = await http.options(f"{url}/v1/map", headers=headers, timeout=_timing.MAP_TIMEOUT)
+        return response.status_code
 
     def backoff(self) -> Backoff:
         return Backoff(self._budget, self._patience)
@@ -211,36 +218,42 @@ class Cluster:
             self._claim_transport()
         route = request.route or self.router.route()
         url = route.url
-        headers = dict(request.headers)
+        headers = {**request.headers, "prefer": f"wait={_timing.RESPONSE_TIMEOUT}"}
         if route.cluster:
             headers["freshet-cluster"] = route.cluster
         if self._token:
             headers["authorization"] = f"Bearer {self._token}"
         if request.json:
             headers["content-type"] = "application/json"
+        if request.has_small_answer:
+            headers["accept-encoding"] = "identity"
+        connections = self._connections.get()
         try:
-            async with (
-                self._connections.get().to(url) as http,
-                http.stream(
-                    request.method,
-                    url + request.path,
-                    headers=headers,
-                    content=request.json,
-                    timeout=request.urgent_timeout or httpx.USE_CLIENT_DEFAULT,
-                ) as response,
-            ):
-                # The answer to a PUT has no body by which to tell that it is a node's.
-                is_foreign = (
-                    request.method == "PUT" and "freshet-stream-epoch" not in response.headers
-                )
-                if response.is_success and not is_foreign:
-                    if request.on_response:
-                        request.on_response(response.headers)
-                    async for piece in response.aiter_bytes():
-                        yield piece
+            if request.has_small_answer and request.json and connections.can_post_to(url):
+                answer = await connections.post(url, request.path, headers, request.json.encode())
+                if 200 <= answer[0] < 300:
+                    yield answer[2]
                     return
-                await response.aread()
-            error = foreign_answer() if response.is_success else _rejection(response)
+                raise _rejection(*answer)
+            async with connections.http.stream(
+                request.method,
+                url + request.path,
+                headers=headers,
+                content=request.json,
+                timeout=request.urgent_timeout or httpx.USE_CLIENT_DEFAULT,
+            ) as response:
+                if not response.is_success:
+                    raise _rejection(response.status_code, response.headers, await response.aread())
+                # The answer to a PUT has no body by which to tell that it is a node's.
+                if request.method == "PUT" and "freshet-stream-epoch" not in response.headers:
+                    raise foreign_answer()
+                if request.on_response:
+                    request.on_response(response.headers)
+                async for piece in response.aiter_bytes():
+                    yield piece
+                return
+        except FreshetError as refusal:
+            error = refusal
         except httpx.RequestError as cause:
             was_not_sent = isinstance(cause, httpx.ConnectError | httpx.ConnectTimeout)
             code = "unavailable" if was_not_sent else "unknown"
@@ -257,13 +270,12 @@ def _check_token(text: str | None) -> str | None:
     return token
 
 
-def _rejection(response: httpx.Response) -> FreshetError:
-    if last_deletion := response.headers.get(LAST_DELETION_HEADER):
+def _rejection(status: int, headers: Mapping[str, str], body: bytes) -> FreshetError:
+    if last_deletion := headers.get(LAST_DELETION_HEADER):
         return DeletedSince(last_deletion)
-    status = response.status_code
     code = _CODES_BY_STATUS.get(status, "unknown" if status >= 500 else "invalid")
-    if response.headers.get("freshet-outcome") == "refused":
+    if headers.get("freshet-outcome") == "refused":
         code = _REFUSALS_BY_STATUS.get(status, code)
-    if response.headers.get("freshet-refusal-reason") == "gone":
+    if headers.get("freshet-refusal-reason") == "gone":
         code = "gone"
-    return FreshetError(code, f"status {status}: {response.text.strip()}")
+    return FreshetError(code, f"status {status}: {body.decode(errors='replace').strip()}")

@@ -1,68 +1,54 @@
-"""One process's connections to the nodes.
-
-For each request httpx's pool asks the kernel about every idle connection, several times over. With the
-dozens that a busy producer has, that was most of its CPU. So each connection has a pool of its own.
-"""
+"""One process's connections to the nodes."""
 
 import asyncio
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
-from functools import cached_property
-from ssl import SSLContext
+from urllib.request import getproxies
 
 import httpx
 
 from . import _timing
+from ._http1 import Http1Connection
 
-# The most calls in flight, tails aside. Each takes a connection, and so many are kept to a node.
-MAX_CALLS = 64
+# The most calls in flight, tails aside. Each takes a connection.
+_MAX_CALLS = 64
 
 
 class Connections:
     def __init__(self, transport: httpx.AsyncBaseTransport | None) -> None:
-        self.calls = asyncio.Semaphore(MAX_CALLS)
+        self.calls = asyncio.Semaphore(_MAX_CALLS)
         self.renewing = asyncio.Lock()
-        self._transport = transport
-        # The caller's own transport has its own pool, which all requests share.
-        self._shared = transport and self._new_client()
-        self._all = {self._shared} if self._shared else set()
-        # For each node, with the most recently used last.
-        self._idle: dict[str, list[httpx.AsyncClient]] = {}
-        self._is_closed = False
+        self._tls = httpx.create_ssl_context() if transport is None else None
+        self.http = httpx.AsyncClient(
+            timeout=httpx.Timeout(_timing.RESPONSE_TIMEOUT, connect=_timing.CONNECT_TIMEOUT),
+            limits=httpx.Limits(max_connections=None, max_keepalive_connections=None),
+            verify=self._tls or True,
+            transport=transport,
+        )
+        self._needs_httpx = transport is not None or bool(
+            getproxies().keys() & {"http", "https", "all"}
+        )
+        # For each node, the idle connections for small calls, with the most recently used last.
+        self._idle: dict[str, list[Http1Connection]] = {}
 
     async def aclose(self) -> None:
-        self._is_closed = True
-        while self._all:
-            await self._all.pop().aclose()
+        for idle in self._idle.values():
+            while idle:
+                idle.pop().close()
+        await self.http.aclose()
 
-    @asynccontextmanager
-    async def to(self, url: str) -> AsyncIterator[httpx.AsyncClient]:
-        """Lends the client for one request to a node."""
-        if self._is_closed:
-            raise RuntimeError("the client is closed; make another")
-        if self._shared:
-            yield self._shared
-            return
+    def can_post_to(self, url: str) -> bool:
+        """Whether `post` will do, since the request needs no transport, proxy or password."""
+        return not (self._needs_httpx or "@" in url or self.http.is_closed)
+
+    async def post(
+        self, url: str, path: str, headers: dict[str, str], body: bytes
+    ) -> tuple[int, dict[str, str], bytes]:
         idle = self._idle.setdefault(url, [])
-        http = idle.pop() if idle else self._new_client()
-        self._all.add(http)
-        try:
-            yield http
-        finally:
-            if len(idle) < MAX_CALLS:
-                idle.append(http)
-            else:
-                self._all.discard(http)
-                await http.aclose()
-
-    @cached_property
-    def _tls(self) -> SSLContext:
-        return httpx.create_ssl_context()
-
-    def _new_client(self) -> httpx.AsyncClient:
-        return httpx.AsyncClient(
-            headers={"prefer": f"wait={_timing.RESPONSE_TIMEOUT}"},
-            timeout=httpx.Timeout(_timing.RESPONSE_TIMEOUT, connect=_timing.CONNECT_TIMEOUT),
-            verify=True if self._transport else self._tls,
-            transport=self._transport,
-        )
+        while idle and not idle[-1].is_usable():
+            idle.pop().close()
+        tls = self._tls if url.startswith("https:") else None
+        connection = idle.pop() if idle else await Http1Connection.open(httpx.URL(url), tls)
+        answer = await connection.post(path, headers, body)
+        if self.http.is_closed:
+            connection.close()
+        idle.append(connection)
+        return answer

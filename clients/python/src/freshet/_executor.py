@@ -83,7 +83,7 @@ class Executor:
 
     async def _look_up(self, steps: list[_Step]) -> None:
         items = [look_up(it.operation.stream, it.operation.looks_up == "name") for it in steps]
-        await self._send(steps, items)
+        await self._send(items)
         for step, item in zip(steps, items):
             if not isinstance(item.last, FreshetError):
                 step.last_deletion = item.last["last_deletion"]
@@ -98,7 +98,7 @@ class Executor:
         take_stamp = partial(self._take_stamp, taken)
         try:
             items = [it.operation.item(it.last_deletion, take_stamp) for it in steps]
-            await self._send(steps, items)
+            await self._send(items)
         finally:
             self._ids_in_use.difference_update(taken)
         for step, item in zip(steps, items):
@@ -116,12 +116,12 @@ class Executor:
         taken.append((stream, number))
         return f'{{"id":"{self._id}.{number}","epoch":{next(self._epochs)},"seq":0}}'
 
-    async def _send(self, steps: list[_Step], items: list[Item]) -> None:
+    async def _send(self, items: list[Item]) -> None:
         """Sends each owner its items, in as many calls as that takes."""
         router = self._cluster.router
         calls: list[_Call] = []
         latest: dict[str | None, _Call] = {}
-        for step, item in zip(steps, items):
+        for item in items:
             owner = router.owner_of(item.stream)
             call = latest.get(owner)
             if call is None or not call.has_room_for(item):
@@ -129,7 +129,7 @@ class Executor:
                 calls.append(call)
             call.items.append(item)
             call.size += len(item.json)
-            call.reads += step.operation.is_read
+            call.reads += item.is_read
         await asyncio.gather(*(send_batch(self._cluster, it.items, it.owner) for it in calls))
 
 

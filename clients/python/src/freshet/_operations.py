@@ -71,8 +71,6 @@ class Appended:
 class Operation(Generic[R]):
     # What is looked up first: a `stream` that must exist, or a `name` that need not have one.
     looks_up: Literal["stream", "name"] | None = None
-    # Whether it returns records. A call may hold only a few such.
-    is_read = False
     # The codes of the failures that are as good as a success.
     tolerated: tuple[str, ...] = ()
 
@@ -115,7 +113,7 @@ class Create(Inspect):
         def correct(refusal: FreshetError, _: bool) -> str | None:
             return encode(refusal.last_deletion) if isinstance(refusal, DeletedSince) else None
 
-        return Item(self.stream, "idempotent", encode(NO_DELETION), correct)
+        return Item(self.stream, "idempotent", encode(NO_DELETION), correct=correct)
 
 
 class Configure(Inspect):
@@ -161,7 +159,7 @@ class TakeOver(Operation[tuple[StreamInfo, ClaimedOpening]]):
         def correct(refusal: FreshetError, _: bool) -> str | None:
             return encode(refusal.epoch) if refusal.code == "stale_producer" else None
 
-        return Item(self.stream, "idempotent", encode(0), correct)
+        return Item(self.stream, "idempotent", encode(0), correct=correct)
 
     def decode(
         self, reply: dict[str, Any], last_deletion: str
@@ -231,7 +229,7 @@ class AtomicAppend(Operation[Appended]):
                 return encode(refusal.last_deletion)
             return None
 
-        return Item(self.stream, "idempotent", encode(last_deletion), correct)
+        return Item(self.stream, "idempotent", encode(last_deletion), correct=correct)
 
     def decode(self, reply: dict[str, Any], last_deletion: str) -> Appended:
         return Appended(reply["first"], reply["next"], reply.get("next_offset"))

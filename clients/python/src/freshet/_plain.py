@@ -125,10 +125,10 @@ class Freshet:
         token: Token | None = None,
         patience: float = _timing.DEFAULT_PATIENCE,
         transport: httpx.AsyncBaseTransport | None = None,
-        trusted_nodes: str | Sequence[str] = (),
+        direct: bool = True,
     ) -> None:
         self._client = AsyncFreshet(
-            url, token=token, patience=patience, transport=transport, trusted_nodes=trusted_nodes
+            url, token=token, patience=patience, transport=transport, direct=direct
         )
         self._threads = ProcessLocal(self._start_thread)
         close = partial(self._close, _timing.CALLBACK_PATIENCE_AT_EXIT)

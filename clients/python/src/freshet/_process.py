@@ -40,7 +40,7 @@ class ProcessLocal(Generic[T]):
         self._locks: dict[tuple[int, int], threading.Lock] = {}
 
     def get(self) -> T:
-        process = current_process()
+        process = os.getpid(), _fork_depth
         if process not in self._values:
             with self._locks.setdefault(process, threading.Lock()):
                 if process not in self._values:

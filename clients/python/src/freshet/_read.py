@@ -58,8 +58,6 @@ class Page:
 
 
 class ReadPage(Operation[Page]):
-    is_read = True
-
     def __init__(self, stream: str, wanted: PageRange) -> None:
         super().__init__(stream)
         check_options("a page", wanted, PageRange.__optional_keys__)
@@ -73,7 +71,7 @@ class ReadPage(Operation[Page]):
 
     def item(self, last_deletion: str, take_stamp: TakeStamp) -> Item:
         given = {name: value for name, value in self.fields.items() if value is not None}
-        return Item(self.stream, "none", self._encode("read", **given))
+        return Item(self.stream, "none", self._encode("read", **given), is_read=True)
 
     def decode(self, reply: dict[str, Any], last_deletion: str) -> Page:
         next_offset = decode_next_offset(reply)

@@ -1,4 +1,4 @@
-"""Chooses the node for a request: its stream's owner if that is trusted and within reach, or any.
+"""Chooses the node for a request: its stream's owner if that is within reach, or else any.
 
 The map is only a hint, since any node relays. It is fetched in the background, so no call waits for
 it, and an owner gets calls only once it has answered a request for the map itself.
@@ -11,9 +11,11 @@ from bisect import bisect_right
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from ipaddress import ip_address
 from time import monotonic
 from typing import Any
 
+import httpx
 from xxhash import xxh3_64_intdigest
 
 from . import _timing
@@ -22,9 +24,11 @@ from ._error import FreshetError
 # A client that makes fewer calls than this would spend more on the map than it saves.
 _CALLS_BEFORE_THE_MAP = 16
 # A scheme, a host and perhaps a port.
-_NODE_PATTERN = re.compile(r"https?://[\w.*:\[\]-]+", re.ASCII)
+_NODE_URL = re.compile(r"https?://[\w.:\[\]-]+", re.ASCII)
+# The status of a node that is asked for another cluster than its own.
+_MISDIRECTED = 421
 # What a request for the map raises if it fails, or if its answer is something else.
-_NO_MAP = (FreshetError, LookupError, TypeError, ValueError)
+_NO_MAP = (FreshetError, httpx.HTTPError, httpx.InvalidURL, LookupError, TypeError, ValueError)
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,26 +54,30 @@ class _Table:
     trusted: set[str]
 
 
-def parse_pattern(text: str) -> re.Pattern[str]:
-    """In a pattern, `*` stands for one part of a name or an address, or for a port."""
-    if not _NODE_PATTERN.fullmatch(pattern := text.removesuffix("/")):
-        raise ValueError(f"{text} is no pattern for nodes; give one such as http://10.0.1.*:4437")
-    return re.compile(
-        r"[a-z\d-]+".join(map(re.escape, pattern.split("*"))), re.ASCII | re.IGNORECASE
-    )
+def _is_on_loopback(url: str) -> bool:
+    """Whether the URL's host means the machine that uses it, whichever that is."""
+    host = httpx.URL(url).host
+    try:
+        address = ip_address(host)
+    except ValueError:
+        return host.rstrip(".").rpartition(".")[2] == "localhost"
+    address = getattr(address, "ipv4_mapped", None) or address
+    return address.is_loopback or address.is_unspecified
 
 
 class Router:
     def __init__(
         self,
         given: Sequence[str],
-        patterns: Sequence[re.Pattern[str]],
+        direct: bool,
         get_map: Callable[[Route], Awaitable[Any]],
+        ask_for_cluster: Callable[[str, str], Awaitable[int]],
     ) -> None:
+        """`ask_for_cluster` gives the status with which a URL answers for a cluster's ID, tokenless."""
         self._given = given
-        self._patterns = patterns
+        self._ask_for_cluster = ask_for_cluster
         self._get_map = get_map
-        self._wants_map = len(given) > 1 or bool(patterns)
+        self._wants_map = direct
         self._table = _Table("", 0, 0, [], [], set())
         # The owners that have answered, and have not failed since.
         self._reached: set[str] = set()
@@ -153,10 +161,15 @@ class Router:
             self._refreshing = asyncio.create_task(self._refresh(suspect))
 
     async def _refresh(self, suspect: str | None) -> None:
-        nodes = [url for url in self._nodes() if url != suspect] or self._nodes()
-        # Without a map, as for a token that may not see it, the nodes relay.
-        with suppress(*_NO_MAP):
-            await self._fetch_map(nodes[self._refreshes % len(nodes)])
+        # The nodes that were given take turns. The others are asked only while those do not answer.
+        given = [url for url in self._given if url != suspect]
+        home = given[self._refreshes % len(given)] if given else None
+        if home and await self._try_fetch_map(home):
+            is_away = self.route().url not in self._given
+            while is_away and self.route().url != home:
+                self._turn += 1
+        elif self._reached and (others := sorted(set(self._nodes()) - {home or "", suspect or ""})):
+            await self._try_fetch_map(others[self._refreshes % len(others)])
         await asyncio.gather(
             *map(self._probe, self._table.trusted - self._reached - {suspect or ""})
         )
@@ -164,10 +177,26 @@ class Router:
         self._refreshed_at = monotonic()
 
     async def _probe(self, owner: str) -> None:
+        is_safe = owner in self._given or await self._is_of_this_cluster(owner)
+        if is_safe and await self._try_fetch_map(owner) and owner in self._table.trusted:
+            self._reached.add(owner)
+
+    async def _is_of_this_cluster(self, url: str) -> bool:
+        """A URL in the map is what a node calls itself, and from here it may lead to a stranger.
+
+        So an address gets the token only once it has accepted this cluster's ID, and refused another.
+        """
         with suppress(*_NO_MAP):
-            await self._fetch_map(owner)
-            if owner in self._table.trusted:
-                self._reached.add(owner)
+            refuses_others = await self._ask_for_cluster(url, "none") == _MISDIRECTED
+            return refuses_others and await self._ask_for_cluster(url, self._table.cluster) < 300
+        return False
+
+    async def _try_fetch_map(self, url: str) -> bool:
+        # Without a map, as for a token that may not see it, the nodes relay.
+        with suppress(*_NO_MAP):
+            await self._fetch_map(url)
+            return True
+        return False
 
     async def _fetch_map(self, url: str) -> None:
         """Takes a node's map if it is the newest. It raises unless the node has answered with one."""
@@ -185,4 +214,12 @@ class Router:
         self._reached &= trusted
 
     def _trusts(self, url: str) -> bool:
-        return url in self._given or any(pattern.fullmatch(url) for pattern in self._patterns)
+        if url in self._given or not _NODE_URL.fullmatch(url):
+            return url in self._given
+        # Nodes behind a proxy that ends TLS may advertise plain URLs, which would expose the token.
+        exposes_token = url.startswith("http:") and any(
+            it.startswith("https:") for it in self._given
+        )
+        # A remote node's loopback address would lead to whatever runs on the client's machine.
+        is_astray = _is_on_loopback(url) and not any(map(_is_on_loopback, self._given))
+        return not exposes_token and not is_astray

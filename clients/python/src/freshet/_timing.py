@@ -20,6 +20,8 @@ POLL_EVERY = 0.002
 DEFAULT_SLOW_CALL = 0.5
 # The timeout for getting a connection. Nothing has been sent yet, so another node can be tried.
 CONNECT_TIMEOUT = 2.0
+# How long an idle connection is used again. A node or a proxy could be closing an older one.
+KEEP_ALIVE = 5.0
 # The timeout for the head of a response, and for each later part of it. A node may hold a request
 # for 10 s, and sends something on a tail every 5 s.
 RESPONSE_TIMEOUT = 15

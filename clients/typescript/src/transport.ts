@@ -1,0 +1,98 @@
+// The ways to make an HTTP request: `fetch`, or for a producer in Node.js the layer beneath that.
+
+export interface HttpRequest {
+  url: string;
+  method: string;
+  headers: Record<string, string>;
+  body?: string;
+}
+
+export interface HttpResponse {
+  status: number;
+  headers: Pick<Headers, "get">;
+  /** The next piece of the body, or `undefined` at its end. */
+  read(): Promise<string | undefined>;
+}
+
+export interface Exchange {
+  response: Promise<HttpResponse>;
+  /** Breaks the request off, unless it has ended. */
+  cancel(): void;
+}
+
+/** Node.js's `fetch` hands its requests to this, which has the connections, proxies and authorities. */
+interface UndiciDispatcher {
+  dispatch(options: object, handler: object): unknown;
+}
+
+const UNDICI_DISPATCHER = Symbol.for("undici.globalDispatcher.1");
+
+export function sendByFetch(send: typeof fetch, { url, ...request }: HttpRequest): Exchange {
+  const controller = new AbortController();
+  let hasEnded = false;
+  const start = async (): Promise<HttpResponse> => {
+    const headers = new Headers(request.headers);
+    // A redirect could lead anywhere.
+    const response = await send(url, {
+      ...request,
+      headers,
+      signal: controller.signal,
+      redirect: "manual",
+    });
+    const reader = response.body?.getReader();
+    const decoder = new TextDecoder();
+    const read = async () => {
+      const piece = await reader?.read();
+      if (piece?.value) return decoder.decode(piece.value, { stream: true });
+      hasEnded = true;
+    };
+    return { status: response.status, headers: response.headers, read };
+  };
+  return { response: start(), cancel: () => hasEnded || controller.abort() };
+}
+
+/**
+ * Makes a request whose answer is small and not compressed, for a quarter of the CPU that `fetch` takes.
+ * It returns nothing if this is not Node.js, or if something has replaced `fetch` to see the requests.
+ */
+export function sendByUndici({ url, ...request }: HttpRequest): Exchange | undefined {
+  const dispatcher = (globalThis as { [UNDICI_DISPATCHER]?: UndiciDispatcher })[UNDICI_DISPATCHER];
+  if (!dispatcher || !/undici/i.test(`${fetch}`)) return;
+  const { origin, pathname: path } = new URL(url);
+  const decoder = new TextDecoder();
+  let abort: (() => void) | undefined;
+  let cancel!: () => void;
+  const response = new Promise<HttpResponse>((resolve, reject) => {
+    let status = 0;
+    let rawHeaders: unknown[] = [];
+    const pieces: string[] = [];
+    let state: "open" | "cancelled" | "ended" = "open";
+    cancel = () => {
+      if (state !== "open") return;
+      state = "cancelled";
+      reject(new Error("the request was broken off"));
+      abort?.();
+    };
+    const get = (name: string) => {
+      const place = rawHeaders.findIndex(
+        (it, at) => at % 2 === 0 && `${it}`.toLowerCase() === name,
+      );
+      return place < 0 ? null : `${rawHeaders[place + 1]}`;
+    };
+    dispatcher.dispatch(
+      { origin, path, ...request },
+      {
+        onConnect: (given: () => void) => (state === "cancelled" ? given() : (abort = given)),
+        onHeaders: (...head: [number, unknown[]]) => Boolean(([status, rawHeaders] = head)),
+        onData: (bytes: Uint8Array) => pieces.push(decoder.decode(bytes, { stream: true })) > 0,
+        onComplete() {
+          state = "ended";
+          const body = [pieces.join("")];
+          resolve({ status, headers: { get }, read: async () => body.pop() });
+        },
+        onError: (cause: unknown) => reject(new TypeError("fetch failed", { cause })),
+      },
+    );
+  });
+  return { response, cancel };
+}
