@@ -10,7 +10,7 @@ import { describe, test } from "node:test";
 import { ROOT, pythonEnvironment, start, startCluster, startHaproxy } from "./rig.js";
 
 describe("Python", { concurrency: true }, () => {
-  for (const file of ["test_client.py", "test_failover.py", "test_feed.py", "test_outcomes.py"]) {
+  for (const file of ["test_client.py", "test_failover.py", "test_feed.py", "test_outcomes.py", "test_routing.py"]) {
     test(file, { timeout: 180_000 }, async (t) => {
       const cluster = await startCluster(t);
       // Stands in for the application's own server, which hands out tokens.

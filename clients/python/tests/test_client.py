@@ -7,7 +7,7 @@ import subprocess
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed, wait
 from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from unittest import IsolatedAsyncioTestCase, TestCase
@@ -37,6 +37,42 @@ class Plain(TestCase):
     def setUp(self):
         self.network = FaultyTransport()
         self.client = self.enterContext(Freshet(URL, token=mint, transport=self.network))
+
+    def test_a_read_keeps_its_range_and_its_limit_over_many_pages_in_both_directions(self):
+        padded = [[seq, "x" * 300_000] for seq in range(20)]
+        self.client.producer(create=True).append_all("paged", padded)
+        for wanted, expected in [
+            ({"from_seq": 2, "limit": 11}, range(2, 13)),
+            ({"last": 9, "before": 15}, range(6, 15)),
+            ({"backwards": True, "from_seq": 3, "before": 18}, range(17, 2, -1)),
+            ({"backwards": True, "last": 12}, range(19, 7, -1)),
+            ({"until": datetime(2000, 1, 1, tzinfo=UTC)}, []),
+        ]:
+            found = values(self.client.read("paged", **wanted))
+            self.assertEqual([seq for seq, _ in found], list(expected))
+        pages = self.client.batch([{"read": {"stream": "paged", "from_seq": 20}}] * 100)
+        self.assertEqual({(page.more, len(page.records)) for page in pages}, {(False, 0)})
+
+    def test_a_claim_creates_a_stream_and_takes_any_streams_content_type(self):
+        first = self.client.claim("claimed", create=True, content_type="text/plain", ttl=60)
+        first.append_all(["a", "b"])
+        second = self.client.claim("claimed", create=True)
+        self.assertEqual(
+            (second.info.next, second.info.ttl, second.append("c").result()), (2, 60, 2)
+        )
+        self.assertEqual(first.append("x").exception().epoch, second.epoch)
+        self.assertEqual(first.append("y").exception().code, "halted")
+        with fails_with("stale_producer"):
+            first.flush()
+
+    def test_a_producers_futures_work_with_the_standard_librarys_waits(self):
+        producer = self.client.producer(create=True, linger=0.2)
+        receipts = [producer.append("awaited", value) for value in range(6)]
+        with self.assertRaises(TimeoutError):
+            receipts[0].result(0)
+        self.assertFalse(receipts[0].cancel())
+        self.assertEqual(wait(receipts[:3]).done, set(receipts[:3]))
+        self.assertEqual({it.result() for it in as_completed(receipts)}, set(range(6)))
 
     def test_a_saved_offset_reads_tails_forks_and_trims_only_its_own_stream(self):
         client, name = self.client, "saved/s"

@@ -293,14 +293,9 @@ class Plain(TestCase):
             import faulthandler, sys
             client = freshet.Freshet(url, token=token)
             receipt = client.producer(create=True, linger=1).append("left locked", 1)
-
-            def exit_once_the_future_is_locked(frame, event, _):
-                if (event, frame.f_code.co_name) == ("return", "__enter__"):
-                    sys.exit(0)
-
             faulthandler.dump_traceback_later(30, exit=True)
-            sys.setprofile(exit_once_the_future_is_locked)
-            receipt.done()
+            receipt._condition.acquire()
+            sys.exit(0)
         """)
         self.assertEqual(values(self.client.read("left locked")), [1])
 

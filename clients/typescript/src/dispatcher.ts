@@ -57,8 +57,8 @@ export interface ProducerOptions extends StreamSettings {
 }
 
 /** The items or the bytes from which a call is worth its cost, and so is not rationed. */
-const LARGE_CALL_ITEMS = 128;
-const LARGE_CALL_BYTES = 64 << 10;
+const LARGE_CALL_ITEMS = 256;
+const LARGE_CALL_BYTES = 128 << 10;
 /** The narrowest window. With a second call in flight, a node has work while one awaits the store. */
 const MIN_WINDOW = 2;
 /** The memory charged for a queued record besides its body. */
@@ -209,17 +209,19 @@ export class Dispatcher {
   /** Takes an item from each of the lane's streams in turn, until the call is full. */
   #fillCall(call: Call, lane: Lane, now: number): void {
     lane.waitsSince = now;
+    let taken = 0;
     for (const queue of lane.due) {
       if (call.items.length === CALL_ITEMS || call.bytes >= CALL_BYTES) break;
-      lane.due.delete(queue);
+      taken++;
       if (queue.hasSomethingToSend) {
         const item = this.#nextItem(queue);
         call.items.push(item);
         call.bytes += item.json.length;
       }
       queue.isInLane = queue.hasSomethingToSend;
-      if (queue.isInLane) lane.due.add(queue);
+      if (queue.isInLane) lane.due.push(queue);
     }
+    lane.due = lane.due.slice(taken);
   }
 
   #nextItem(queue: StreamQueue): CallItem {
@@ -230,10 +232,13 @@ export class Dispatcher {
     }
     const append = queue.nextAppend();
     const id = queue.claim?.id ?? (this.#id ??= randomId());
-    const json =
-      `{"append":{"stream":${JSON.stringify(stream)},${joinRecords(append.records, this.isJson)}` +
-      `,"producer":{"id":"${id}","epoch":${queue.epoch},"seq":${append.counter}}` +
-      `,"last_deletion":"${queue.lastDeletion}"${this.#fields[queue.creates ? "creating" : "plain"]}}}`;
+    // The join makes one flat string. A sum of pieces would give the collector a dozen objects to move.
+    const json = [
+      `{"append":{"stream":${JSON.stringify(stream)},`,
+      joinRecords(append.records, this.isJson),
+      `,"producer":{"id":"${id}","epoch":${queue.epoch},"seq":${append.counter}}`,
+      `,"last_deletion":"${queue.lastDeletion}"${this.#fields[queue.creates ? "creating" : "plain"]}}}`,
+    ].join("");
     return { stream, effect: "idempotent", json, queue, append };
   }
 

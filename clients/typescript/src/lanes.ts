@@ -14,7 +14,7 @@ const MAX_SPARE_CALLS = 32;
 export interface Lane {
   /** `undefined` for the streams whose owner is unknown, or out of reach. */
   readonly owner: string | undefined;
-  readonly due: Set<StreamQueue>;
+  due: StreamQueue[];
   /** When the lane last became due, or had its turn. */
   waitsSince: number;
   callsInFlight: number;
@@ -33,11 +33,11 @@ export class Lanes {
   add(queue: StreamQueue, owner: string | undefined): void {
     let lane = this.#lanes.get(owner);
     if (!lane) {
-      lane = { owner, due: new Set(), waitsSince: 0, callsInFlight: 0 };
+      lane = { owner, due: [], waitsSince: 0, callsInFlight: 0 };
       this.#lanes.set(owner, lane);
     }
-    if (lane.due.size === 0) lane.waitsSince = performance.now();
-    lane.due.add(queue);
+    if (lane.due.length === 0) lane.waitsSince = performance.now();
+    lane.due.push(queue);
   }
 
   /**
@@ -46,11 +46,11 @@ export class Lanes {
    */
   ready(window: number): Lane[] {
     for (const { owner, due, callsInFlight } of this.#lanes.values()) {
-      if (due.size === 0 && callsInFlight === 0) this.#lanes.delete(owner);
+      if (due.length === 0 && callsInFlight === 0) this.#lanes.delete(owner);
     }
     const hasRoom = ({ owner, callsInFlight }: Lane) =>
       callsInFlight < (owner === undefined && this.#lanes.size === 1 ? window : window / 2);
-    const lanes = [...this.#lanes.values()].filter((lane) => lane.due.size > 0 && hasRoom(lane));
+    const lanes = [...this.#lanes.values()].filter((lane) => lane.due.length > 0 && hasRoom(lane));
     return lanes.sort((a, b) => a.waitsSince - b.waitsSince);
   }
 

@@ -5,7 +5,12 @@
 
 import { hasCode } from "./error.js";
 import { endsWorkWithItsRequest, isBrowser } from "./runtime.js";
-import { MAP_TIMEOUT_MS, REFRESH_MAP_EVERY_MS, startTimer } from "./timing.js";
+import {
+  FORBIDDEN_MAP_PAUSE_MS,
+  MAP_TIMEOUT_MS,
+  REFRESH_MAP_EVERY_MS,
+  startTimer,
+} from "./timing.js";
 
 /** A client that makes fewer calls than this would spend more on the map than it saves. */
 const CALLS_BEFORE_THE_MAP = 16;
@@ -136,13 +141,12 @@ export class Router {
       return;
     this.#isRefreshing = true;
     // Without a map, as for a token that may not see it, the nodes relay.
-    const ignore = () => {};
-    void this.#refresh(suspect)
-      .catch(ignore)
-      .then(() => {
-        this.#isRefreshing = false;
-        this.#refreshedAt = performance.now();
-      });
+    const end = (error?: unknown) => {
+      this.#isRefreshing = false;
+      this.#refreshedAt =
+        performance.now() + (hasCode(error, "forbidden") ? FORBIDDEN_MAP_PAUSE_MS : 0);
+    };
+    void this.#refresh(suspect).then(end, end);
   }
 
   async #refresh(suspect: string | undefined): Promise<void> {

@@ -19,6 +19,9 @@ const APPEND_RECORDS = 10_000;
 /** The most look-ups for one queue, whose name may be deleted again and again. */
 const MAX_LOOK_UPS = 2;
 
+/** The empty list, which is never added to. */
+const NONE: never[] = [];
+
 /** Records that are for one stream, and for no later one of its name. */
 export interface RecordSequence {
   /** The opening of that stream, which the sequence learns once its queue has stored a record there. */
@@ -80,9 +83,9 @@ export class StreamQueue {
   isInLane = false;
   readonly #context: QueueContext;
   /** The records that are not yet part of an append. */
-  #records: QueuedRecord[] = [];
+  #records: QueuedRecord[] = NONE;
   /** The appends from the oldest that is not settled. */
-  #appends: Append[] = [];
+  #appends: Append[] = NONE;
   #nextCounter = 0;
   #lookUps = 0;
   /** How far the opening has got. It is `confirmed` once an append with it has been acknowledged. */
@@ -118,7 +121,7 @@ export class StreamQueue {
       if (this.#opening === "confirmed") sequence.lastDeletion ??= this.lastDeletion;
       if (isLater(this.lastDeletion, sequence.lastDeletion)) return record.settle(streamDeleted());
     }
-    this.#records.push(record);
+    this.#records = withOneMore(this.#records, record);
   }
 
   /** Whether the look-up is what is to be sent now. */
@@ -158,14 +161,16 @@ export class StreamQueue {
       if (count > 0 && (bytes > APPEND_BYTES || count === APPEND_RECORDS)) break;
       count++;
     }
+    const waiting = this.#records;
+    if (count === waiting.length) this.#records = NONE;
     const append: Append = {
       counter: this.#nextCounter++,
-      records: this.#records.splice(0, count),
+      records: count === waiting.length ? waiting : waiting.splice(0, count),
       state: "due",
       wasOldest: false,
       inDoubt: false,
     };
-    this.#appends.push(append);
+    this.#appends = withOneMore(this.#appends, append);
     return append;
   }
 
@@ -185,7 +190,7 @@ export class StreamQueue {
       let seq = result.first;
       for (const record of append.records) record.settle(seq++);
       append.state = "stored";
-      append.records = [];
+      append.records = NONE;
     }
 
     while (this.#appends[0]?.state === "stored") this.#appends.shift();
@@ -243,11 +248,18 @@ export class StreamQueue {
   /** Removes every record that is not settled. */
   #drain(): QueuedRecord[] {
     const unsent = this.#records;
-    this.#records = [];
+    this.#records = NONE;
     if (this.#appends.length === 0) return unsent;
     const sent = this.#appends.splice(0).flatMap(({ records }) => records);
     return sent.concat(unsent);
   }
+}
+
+/** Most queues only ever have one record and one append, for which `push` would allocate room for 17. */
+function withOneMore<T>(list: T[], element: T): T[] {
+  if (list.length === 0) return [element];
+  list.push(element);
+  return list;
 }
 
 const isDue = ({ state }: Append): boolean => state === "due";

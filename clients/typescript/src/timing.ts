@@ -12,7 +12,9 @@ export const LONGEST_TURN_MS = 4 * SMALL_CALL_EVERY_MS;
 export const OPENINGS_GENERATION_MS = 600_000;
 /** How often a client that is in use fetches the map, and tries the owners that it has not reached. */
 export const REFRESH_MAP_EVERY_MS = 5000;
-/** The timeout for the map. It is also how often a slow call checks that its node still is an owner. */
+/** How much longer it waits if its token may not see the map. A later token may. */
+export const FORBIDDEN_MAP_PAUSE_MS = 600_000;
+/** The timeout for the map. A slow call checks twice as often that its node still is an owner. */
 export const MAP_TIMEOUT_MS = 1000;
 /** The latency beyond which a call shows a backlog. It is well above an append's usual latency. */
 export const DEFAULT_SLOW_CALL_MS = 500;

@@ -29,7 +29,6 @@ const UNDICI_DISPATCHER = Symbol.for("undici.globalDispatcher.1");
 
 export function sendByFetch(send: typeof fetch, { url, ...request }: HttpRequest): Exchange {
   const controller = new AbortController();
-  let hasEnded = false;
   const start = async (): Promise<HttpResponse> => {
     const headers = new Headers(request.headers);
     // A redirect could lead anywhere.
@@ -43,12 +42,11 @@ export function sendByFetch(send: typeof fetch, { url, ...request }: HttpRequest
     const decoder = new TextDecoder();
     const read = async () => {
       const piece = await reader?.read();
-      if (piece?.value) return decoder.decode(piece.value, { stream: true });
-      hasEnded = true;
+      return piece?.value && decoder.decode(piece.value, { stream: true });
     };
     return { status: response.status, headers: response.headers, read };
   };
-  return { response: start(), cancel: () => hasEnded || controller.abort() };
+  return { response: start(), cancel: () => controller.abort() };
 }
 
 /**

@@ -494,6 +494,66 @@ const cases = {
     assert.equal(requests.length, 4);
   },
 
+  async "where fetch resends by itself, a second copy's refusal brings no erased stream back"({
+    client,
+    connect,
+    plan,
+  }) {
+    globalThis.document = {};
+    const producer = client.producer({ create: true });
+    delete globalThis.document;
+    await producer.append("resent", "earlier");
+    plan.push(async (forward) => {
+      await (await forward()).text();
+      await connect().erase("resent");
+      return forward();
+    });
+    await assert.rejects(producer.append("resent", "secret"), { code: "not_found" });
+    await assert.rejects(client.info("resent"), { code: "not_found" });
+  },
+
+  async "a read keeps its range and its limit over many pages, in both directions"({ client }) {
+    const padding = "x".repeat(300_000);
+    await client.producer({ create: true }).appendAll(
+      "paged",
+      range(20).map((seq) => [seq, padding]),
+    );
+    for (const [options, expected] of [
+      [{ from: 2, limit: 11 }, range(13).slice(2)],
+      [{ last: 9, before: 15 }, range(15).slice(6)],
+      [{ backwards: true, from: 3, before: 18 }, range(18).slice(3).reverse()],
+      [{ backwards: true, last: 12 }, range(20).slice(8).reverse()],
+      [{ backwards: true, until: new Date(4e12), limit: 9 }, range(20).slice(11).reverse()],
+      [{ until: new Date(0) }, []],
+    ]) {
+      assert.deepEqual(
+        (await values(client.read("paged", options))).map(([seq]) => seq),
+        expected,
+      );
+    }
+    const pages = await client.batch(
+      range(100).map(() => ({ read: { stream: "paged", from: 20 } })),
+    );
+    assert.ok(pages.every(({ more, records }) => more === false && records.length === 0));
+  },
+
+  async "a claim creates a stream, and takes any stream's content type"({ client }) {
+    const first = await client.claim("claimed", {
+      create: true,
+      contentType: "text/plain",
+      ttlSeconds: 60,
+    });
+    await first.appendAll(["a", "b"]);
+    const second = await client.claim("claimed", { create: true });
+    assert.deepEqual(
+      [second.info.next, second.info.ttlSeconds, await second.append("c")],
+      [2, 60, 2],
+    );
+    await assert.rejects(first.append("x"), { code: "stale_producer", epoch: second.epoch });
+    await assert.rejects(first.append("y"), { code: "halted" });
+    assert.equal(await client.producer({ contentType: "text/plain" }).append("claimed", "d"), 3);
+  },
+
   async "numbers come back exactly, and what JSON cannot hold is refused"({ cluster, client }) {
     const headers = {
       authorization: `Bearer ${cluster.token()}`,

@@ -24,8 +24,8 @@ from ._records import StreamSettings, append_fields, is_json_type, join_records
 from ._stream_queue import Append, ClaimedOpening, Outcome, QueueContext, QueuedRecord, StreamQueue
 
 # The items or the bytes from which a call is worth its cost, and so is not rationed.
-_LARGE_CALL_ITEMS = 128
-_LARGE_CALL_BYTES = 64 << 10
+_LARGE_CALL_ITEMS = 256
+_LARGE_CALL_BYTES = 128 << 10
 # The narrowest window. With a second call in flight, a node has work while one awaits the store.
 _MIN_WINDOW = 2
 # The memory charged for a queued record besides its body.

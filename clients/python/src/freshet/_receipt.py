@@ -1,19 +1,38 @@
 """The future that the plain client's `append` returns."""
 
+from _thread import RLock
 from concurrent.futures import Future
+from threading import Condition
 
 from ._error import FreshetError
 from ._loop_thread import LoopThread
 from ._stream_queue import Outcome
 
 
+class _LightCondition(RLock):  # type: ignore[misc]
+    """A `Condition` that is its own lock. To make and enter a real one takes a tenth of a record's CPU."""
+
+    __slots__ = ("_waiters",)
+    wait = Condition.wait
+    notify = Condition.notify
+
+    def notify_all(self) -> None:
+        if self._waiters:  # type: ignore[attr-defined]
+            Condition.notify_all(self)  # type: ignore[arg-type]
+
+
 class Receipt(Future[int]):
     """A future that refuses to be waited for on a thread that it needs to be settled."""
 
     def __init__(self, thread: LoopThread) -> None:
-        super().__init__()
+        # What `Future.__init__` and `set_running_or_notify_cancel` do.
+        self._condition = _LightCondition()  # type: ignore[assignment]
+        self._condition._waiters = []  # type: ignore[attr-defined]
+        self._state = "RUNNING"
+        self._result = self._exception = None
+        self._waiters = []
+        self._done_callbacks: list[object] = []
         self._thread = thread
-        self.set_running_or_notify_cancel()
 
     def settle_soon(self, outcome: Outcome) -> None:
         if isinstance(outcome, FreshetError):

@@ -174,7 +174,7 @@ class Router:
             *map(self._probe, self._table.trusted - self._reached - {suspect or ""})
         )
         self._refreshes += 1
-        self._refreshed_at = monotonic()
+        self._refreshed_at = max(self._refreshed_at, monotonic())
 
     async def _probe(self, owner: str) -> None:
         is_safe = owner in self._given or await self._is_of_this_cluster(owner)
@@ -193,10 +193,13 @@ class Router:
 
     async def _try_fetch_map(self, url: str) -> bool:
         # Without a map, as for a token that may not see it, the nodes relay.
-        with suppress(*_NO_MAP):
+        try:
             await self._fetch_map(url)
-            return True
-        return False
+        except _NO_MAP as error:
+            if isinstance(error, FreshetError) and error.code == "forbidden" and not self._reached:
+                self._refreshed_at = monotonic() + _timing.FORBIDDEN_MAP_PAUSE
+            return False
+        return True
 
     async def _fetch_map(self, url: str) -> None:
         """Takes a node's map if it is the newest. It raises unless the node has answered with one."""

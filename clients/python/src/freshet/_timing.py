@@ -12,10 +12,12 @@ LONGEST_TURN = 4 * SMALL_CALL_EVERY
 OPENINGS_GENERATION = 600.0
 # How often a client that is in use fetches the map, and tries the owners that it has not reached.
 REFRESH_MAP_EVERY = 5.0
+# How much longer it waits if its token may not see the map. A later token may.
+FORBIDDEN_MAP_PAUSE = 600.0
 # The timeout for the map. A slow call checks twice as often that its node still is an owner.
 MAP_TIMEOUT = 1.0
 # How often the plain client's loop takes the records of other threads, while those keep coming.
-POLL_EVERY = 0.002
+POLL_EVERY = DEFAULT_LINGER
 # The latency beyond which a call shows a backlog. It is well above an append's usual latency.
 DEFAULT_SLOW_CALL = 0.5
 # The timeout for getting a connection. Nothing has been sent yet, so another node can be tried.

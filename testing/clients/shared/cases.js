@@ -1,0 +1,350 @@
+// What every client does. `call` has the client under test do a command, and `direct` shows the truth.
+
+import assert from "node:assert/strict";
+
+import { range, until, values } from "../rig.js";
+import { faults } from "./network.js";
+
+const { refuse, loseRequest, loseAnswer, loseAnswerWhile } = faults;
+
+export const cases = {
+  async "a producer's new stream takes one write, and a later record one call"({ connect, network, direct, stream }) {
+    const call = await connect();
+    const produce = (value) => call("produce", { stream, value, create: true, ttlSeconds: 3600 });
+    let before;
+    network.plan("first", async (forward) => {
+      before = await direct.info(stream).catch((error) => error.code);
+      return forward();
+    });
+    assert.deepEqual([await produce("first"), before, network.calls().length], [0, "not_found", 2]);
+    assert.deepEqual([await produce("second"), await produce("third"), network.calls().length], [1, 2, 4]);
+    assert.equal((await direct.info(stream)).ttlSeconds, 3600);
+  },
+
+  async "a producer remembers only as many streams as its memory holds"({ connect, network, prefix }) {
+    const call = await connect();
+    const streams = range(12).map((number) => `${prefix}${"x".repeat(400)}${number}`);
+    const round = async () => {
+      for (const stream of streams) await call("produce", { stream, value: 1, create: true, bufferBytes: 2200 });
+      return network.calls().length;
+    };
+    // Four names fit.
+    assert.deepEqual([await round(), await round()], [24, 24 + 20]);
+  },
+
+  async "a producer that remembers a deleted stream goes on in the next, in order"({ connect, direct, stream }) {
+    const call = await connect();
+    for (const create of [true, false]) {
+      await direct.create(stream);
+      await call("produce", { stream, value: "old", create });
+      await direct.delete(stream);
+      if (!create) await direct.create(stream);
+      const numbers = await Promise.all(range(200).map((value) => call("produce", { stream, value, create })));
+      assert.deepEqual([numbers, await values(direct.read(stream))], [range(200), range(200)]);
+      await direct.delete(stream);
+    }
+    await assert.rejects(call("produce", { stream, value: 1, create: false }), { code: "not_found" });
+  },
+
+  async "appends that are in flight when a producer opens again are stored once"({ connect, network, direct, stream }) {
+    const call = await connect();
+    const produce = (value) => call("produce", { stream, value, create: true });
+    await produce("old");
+    await direct.delete(stream);
+    network.plan("first", (forward) => until(() => network.calls("second").length > 0).then(forward));
+    const first = produce("first");
+    await until(() => network.calls("first").length > 0);
+    assert.deepEqual(await Promise.all([first, produce("second")]), [0, 1]);
+    for (const request of network.calls()) await request.send();
+    assert.deepEqual(await values(direct.read(stream)), ["first", "second"]);
+  },
+
+  async "a record in doubt brings no erased stream back, and reaches no later one"({ connect, network, direct, prefix }) {
+    for (const remembers of [false, true]) {
+      for (const hasSuccessor of [false, true]) {
+        const call = await connect();
+        const stream = `${prefix}${remembers}-${hasSuccessor}`;
+        if (remembers) await call("produce", { stream, value: "earlier", create: true });
+        const erase = () => direct.erase(stream).then(() => hasSuccessor && direct.create(stream));
+        network.plan("secret", loseAnswerWhile(erase));
+        await assert.rejects(call("produce", { stream, value: "secret", create: true }), { code: "unknown" });
+        for (const request of network.calls(stream)) await request.send();
+        const found = await values(direct.read(stream)).catch((error) => error.code);
+        assert.deepEqual(found, hasSuccessor ? [] : "not_found");
+      }
+    }
+  },
+
+  async "a producer creates its stream through every fault, though the name was deleted"({ connect, network, direct, stream }) {
+    await direct.create(stream);
+    await direct.delete(stream);
+    const call = await connect();
+    for (const value of ["looked up", "remembered"]) {
+      const plan = network.plan(value, loseRequest, refuse, loseAnswer, loseAnswer);
+      await call("produce", { stream, value, create: true });
+      assert.deepEqual(plan, []);
+    }
+    assert.deepEqual(await values(direct.read(stream)), ["looked up", "remembered"]);
+  },
+
+  async "a conditional append stores all of its records or none"({ connect, direct, stream }) {
+    const call = await connect();
+    await assert.rejects(call("append", { stream, records: [0], ifNext: 0 }), { code: "not_found" });
+    assert.deepEqual(await call("append", { stream, records: [0, 1], ifNext: 0, create: true }), [0, 2]);
+    const rivals = range(8).map((rival) => call("append", { stream, records: [rival, rival], ifNext: 2 }));
+    const outcomes = await Promise.all(rivals.map((it) => it.catch((error) => error.code)));
+    const winner = outcomes.findIndex(Array.isArray);
+    assert.deepEqual(outcomes, range(8).map((rival) => (rival === winner ? [2, 4] : "not_next")));
+    assert.deepEqual(await values(direct.read(stream)), [0, 1, winner, winner]);
+  },
+
+  async "a conditional append learns its true outcome after a lost answer"({ connect, network, direct, stream }) {
+    const call = await connect();
+    await direct.create(stream);
+    network.plan("stored", loseAnswerWhile(() => direct.append(stream, ["rival"])));
+    assert.deepEqual(await call("append", { stream, records: ["stored"], ifNext: 0 }), [0, 1]);
+    network.plan("beaten", async () => void (await direct.append(stream, ["rival"])));
+    await assert.rejects(call("append", { stream, records: ["beaten"], ifNext: 2 }), { code: "not_next" });
+    for (const request of network.calls()) await request.send();
+    assert.deepEqual(await values(direct.read(stream)), ["stored", "rival", "rival"]);
+
+    network.plan("erased", loseAnswerWhile(() => direct.delete(stream)));
+    await assert.rejects(call("append", { stream, records: ["erased"], ifNext: 3, create: true }), { code: "unknown" });
+    await assert.rejects(direct.info(stream), { code: "not_found" });
+  },
+
+  async "a snapshot trims only if it is stored"({ connect, direct, stream }) {
+    const call = await connect();
+    await direct.append(stream, [0, 1], { create: true });
+    await assert.rejects(call("append", { stream, records: ["stale"], ifNext: 1, trim: true }), { code: "not_next" });
+    assert.deepEqual(await values(direct.read(stream)), [0, 1]);
+    await call("append", { stream, records: ["snapshot"], ifNext: 2, trim: true });
+    assert.deepEqual(await values(direct.read(stream)), ["snapshot"]);
+  },
+
+  async "a claim fences every earlier holder, and no late copy of it a later one"({ connect, network, direct, stream }) {
+    const call = await connect();
+    await direct.create(stream);
+    const first = await call("claim", { stream, holder: "first" });
+    network.plan("twice sent", loseAnswer);
+    assert.equal(await call("write", { holder: "first", value: "twice sent" }), 0);
+    assert.equal(await call("write", { holder: "first", value: "after a pause" }), 1);
+    const plan = network.plan(stream, faults.none, faults.none, loseAnswer);
+    const second = await call("claim", { stream, holder: "second" });
+    assert.deepEqual([plan, first.next, second.next, second.epoch > first.epoch], [[], 0, 2, true]);
+    for (const request of network.calls()) await request.send();
+    await assert.rejects(call("write", { holder: "first", value: "fenced" }), { code: "stale_producer" });
+    assert.equal(await call("write", { holder: "second", value: "successor" }), 2);
+    await direct.delete(stream);
+    await direct.create(stream);
+    await assert.rejects(call("write", { holder: "second", value: "astray" }), { code: "not_found" });
+  },
+
+  async "pages go forwards and backwards, and say whether there is more"({ connect, direct, stream }) {
+    const call = await connect();
+    await direct.append(stream, range(10), { create: true });
+    for (const [wanted, found, more] of [
+      [{ from: 3, limit: 2 }, [3, 4], true],
+      [{ from: 7, before: 9, limit: 5 }, [7, 8], false],
+      [{ backwards: true, limit: 3 }, [7, 8, 9], true],
+      [{ backwards: true, before: 2, limit: 3 }, [0, 1], false],
+    ]) {
+      assert.deepEqual(await call("page", { stream, ...wanted }), { values: found, more });
+    }
+  },
+
+  async "a change of settings keeps the others, and reaches no later stream"({ connect, network, direct, stream }) {
+    const call = await connect();
+    const settings = async () => {
+      const { ttlSeconds, retentionSeconds, keepLast } = await direct.info(stream);
+      return [ttlSeconds, retentionSeconds, keepLast];
+    };
+    await direct.create(stream, { ttlSeconds: 3600 });
+    await call("configure", { stream, retentionSeconds: 60, keepLast: 5 });
+    assert.deepEqual(await settings(), [3600, 60, 5]);
+    await call("configure", { stream, ttlSeconds: null });
+    assert.deepEqual(await settings(), [undefined, 60, 5]);
+    network.plan(stream, faults.none, loseRequest);
+    await assert.rejects(call("configure", { stream, ttlSeconds: 100 }), { code: "unknown" });
+    await direct.delete(stream);
+    await direct.create(stream);
+    for (const request of network.calls()) await request.send();
+    assert.deepEqual(await settings(), [undefined, undefined, undefined]);
+  },
+
+  async "a batch does a stream's items in order, and each fails alone"({ connect, direct, prefix }) {
+    const call = await connect();
+    const [a, b] = [`${prefix}a`, `${prefix}b`];
+    const append = (stream, ...records) => ({ kind: "append", stream, records });
+    const items = [{ kind: "create", stream: a }, append(a, 0, 1), append(b, 0), append(a, 2), { kind: "info", stream: b }];
+    items.push({ kind: "delete", stream: a }, { kind: "create", stream: a }, append(a, "anew"));
+    const expected = ["done", [0, 2], "not_found", [2, 3], "not_found", "done", "done", [0, 1]];
+    assert.deepEqual(await call("batch", { items }), expected);
+    assert.deepEqual(await values(direct.read(a)), ["anew"]);
+  },
+
+  async "a batch of thousands of items takes a few calls"({ connect, network, direct, prefix }) {
+    const call = await connect();
+    const streams = range(1500).map((number) => prefix + number);
+    await direct.batch(streams.map((stream) => ({ create: { stream } })));
+    const items = range(3).flatMap((value) => streams.map((stream) => ({ kind: "append", stream, records: [value] })));
+    assert.deepEqual(await call("batch", { items }), items.map(({ records: [seq] }) => [seq, seq + 1]));
+    assert.ok(network.calls().length <= 4);
+  },
+
+  async "a batch stores nothing twice, and nothing behind an append that is lost"({ connect, network, direct, prefix }) {
+    const call = await connect();
+    for (const [name, fault] of Object.entries({ loseRequest, loseAnswer })) {
+      const stream = prefix + name;
+      await direct.create(stream);
+      network.plan("doubted", fault);
+      const records = ["doubted", "behind"];
+      const outcomes = await call("batch", { items: records.map((it) => ({ kind: "append", stream, records: [it] })) });
+      const found = await values(direct.read(stream));
+      assert.deepEqual(found, records.slice(0, found.length));
+      outcomes.forEach((it, seq) => it === "unknown" || assert.deepEqual([it, found[seq]], [[seq, seq + 1], records[seq]]));
+    }
+  },
+
+  async "an erasure takes the forks too, and is not repeated on a later stream"({ connect, network, direct, stream, prefix }) {
+    const call = await connect();
+    await direct.append(stream, [1], { create: true });
+    await direct.fork(`forks/${stream}`, { source: stream });
+    assert.equal(await call("erase", { stream }), 2);
+    await assert.rejects(direct.info(`forks/${stream}`), { code: "not_found" });
+
+    const reused = `${prefix}reused`;
+    network.plan("/v1/erase", loseAnswerWhile(() => direct.create(reused)));
+    await assert.rejects(call("erase", { stream: reused }), { code: "unknown" });
+    await direct.info(reused);
+  },
+
+  async "the erasure of a prefix goes through faults, and no copy harms a later stream"({ connect, network, direct, stream, prefix }) {
+    const call = await connect();
+    const neighbour = `${prefix.slice(0, -1)}-neighbour/s`;
+    await direct.batch([stream, `${prefix}t`, neighbour].map((stream) => ({ create: { stream } })));
+    const plan = network.plan("planned=", loseAnswer, faults.none, loseRequest, refuse);
+    assert.deepEqual([await call("erasePrefix", { prefix }), plan], [2, []]);
+    await assert.rejects(direct.info(`${prefix}t`), { code: "not_found" });
+    await direct.create(stream);
+    for (const request of network.calls()) await request.send();
+    await Promise.all([direct.info(stream), direct.info(neighbour)]);
+  },
+
+  async "calls go to the owners, whether the client was given one node or all"(rig) {
+    for (const urls of [rig.network.urls.slice(0, 1), rig.network.urls]) {
+      await untilCallsGoToOwners(await rig.connect({ urls, direct: true }), rig);
+    }
+  },
+
+  async "a client that is told not to go direct calls no other address"({ connect, network, prefix }) {
+    const call = await connect({ direct: false });
+    for (const number of range(20)) await call("produce", { stream: prefix + number, value: 1, create: true });
+    assert.deepEqual(network.requests.filter(({ node }) => node !== 0), []);
+  },
+
+  async "a client that was given one node outlives it"(rig) {
+    const call = await rig.connect({ direct: true });
+    await untilCallsGoToOwners(call, rig);
+    rig.network.broken.set(0, loseRequest);
+    const streams = range(30).map((number) => rig.prefix + number);
+    const numbers = await Promise.all(streams.map((stream) => call("produce", { stream, value: 1, create: true })));
+    assert.deepEqual(numbers, Array(30).fill(0));
+  },
+
+  async "a redirect is not followed"({ connect, network, stream }) {
+    const call = await connect({ patienceMs: 0 });
+    network.plan(stream, async () => ({ status: 307, headers: { location: `${network.urls[1]}/v1/batch` } }));
+    await assert.rejects(call("page", { stream, limit: 1 }));
+    assert.deepEqual(network.requests.filter(({ node }) => node !== 0), []);
+  },
+
+  async "an address in the map that is another cluster's stores nothing"(rig) {
+    rig.network.editMap = (map) => ({ ...map, cluster: "0123456789abcdef" });
+    const call = await rig.connect({ direct: true });
+    let round = 0;
+    await until(async () => {
+      const stream = `${rig.prefix}${round++}`;
+      assert.equal(await call("produce", { stream, value: 1, create: true }), 0);
+      return round > 20 && rig.network.requests.some(({ node }) => node !== 0);
+    });
+    const elsewhere = rig.network.requests.filter(({ node }) => node !== 0);
+    for (const { send } of elsewhere) assert.equal((await send()).status, 421);
+  },
+
+  async "each stream keeps its order while owners go out of reach, and come back"(rig) {
+    const { network, direct } = rig;
+    const call = await rig.connect({ direct: true });
+    await untilCallsGoToOwners(call, rig);
+    const streams = range(12).map((number) => `${rig.prefix}ordered/${number}`);
+    const receipts = [];
+    let count = 0;
+    const produceUntil = (condition) =>
+      until(() => {
+        receipts.push(...streams.map((stream) => call("produce", { stream, value: count, create: true })));
+        count++;
+        return condition();
+      });
+    const callsTo = (node) => network.calls("ordered").filter((it) => it.node === node).length;
+    const answerLate = async (forward) => void setTimeout(() => forward().catch(() => {}), 300);
+    await produceUntil(() => count > 3);
+    const before = [callsTo(1), callsTo(2)];
+    network.broken.set(1, loseAnswer).set(2, answerLate);
+    await produceUntil(() => callsTo(1) > before[0] && callsTo(2) > before[1] && count > 20);
+    await Promise.all(receipts);
+    const atLast = callsTo(1);
+    network.broken.clear();
+    await produceUntil(() => callsTo(1) > atLast);
+    assert.deepEqual(await Promise.all(receipts), range(count).flatMap((seq) => streams.map(() => seq)));
+    for (const stream of streams) assert.deepEqual(await values(direct.read(stream)), range(count));
+  },
+};
+
+/** For the clients that try an owner before they use it. The Rust client pings its connections instead. */
+export const probingCases = {
+  async "a stranger at an owner's address gets neither the token nor a record"(rig) {
+    const { network } = rig;
+    network.broken.set(2, async () => ({ status: 200, body: "welcome" }));
+    await untilCallsGoToOwners(await rig.connect({ direct: true }), rig, [1]);
+    const sent = network.requests.filter(({ node }) => node === 2);
+    assert.ok(sent.length > 0);
+    for (const { text, hasToken } of sent) assert.deepEqual([text, hasToken], ["/v1/map", false]);
+  },
+
+  async "a call leaves a silent owner once the map no longer has that"(rig) {
+    const { network, cluster, prefix } = rig;
+    const call = await rig.connect({ direct: true });
+    await untilCallsGoToOwners(call, rig);
+    let stream;
+    do stream = prefix + crypto.randomUUID();
+    while ((await ownerOf(cluster, stream)) !== 2);
+    network.broken.set(2, () => {
+      const withoutIt = (shard) => ({ ...shard, url: shard.url === network.urls[2] ? null : shard.url });
+      network.editMap = (map) => ({ ...map, position: map.position + 1, shards: map.shards.map(withoutIt) });
+      return new Promise(() => {});
+    });
+    const began = performance.now();
+    assert.equal(await call("produce", { stream, value: 1, create: true }), 0);
+    // A request's own timeout is 15 s.
+    assert.ok(performance.now() - began < 14_000);
+  },
+};
+
+/** Appends to new streams until the calls for all that these `nodes` own have gone straight to them. */
+async function untilCallsGoToOwners(call, { cluster, network, prefix }, nodes = [0, 1, 2]) {
+  await until(async () => {
+    const streams = range(12).map(() => `${prefix}é/${crypto.randomUUID()}`);
+    for (const stream of streams.slice(0, 2)) await call("produce", { stream, value: 1, create: true });
+    await Promise.all(streams.slice(2).map((stream) => call("produce", { stream, value: 1, create: true })));
+    const owners = await Promise.all(streams.map((stream) => ownerOf(cluster, stream)));
+    const wentToOwner = (stream, nth) => network.calls(stream.slice(-36)).every(({ node }) => node === owners[nth]);
+    const areRouted = streams.every((stream, nth) => !nodes.includes(owners[nth]) || wentToOwner(stream, nth));
+    return areRouted && nodes.every((node) => owners.includes(node));
+  });
+}
+
+async function ownerOf(cluster, stream) {
+  const headers = { authorization: `Bearer ${cluster.token({ admin: true })}` };
+  const response = await fetch(`${cluster.nodes[0].admin_url}/owner/${stream}`, { headers });
+  return cluster.urls.indexOf((await response.json()).url);
+}

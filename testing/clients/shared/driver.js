@@ -1,0 +1,47 @@
+// Does the commands of shared.test.js with the TypeScript client.
+
+import { createInterface } from "node:readline";
+
+import { Freshet, FreshetError } from "../../../clients/typescript/dist/index.js";
+
+const clients = new Map();
+const holders = new Map();
+
+const numbers = ({ first, next }) => [first, next];
+const toPage = ({ records, more }) => ({ values: records.map((it) => it.value), more });
+const toItem = ({ kind, stream, records }) => ({ [kind]: { stream, records } });
+
+const commands = {
+  connect: (_, { client, urls, token, patienceMs, direct }) =>
+    void clients.set(client, new Freshet({ url: urls, token, patienceMs, direct })),
+  produce: (client, { stream, value, create, ttlSeconds, bufferBytes }) =>
+    client.producer({ create, ttlSeconds, bufferBytes }).append(stream, value),
+  append: (client, { stream, records, ifNext, create, trim }) =>
+    client.append(stream, records, { ifNext, create, trim }).then(numbers),
+  async claim(client, { stream, holder }) {
+    const claim = await client.claim(stream);
+    holders.set(holder, claim);
+    return { next: claim.info.next, epoch: claim.epoch };
+  },
+  write: (_, { holder, value }) => holders.get(holder).append(value),
+  page: (client, { stream, from, before, limit, backwards }) =>
+    client.page(stream, { from, before, limit, backwards }).then(toPage),
+  async configure(client, { stream, ttlSeconds, retentionSeconds, keepLast }) {
+    await client.configure(stream, { ttlSeconds, retentionSeconds, keepLast });
+  },
+  async batch(client, { items }) {
+    const results = await client.batch(items.map(toItem));
+    return results.map((it, place) => it?.code ?? (items[place].kind === "append" ? numbers(it) : "done"));
+  },
+  erase: async (client, { stream }) => (await client.erase(stream)).deleted,
+  erasePrefix: async (client, { prefix }) => (await client.erasePrefix(prefix)).deleted,
+};
+
+createInterface(process.stdin).on("line", async (line) => {
+  const { id, command, ...fields } = JSON.parse(line);
+  try {
+    console.log(JSON.stringify({ id, value: await commands[command](clients.get(fields.client), fields) }));
+  } catch (error) {
+    console.log(JSON.stringify({ id, error: error instanceof FreshetError ? error.code : error.stack }));
+  }
+});

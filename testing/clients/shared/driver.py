@@ -1,0 +1,89 @@
+"""Does the commands of shared.test.js with the Python client: the `plain` one, or that for `asyncio`."""
+
+import asyncio
+import json
+import sys
+import traceback
+from concurrent.futures import Future
+
+from freshet import Appended, AsyncFreshet, Freshet, FreshetError
+
+IS_PLAIN = sys.argv[1] == "plain"
+NAMES = {
+    "ttlSeconds": "ttl",
+    "retentionSeconds": "retention",
+    "keepLast": "keep_last",
+    "bufferBytes": "buffer_bytes",
+    "ifNext": "if_next",
+    "from": "from_seq",
+}
+clients = {}
+holders = {}
+
+
+async def call(method, *args, **options):
+    return await (asyncio.to_thread(method, *args, **options) if IS_PLAIN else method(*args, **options))
+
+
+async def stored(queued):
+    """Queueing does not wait, so records keep the order of their commands."""
+    return await (asyncio.wrap_future(queued) if isinstance(queued, Future) else await queued)
+
+
+def outcome(result):
+    if isinstance(result, Appended):
+        return [result.first, result.next]
+    return result.code if isinstance(result, FreshetError) else "done"
+
+
+async def perform(command, client, **fields):
+    if command == "connect":
+        urls, patience = fields.pop("urls"), fields.pop("patienceMs") / 1000
+        clients[client] = (Freshet if IS_PLAIN else AsyncFreshet)(urls, patience=patience, **fields)
+        return None
+    client = clients[client]
+    stream = fields.pop("stream", None)
+    match command:
+        case "produce":
+            value = fields.pop("value")
+            return await stored(client.producer(**fields).append(stream, value))
+        case "append":
+            return outcome(await call(client.append, stream, **fields))
+        case "claim":
+            claim = holders[fields["holder"]] = await call(client.claim, stream)
+            return {"next": claim.info.next, "epoch": claim.epoch}
+        case "write":
+            return await stored(holders[fields["holder"]].append(fields["value"]))
+        case "page":
+            page = await call(client.page, stream, **fields)
+            return {"values": [record.value for record in page.records], "more": page.more}
+        case "configure":
+            await call(client.configure, stream, **fields)
+        case "batch":
+            items = [{item.pop("kind"): item} for item in fields["items"]]
+            return [outcome(result) for result in await call(client.batch, items)]
+        case "erase":
+            return (await call(client.erase, stream)).deleted
+        case "erasePrefix":
+            return (await call(client.erase_prefix, fields["prefix"])).deleted
+
+
+async def answer(id, **fields):
+    try:
+        result = {"value": await perform(**{NAMES.get(name, name): it for name, it in fields.items()})}
+    except FreshetError as error:
+        result = {"error": error.code}
+    except Exception:
+        result = {"error": traceback.format_exc()}
+    print(json.dumps({"id": id, **result}), flush=True)
+
+
+async def main():
+    lines = asyncio.StreamReader(limit=1 << 24)
+    await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), sys.stdin)
+    async with asyncio.TaskGroup() as tasks:
+        async for line in lines:
+            tasks.create_task(answer(**json.loads(line)))
+
+
+asyncio.run(main())
