@@ -7,17 +7,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_core::codec;
-use freshet_host::{Backoff, Connection, Network, Newcomers, ThreadPool};
+use freshet_host::{Backoff, Connection, Network, Newcomers, ThreadPool, map_in_parallel};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
-use crate::owner::Owner;
+use crate::owner::{Owner, lane_bits};
 use crate::peer::handshake::{self, Purpose};
 use crate::peer::receiver::{LinkEnd, LinkReceiver};
 use crate::peer::send_buffer::SendBuffer;
 use crate::peer::silence::SilenceTimer;
-use crate::peer::wire::{OwnerTime, PeerRequest, PeerResponse};
+use crate::peer::wire::{Call, OwnerTime, PeerRequest, PeerResponse};
 use crate::peer::{Caller, probe, witness};
 use crate::timing::control::WITNESS_TIMEOUT;
 use crate::timing::relay::{LINK_IDLE_TIMEOUT, LINK_STALL_TIMEOUT, PEER_HANDSHAKE_TIMEOUT};
@@ -30,7 +30,7 @@ type InboundLinks = Mutex<BTreeMap<u64, Arc<InboundLink>>>;
 
 struct InboundLink {
     send_buffer: Arc<SendBuffer>,
-    /// Held while the requests of one packet are handed to the owner.
+    /// Held while the requests of some packets are handed to the owner.
     taking_calls: Mutex<()>,
 }
 
@@ -119,6 +119,27 @@ async fn serve_link(
     ended
 }
 
+/// Has the calls decided on up to so many threads, and waits for that. Each thread takes whole lanes, and so
+/// all calls of its streams.
+fn submit_on_threads(
+    owner: &Owner,
+    calls: impl Iterator<Item = (Call, Option<OwnerTime>)>,
+    caller: &Caller,
+    threads: usize,
+) {
+    if threads == 1 {
+        return owner.server.submit(calls, caller);
+    }
+    let mut parts = vec![Vec::new(); threads.next_power_of_two()];
+    for call in calls {
+        let part = lane_bits(owner.context.hash(&call.0.name)) % parts.len();
+        parts[part].push(call);
+    }
+    parts.retain(|part| !part.is_empty());
+    let (server, caller) = (owner.server.clone(), caller.clone());
+    map_in_parallel(&owner.context.host, threads, parts, move |part| server.submit(part, &caller));
+}
+
 async fn serve_until_closed(
     owner: &Arc<Owner>,
     connection: Connection,
@@ -127,18 +148,23 @@ async fn serve_until_closed(
     let host = &owner.context.host;
     let caller = Caller::Remote(link.send_buffer.clone());
     let (reader, writer) = tokio::io::split(connection);
-    let on_packet = |requests: &mut dyn Iterator<Item = PeerRequest>| {
+    let on_packets = |packets: Vec<Vec<PeerRequest>>, threads| {
         let _taking = link.taking_calls.lock();
         if caller.is_gone() {
             return;
         }
-        let mut requests = requests.peekable();
+        let mut requests = packets.into_iter().flatten().peekable();
         while let Some(request) = requests.next() {
             match request {
                 first @ (PeerRequest::Call(_) | PeerRequest::Change(..)) => {
                     let rest = std::iter::from_fn(|| requests.next_if(PeerRequest::is_call));
                     let calls = std::iter::once(first).chain(rest);
-                    owner.server.submit(calls.filter_map(PeerRequest::into_call), &caller)
+                    submit_on_threads(
+                        owner,
+                        calls.filter_map(PeerRequest::into_call),
+                        &caller,
+                        threads,
+                    )
                 }
                 PeerRequest::Lease(end) => {
                     let call = requests.next().and_then(PeerRequest::into_call);
@@ -201,7 +227,7 @@ async fn serve_until_closed(
     };
     let ended = tokio::select! {
         biased;
-        read = receiver.read_packets(reader, on_bytes, on_packet) => read,
+        read = receiver.read_packets(reader, on_bytes, on_packets) => read,
         written = link.send_buffer.drain(host, writer, gather, trailer, give_up) => written,
         () = until_silent_for(LINK_IDLE_TIMEOUT) => Err(io::ErrorKind::TimedOut.into()),
     };

@@ -16,8 +16,9 @@ use crate::auth::Access;
 use crate::error::ApiError;
 use crate::transport::{EvictableMemory, RequestContext};
 
-/// The number of items that are submitted before other requests get the thread.
-const ITEMS_PER_YIELD: usize = 256;
+/// The number of items that are submitted before other requests get the thread. They take a few
+/// milliseconds, and are enough to pay for a visit to each of the owner's lanes.
+const ITEMS_PER_YIELD: usize = 1024;
 
 /// The items that have been submitted to the node.
 pub struct SubmittedCalls {

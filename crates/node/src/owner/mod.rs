@@ -36,6 +36,7 @@ use self::jobs::{
     Adopter, Checkpointer, Compactor, ForkRefWalker, GarbageCollector, Handoff, ProgressReporter,
     Purger, RefRepairer, RingUpkeep, RunForkRefTask, ShardRefuser,
 };
+pub(crate) use self::lanes::lane_bits;
 use self::serve::{FeedServer, Lister, ReadBarrier, StreamServer};
 use self::shards::{Committer, Markers, OwnedShards};
 use self::wal::WalBuffer;

@@ -5,12 +5,12 @@ use std::io;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use freshet_core::codec;
-use freshet_host::yield_now;
+use freshet_host::{map_in_parallel, yield_now};
 use freshet_storage::frame;
 use futures::FutureExt;
-use futures::future::Fuse;
+use futures::future::{Fuse, OptionFuture};
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::SemaphorePermit;
@@ -24,10 +24,53 @@ use crate::timing::relay::{CALL_ROOM_TIMEOUT, PEER_TICK};
 
 /// The most that a packet and an unfinished bulk message may take together.
 const MAX_PACKET_BYTES: usize = 192 << 20;
+const MAX_RESERVED_MESSAGES: usize = 256;
 const MIN_READ_BYTES: usize = 16 << 10;
 /// The reader yields after this much, which is a few milliseconds of calls. A link with a backlog
 /// must not starve the WAL writer, nor the link's own writing, which shares the reader's task.
 const YIELD_AFTER_BYTES: usize = 128 << 10;
+/// A backlog is worked off by a thread for each this much of it. Otherwise a link could carry only as much
+/// as one thread can decode and decide. For less, waking a thread would cost more than it gains.
+const BYTES_PER_THREAD: usize = 128 << 10;
+
+/// A packet whose checksum is right, and whose whole messages have been decoded.
+struct DecodedPacket<T> {
+    header: PacketHeader<Bytes>,
+    messages: Vec<T>,
+}
+
+impl<T: DeserializeOwned> DecodedPacket<T> {
+    fn decode(frame: Bytes) -> Option<Self> {
+        let packet = frame::read(&frame)?;
+        let mut rest = &packet[..];
+        let (signals, slice): PacketHeader<&[u8]> = codec::take(&mut rest).ok()?;
+        let slice = slice.map(|(slice, bytes_left)| (packet.slice_ref(slice), bytes_left));
+        let mut messages = Vec::new();
+        while !rest.is_empty() {
+            let before = rest.len();
+            let message = codec::take(&mut rest).ok()?;
+            if messages.len() == messages.capacity() {
+                // The next messages are most likely of this one's size.
+                messages
+                    .reserve((1 + rest.len() / (before - rest.len())).min(MAX_RESERVED_MESSAGES));
+            }
+            messages.push(message);
+        }
+        Some(Self { header: (signals, slice), messages })
+    }
+}
+
+/// Takes the whole packets at the front of `buffer`, up to the first after which the reader must yield.
+fn take_frames(buffer: &mut BytesMut) -> Vec<Bytes> {
+    let mut frames = Vec::new();
+    while let Some(size) = frame::size(buffer).filter(|&size| size <= buffer.len()) {
+        frames.push(buffer.split_to(size).freeze());
+        if size > YIELD_AFTER_BYTES {
+            break;
+        }
+    }
+    frames
+}
 
 #[derive(Clone, Copy)]
 pub(crate) enum LinkEnd<'a> {
@@ -49,24 +92,32 @@ pub(crate) struct LinkReceiver<'a> {
 }
 
 impl<'a> LinkReceiver<'a> {
-    /// Reads until the connection ends. `on_bytes` is called whenever bytes arrive, and `on_packet` with
-    /// the messages of each packet.
-    pub async fn read_packets<T: DeserializeOwned>(
+    /// Reads until the connection ends. `on_bytes` is called whenever bytes arrive, and `on_packets` with
+    /// the messages of each packet that is complete, and with how many threads they are worth.
+    pub async fn read_packets<T: DeserializeOwned + Send + 'static>(
         self,
         mut reader: impl AsyncRead + Unpin,
         on_bytes: impl Fn(),
-        mut on_packet: impl FnMut(&mut dyn Iterator<Item = T>),
+        mut on_packets: impl FnMut(Vec<Vec<T>>, usize),
     ) -> io::Result<()> {
-        let NodeContext { host, receive_memory, .. } = self.context;
+        let NodeContext { host, receive_memory, config, .. } = self.context;
         let malformed = || io::Error::new(io::ErrorKind::InvalidData, "a packet is malformed");
         let is_owner = matches!(self.end, LinkEnd::Owner);
         let window = receive_memory.add_link();
         let mut announced_bytes = MIN_WINDOW_BYTES;
         let mut buffer = BytesMut::new();
+        let mut read_bytes = MIN_READ_BYTES;
         let mut bulk = Vec::new();
         let mut room = None;
         let mut making_room = pin!(Fuse::terminated());
         let mut unyielded_bytes = 0;
+        // A tail must get to take a large update before the next one finds its buffer full.
+        let mut yield_if_due = |bytes| {
+            unyielded_bytes += bytes;
+            let is_due = unyielded_bytes > YIELD_AFTER_BYTES;
+            unyielded_bytes = if is_due { 0 } else { unyielded_bytes };
+            OptionFuture::from(is_due.then(yield_now))
+        };
         // When bytes began to arrive without a break, or that was last reported.
         let mut unreported_since = None;
         loop {
@@ -75,14 +126,19 @@ impl<'a> LinkReceiver<'a> {
                 return Err(malformed());
             }
             if buffer.len() < size {
-                buffer.reserve((size - buffer.len()).max(MIN_READ_BYTES));
+                buffer.reserve((size - buffer.len()).max(read_bytes));
                 let may_stall = is_owner && room.is_some();
                 tokio::select! {
                     biased;
                     made = &mut making_room => room = Option::zip(made, Some(host.now())),
                     count = reader.read_buf(&mut buffer) => match count? {
                         0 => return Ok(()),
-                        _ => on_bytes(),
+                        count => {
+                            // Reads grow for as long as each finds a backlog.
+                            let most = window.bytes().min(config.threads * BYTES_PER_THREAD);
+                            read_bytes = (2 * count).clamp(MIN_READ_BYTES, most);
+                            on_bytes()
+                        }
                     },
                     // A relay that has vanished in the middle of a call holds room that others need.
                     () = receive_memory.until_room_is_missed(host), if may_stall => {
@@ -99,56 +155,60 @@ impl<'a> LinkReceiver<'a> {
                 }
                 continue;
             }
-            let packet = frame::read(&buffer.split_to(size).freeze()).ok_or_else(malformed)?;
-            let mut rest = &packet[..];
-            let (signals, slice): PacketHeader<&[u8]> =
-                codec::take(&mut rest).map_err(|_| malformed())?;
-            for signal in signals {
-                match signal {
-                    FlowSignal::Window(bytes) => self.send_buffer.set_peer_window(bytes),
-                    FlowSignal::AskForRoom(bytes) => {
-                        making_room.set(self.make_room(&window, bytes).fuse())
+            let frames = take_frames(&mut buffer);
+            let size = frames.iter().map(Bytes::len).sum::<usize>();
+            let threads = (size / BYTES_PER_THREAD).clamp(1, config.threads);
+            let mut packets = Vec::with_capacity(frames.len());
+            for packet in map_in_parallel(host, threads, frames, DecodedPacket::<T>::decode) {
+                let DecodedPacket { header: (signals, slice), mut messages } =
+                    packet.ok_or_else(malformed)?;
+                for signal in signals {
+                    match signal {
+                        FlowSignal::Window(bytes) => self.send_buffer.set_peer_window(bytes),
+                        FlowSignal::AskForRoom(bytes) => {
+                            making_room.set(self.make_room(&window, bytes).fuse())
+                        }
+                        FlowSignal::RoomGranted => self.send_buffer.note_room_granted(),
+                        FlowSignal::RoomDenied => self.send_buffer.withdraw_large_calls(),
+                        FlowSignal::KeepAlive => {}
+                        FlowSignal::Receiving => self.note_owner_receiving(),
                     }
-                    FlowSignal::RoomGranted => self.send_buffer.note_room_granted(),
-                    FlowSignal::RoomDenied => self.send_buffer.withdraw_large_calls(),
-                    FlowSignal::KeepAlive => {}
-                    FlowSignal::Receiving => self.note_owner_receiving(),
                 }
+                if let Some((slice, bytes_left)) = &slice {
+                    bulk.reserve_exact(slice.len() + MAX_PACKET_BYTES.min(*bytes_left));
+                    bulk.extend_from_slice(slice);
+                }
+                if !matches!(slice, Some((_, 0))) {
+                    packets.push(messages);
+                    continue;
+                }
+                let whole = std::mem::take(&mut bulk);
+                let whole_bytes = whole.len();
+                messages.push(codec::decode(&whole).map_err(|_| malformed())?);
+                drop(whole);
+                packets.push(messages);
+                // The message must have been handed over before its room is given back.
+                on_packets(std::mem::take(&mut packets), threads);
+                if let Some((_room, granted)) = room.take() {
+                    window.note_speed(whole_bytes, host.now() - granted);
+                }
+                self.note_large_message(false);
+                yield_if_due(whole_bytes).await;
             }
             let window_bytes = window.bytes();
             if std::mem::replace(&mut announced_bytes, window_bytes) != window_bytes {
                 self.send_buffer.signal(FlowSignal::Window(window_bytes));
             }
-            if let Some((slice, bytes_left)) = slice {
-                bulk.reserve_exact(slice.len() + bytes_left.min(MAX_PACKET_BYTES));
-                bulk.extend_from_slice(slice);
-            }
-            let is_last = matches!(slice, Some((_, 0)));
-            let whole_bytes = if is_last { bulk.len() } else { 0 };
-            let whole = is_last.then(|| codec::decode(&std::mem::take(&mut bulk)));
-            let whole = whole.transpose().map_err(|_| malformed())?;
-            on_packet(&mut std::iter::from_fn(|| codec::take(&mut rest).ok()).chain(whole));
-            if !rest.is_empty() {
-                return Err(malformed());
-            }
-            if is_last {
-                if let Some((_room, granted)) = room.take() {
-                    window.note_speed(whole_bytes, host.now() - granted);
-                }
-                self.note_large_message(false);
-            }
+            on_packets(packets, threads);
             if bulk.is_empty() && buffer.is_empty() {
                 unreported_since = None;
             }
-            if size > MAX_KEPT_BUFFER_BYTES {
+            if size > MAX_KEPT_BUFFER_BYTES.max(read_bytes)
+                || buffer.capacity() > MAX_KEPT_BUFFER_BYTES.max(read_bytes)
+            {
                 buffer = BytesMut::from(&buffer[..]);
             }
-            // A tail must get to take a large update before the next one finds its buffer full.
-            unyielded_bytes += size.max(whole_bytes);
-            if unyielded_bytes > YIELD_AFTER_BYTES {
-                unyielded_bytes = 0;
-                yield_now().await;
-            }
+            yield_if_due(size).await;
             if is_owner {
                 self.send_buffer.until_not_full().await;
             }

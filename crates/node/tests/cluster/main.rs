@@ -2,6 +2,7 @@
 
 mod answers;
 mod backups;
+mod batches;
 mod claims_and_settings;
 mod clocked_store;
 mod clocks;

@@ -35,6 +35,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 type Listeners = Arc<Mutex<BTreeMap<String, mpsc::UnboundedSender<Connection>>>>;
 
 struct Pipes {
+    socket_bytes: usize,
     listeners: Listeners,
     incoming: tokio::sync::Mutex<mpsc::UnboundedReceiver<Connection>>,
 }
@@ -42,7 +43,7 @@ struct Pipes {
 #[async_trait]
 impl Network for Pipes {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
-        let (near, far) = tokio::io::duplex(1 << 16);
+        let (near, far) = tokio::io::duplex(self.socket_bytes);
         let sent = self.listeners.lock().get(address).and_then(|to| to.send(Box::new(far)).ok());
         sent.ok_or(io::ErrorKind::ConnectionRefused)?;
         Ok(Box::new(near))
@@ -59,6 +60,8 @@ pub struct Rig {
     pub store: Arc<dyn Store>,
     pub log_stores: Arc<LogStores>,
     pub database: Arc<MemoryDatabase>,
+    /// How much a connection between nodes can hold, each way.
+    pub socket_bytes: usize,
     listeners: Listeners,
 }
 
@@ -76,6 +79,7 @@ impl Rig {
                 ..NodeConfig::default()
             },
             log_stores: Arc::default(),
+            socket_bytes: 1 << 16,
             listeners: Listeners::default(),
         }
     }
@@ -95,6 +99,7 @@ impl Rig {
         let world = Environment {
             host: self.host.clone(),
             network: Arc::new(Pipes {
+                socket_bytes: self.socket_bytes,
                 listeners: self.listeners.clone(),
                 incoming: incoming.into(),
             }),
@@ -131,7 +136,11 @@ impl Rig {
         listeners.insert(hidden.to_owned(), own.clone());
         let (others, intercepted) = mpsc::unbounded_channel();
         self.host.detach(divert_witness_connections(incoming, own, others));
-        Pipes { listeners: self.listeners.clone(), incoming: intercepted.into() }
+        Pipes {
+            socket_bytes: self.socket_bytes,
+            listeners: self.listeners.clone(),
+            incoming: intercepted.into(),
+        }
     }
 
     /// Seals the epoch in the database, and starts no recovery.
@@ -204,6 +213,7 @@ impl Rig {
     /// A rig on the same network, with an empty database and an empty bucket.
     pub fn empty_beside(&self) -> Self {
         Self {
+            socket_bytes: self.socket_bytes,
             host: self.host.clone(),
             config: self.config.clone(),
             store: new_store(&self.host),

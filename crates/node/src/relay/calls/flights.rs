@@ -28,19 +28,34 @@ use crate::timing::relay::CHANGE_LEASE;
 
 /// Calls that were submitted together, and sent over one link.
 pub(super) struct Flight {
+    /// In the order of their serials, each with the hash of its name.
+    pub calls: Vec<(NameHash, Call)>,
     origin: CallOrigin,
     board: Arc<OutcomeBoard>,
     /// The serial of the call in the board's first place. The others' serials follow it without gaps.
     first_serial: u64,
-    /// For each place of the board, whether its call is in this flight and has no answer yet.
-    awaited: SmallVec<[bool; 16]>,
-    awaited_count: usize,
-    /// In the order of their serials, each with the hash of its name.
-    calls: Arc<Vec<(NameHash, Call)>>,
+    /// It has a lock of its own, since the local owner answers on many threads at once.
+    awaited: Mutex<AwaitedCalls>,
     sent_at: Instant,
     /// The owner's durable prefix before the calls were sent.
     durable_prefix: BatchNo,
     memory: MemoryPermit,
+}
+
+/// The calls of a flight that have neither been answered nor recalled.
+struct AwaitedCalls {
+    /// A flag for each place of the board.
+    places: SmallVec<[bool; 16]>,
+    count: usize,
+}
+
+impl AwaitedCalls {
+    /// Stops awaiting the call in this place. Returns false if it was not awaited.
+    fn remove(&mut self, place: usize) -> bool {
+        let was_awaited = self.places.get_mut(place).is_some_and(std::mem::take);
+        self.count -= usize::from(was_awaited);
+        was_awaited
+    }
 }
 
 /// What the flights of one submission have in common.
@@ -58,19 +73,19 @@ pub(super) struct LinkFlights {
     /// The link that all of them are on. No other link to the owner is used until they have been recalled.
     pub link: OnceLock<Arc<PeerLink>>,
     /// By their first serials.
-    flights: Mutex<BTreeMap<u64, Flight>>,
+    flights: Mutex<BTreeMap<u64, Arc<Flight>>>,
 }
 
-/// What is left to do about some answers once no lock is held.
+/// What is left to do about some answers once the routes are unlocked.
 #[derive(Default)]
 pub(super) struct Arrivals {
-    ended_flights: SmallVec<[Flight; 1]>,
+    ended_flights: SmallVec<[Arc<Flight>; 4]>,
     submitters: SmallVec<[Waker; 4]>,
 }
 
 impl Drop for Arrivals {
     fn drop(&mut self) {
-        // A client that has its answer must find its memory free.
+        // A client that has its answer should find its memory free.
         self.ended_flights.clear();
         self.submitters.drain(..).for_each(Waker::wake);
     }
@@ -80,31 +95,33 @@ impl Flight {
     pub fn new(
         departure: &Departure,
         link: &PeerLink,
-        calls: Arc<Vec<(NameHash, Call)>>,
+        calls: Vec<(NameHash, Call)>,
         memory: MemoryPermit,
-    ) -> Self {
+    ) -> Arc<Self> {
         let &Departure { origin, board, first_serial, places, now } = departure;
-        let mut awaited = SmallVec::from_elem(false, places);
-        for (_, call) in &*calls {
-            awaited[(call.id.serial - first_serial) as usize] = true;
+        let mut places = SmallVec::from_elem(false, places);
+        for (_, call) in &calls {
+            places[(call.id.serial - first_serial) as usize] = true;
         }
-        Self {
+        Arc::new(Self {
             origin: origin.clone(),
             board: board.clone(),
             first_serial,
-            awaited,
-            awaited_count: calls.len(),
+            awaited: Mutex::new(AwaitedCalls { places, count: calls.len() }),
             calls,
             sent_at: now,
             durable_prefix: link.durable_prefix(),
             memory,
-        }
+        })
     }
 
-    /// The place of the call with this serial, if the flight awaits its answer.
-    fn place_of(&self, serial: u64) -> Option<usize> {
-        let place = usize::try_from(serial.checked_sub(self.first_serial)?).ok()?;
-        self.awaited.get(place)?.then_some(place)
+    /// The place that a call with this serial would have. It is beyond the board for another submission's call.
+    fn place_of(&self, serial: u64) -> usize {
+        usize::try_from(serial.wrapping_sub(self.first_serial)).unwrap_or(usize::MAX)
+    }
+
+    fn has_ended(&self) -> bool {
+        self.awaited.lock().count == 0
     }
 
     /// Whether the client gets this outcome as it is. Otherwise its call is sent again, or elsewhere.
@@ -117,50 +134,46 @@ impl Flight {
     }
 
     /// Posts the answers at the front that end calls of this flight. Returns the submitter if it is due.
-    fn post_answers(&mut self, answers: &mut vec::IntoIter<CallAnswer>) -> Option<Waker> {
+    fn post_answers(&self, answers: &mut vec::IntoIter<CallAnswer>) -> Option<Waker> {
+        let mut awaited = self.awaited.lock();
         let mut board = self.board.lock();
         let mut answered = self.origin.group.as_ref().map(|group| group.answered());
         while let Some((key, outcome, _)) = answers.as_slice().first()
-            && let Some(place) = self.place_of(key.serial)
             && self.is_ended_by(outcome)
+            && awaited.remove(self.place_of(key.serial))
             && let Some((key, outcome, tag)) = answers.next()
         {
-            self.awaited[place] = false;
-            self.awaited_count -= 1;
             answered.iter_mut().for_each(|answered| answered.note(key));
-            board.fill(place, (outcome, tag));
+            board.fill(self.place_of(key.serial), (outcome, tag));
         }
         board.take_due_waker()
     }
 
-    /// Takes the call at `index` of `calls` out of the flight, unless it has left already.
-    fn recall(&mut self, index: usize, link: &Arc<PeerLink>) -> Option<(NameHash, RelayedCall)> {
-        let (hash, call) = &self.calls[index];
-        let place = self.place_of(call.id.serial)?;
-        self.awaited[place] = false;
-        self.awaited_count -= 1;
+    /// Takes one of its calls out of the flight, unless that has left already.
+    fn recall(&self, call: &Call, link: &Arc<PeerLink>) -> Option<RelayedCall> {
+        let place = self.place_of(call.id.serial);
+        self.awaited.lock().remove(place).then_some(())?;
         let outcome = OutcomeSender::new(&self.board, place);
         let mut pending = RelayedCall::new(call.clone(), &self.origin, outcome, self.memory.pool());
         let sent = LogicalTime { epoch: call.epoch, batch: self.durable_prefix };
         pending.sent = Some((link.clone(), sent));
         pending.first_epoch = Some(call.epoch);
         pending.leased_until = self.sent_at + CHANGE_LEASE;
-        Some((*hash, pending))
+        Some(pending)
     }
 }
 
 impl Drop for Flight {
     fn drop(&mut self) {
-        if self.awaited_count > 0 {
-            for (place, _) in self.awaited.iter().enumerate().filter(|(_, awaited)| **awaited) {
-                self.board.post(place, (Err(Refusal::Unknown), StreamTag::ANY));
-            }
+        let AwaitedCalls { places, count } = self.awaited.get_mut();
+        for place in (0..places.len()).filter(|&place| places[place]).take(*count) {
+            self.board.post(place, (Err(Refusal::Unknown), StreamTag::ANY));
         }
     }
 }
 
 impl LinkFlights {
-    pub fn add(&self, flight: Flight) {
+    pub fn add(&self, flight: Arc<Flight>) {
         self.flights.lock().insert(flight.first_serial, flight);
     }
 
@@ -168,32 +181,35 @@ impl LinkFlights {
         self.flights.lock().is_empty()
     }
 
+    /// The only flight that can have the call with this serial.
+    fn find(&self, serial: u64) -> Option<Arc<Flight>> {
+        self.flights.lock().range(..=serial).next_back().map(|(_, flight)| flight.clone())
+    }
+
+    fn remove_if_ended(&self, flight: &Flight) -> Option<Arc<Flight>> {
+        flight.has_ended().then(|| self.flights.lock().remove(&flight.first_serial))?
+    }
+
     /// Ends the calls that `answers` are for, and stops at the first answer that does not end a call in flight.
     pub fn post_answers(&self, answers: &mut vec::IntoIter<CallAnswer>, arrivals: &mut Arrivals) {
-        let mut flights = self.flights.lock();
-        while let Some((key, ..)) = answers.as_slice().first()
-            && let Some((&first_serial, flight)) = flights.range_mut(..=key.serial).next_back()
-        {
+        while let Some(flight) = answers.as_slice().first().and_then(|it| self.find(it.0.serial)) {
             let before = answers.len();
             arrivals.submitters.extend(flight.post_answers(answers));
-            if flight.awaited_count == 0 {
-                arrivals.ended_flights.extend(flights.remove(&first_serial));
-            } else if answers.len() == before {
+            if answers.len() == before {
                 return;
             }
+            arrivals.ended_flights.extend(self.remove_if_ended(&flight));
         }
     }
 
     /// Recalls the call with this serial alone, if it is in flight.
     pub fn recall_one(&self, serial: u64) -> Option<(NameHash, RelayedCall)> {
-        let mut flights = self.flights.lock();
-        let (&first_serial, flight) = flights.range_mut(..=serial).next_back()?;
+        let flight = self.find(serial)?;
         let index = flight.calls.binary_search_by_key(&serial, |(_, call)| call.id.serial).ok()?;
-        let recalled = flight.recall(index, self.link.get()?);
-        if flight.awaited_count == 0 {
-            flights.remove(&first_serial);
-        }
-        recalled
+        let (hash, call) = &flight.calls[index];
+        let pending = flight.recall(call, self.link.get()?)?;
+        self.remove_if_ended(&flight);
+        Some((*hash, pending))
     }
 
     /// Recalls the calls that pass `test`, in the order of their serials.
@@ -204,15 +220,10 @@ impl LinkFlights {
     ) {
         let Some(link) = self.link.get() else { return };
         self.flights.get_mut().retain(|_, flight| {
-            for index in 0..flight.calls.len() {
-                let (hash, call) = &flight.calls[index];
-                if test(*hash, call)
-                    && let Some((hash, pending)) = flight.recall(index, link)
-                {
-                    on_recalled(hash, pending);
-                }
+            for (hash, call) in flight.calls.iter().filter(|(hash, call)| test(*hash, call)) {
+                flight.recall(call, link).into_iter().for_each(|it| on_recalled(*hash, it));
             }
-            flight.awaited_count > 0
+            !flight.has_ended()
         });
     }
 

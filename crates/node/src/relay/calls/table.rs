@@ -128,8 +128,10 @@ impl CallTable {
                 let index =
                     parts.iter().position(|part| part.owner == owner).unwrap_or_else(|| {
                         let link = routes.ready_link(owner, &self.pool);
-                        // The hashes spread the calls evenly, and there may be many owners.
-                        let calls = Vec::with_capacity(places.div_ceil(routes.owner_count()));
+                        // A client that knows the owners sends one owner's calls, and any other a mix.
+                        let share = (places / routes.owner_count() * 9 / 8).max(1);
+                        let calls =
+                            Vec::with_capacity(if parts.is_empty() { places } else { share });
                         parts.push(OwnerPart { owner, link, calls });
                         parts.len() - 1
                     });
@@ -149,23 +151,23 @@ impl CallTable {
             }
         }
         let mut departing = SmallVec::<[_; 4]>::new();
-        for OwnerPart { link, calls, .. } in parts {
+        for OwnerPart { link, mut calls, .. } in parts {
             let Some((link, flights)) = link.filter(|_| !calls.is_empty()) else { continue };
+            calls.shrink_to_fit();
             let bytes = calls.iter().map(|(_, call)| call.kind.bytes()).sum();
-            let calls = Arc::new(calls);
-            let memory = self.memory().charge(tenant, bytes);
-            flights.add(Flight::new(&departure, link, calls.clone(), memory));
-            departing.push((link.clone(), calls));
+            let flight = Flight::new(&departure, link, calls, self.memory().charge(tenant, bytes));
+            flights.add(flight.clone());
+            departing.push((link.clone(), flight));
         }
         // The local owner decides its calls on this thread, and a recall must not have to wait for that.
         drop(routes);
 
         // The other owners can work on their parts meanwhile.
         departing.sort_by_key(|(link, _)| link.peer == node);
-        for (link, calls) in departing {
+        for (link, flight) in departing {
             let lease =
                 |call: &Call| call.kind.is_change().then(|| deadline_at_owner(call, now, deadline));
-            link.send_calls(calls.iter().map(|(_, call)| (call, lease(call))));
+            link.send_calls(flight.calls.iter().map(|(_, call)| (call, lease(call))));
         }
         for (hash, call, outcome) in waiting {
             self.enqueue(hash, RelayedCall::new(call, &origin, outcome, self.memory()), &origin);

@@ -218,7 +218,7 @@ impl PeerConnection {
             }
         };
         let mut is_in_table = false;
-        let on_packet = |responses: &mut dyn Iterator<Item = PeerResponse>| {
+        let mut on_packet = |responses: Vec<PeerResponse>| {
             let mut is_used = false;
             remote.unheard_ticks.store(0, Relaxed);
             let mut passing = ResponseRelay::new(&*self.observer, &link);
@@ -260,6 +260,7 @@ impl PeerConnection {
                 on_up(link.clone());
             }
         };
+        let on_packets = |packets: Vec<_>, _| packets.into_iter().for_each(&mut on_packet);
         let gather = |last_packet| {
             let delay = remote.gathering.lock().delay(last_packet, host.now());
             async move {
@@ -283,7 +284,7 @@ impl PeerConnection {
         };
         let ended = tokio::select! {
             biased;
-            read = receiver.read_packets(reader, on_bytes, on_packet) => read,
+            read = receiver.read_packets(reader, on_bytes, on_packets) => read,
             written = remote.send_buffer.drain(host, writer, gather, trailer, pending) => written,
         };
         ended.err().unwrap_or_else(|| io::ErrorKind::UnexpectedEof.into())
