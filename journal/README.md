@@ -41,6 +41,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [A change feed](change-feed.md): a feed reads the runs and the WAL in memory, and its position is one epoch and one time.
 - [Feeding a warehouse](feeding-a-warehouse.md): a worker commits changes in any order, a group's lag is the age of its position, and an export commits to a bucket by replacing a manifest.
 - [What grew with the bytes stored](growth.md): sweeps go a page at a time, a new owner waits only for recent filters, and a cold page of a listing is one round of GETs.
+- [Calls fly together](calls-fly-together.md): the relay keeps one entry for each owner's part of a batch, and indexes calls by stream only when their order is at risk.
 - [Tails wait in sets](tails-in-sets.md): a caught-up stream of a batch tail has a slot and no future, and updates are handed over in batches.
 - [TTLs and tails](ttl-and-tails.md): the owner logs that readers have come and gone, so a tailed stream does not expire.
 - [Many cold reads at once](many-cold-reads.md): reads that wait for memory are grouped by their first block, so a shared block is charged and fetched once.
@@ -251,7 +252,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 79: a message that a link was still receiving was charged to no pool](bug-79-messages-being-received.md). Fast links have a reserve, which slow ones cannot hold.
 - [Bug 112](bug-112-long-call-closed-its-link.md): an owner reports the progress of a long call, so that the relay keeps the link, and new tails take another.
 - [Bug 115](bug-115-change-ran-after-its-answer.md): a change has a deadline in its owner's own time, so it cannot run after its answer.
-- [Bug 210](bug-210-cut-off-relay-answered-late.md): a change has a lease of 7 s, so that a node that is cut off answers in time for a retry (open for appends of over 1 MiB).
+- [Bug 210](bug-210-cut-off-relay-answered-late.md): a change has a lease of 7 s, so that a node that is cut off answers in time for a retry. A large change's lease begins with its last bytes.
+- [Bug 260](bug-260-waiting-clients.md): producers that passed themselves in a node's queue kept it busy with 409s for good.
 - [Bug 255](bug-255-keep-alive-closed-unannounced.md): a node with memory to spare closed keep-alive connections unannounced.
 - [Bug 256](bug-256-buffered-live-reads.md): live reads delivered nothing through a default nginx or Express.
 

@@ -18,11 +18,20 @@ Other tests were running on the same cores, but that was not shown to be the cau
 **Cost.** The allowance for drift leaves an owner about 6.3 s of the lease. A change that takes longer to be decided crosses its link twice. It gets 429 instead if by then a later change of its
 stream has overtaken it, if it has under 1.5 s left, or if its client gives up. Before, it had about 8.5 s. And streams are still away for much longer than at `070fa5e`.
 
-## What is left
+## Large changes
 
-A change with over 1 MiB of records keeps the call's whole deadline, and its 503 still comes after 9.5 s. The largest append takes 8 s on a link of 1 MB/s, so a lease would make it fail there every time.
-The expected failure is `a_cut_off_relay_ends_a_large_append_in_time_for_a_retry_elsewhere`. A lease that the relay renews while its link works would mend that, and could be much shorter. It needs a
-new message that overtakes the calls on a link, and has not been tried.
+The largest append takes 8 s on a link of 1 MB/s, so a lease from its sending would make it fail there every time. At first a change with over 1 MiB of records
+therefore kept the call's whole deadline, and its 503 still came after 9.5 s.
 
-**Attempts to break it.** A tester sent 157,000 appends, with deletions, forks and erasures, through 105 cuts, held or slow links, pauses and slow loads. None took effect late, twice or out of order.
+| Option | Verdict |
+|---|---|
+| A lease in proportion to the size | It cannot pass both tests: 2 MiB must be answered in 7.5 s on a link that is cut, and 2 MB must be stored after 7.1 s on a slow one. |
+| A lease that the relay renews while its link works | It needs a message that overtakes calls, and state at both ends. Not built. |
+| **The lease begins with the last bytes** | An owner cannot decide a call that it has only in part. |
+
+So a large change is always sent in slices, and the packet with its last slice brings its lease, in a `Lease` message. A link that has closed gives no more leases, and
+remembers when its last one ends. An isolated relay answers then, or 7 s after it sent the change if that is later.
+The test is `a_cut_off_relay_ends_a_large_append_in_time_for_a_retry_elsewhere`, which was an expected failure. The cost is one more copy of an append of over 1 MiB that used to fit the link's window.
+
+**Attempts to break the first fix.** A tester sent 157,000 appends, with deletions, forks and erasures, through 105 cuts, held or slow links, pauses and slow loads. None took effect late, twice or out of order.
 By reading, an append of just under 1 MiB now fails every time on a link of 125 to 165 kB/s. In `freshet-lab chaos failure-at-peak --variant busy` on eight cores, the cut cost 10.2 to 10.5 s before the fix, and 8.0 to 9.6 s after it.

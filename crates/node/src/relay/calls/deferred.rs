@@ -8,7 +8,7 @@ use freshet_host::yield_now;
 
 use super::pending::Deferral;
 use super::queue::CallQueue;
-use super::route::RouteTable;
+use super::route_table::RouteTable;
 use super::table::CallTable;
 use crate::timing::relay::{MIN_CALL_TIME, PACER_ROUND};
 

@@ -1,7 +1,7 @@
 //! The calls that are in flight on one link, in the groups in which they were sent.
 //!
 //! A link keeps its calls in order. So while nothing goes wrong, the relay need not know which calls are for
-//! the same stream. One owner's part of a batch is a single [`Flight`], and an answer finds its place from
+//! the same stream. One owner's part of a batch is a single [`CallFlight`], and an answer finds its place from
 //! its serial alone.
 //!
 //! A call that may have to be sent again is *recalled*: it leaves its flight for its stream's
@@ -27,7 +27,7 @@ use crate::relay::peers::PeerLink;
 use crate::timing::relay::CHANGE_LEASE;
 
 /// Calls that were submitted together, and sent over one link.
-pub(super) struct Flight {
+pub(super) struct CallFlight {
     /// In the order of their serials, each with the hash of its name.
     pub calls: Vec<(NameHash, Call)>,
     origin: CallOrigin,
@@ -59,7 +59,7 @@ impl AwaitedCalls {
 }
 
 /// What the flights of one submission have in common.
-pub(super) struct Departure<'a> {
+pub(super) struct Submission<'a> {
     pub origin: &'a CallOrigin,
     pub board: &'a Arc<OutcomeBoard>,
     pub first_serial: u64,
@@ -73,13 +73,13 @@ pub(super) struct LinkFlights {
     /// The link that all of them are on. No other link to the owner is used until they have been recalled.
     pub link: OnceLock<Arc<PeerLink>>,
     /// By their first serials.
-    flights: Mutex<BTreeMap<u64, Arc<Flight>>>,
+    flights: Mutex<BTreeMap<u64, Arc<CallFlight>>>,
 }
 
 /// What is left to do about some answers once the routes are unlocked.
 #[derive(Default)]
 pub(super) struct Arrivals {
-    ended_flights: SmallVec<[Arc<Flight>; 4]>,
+    ended_flights: SmallVec<[Arc<CallFlight>; 4]>,
     submitters: SmallVec<[Waker; 4]>,
 }
 
@@ -91,14 +91,14 @@ impl Drop for Arrivals {
     }
 }
 
-impl Flight {
+impl CallFlight {
     pub fn new(
-        departure: &Departure,
+        submission: &Submission,
         link: &PeerLink,
         calls: Vec<(NameHash, Call)>,
         memory: MemoryPermit,
     ) -> Arc<Self> {
-        let &Departure { origin, board, first_serial, places, now } = departure;
+        let &Submission { origin, board, first_serial, places, now } = submission;
         let mut places = SmallVec::from_elem(false, places);
         for (_, call) in &calls {
             places[(call.id.serial - first_serial) as usize] = true;
@@ -163,7 +163,7 @@ impl Flight {
     }
 }
 
-impl Drop for Flight {
+impl Drop for CallFlight {
     fn drop(&mut self) {
         let AwaitedCalls { places, count } = self.awaited.get_mut();
         for place in (0..places.len()).filter(|&place| places[place]).take(*count) {
@@ -173,7 +173,7 @@ impl Drop for Flight {
 }
 
 impl LinkFlights {
-    pub fn add(&self, flight: Arc<Flight>) {
+    pub fn add(&self, flight: Arc<CallFlight>) {
         self.flights.lock().insert(flight.first_serial, flight);
     }
 
@@ -182,11 +182,11 @@ impl LinkFlights {
     }
 
     /// The only flight that can have the call with this serial.
-    fn find(&self, serial: u64) -> Option<Arc<Flight>> {
+    fn find(&self, serial: u64) -> Option<Arc<CallFlight>> {
         self.flights.lock().range(..=serial).next_back().map(|(_, flight)| flight.clone())
     }
 
-    fn remove_if_ended(&self, flight: &Flight) -> Option<Arc<Flight>> {
+    fn remove_if_ended(&self, flight: &CallFlight) -> Option<Arc<CallFlight>> {
         flight.has_ended().then(|| self.flights.lock().remove(&flight.first_serial))?
     }
 

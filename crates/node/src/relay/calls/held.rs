@@ -14,7 +14,8 @@ use super::hold_signal::HoldReason;
 use super::in_doubt::{InDoubtWrites, WriteResolution};
 use super::pending::{RelayedCall, Successors};
 use super::queue::CallQueue;
-use super::route::{CallRoute, RouteTable};
+use super::route::CallRoute;
+use super::route_table::RouteTable;
 use super::table::CallTable;
 use crate::relay::peers::IsolationDetector;
 

@@ -19,6 +19,7 @@ mod pacer;
 mod pending;
 mod queue;
 mod route;
+mod route_table;
 mod table;
 
 pub(super) use deferred::DeferredCalls;

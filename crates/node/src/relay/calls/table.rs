@@ -14,14 +14,15 @@ use hashbrown::HashTable;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use smallvec::SmallVec;
 
-use super::flights::{Arrivals, Departure, Flight, LinkFlights, is_tail};
+use super::flights::{Arrivals, CallFlight, LinkFlights, Submission, is_tail};
 use super::group::OrderGroup;
 use super::hold_signal::HoldSignal;
 use super::outcomes::{CallFuture, OutcomeBoard, OutcomeSender, OutcomesFuture};
 use super::pacer::CallPacer;
 use super::pending::{CallOrigin, RelayedCall, deadline_at_owner};
 use super::queue::CallQueue;
-use super::route::{CallRoute, RouteTable};
+use super::route::CallRoute;
+use super::route_table::RouteTable;
 use crate::admission::{Requester, TrafficClass};
 use crate::context::NodeContext;
 use crate::peer::wire::{Call, CallAnswer, CallKey, CallKind};
@@ -110,7 +111,7 @@ impl CallTable {
         let origin = CallOrigin { patience, arrived, deadline, group: group.cloned() };
         let (board, outcomes) = OutcomeBoard::new(places);
         let first_serial = self.next_serial.fetch_add(places as u64, Relaxed);
-        let departure = Departure { origin: &origin, board: &board, first_serial, places, now };
+        let submission = Submission { origin: &origin, board: &board, first_serial, places, now };
 
         let routes = self.routes();
         let mut parts = SmallVec::<[OwnerPart; 4]>::new();
@@ -155,7 +156,8 @@ impl CallTable {
             let Some((link, flights)) = link.filter(|_| !calls.is_empty()) else { continue };
             calls.shrink_to_fit();
             let bytes = calls.iter().map(|(_, call)| call.kind.bytes()).sum();
-            let flight = Flight::new(&departure, link, calls, self.memory().charge(tenant, bytes));
+            let flight =
+                CallFlight::new(&submission, link, calls, self.memory().charge(tenant, bytes));
             flights.add(flight.clone());
             departing.push((link.clone(), flight));
         }

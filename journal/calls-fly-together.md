@@ -1,0 +1,40 @@
+# Calls fly together
+
+**The problem.** The relay made a separate object of every item of a batch. Each had a channel, a box, a charge and an entry in a table of queues by stream. Each read the map,
+the table of peers and the clock, and took its link's lock. Its answer found all that again by hash. The local owner's answers also passed through one task, which capped a node.
+
+**What the queues were for.** They keep a stream's order when a call has to wait or to be sent again. While nothing goes wrong they do nothing, since a link is in order already.
+
+| Option | Verdict |
+|---|---|
+| Keep a queue for every stream with a call in flight, and only take each lock once for a batch | The least change, but it keeps an insertion, a removal and two allocations for each call, in memory that has gone cold by the answer. Not built. |
+| No queues by stream at all: order by shard, and scan whole batches that wait | A failover would hold all of a shard's streams for one look-up in the old WAL, and a tenant's flood would be scanned under a lock that all need. Not built. |
+| **Flights, with queues only for calls whose order is at risk** | Chosen. |
+
+## The design
+
+A submission is any number of calls: a single request is a submission of one, and takes the same path. It reads the clock and the routes once, and has one *board* for its outcomes.
+Each owner's part is one *flight*, with one charge, and goes into the link's buffer under one lock. An answer's serial gives its place on the board, and the request is woken once.
+The local owner posts its answers by a function call, on whichever threads acknowledge a WAL batch.
+
+A call is *recalled* from its flight into its stream's queue when it may have to be sent again. From there on the rules are the earlier ones, unchanged.
+
+| Event | Recalled |
+|---|---|
+| A shard has a new owner or epoch | The calls for that shard, before any call is routed by the new map |
+| The link has closed, a flight is overdue, or the node is isolated | All of the link's calls, before another link is used |
+| The owner turns an ordered call away | All of the link's calls. Finding only that stream's would take a search for each refusal, whereas each call is recalled at most once. |
+| The owner turns a read away, or refers it to a fork's source | That read |
+
+A new call joins its stream's queue only if that has a call which it could overtake. Otherwise a stream with steady traffic would never leave its queue again after one mishap.
+
+Three things had to be added to keep the order, which reading found and no test did:
+
+- A refusal is dealt with under the lock that excludes new flights. Otherwise a later call could fly between the recall and the deferral.
+- The local owner's refusals go through a channel, because it gives them under its own locks. While any is in there, answers follow it and are not posted directly.
+- The read barrier can refuse a change after a later one has been answered, and that answer has left no trace in the relay. Such a refusal is now `unavailable`, which is not sent again.
+
+## A link's backlog
+
+One task reads a link, and used to decode and decide all of its calls. Now its reads grow while they find a backlog, and each 128 KiB of that gets a thread: first to
+check and decode the packets, and then to decide the calls, divided by the owner's lanes. Below that size nothing is shared out, since waking a thread would cost more than it gains.
