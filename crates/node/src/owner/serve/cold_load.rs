@@ -19,6 +19,7 @@ use tokio::sync::Semaphore;
 use super::fork_ref_memory::{ForkRefMemory, ForkRefPermit};
 use crate::context::NodeContext;
 use crate::owner::shards::{OwnedShard, OwnedShards, ShardSet};
+use crate::table_hash::StreamKey;
 
 /// The most heads that are being prefetched at once. Prefetches share threads with the adoption that
 /// they are to shorten, so after a long outage one for each waiting call would starve it.
@@ -30,6 +31,15 @@ pub(super) struct ColdLoader {
     fork_ref_memory: Arc<ForkRefMemory>,
     heads_in_flight: AtomicUsize,
     prefetches: Arc<Semaphore>,
+}
+
+/// A stream whose calls wait for its head.
+pub(super) struct ColdStream {
+    pub name: StreamName,
+    pub key: StreamKey,
+    pub tenant: Tenant,
+    /// Its shard, as it was when the stream was found to be cold.
+    pub shard: OwnedShard,
 }
 
 /// The result of a load for which a stream's calls have been waiting.
@@ -66,13 +76,9 @@ impl ColdLoader {
 
     /// Loads a head, starting again if the manifest changes under it. Returns `None` if the shard
     /// has been closed meanwhile, in which case its release refuses the waiting calls.
-    pub async fn load_head(
-        &self,
-        tenant: Tenant,
-        mut shard: OwnedShard,
-        name: &StreamName,
-        hash: NameHash,
-    ) -> Option<Loaded> {
+    pub async fn load_head(&self, stream: &mut ColdStream) -> Option<Loaded> {
+        let ColdStream { name, key: StreamKey { hash, .. }, tenant, shard } = stream;
+        let (hash, tenant) = (*hash, *tenant);
         self.context.host.note(Event::StreamLoaded);
         self.heads_in_flight.fetch_add(1, Relaxed);
         let loaded = loop {
@@ -80,11 +86,14 @@ impl ColdLoader {
                 Ok(loaded) => break Some(loaded),
                 Err(error) => error,
             };
-            if let Some(refusal) = self.shards.diagnose_read_error(&shard, hash, error).await {
+            // This future is large and rarely needed, and many loads may be waiting.
+            if let Some(refusal) =
+                Box::pin(self.shards.diagnose_read_error(shard, hash, error)).await
+            {
                 break Some(Loaded::UnreadableHead(refusal));
             }
             match self.shards.current().find(hash) {
-                Some(now) if now.is_open && now.epoch == shard.epoch => shard = now.clone(),
+                Some(now) if now.is_open && now.epoch == shard.epoch => *shard = now.clone(),
                 _ => break None,
             }
         };

@@ -13,11 +13,12 @@ use freshet_core::stream::{Op, ProducerId, Refusal, Shortage};
 use freshet_core::{NameHash, NodeEpoch, StreamEpoch, StreamName, StreamTag};
 use freshet_host::Event;
 use freshet_storage::lsm::StreamRef;
+use futures::FutureExt;
 use hashbrown::hash_table::Entry::{Occupied, Vacant};
 use smallvec::SmallVec;
 
 use super::append::Sequencer;
-use super::cold_load::{ColdLoader, Loaded};
+use super::cold_load::{ColdLoader, ColdStream, Loaded};
 use super::pending_call::PendingCall;
 use super::presence::{PresenceTimers, RelayOutage};
 use super::producer_cache::ProducerCache;
@@ -38,6 +39,8 @@ use crate::peer::wire::{Call, CallKey, CallKind, OwnerTime, PeerResponse};
 /// loaded in parallel. It bounds both the stream's GETs in flight and how long its stripe is
 /// locked.
 const CALLS_PER_ROUND: usize = 128;
+/// The most cold streams whose heads are looked up in one of their tenant's turns on a thread.
+const HEADS_PER_JOB: usize = 16;
 
 pub(crate) struct StreamServer {
     pub(super) context: Arc<NodeContext>,
@@ -103,16 +106,17 @@ impl StreamServer {
         let mut calls = SmallVec::<[_; 1]>::from_iter(calls.into_iter().map(receive));
         let keys = SmallVec::<[_; 8]>::from_iter(calls.iter().flatten().map(|it| it.key));
         self.streams.visit_lanes(keys.iter().map(|key| key.hash), |lane, indexes| {
-            let turn = &mut self.begin_turn();
+            let mut turn = self.begin_turn();
             turn.calls_left = indexes.len();
             for indexes in indexes.chunks(KEYS_PER_LOCK) {
                 lane.prefetch(indexes.iter().map(|&index| keys[index]));
                 for &index in indexes {
                     let pending = calls[index].take().expect("each call is in one lane");
-                    self.dispatch(turn, lane.stripe(pending.hash()), pending);
+                    self.dispatch(&mut turn, lane.stripe(pending.hash()), pending);
                     turn.calls_left -= 1;
                 }
             }
+            self.start_head_loads(turn.cold_streams);
         });
     }
 
@@ -197,10 +201,13 @@ impl StreamServer {
         stripe: &mut StreamStripe,
         pending: PendingCall,
     ) {
-        self.dispatch(&mut self.begin_turn(), stripe, pending);
+        let mut turn = self.begin_turn();
+        self.dispatch(&mut turn, stripe, pending);
+        self.start_head_loads(turn.cold_streams);
     }
 
-    /// Finds the call's shard and stream, and decides the call or queues it.
+    /// Finds the call's shard and stream, and decides the call or queues it. The caller must start the loads
+    /// of the turn's cold streams.
     fn dispatch(
         self: &Arc<Self>,
         turn: &mut Turn,
@@ -248,7 +255,8 @@ impl StreamServer {
                 // Only the memory that their first calls reserve bounds the number of loads.
                 let Some(pending) = self.reserve_or_refuse(pending) else { return };
                 let mut stream = ResidentStream::new(pending.call.name.clone(), key);
-                self.start_head_load(tenant, shard, stream.name.clone(), hash);
+                let (name, shard) = (stream.name.clone(), shard.clone());
+                turn.cold_streams.push(ColdStream { name, key, tenant, shard });
                 stream.awaiting_load = Some(Box::new([pending].into()));
                 *bytes += stream.bytes();
                 entry.insert(StripeEntry { key, last_used: now, tenant, stream });
@@ -324,21 +332,39 @@ impl StreamServer {
         });
     }
 
-    fn start_head_load(
+    /// Loads the heads of some streams of one lane. Most are found in cached blocks, and their calls are then
+    /// decided together. A load that has to wait goes on as a job of its own, and holds up no other.
+    fn start_head_loads(self: &Arc<Self>, streams: Vec<ColdStream>) {
+        let run_reads = &self.context.admission.run_reads;
+        let mut streams = streams.into_iter().peekable();
+        while let Some(tenant) = streams.peek().map(|it| it.tenant) {
+            let own = std::iter::from_fn(|| streams.next_if(|it| it.tenant == tenant));
+            let (this, own) = (self.clone(), Vec::from_iter(own.take(HEADS_PER_JOB)));
+            run_reads.spawn(tenant, async move {
+                let mut found = Vec::with_capacity(own.len());
+                for mut stream in own {
+                    let server = this.clone();
+                    let mut load = Box::pin(async move {
+                        server.loader.load_head(&mut stream).await.map(|loaded| (stream, loaded))
+                    });
+                    match (&mut load).now_or_never() {
+                        Some(loaded) => found.extend(loaded),
+                        None => this.resume_when_loaded(tenant, load),
+                    }
+                }
+                this.resume_together(found);
+            });
+        }
+    }
+
+    fn resume_when_loaded(
         self: &Arc<Self>,
         tenant: Tenant,
-        shard: &OwnedShard,
-        name: StreamName,
-        hash: NameHash,
+        load: impl Future<Output = Option<(ColdStream, Loaded)>> + Send + 'static,
     ) {
         let this = self.clone();
-        let shard = shard.clone();
-        self.context.admission.run_reads.spawn(tenant, async move {
-            let epoch = shard.epoch;
-            if let Some(loaded) = this.loader.load_head(tenant, shard, &name, hash).await {
-                this.resume_after_load(epoch, &name, hash, loaded);
-            }
-        });
+        let resume = async move { this.resume_together(Vec::from_iter(load.await)) };
+        self.context.admission.run_reads.spawn(tenant, resume);
     }
 
     /// If calls are waiting on the stream, loads the producer rows that the next round of them
@@ -352,31 +378,45 @@ impl StreamServer {
         let this = self.clone();
         let shard = shard.clone();
         let name = stream.name.clone();
-        let hash = stream.key.hash;
+        let key = stream.key;
         let id = stream.head.id;
         self.context.admission.run_reads.spawn(tenant, async move {
-            let stream = StreamRef { name: &name, hash, id };
+            let stream = StreamRef { name: &name, hash: key.hash, id };
             let loaded = this.loader.load_producers(tenant, &shard, stream, missing).await;
-            this.resume_after_load(shard.epoch, &name, hash, loaded);
+            this.resume_together(vec![(ColdStream { name, key, tenant, shard }, loaded)]);
         });
     }
 
-    /// Installs what was loaded in stream epoch `epoch`, and decides a round of the waiting calls.
+    fn resume_together(self: &Arc<Self>, loads: Vec<(ColdStream, Loaded)>) {
+        let keys = SmallVec::<[_; HEADS_PER_JOB]>::from_iter(loads.iter().map(|(it, _)| it.key));
+        let mut loads = Vec::from_iter(loads.into_iter().map(Some));
+        self.streams.visit_lanes(keys.iter().map(|key| key.hash), |lane, indexes| {
+            let turn = &mut self.begin_turn();
+            turn.calls_left = indexes.len();
+            lane.prefetch(indexes.iter().map(|&index| keys[index]));
+            for &index in indexes {
+                let (stream, loaded) = loads[index].take().expect("each stream is in one lane");
+                self.resume_after_load(turn, lane.stripe(stream.key.hash), &stream, loaded);
+                turn.calls_left -= 1;
+            }
+        });
+    }
+
+    /// Installs what was loaded, and decides a round of the waiting calls.
     fn resume_after_load(
         self: &Arc<Self>,
-        epoch: StreamEpoch,
-        name: &StreamName,
-        hash: NameHash,
+        turn: &mut Turn,
+        stripe: &mut StreamStripe,
+        &ColdStream { ref name, key, shard: OwnedShard { epoch, .. }, .. }: &ColdStream,
         loaded: Loaded,
     ) {
-        let stripe = &mut *self.streams.lock(hash);
         // If the shard has left and come back, any calls that wait now are waiting for another
         // load.
-        let Some(shard) = stripe.shard_set.find(hash).filter(|it| it.is_open && it.epoch == epoch)
+        let Some(shard) =
+            stripe.shard_set.find(key.hash).filter(|it| it.is_open && it.epoch == epoch)
         else {
             return;
         };
-        let key = self.context.hasher.key(name, hash);
         let Ok(mut entry) = stripe.table.find_entry(key.table_hash, |it| it.is_for(name, key))
         else {
             unreachable!("a stream that is loading leaves only with its shard");
@@ -410,7 +450,6 @@ impl StreamServer {
             }
         }
 
-        let turn = &mut self.begin_turn();
         for _ in 0..CALLS_PER_ROUND {
             let Some(pending) = waiting.pop_front() else { break };
             let missing = pending.producer().filter(|producer| stream.lacks_producer(producer));

@@ -3,6 +3,7 @@
 use freshet_core::{NameHash, Timestamp};
 use freshet_host::{Host, Instant};
 
+use super::cold_load::ColdStream;
 use crate::owner::wal::{OpenBatch, WalBuffer};
 use crate::peer::wire::OwnerTime;
 
@@ -19,12 +20,14 @@ pub(super) struct Turn<'a> {
     pub uptime: OwnerTime,
     /// How many calls are left, the present one included.
     pub calls_left: usize,
+    /// The streams whose heads are to be loaded, together, when the turn ends.
+    pub cold_streams: Vec<ColdStream>,
 }
 
 impl<'a> Turn<'a> {
     pub fn begin(host: &Host, wal: &'a WalBuffer) -> Self {
         let (now, wall, uptime) = (host.now(), host.wall(), OwnerTime::now(host));
-        Self { wal, batch: None, now, wall, uptime, calls_left: 1 }
+        Self { wal, batch: None, now, wall, uptime, calls_left: 1, cold_streams: Vec::new() }
     }
 
     /// The open batch for the next call, whose name has this `hash`.

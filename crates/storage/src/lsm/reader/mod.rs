@@ -10,6 +10,7 @@ mod filters;
 mod head_blocks;
 mod list_scan;
 mod lookup;
+mod opened_blocks;
 mod prefetch;
 mod read_memory;
 mod recent_writes;
@@ -34,6 +35,7 @@ pub use self::change_scan::{ChangePage, ChangeQuery};
 pub(super) use self::extents::{ExtentQuery, ExtentTable, FoundExtents};
 pub use self::list_scan::{ListQuery, ListScan};
 pub use self::lookup::HeadRows;
+use self::opened_blocks::OpenedBlocks;
 use self::read_memory::ReadMemory;
 use self::recent_writes::RecentWrites;
 pub use self::record_reader::RecordReader;
@@ -59,6 +61,7 @@ pub struct RunReader {
     segment_bytes: usize,
     indexes: Cache<Arc<Index>>,
     blocks: Arc<Cache<Bytes>>,
+    opened_blocks: OpenedBlocks,
     recent_writes: Mutex<RecentWrites>,
     /// A block has been asked for, or an object written, since the last rest.
     in_use: AtomicBool,
@@ -77,6 +80,7 @@ impl RunReader {
             segment_bytes: 0,
             indexes,
             blocks,
+            opened_blocks: OpenedBlocks::new(sizes.block_bytes),
             recent_writes,
             in_use,
             read_memory,

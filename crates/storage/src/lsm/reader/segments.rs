@@ -5,9 +5,8 @@
 //! they need nearly every block, and a GET for each would take far longer than a handoff may. Like a
 //! kernel's readahead, a larger read begins only once the misses show that it will be used.
 //!
-//! A segment is cached as it is stored, and a block is decompressed for each lookup. Caching the blocks
-//! too would evict segments that are still wanted. The exception is a table of whole heads: its streams have all
-//! been written lately, so each of its blocks serves many lookups.
+//! A segment is cached as it is stored, and a lookup decompresses its block. That block is cached too only if it
+//! is [opened often](super::opened_blocks), or it would evict segments that are still wanted.
 
 use std::ops::Range;
 
@@ -52,7 +51,7 @@ impl RunReader {
             };
             match fetch.await.map(open) {
                 Ok(Some(raw)) => {
-                    if index.has_whole_heads {
+                    if self.opened_blocks.note(place) {
                         self.blocks.insert(place, block.raw_bytes, raw.clone());
                     }
                     return Ok(raw);
