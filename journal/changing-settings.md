@@ -22,6 +22,7 @@ Only the last was built. Three things followed from it:
 - Records have no ages in a stream without a retention. Finding them would take a read of the runs inside a decision, so they count as stored at the change.
 
 A change that shortens is refused unless it names its stream. Taking a missing condition for `0.0` would have worked on a young cluster, and failed on an old one.
+The right to trim would at first have let an admin give the log of erasures a TTL, since only that right is open on it. A change of its settings is now refused.
 A relay never repeats a change that may be in a WAL, since that could undo another client's.
 
 ## Keeping the last records

@@ -184,6 +184,11 @@ impl Change {
         }
     }
 
+    /// Whether a TTL or a retention must count from this change's acknowledgement.
+    pub fn starts_deadlines(&self) -> bool {
+        matches!(self, Self::Write(_) | Self::Configure(_))
+    }
+
     /// The producer whose row this change updates, with the state to add to that row.
     pub fn producer_row(&self) -> Option<(&ProducerId, ProducerState)> {
         match self {

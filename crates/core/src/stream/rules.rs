@@ -37,21 +37,25 @@ pub fn due_retention_trim(
         .then_some(Change::Trim { before, at: head.changed })
 }
 
-/// The changes that make a TTL and a retention count from `now`, when `write` has become
+/// The changes that make a TTL and a retention count from `now`, when a write or a change of settings has become
 /// durable. They were set from its timestamp, which is earlier by as long as the store took.
 pub fn due_renewals(
     head: &StreamHead,
-    write: &Write,
+    durable: &Change,
     now: Timestamp,
 ) -> impl Iterator<Item = Change> + use<> {
-    let span = &write.span;
-    // What a fork inherits is as old as its creation.
-    let from = if write.creation.is_some() { head.first } else { span.first.max(head.first) };
+    let Range { start: from, end } = match durable {
+        // What a fork inherits is as old as its creation.
+        Change::Write(write) if write.creation.is_some() => head.first..write.span.end(),
+        Change::Write(write) => write.span.first.max(head.first)..write.span.end(),
+        _ => Range::default(),
+    };
     let retention = head.settings().and_then(|settings| settings.retention);
     let retain = retention
-        .filter(|&retention| from < span.end() && !head.cohorts.keeps(from, now, retention))
+        .filter(|&retention| from < end && !head.cohorts.keeps(from, now, retention))
         .map(|retention| Change::Retain { from, at: now.max(head.touched), retention });
-    let touch = head.ttl().filter(|ttl| now > head.touched + ttl.slack());
+    let touch =
+        head.ttl().filter(|ttl| durable.starts_deadlines() && now > head.touched + ttl.slack());
     retain.into_iter().chain(touch.map(|_| Change::Touch { at: now }))
 }
 

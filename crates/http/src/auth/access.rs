@@ -192,6 +192,7 @@ impl Access {
         match op {
             Op::Create(create) => self.may_create_with(name, &create.settings),
             Op::Append(append) | Op::Import(append) => self.may_append_with(name, append),
+            Op::Configure(_) if name.as_str() == erasure_log::NAME => Err(erasure_log_is_kept()),
             Op::Configure(change) => {
                 self.may_limit_life(name, change.expiry.unwrap_or_default(), None)
             }

@@ -129,6 +129,20 @@ async fn a_stream_that_gets_a_ttl_while_it_is_tailed_lasts_until_its_reader_has_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_ttl_counts_from_its_acknowledgement_however_slow_the_store_is() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    faults.delay_writes(SECOND * 3 / 2);
+    configure(&node, &name(0), expiring(Expiry::Idle { seconds: 1 })).await;
+    faults.delay_writes(Duration::ZERO);
+    rig.host.sleep(SECOND * 9 / 10).await;
+    node.call(name(0), Op::Inspect).await.unwrap();
+    rig.host.sleep(2 * SECOND).await;
+    assert_eq!(node.call(name(0), Op::Inspect).await, Err(Refusal::NotFound));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_tail_ends_when_an_expiry_comes_that_was_set_after_it_began() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];

@@ -1,7 +1,7 @@
 //! What happens to streams when their entries have become durable, just before those are acknowledged.
 
 use freshet_core::Timestamp;
-use freshet_core::stream::{Change, Entry, due_renewals};
+use freshet_core::stream::{Entry, due_renewals};
 
 use super::resident::KEYS_PER_LOCK;
 use super::server::StreamServer;
@@ -29,19 +29,18 @@ pub(crate) fn finish_durable(server: &StreamServer, part: &WalPart) {
     }
 }
 
-/// Makes a stream's TTL and retention count from `now`, if `entry` is a write that has just become durable.
+/// Makes a stream's TTL and retention count from `now`, if `entry`, which has just become durable, calls for that.
 fn renew_deadlines(
     server: &StreamServer,
     stream: &mut ResidentStream,
     entry: &Entry,
     now: Timestamp,
 ) {
-    let Change::Write(write) = &entry.change else { return };
     if stream.head.id != entry.stream {
         return;
     }
     let sequencer = &server.sequencer;
-    for change in due_renewals(&stream.head, write, now) {
+    for change in due_renewals(&stream.head, &entry.change, now) {
         let mut batch = sequencer.wal.open_batch(stream.key.hash);
         sequencer.add_to_wal(stream, &mut batch, entry.stream, change);
         sequencer.wal.note_renewal(batch.number());

@@ -37,7 +37,7 @@ pub(super) struct ResidentStream {
     pub entries_end: BatchNo,
     /// The same, for the last entry that did more than add records.
     pub state_changes_end: BatchNo,
-    /// The same, for the last write.
+    /// The same, for the last write or change of settings.
     pub writes_end: BatchNo,
     /// The relays whose readers are tailing the stream.
     pub subscribers: SmallVec<[Subscriber; 1]>,
@@ -179,7 +179,7 @@ impl ResidentStream {
             permit.resize(self.head.fork_ref_bytes());
         }
         self.entries_end = batch + 1;
-        if matches!(entry.change, Change::Write(_)) {
+        if entry.change.starts_deadlines() {
             self.writes_end = batch + 1;
         }
         let only_adds_records =
