@@ -204,7 +204,11 @@ pub(super) fn write(
     value(&mut JsonSerializer::new(bytes)).expect("a vector takes any plain data");
     // Records keep the white space that they came with. In JSON a raw line break can only be white
     // space, so it is safe to replace.
-    bytes[start..].iter_mut().filter(|byte| matches!(byte, b'\n' | b'\r')).for_each(|b| *b = b' ');
+    let mut rest = &mut bytes[start..];
+    while let Some(line_break) = memchr::memchr2(b'\n', b'\r', rest) {
+        rest = &mut rest[line_break..];
+        rest[0] = b' ';
+    }
     bytes.push(b'\n');
 }
 
