@@ -361,10 +361,10 @@ impl StreamCopy {
             content_type: settings.content_type.clone(),
             bodies,
             or_create: (stamp.counter == 0).then_some(settings.expiry),
+            retention: settings.retention.filter(|_| stamp.counter == 0),
             stamp: Some(stamp),
             writer_seq: head.writer_seq.clone().filter(|_| takes_writer_seq),
             if_next: Some(first),
-            retention: settings.retention,
             trim: false,
             close: written.has_closed,
         })

@@ -159,6 +159,23 @@ async fn numbers_settings_closings_and_inherited_records_are_kept() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stream_with_a_retention_is_restored_whole_though_that_takes_several_appends() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let settings = Settings { retention: Retention::from_secs(7200).ok(), ..Settings::default() };
+    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    for counter in 0..5 {
+        append(node, &name(0), counter, &counter.to_string().repeat(3 << 20)).await;
+    }
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+
+    let outcomes = restore(node, (&vault, &backup), select("again/", false)).await;
+    assert_eq!(outcomes, [(name(0), StreamOutcome::Restored)].into());
+    assert!(state(node, &renamed(0)).await == state(node, &name(0)).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn records_keep_their_headers() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
