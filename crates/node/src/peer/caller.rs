@@ -6,9 +6,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use freshet_admission::MemoryPermit;
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::outbox::KeyedUpdates;
 use super::send_buffer::SendBuffer;
-use super::wire::{CallAnswer, PeerResponse};
+use super::wire::{CallAnswer, PeerResponse, Update};
+use crate::table_hash::StreamKey;
+
+/// Updates for this node's own relay, which shares the owner's keys and so needs no names.
+pub(crate) type KeyedUpdates = Vec<(StreamKey, Update)>;
 
 /// The relay that made a call, as the owner sees it: where answers and updates go. Cheap to clone.
 #[derive(Clone)]

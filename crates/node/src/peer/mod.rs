@@ -20,4 +20,4 @@ pub(crate) mod silence;
 pub mod wire;
 pub(crate) mod witness;
 
-pub(crate) use caller::{Caller, OwnRelay};
+pub(crate) use caller::{Caller, KeyedUpdates, OwnRelay};

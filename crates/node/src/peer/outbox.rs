@@ -4,12 +4,9 @@ use std::sync::Arc;
 
 use freshet_core::StreamName;
 
+use super::caller::{Caller, KeyedUpdates, OwnRelay};
 use super::wire::{PeerResponse, Update};
-use super::{Caller, OwnRelay};
 use crate::table_hash::StreamKey;
-
-/// Updates for this node's own relay, which shares the owner's keys and so needs no names.
-pub(crate) type KeyedUpdates = Vec<(StreamKey, Update)>;
 
 /// Gathers the updates for this node's own relay, and sends them together when it is dropped. A link to
 /// another node gathers its own.

@@ -45,7 +45,7 @@ use self::peers::{IsolationDetector, LinkObserver, PeerLink, PeerPool};
 use self::tails::Subscriptions;
 pub use self::tails::{Tail, TailSet};
 use crate::context::NodeContext;
-use crate::peer::outbox::KeyedUpdates;
+use crate::peer::KeyedUpdates;
 use crate::peer::wire::{CallAnswer, PeerResponse, Update};
 
 /// Builds and starts the relay's parts, and hands each response from an owner to the right one.

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use freshet_storage::{Put, Store, StoreError, Tag};
+use freshet_storage::{Put, Store, StoreError, Tag, frame};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
@@ -157,9 +157,10 @@ impl ExportBucket {
 
     async fn replace_manifest(&self, manifest: &ExportManifest) -> Result<Tag> {
         let mode = self.tag.clone().map_or(Put::IfAbsent, Put::IfMatch);
-        if let Some(tag) =
-            self.put(MANIFEST_KEY, &serde_json::to_vec(manifest)?.into(), mode).await?
-        {
+        // In a frame, since a read takes plain text for a proxy's notice.
+        let (json, mut body) = (serde_json::to_vec(manifest)?, Vec::new());
+        frame::write(&mut body, |payload| payload.extend(json));
+        if let Some(tag) = self.put(MANIFEST_KEY, &body.into(), mode).await? {
             return Ok(tag);
         }
         // An attempt whose answer was lost may have stored it.
@@ -176,7 +177,8 @@ impl ExportBucket {
             Err(StoreError::NotFound) => Ok(None),
             found => {
                 let found = found?;
-                let manifest = serde_json::from_slice(&found.body);
+                let json = frame::read(&found.body).context("it is damaged");
+                let manifest = json.and_then(|json| Ok(serde_json::from_slice(&json)?));
                 Ok(Some((
                     manifest.with_context(|| format!("cannot read {MANIFEST_KEY}"))?,
                     found.tag,

@@ -12,8 +12,8 @@ use tokio::sync::Notify;
 
 use super::gathering::GatheringTimer;
 use crate::owner::Owner;
+use crate::peer::KeyedUpdates;
 use crate::peer::deadline::{OwnerClock, OwnerTime};
-use crate::peer::outbox::KeyedUpdates;
 use crate::peer::send_buffer::SendBuffer;
 use crate::peer::wire::{
     Call, CallAnswer, CallKind, FeedPoll, ListRequest, PeerRequest, PeerResponse, Update,

@@ -12,9 +12,9 @@ use super::link::{LinkObserver, PeerLink, ResponseRelay};
 use super::table::PeerTable;
 use crate::context::NodeContext;
 use crate::owner::Owner;
+use crate::peer::KeyedUpdates;
 use crate::peer::OwnRelay;
 use crate::peer::handshake::Dialer;
-use crate::peer::outbox::KeyedUpdates;
 
 /// How many of the local owner's responses are received at a time. Tokio makes a task yield after
 /// 128 receives, so receiving them singly would fall behind a flood of calls.

@@ -16,7 +16,7 @@ use super::buffer::{UpdateBuffer, places_per_reader};
 use super::memory::{Refund, UpdateMemory};
 use super::wakeups::Wakeups;
 use crate::context::NodeContext;
-use crate::peer::outbox::KeyedUpdates;
+use crate::peer::KeyedUpdates;
 use crate::peer::wire::Update;
 use crate::prefetch::prefetch;
 use crate::relay::calls::CallTable;

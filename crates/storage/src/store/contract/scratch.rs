@@ -60,8 +60,11 @@ impl ScratchSpace {
     }
 
     /// Bytes that no other call returns, and that do not compress.
+    /// Like every object of a cluster, they are not text. A read would take that for a proxy's notice, on a
+    /// store that guesses content types.
     pub fn random_bytes(&self, length: usize) -> Bytes {
-        std::iter::repeat_with(|| self.host.random().to_le_bytes()).flatten().take(length).collect()
+        let random = std::iter::repeat_with(|| self.host.random().to_le_bytes()).flatten();
+        std::iter::once(0).chain(random).take(length).collect()
     }
 
     /// Makes one attempt at a PUT. The body is sent in two parts, as a node sends several.
