@@ -207,6 +207,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 275](bug-275-first-keys-without-a-witness.md): the loss of every key of a WAL was silent just after a first adoption.
 - [Bugs 7 and 276](listing-a-sealed-ring.md): a listing beside each seal finds long runs of forgotten writes, and tells whether a silent key may be passed over.
 - [Bug 277](bug-277-one-copy-after-a-slow-spell.md): batches had one copy for seconds after a slow spell.
+- [Bug 290](bug-290-late-first-record.md), partly open: a late first record creates its stream after an erasure by prefix.
 - [Bug 227](bug-227-note-with-another-key.md): an untrusted record of a note ends no restore, and hides none.
 - [Bug 228](bug-228-verify-missed-the-secret.md): `backup verify` reads the secret too.
 - [Bug 220](bug-220-hang-after-the-note.md): an overwrite releases its hold before it ends its note.

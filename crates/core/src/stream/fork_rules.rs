@@ -19,6 +19,7 @@ use crate::{LogPosition, LogicalTime, Offset, Seq, Span, StreamId, StreamName, T
 pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) -> Decision {
     match step {
         ForkStep::Probe => probe(head, context),
+        ForkStep::FenceName => fence_name(head, context),
         ForkStep::AddRef { source, .. }
         | ForkStep::Erase { id: source, .. }
         | ForkStep::RestoreRef { source, .. }
@@ -181,6 +182,15 @@ fn resolve(head: &StreamHead, id: StreamId, since: LogicalTime, context: &Contex
         let tombstone = Change::Delete { cleared: context.after, at: context.timestamp(head) };
         Decision::Log(id, tombstone, ForkReply::Aborted.into())
     }
+}
+
+fn fence_name(head: &StreamHead, context: &Context) -> Decision {
+    if head.stored_settings().is_some() {
+        return answer_with(ForkReply::NameFenced);
+    }
+    // A feed may only see the last tombstone, so that must still name the stream which an earlier one has deleted.
+    let id = if head.is_deleted() { head.id } else { context.call };
+    Decision::Log(id, deletion(head, context), ForkReply::NameFenced.into())
 }
 
 /// All that the forks of a soft-deleted fork inherit from its source, if that is less than the fork

@@ -114,6 +114,7 @@ fn fork_reply_bytes(reply: &ForkReply) -> usize {
         | ForkReply::RefNarrowed
         | ForkReply::RefRestored
         | ForkReply::RefIntact
+        | ForkReply::NameFenced
         | ForkReply::LineageExtended => 0,
     }
 }

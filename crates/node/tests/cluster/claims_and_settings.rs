@@ -285,3 +285,29 @@ async fn a_request_for_something_that_would_not_be_done_is_refused_and_changes_n
     }
     assert_eq!(json_of(get(node, "/v1/stream/s").await).await, json!([0]));
 }
+
+/// The answer to a first record that was sent before this erasure, and arrives after it.
+async fn first_record_after(erasure: &str) -> serde_json::Value {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let opened = batch(node, json!([{"look_up": {"stream": "users/1/a", "create": true}}])).await;
+    let erase = Request::post(format!("/v1/erase?{erasure}")).body(String::new()).unwrap();
+    assert_eq!(json_of(send(node, erase).await).await["deleted"], 0);
+    let first = json!([{"append": {
+        "stream": "users/1/a", "create": true, "records": [1],
+        "last_deletion": opened[0]["looked_up"]["last_deletion"],
+    }}]);
+    batch(node, first).await[0].take()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_of_a_free_name_refuses_a_first_record_that_is_on_its_way() {
+    assert_eq!(first_record_after("stream=users/1/a").await["error"]["code"], "deleted_since");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 290")]
+async fn an_erasure_of_a_prefix_refuses_a_first_record_that_is_on_its_way() {
+    let answer = first_record_after("prefix=users/1/").await;
+    assert_eq!(answer["error"]["code"], "deleted_since", "bug 290");
+}

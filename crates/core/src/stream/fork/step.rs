@@ -66,6 +66,9 @@ pub enum ForkStep {
     FindRoot,
     /// Asks the fork with this `id` to log its lineage again, with these `distant` ancestors if they are more.
     ExtendLineage { id: StreamId, distant: Vec<Ancestor> },
+    /// Asks for a new tombstone if the name is free. That refuses the first appends which are on their way,
+    /// since they are conditional on an earlier [look-up](crate::stream::Op::LookUpName).
+    FenceName,
 }
 
 /// The reply to a [`ForkStep`], or to a read of a fork's inherited records.
@@ -105,6 +108,7 @@ pub enum ForkReply {
     /// The reference that was to be restored is there.
     RefIntact,
     LineageExtended,
+    NameFenced,
 }
 
 impl ForkStep {

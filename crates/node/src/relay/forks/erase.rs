@@ -18,7 +18,7 @@ use freshet_core::{Bodies, Seq, StreamId, StreamName, stand_in};
 use futures::future::{join_all, try_join_all};
 
 use super::ref_checks::drop_ref_unless_alive;
-use super::requests::{find_orphans, relatives};
+use super::requests::{find_orphans, fork_step, relatives};
 use crate::admission::Requester;
 use crate::peer::wire::CallKind;
 use crate::relay::calls::CallTable;
@@ -217,10 +217,18 @@ impl Erasure<'_> {
         })
     }
 
-    /// Erases the stream that has this name now. The name is logged first, even if there is none.
+    /// Erases the stream that has this name now. The name is logged and fenced first, even if there is none.
     pub async fn erase_name(&self, name: &StreamName) -> Result<ErasedPage, Refusal> {
         let mark = ErasureMark::of_name(self.calls.context.identity.seed, name);
         self.log(&[mark]).await?;
+        while let Err(refusal) =
+            fork_step(self.calls, self.requester, name, ForkStep::FenceName).await
+        {
+            if !matches!(refusal, Refusal::Unknown | Refusal::Unavailable) {
+                return Err(refusal);
+            }
+            self.calls.context.host.sleep(ERASURE_RETRY_PAUSE).await;
+        }
         self.delete_and_log(self.find_roots(name).await?, &[mark]).await
     }
 
