@@ -98,6 +98,8 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Event IDs](event-ids.md): each SSE data event has an ID, so that an `EventSource` resumes by itself.
 - [Stock producers](stock-producers.md): the protocol's own producers get a small `fetch` wrapper that retries.
 - [The Rust client's producer](client-producer.md): each outbox of unacknowledged records takes a new producer epoch.
+- [Cheap clients](cheap-clients.md): producers remember their openings, ration small calls, and go round `fetch` and httpx.
+- [The clients' batches and routes](client-batches-and-routes.md): a stream's items go in rounds, and an owner is tried before it is used.
 - [Clients for TypeScript and Python](other-languages.md): both follow the Rust client over the JSON batch calls, and plain Python runs the asyncio client on a thread.
 - [Chats](chats.md): a chat keeps whole answers and loads backwards, tokens go to a stream for each answer, closing that stops the model, and a page's chats share one tail.
 - [Fitting in](fitting-in.md): HAProxy needs `http-no-delay` and nginx no buffering, streams have a second path, and JSON is the one default type.

@@ -57,3 +57,5 @@ which it then closed. It now looks up once, for one more call, and gives the res
 `an_append_that_waits_for_input_neither_fills_nor_closes_a_later_stream` failed without either half.
 
 **Without the fix,** a reviewer saw `no_append_that_may_be_repeated_puts_a_deleted_record_in_a_later_stream` and `an_append_in_doubt_is_not_retried_on_a_later_stream` fail.
+
+**Since then** the bare create has become a look-up of the name, and producers [remember their openings](cheap-clients.md#remembered-openings). An append may create again, but only under the condition that was looked up.

@@ -1,16 +1,25 @@
 // Runs the Python client's tests, each file with a cluster of its own behind HAProxy.
 
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { resolve } from "node:path";
 import { text } from "node:stream/consumers";
 import { describe, test } from "node:test";
+import { promisify } from "node:util";
 
 import { ROOT, pythonEnvironment, start, startCluster, startHaproxy } from "./rig.js";
 
+const cwd = resolve(ROOT, "clients/python/tests");
+
 describe("Python", { concurrency: true }, () => {
-  for (const file of ["test_client.py", "test_failover.py", "test_feed.py", "test_outcomes.py", "test_routing.py"]) {
+  test("what needs no cluster", async () => {
+    const args = ["-m", "unittest", "test_connections.py", "test_routing.py"];
+    await promisify(execFile)("python3", args, { cwd, env: pythonEnvironment() });
+  });
+
+  for (const file of ["test_client.py", "test_failover.py", "test_feed.py", "test_outcomes.py"]) {
     test(file, { timeout: 180_000 }, async (t) => {
       const cluster = await startCluster(t);
       // Stands in for the application's own server, which hands out tokens.
@@ -26,7 +35,6 @@ describe("Python", { concurrency: true }, () => {
         FRESHET_NODES: JSON.stringify(cluster.nodes),
         ISSUER_URL: `http://127.0.0.1:${issuer.address().port}`,
       };
-      const cwd = resolve(ROOT, "clients/python/tests");
       const python = start(t, "python3", ["-m", "unittest", "-v", file], { cwd, env, stdio: "pipe" });
       const [output, [code]] = await Promise.all([text(python.stderr), once(python, "exit")]);
       assert.equal(code, 0, output);

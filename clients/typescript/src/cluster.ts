@@ -20,6 +20,7 @@ import {
   startTimer,
 } from "./timing.js";
 import {
+  acceptsConnections,
   type Exchange,
   type HttpRequest,
   type HttpResponse,
@@ -234,6 +235,8 @@ export class Cluster {
 
   /** The status with which an address answers a request for a cluster. It is not given the token. */
   async #askForCluster(url: string, id: string): Promise<number> {
+    if (!this.#options.fetch && !(await acceptsConnections(url, MAP_TIMEOUT_MS)))
+      throw noAnswer(url, "no connection");
     const headers = { "freshet-cluster": id };
     const { response, cancel } = this.#send({ url: `${url}/v1/map`, method: "OPTIONS", headers });
     const stopTimer = startTimer(cancel, MAP_TIMEOUT_MS);

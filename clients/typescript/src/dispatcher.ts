@@ -41,7 +41,7 @@ export interface ProducerOptions extends StreamSettings {
   // Saves the caller from creating each stream first; that was not measured. Off because a wrong
   // name would make a stream. Turn it on if the writer is the first to know of a stream. See
   // `journal/bug-46-retry-undid-an-erasure.md`.
-  /** Create a stream before its first record, if it does not exist. */
+  /** Create a stream with its first record, if it does not exist. */
   create?: boolean;
   /** How long a record waits for others to share its call: 5 ms by default. */
   lingerMs?: number;

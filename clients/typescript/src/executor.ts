@@ -15,7 +15,7 @@ import {
 import { type Cluster, NO_DELETION } from "./cluster.js";
 import { afterDoubt, FreshetError, hasCode, streamDeleted } from "./error.js";
 import { type AppendResult, AtomicAppend, type Operation } from "./operations.js";
-import { checkName, randomId } from "./records.js";
+import { checkName, offsetAt, randomId } from "./records.js";
 
 /** The most reads that a node takes in one call. */
 const CALL_READS = 64;
@@ -182,8 +182,9 @@ function distribute({ operation, parts, outcome }: Step, results: unknown[]): vo
     results[parts[0]!.place] = outcome!.result;
   } else {
     let next = (outcome!.result as AppendResult).first;
-    for (const { place, records } of parts)
-      results[place] = { first: next, next: (next += records) };
+    for (const { place, records } of parts) {
+      results[place] = { first: next, next: (next += records), nextOffset: offsetAt(next) };
+    }
   }
 }
 

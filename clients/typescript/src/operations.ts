@@ -14,6 +14,7 @@ import {
   encodeSettings,
   isJsonType,
   joinRecords,
+  offsetAt,
   type Position,
   type RecordHeaders,
   seqAt,
@@ -67,8 +68,8 @@ export interface AppendResult {
   /** The number of the first record, and the number after the last. */
   first: number;
   next: number;
-  /** With `ifNext`: the position after the last record, for the next `ifNext`. */
-  nextOffset?: string;
+  /** The position after them, for the next `ifNext`. It names its stream only if `ifNext` was given. */
+  nextOffset: string;
 }
 
 interface AppendReply {
@@ -167,6 +168,9 @@ export class AtomicAppend implements Operation<AppendResult, AppendReply> {
     if (hasOwnHeaders && headers.length !== values.length) {
       throw invalid("give one object of headers for all records, or an entry for each");
     }
+    // JSON has `null` for all of these, which would mean no condition.
+    if (ifNext === null || ifNext === Infinity || ifNext === -Infinity)
+      throw invalid(`ifNext is ${ifNext}`);
     this.stream = stream;
     this.looksUp = create ? "name" : "stream";
     this.#isJson = isJsonType(options.contentType);
@@ -210,8 +214,8 @@ export class AtomicAppend implements Operation<AppendResult, AppendReply> {
     return { stream, effect: "idempotent", json: encode(lastDeletion), correct };
   }
 
-  decode({ first, next, next_offset: nextOffset }: AppendReply): AppendResult {
-    return nextOffset === undefined ? { first, next } : { first, next, nextOffset };
+  decode({ first, next, next_offset: nextOffset = offsetAt(next) }: AppendReply): AppendResult {
+    return { first, next, nextOffset };
   }
 
   /** A stream that had the append would have called it a duplicate. It cannot take it later either. */

@@ -18,6 +18,8 @@ const CALLS_BEFORE_THE_MAP = 16;
 const NODE_URL = /^https?:\/\/[\w.:[\]-]+$/;
 /** A host, as `URL` writes it, that means the machine which uses it. */
 const LOOPBACK = /^(127\.[\d.]+|0\.0\.0\.0|\[::1?\]|\[::ffff:(7f..:.+|0:0)\]|(.+\.)?localhost\.?)$/;
+/** The `turn` of a request for the map. */
+const FOR_THE_MAP = -1;
 /** The status of a node that is asked for another cluster than its own. */
 const MISDIRECTED = 421;
 
@@ -33,7 +35,7 @@ export interface Route {
   readonly url: string;
   /** For a node that only the map has named: the cluster that it must be of. */
   readonly cluster: string | undefined;
-  /** How often the client had moved on to its next node. A request to an owner has none, and one for the map -1. */
+  /** How often the client had moved on to its next node. A request to an owner has none. */
   readonly turn: number | undefined;
 }
 
@@ -48,7 +50,7 @@ interface ClusterMap {
 /** The map, ready for use. */
 interface Table {
   readonly map: ClusterMap;
-  /** The owners that may be used, by the URLs that the map has for them. */
+  /** The owners whose URLs are safe to try. */
   readonly trusted: Set<string>;
   /** A name's hash, in 16 hexadecimal digits like the shards' starts. */
   readonly hash: (name: string) => string;
@@ -107,7 +109,8 @@ export class Router {
    * since any other node would only relay to this one.
    */
   moveOnAfter(outcome: unknown, { url, turn }: Route): void {
-    if (!hasCode(outcome, "unavailable", "unknown")) return;
+    // A node that is slow to give the map may only be busy, and to relay to it would add to its work.
+    if (turn === FOR_THE_MAP || !hasCode(outcome, "unavailable", "unknown")) return;
     if ((turn ?? this.#turn) === this.#turn && this.route().url === url) this.#turn++;
     this.#reached.delete(url);
   }
@@ -150,19 +153,17 @@ export class Router {
   }
 
   async #refresh(suspect: string | undefined): Promise<void> {
-    // The nodes that were given take turns. The others are asked only while those do not answer.
-    const given = this.#given.filter((url) => url !== suspect);
-    const home = given[this.#refreshes++ % given.length];
-    const others = this.#nodes().filter((url) => url !== suspect && url !== home);
-    try {
-      await this.#fetchMap(home ?? others[0]!);
-      const nodes = this.#nodes();
-      const isAway = this.#turn % nodes.length >= this.#given.length;
-      while (home && isAway && this.route().url !== home) this.#turn++;
-    } catch (error) {
-      if (!this.#table || others.length === 0) throw error;
-      await this.#fetchMap(others[this.#refreshes % others.length]!);
-    }
+    // All nodes take turns, since one that is cut off from the others answers with an old map.
+    const turn = this.#refreshes++;
+    const nodes = this.#nodes().filter((url) => url !== suspect);
+    await this.#fetchMap(nodes[turn % nodes.length] ?? suspect!).catch((error) => {
+      if (!this.#table) throw error;
+    });
+    const goHome = async (home: string) => {
+      if (home === suspect || !(await this.#fetchMap(home))) return;
+      while (!this.#given.includes(this.route().url)) this.#turn++;
+    };
+    const isAway = !this.#given.includes(this.route().url);
     const probe = async (owner: string) => {
       if (!this.#given.includes(owner) && !(await this.#isOfThisCluster(owner))) return;
       await this.#fetchMap(owner);
@@ -171,7 +172,7 @@ export class Router {
     const untried = [...this.#table!.trusted].filter(
       (it) => !this.#reached.has(it) && it !== suspect,
     );
-    await Promise.allSettled(untried.map(probe));
+    await Promise.allSettled([...untried.map(probe), isAway && goHome(this.#given[0]!)]);
   }
 
   /**
@@ -183,19 +184,22 @@ export class Router {
     return (await this.#requests.askForCluster(url, this.#table!.map.cluster)) < 300;
   }
 
-  /** Takes a node's map if it is the newest. It throws unless the node has answered with one. */
-  async #fetchMap(url: string): Promise<void> {
-    const map = (await this.#requests.getMap(this.#routeTo(url, -1))) as ClusterMap;
+  /** Takes a node's map unless that is out of date, which it returns false for. It throws if there is none. */
+  async #fetchMap(url: string): Promise<boolean> {
+    const map = (await this.#requests.getMap(this.#routeTo(url, FOR_THE_MAP))) as ClusterMap;
     if (!map.cluster || !map.shards.length) throw new TypeError("this is no map");
     const hash =
       map.seed === this.#table?.map.seed ? this.#table.hash : await this.#hasher(map.seed);
     const known = this.#table?.map;
     // Only a node that the client was given answers for another cluster, as it does after a restore.
-    if (map.cluster === known?.cluster && map.position <= known.position) return;
+    if (map.cluster === known?.cluster && map.position <= known.position) {
+      return map.position === known.position;
+    }
     const owners = new Set(map.shards.flatMap(({ url }) => url ?? []));
     const trusted = new Set([...owners].filter((owner) => this.#trusts(owner)));
     this.#table = { map, trusted, hash };
     for (const owner of this.#reached) if (!trusted.has(owner)) this.#reached.delete(owner);
+    return true;
   }
 
   #trusts(url: string): boolean {

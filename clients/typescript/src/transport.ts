@@ -94,3 +94,34 @@ export function sendByUndici({ url, ...request }: HttpRequest): Exchange | undef
   });
   return { response, cancel };
 }
+
+/** As much of Node.js as `acceptsConnections` needs. */
+interface NodeProcess {
+  getBuiltinModule?(name: "node:net"): { connect(port: number, host: string): NodeSocket };
+}
+
+interface NodeSocket {
+  unref(): NodeSocket;
+  on(event: string, listener: () => void): NodeSocket;
+  setTimeout(ms: number): NodeSocket;
+  destroy(): void;
+}
+
+/**
+ * Whether an address that may be out of reach is worth a request. Node.js's `fetch` goes on connecting for
+ * 10 s after it has been aborted, and keeps the program from ending meanwhile. This socket does not.
+ */
+export function acceptsConnections(url: string, timeoutMs: number): Promise<boolean> {
+  const net = (globalThis as { process?: NodeProcess }).process?.getBuiltinModule?.("node:net");
+  if (!net) return Promise.resolve(true);
+  const { protocol, hostname, port } = new URL(url);
+  const socket = net.connect(
+    Number(port) || (protocol === "https:" ? 443 : 80),
+    hostname.replace(/[[\]]/g, ""),
+  );
+  return new Promise<boolean>((resolve) => {
+    socket.unref().setTimeout(timeoutMs);
+    for (const event of ["connect", "error", "timeout"])
+      socket.on(event, () => resolve(event === "connect"));
+  }).finally(() => socket.destroy());
+}

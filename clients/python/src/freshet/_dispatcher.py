@@ -39,7 +39,7 @@ class ProducerOptions(StreamSettings, total=False):
     # name would make a stream. Turn it on if the writer is the first to know of a stream. See
     # `journal/bug-46-retry-undid-an-erasure.md`.
     create: bool
-    """Create a stream before its first record, if it does not exist."""
+    """Create a stream with its first record, if it does not exist."""
     linger: float
     """How many seconds a record waits for others to share its call: 0.005 by default."""
     max_in_flight: int

@@ -16,6 +16,7 @@ from ._batch import CALL_BYTES, CALL_ITEMS, Item, look_up, send_batch
 from ._cluster import NO_DELETION, Cluster
 from ._error import DeletedSince, FreshetError, after_doubt, stream_deleted
 from ._operations import Appended, AtomicAppend, Operation
+from ._records import offset_at
 
 R = TypeVar("R")
 
@@ -165,5 +166,5 @@ def _distribute(step: _Step, results: list[Any]) -> None:
     else:
         first = step.result.first
         for place, records in step.parts:
-            results[place] = Appended(first, first + records)
+            results[place] = Appended(first, first + records, offset_at(first + records))
             first += records

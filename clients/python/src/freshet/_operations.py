@@ -22,6 +22,7 @@ from ._records import (
     check_name,
     check_options,
     decode_info,
+    decode_next_offset,
     encode_change,
     encode_record,
     encode_settings,
@@ -64,8 +65,8 @@ class Appended:
     """The number of the first record."""
     next: int
     """The number after the last record."""
-    next_offset: str | None = None
-    """With `if_next`: the position after the last record, for the next `if_next`."""
+    next_offset: str
+    """The position after them, for the next `if_next`. It names its stream only if that was given."""
 
 
 class Operation(Generic[R]):
@@ -232,7 +233,7 @@ class AtomicAppend(Operation[Appended]):
         return Item(self.stream, "idempotent", encode(last_deletion), correct=correct)
 
     def decode(self, reply: dict[str, Any], last_deletion: str) -> Appended:
-        return Appended(reply["first"], reply["next"], reply.get("next_offset"))
+        return Appended(reply["first"], reply["next"], decode_next_offset(reply))
 
     def ends_doubt(self, refusal: FreshetError) -> bool:
         # A stream that had the append would have called it a duplicate. It cannot take it later.

@@ -193,7 +193,7 @@ def seq_at(position: int | str) -> int:
 
 
 def decode_next_offset(fields: dict[str, Any]) -> str:
-    """A node of 0.1.0 gives only a number."""
+    """A node of 0.1.0 gives only a number, as any does for an append without a condition."""
     return str(fields.get("next_offset") or offset_at(fields["next"]))
 
 

@@ -25,6 +25,8 @@ from ._error import FreshetError
 _CALLS_BEFORE_THE_MAP = 16
 # A scheme, a host and perhaps a port.
 _NODE_URL = re.compile(r"https?://[\w.:\[\]-]+", re.ASCII)
+# The `turn` of a request for the map.
+_FOR_THE_MAP = -1
 # The status of a node that is asked for another cluster than its own.
 _MISDIRECTED = 421
 # What a request for the map raises if it fails, or if its answer is something else.
@@ -39,7 +41,7 @@ class Route:
     cluster: str | None
     """For a node that only the map has named: the cluster that it must be of."""
     turn: int | None
-    """How often the client had moved on. A request to an owner has none, and one for the map -1."""
+    """How often the client had moved on. A request to an owner has none."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -119,7 +121,8 @@ class Router:
 
         After `overloaded` the client stays, since any other node would only relay to this one.
         """
-        if error.code not in ("unavailable", "unknown"):
+        # A node that is slow to give the map may only be busy, and relaying would add to its work.
+        if route.turn == _FOR_THE_MAP or error.code not in ("unavailable", "unknown"):
             return
         if route.turn in (None, self._turn) and self.route().url == route.url:
             self._turn += 1
@@ -152,6 +155,9 @@ class Router:
         """The nodes that the client was given, and then the others that it has reached."""
         return [*self._given, *sorted(self._reached.difference(self._given))]
 
+    def _is_away(self) -> bool:
+        return self.route().url not in self._given
+
     def _route_to(self, url: str, turn: int | None) -> Route:
         return Route(url, None if url in self._given else self._table.cluster, turn)
 
@@ -161,15 +167,13 @@ class Router:
             self._refreshing = asyncio.create_task(self._refresh(suspect))
 
     async def _refresh(self, suspect: str | None) -> None:
-        # The nodes that were given take turns. The others are asked only while those do not answer.
-        given = [url for url in self._given if url != suspect]
-        home = given[self._refreshes % len(given)] if given else None
-        if home and await self._try_fetch_map(home):
-            is_away = self.route().url not in self._given
-            while is_away and self.route().url != home:
+        # All nodes take turns, since one that is cut off from the others answers with an old map.
+        nodes = [url for url in self._nodes() if url != suspect] or self._nodes()
+        await self._try_fetch_map(nodes[self._refreshes % len(nodes)])
+        home = self._given[0]
+        if self._is_away() and home != suspect and await self._try_fetch_map(home):
+            while self._is_away():
                 self._turn += 1
-        elif self._reached and (others := sorted(set(self._nodes()) - {home or "", suspect or ""})):
-            await self._try_fetch_map(others[self._refreshes % len(others)])
         await asyncio.gather(
             *map(self._probe, self._table.trusted - self._reached - {suspect or ""})
         )
@@ -192,29 +196,28 @@ class Router:
         return False
 
     async def _try_fetch_map(self, url: str) -> bool:
-        # Without a map, as for a token that may not see it, the nodes relay.
+        """Whether the node has given a map that is up to date. Without any, the nodes relay."""
         try:
-            await self._fetch_map(url)
+            return await self._fetch_map(url)
         except _NO_MAP as error:
             if isinstance(error, FreshetError) and error.code == "forbidden" and not self._reached:
                 self._refreshed_at = monotonic() + _timing.FORBIDDEN_MAP_PAUSE
             return False
-        return True
 
-    async def _fetch_map(self, url: str) -> None:
-        """Takes a node's map if it is the newest. It raises unless the node has answered with one."""
-        fields = await self._get_map(self._route_to(url, -1))
+    async def _fetch_map(self, url: str) -> bool:
+        fields = await self._get_map(self._route_to(url, _FOR_THE_MAP))
         cluster, position, shards = fields["cluster"], int(fields["position"]), fields["shards"]
         if not cluster or not shards:
             raise ValueError("this is no map")
         # Only a node that the client was given answers for another cluster, as after a restore.
         if cluster == self._table.cluster and position <= self._table.position:
-            return
+            return position == self._table.position
         starts = [int(shard["start"], 16) for shard in shards]
         owners = [shard["url"] for shard in shards]
         trusted = {owner for owner in set(owners) if owner and self._trusts(owner)}
         self._table = _Table(cluster, position, int(fields["seed"], 16), starts, owners, trusted)
         self._reached &= trusted
+        return True
 
     def _trusts(self, url: str) -> bool:
         if url in self._given or not _NODE_URL.fullmatch(url):

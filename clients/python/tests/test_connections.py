@@ -1,0 +1,62 @@
+"""The answers that a producer's own connections may get from a proxy."""
+
+import asyncio
+import re
+import unittest
+
+from freshet import AsyncFreshet, FreshetError
+
+BODY = b'[{"deleted":{}}]'
+FOUND = b'[{"looked_up":{"last_deletion":"0.0"}}]'
+
+
+def whole(body):
+    return b"HTTP/1.1 200 OK\r\ncontent-length: %d\r\n\r\n%b" % (len(body), body)
+
+
+async def outcome(to_look_up, to_deletion, hangs_up):
+    """What comes of a deletion, whose two requests get these bytes."""
+
+    async def serve(reader, writer):
+        try:
+            while True:
+                head = await reader.readuntil(b"\r\n\r\n")
+                body = await reader.readexactly(int(re.search(rb"length: (\d+)", head)[1]))
+                writer.write(to_look_up if b"look_up" in body else to_deletion)
+                if hangs_up and b"look_up" not in body:
+                    return
+        except (asyncio.IncompleteReadError, ConnectionError):
+            pass
+        finally:
+            writer.close()
+
+    async with await asyncio.start_server(serve, "127.0.0.1", 0) as server:
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        async with AsyncFreshet(url, patience=0) as client:
+            try:
+                return await client.delete("a")
+            except FreshetError as error:
+                return error.code
+
+
+class Connections(unittest.IsolatedAsyncioTestCase):
+    async def test_only_a_whole_answer_counts_however_it_is_framed(self):
+        chunked = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%b\r\n" % (
+            len(BODY),
+            BODY,
+        )
+        for answer, hangs_up, expected in [
+            (chunked + b"0\r\n\r\n", False, None),
+            (b"HTTP/1.0 200 OK\r\n\r\n" + BODY, True, None),
+            (b"HTTP/1.1 100 Continue\r\n\r\n" + whole(BODY), False, None),
+            (chunked, True, "unknown"),
+            (whole(BODY)[:-1], True, "unknown"),
+            (b"HTTP/1.0 200 OK\r\n\r\n" + BODY[:-1], True, "unknown"),
+            (b"SSH-2.0\r\n", False, "unknown"),
+            (b"", True, "unknown"),
+        ]:
+            self.assertEqual(await outcome(whole(FOUND), answer, hangs_up), expected, answer)
+
+    async def test_an_answer_that_nobody_asked_for_is_not_taken_for_the_next(self):
+        refusal = b"HTTP/1.1 403 Forbidden\r\ncontent-length: 0\r\n\r\n"
+        self.assertEqual(await outcome(whole(FOUND) + whole(BODY), refusal, False), "forbidden")

@@ -1,0 +1,3 @@
+# Cheap clients
+
+## Remembered openings
