@@ -15,7 +15,7 @@ import {
 } from "./batch.js";
 import type { Cluster } from "./cluster.js";
 import { FreshetError } from "./error.js";
-import { isOverdue, type Lane, Lanes } from "./lanes.js";
+import { type Lane, Lanes } from "./lanes.js";
 import { Openings } from "./openings.js";
 import {
   appendFields,
@@ -59,6 +59,8 @@ export interface ProducerOptions extends StreamSettings {
 /** The items or the bytes from which a call is worth its cost, and so is not rationed. */
 const LARGE_CALL_ITEMS = 256;
 const LARGE_CALL_BYTES = 128 << 10;
+/** Nor are the first calls in flight. With so few, answers come quickly, and any wait would show. */
+const FREE_CALLS = 3;
 /** The narrowest window. With a second call in flight, a node has work while one awaits the store. */
 const MIN_WINDOW = 2;
 /** The memory charged for a queued record besides its body. */
@@ -196,14 +198,24 @@ export class Dispatcher {
       const call: Call = { items: [], bytes: 0 };
       this.#fillCall(call, lane, now);
       if (call.items.length === 0) continue;
-      if (call.items.length < LARGE_CALL_ITEMS && call.bytes < LARGE_CALL_BYTES) {
-        this.#lanes.chargeSmallCall();
-        for (const other of callsLeft === 1 ? others : []) {
-          if (isOverdue(other, now)) this.#fillCall(call, other, now);
-        }
+      const isSmall = call.items.length < LARGE_CALL_ITEMS && call.bytes < LARGE_CALL_BYTES;
+      for (const other of isSmall && callsLeft === 1 ? others : []) {
+        if (this.#lanes.isOverdue(other, now)) this.#fillCall(call, other, now);
       }
-      void this.#send(lane, call.items);
+      for (const items of this.#withLookUpsApart(call.items)) {
+        if (isSmall && this.#callsInFlight >= FREE_CALLS)
+          this.#lanes.chargeSmallCall(call.items.length);
+        void this.#send(lane, items);
+      }
     }
+  }
+
+  /** A call is answered when all of its items are, so beside an append a look-up would wait for a commit. */
+  #withLookUpsApart(items: CallItem[]): CallItem[][] {
+    const lookUps = items.filter(({ append }) => !append);
+    const isMixed = lookUps.length > 0 && lookUps.length < items.length;
+    const hasRoom = this.#callsInFlight + 2 <= this.#window;
+    return isMixed && hasRoom ? [lookUps, items.filter(({ append }) => append)] : [items];
   }
 
   /** Takes an item from each of the lane's streams in turn, until the call is full. */

@@ -10,6 +10,8 @@ import { LONGEST_TURN_MS, SMALL_CALL_EVERY_MS } from "./timing.js";
 
 /** The most small calls that can be saved up. */
 const MAX_SPARE_CALLS = 32;
+/** A call of so many items shows a producer for which CPU matters more than 5 ms. Its ration is half. */
+const HEAVY_CALL_ITEMS = 16;
 
 export interface Lane {
   /** `undefined` for the streams whose owner is unknown, or out of reach. */
@@ -25,6 +27,7 @@ export class Lanes {
   readonly #smallCallEveryMs: number;
   #spareCalls = MAX_SPARE_CALLS;
   #refilledAt = 0;
+  #latestCharge = 1;
 
   constructor(lingerMs: number) {
     this.#smallCallEveryMs = Math.min(Math.max(lingerMs, Number.EPSILON), SMALL_CALL_EVERY_MS);
@@ -61,10 +64,12 @@ export class Lanes {
     return Math.floor(this.#spareCalls);
   }
 
-  chargeSmallCall(): void {
-    this.#spareCalls--;
+  chargeSmallCall(items: number): void {
+    this.#latestCharge = items < HEAVY_CALL_ITEMS ? 1 : 2;
+    this.#spareCalls -= this.#latestCharge;
+  }
+
+  isOverdue(lane: Lane, now: number): boolean {
+    return now - lane.waitsSince >= LONGEST_TURN_MS * this.#latestCharge;
   }
 }
-
-export const isOverdue = (lane: Lane, now: number): boolean =>
-  now - lane.waitsSince >= LONGEST_TURN_MS;

@@ -70,7 +70,7 @@ export interface EncodedRecord {
   bytes: number;
 }
 
-const MAX_NAME_BYTES = 512;
+export const MAX_NAME_BYTES = 512;
 const MAX_RECORD_BYTES = 8 << 20;
 const MAX_HEADERS_BYTES = 16 << 10;
 /** An offset is a number of so many digits, and then a part that names its stream. */

@@ -4,6 +4,7 @@
 // and an owner gets calls only once it has answered a request for the map itself.
 
 import { hasCode } from "./error.js";
+import { MAX_NAME_BYTES } from "./records.js";
 import { endsWorkWithItsRequest, isBrowser } from "./runtime.js";
 import {
   FORBIDDEN_MAP_PAUSE_MS,
@@ -52,8 +53,11 @@ interface Table {
   readonly map: ClusterMap;
   /** The owners whose URLs are safe to try. */
   readonly trusted: Set<string>;
-  /** A name's hash, in 16 hexadecimal digits like the shards' starts. */
-  readonly hash: (name: string) => string;
+  /** The upper half of a name's hash, which is as good as all of it for a hint. */
+  readonly hash: (name: string) => number;
+  /** For each shard, the upper half of its first hash, and its owner if that is safe to try. */
+  readonly starts: Uint32Array;
+  readonly owners: (string | undefined)[];
 }
 
 export class Router {
@@ -80,16 +84,17 @@ export class Router {
   /** The URL of the stream's owner, unless the client does not know it, or cannot use it. */
   ownerOf(stream: string): string | undefined {
     if (this.#reached.size === 0) return;
-    const { shards } = this.#table!.map;
+    const { starts, owners } = this.#table!;
     const hash = this.#table!.hash(stream);
-    let [low, high] = [0, shards.length];
+    let low = 0;
+    let high = starts.length;
     while (high - low > 1) {
       const middle = (low + high) >> 1;
-      if (shards[middle]!.start <= hash) low = middle;
+      if (starts[middle]! <= hash) low = middle;
       else high = middle;
     }
-    const { url } = shards[low]!;
-    return url !== null && this.#reached.has(url) ? url : undefined;
+    const owner = owners[low];
+    return owner !== undefined && this.#reached.has(owner) ? owner : undefined;
   }
 
   /** The route to `owner` if that is within reach, and otherwise to the node that the client stays with. */
@@ -195,9 +200,13 @@ export class Router {
     if (map.cluster === known?.cluster && map.position <= known.position) {
       return map.position === known.position;
     }
-    const owners = new Set(map.shards.flatMap(({ url }) => url ?? []));
-    const trusted = new Set([...owners].filter((owner) => this.#trusts(owner)));
-    this.#table = { map, trusted, hash };
+    const urls = [...new Set(map.shards.flatMap(({ url }) => url ?? []))].filter((it) =>
+      this.#trusts(it),
+    );
+    const trusted = new Set(urls);
+    const starts = Uint32Array.from(map.shards, ({ start }) => parseInt(start.slice(0, 8), 16));
+    const owners = map.shards.map(({ url }) => urls[urls.indexOf(url!)]);
+    this.#table = { map, trusted, hash, starts, owners };
     for (const owner of this.#reached) if (!trusted.has(owner)) this.#reached.delete(owner);
     return true;
   }
@@ -215,12 +224,17 @@ export class Router {
   }
 
   /** XXH3 is in WebAssembly, which a page's policy or a serverless runtime may forbid. */
-  async #hasher(seed: string): Promise<(name: string) => string> {
+  async #hasher(seed: string): Promise<(name: string) => number> {
     try {
       const { createXXHash3 } = await import("hash-wasm");
       const [high, low] = [seed.slice(0, 8), seed.slice(8)].map((half) => parseInt(half, 16));
       const hasher = await createXXHash3(low, high);
-      return (name) => hasher.init().update(name).digest("hex");
+      const [utf8, bytes] = [new TextEncoder(), new Uint8Array(MAX_NAME_BYTES)];
+      return (name) => {
+        const encoded = bytes.subarray(0, utf8.encodeInto(name, bytes).written);
+        const hash = hasher.init().update(encoded).digest("binary");
+        return ((hash[0]! << 24) | (hash[1]! << 16) | (hash[2]! << 8) | hash[3]!) >>> 0;
+      };
     } catch (error) {
       this.#wantsMap = false;
       throw error;

@@ -21,6 +21,14 @@ export const cases = {
     assert.equal((await direct.info(stream)).ttlSeconds, 3600);
   },
 
+  async "a look-up does not wait for the commit of another stream's append"({ connect, network, prefix }) {
+    const call = await connect();
+    const produce = (name, value) => call("produce", { stream: prefix + name, value, create: true });
+    await produce("known", 0);
+    for (const round of range(5)) await Promise.all([produce("known", `record ${round}`), produce(`new-${round}`, 1)]);
+    for (const round of range(5)) assert.ok(!network.calls(`new-${round}`)[0].text.includes("record"));
+  },
+
   async "a producer remembers only as many streams as its memory holds"({ connect, network, prefix }) {
     const call = await connect();
     const streams = range(12).map((number) => `${prefix}${"x".repeat(400)}${number}`);
@@ -276,7 +284,7 @@ export const cases = {
     const { network, direct } = rig;
     const call = await rig.connect({ direct: true });
     await untilCallsGoToOwners(call, rig);
-    const streams = range(12).map((number) => `${rig.prefix}ordered/${number}`);
+    const streams = await Promise.all(range(12).map((nth) => nameAt(rig.cluster, nth % 3, `${rig.prefix}ordered/`)));
     const receipts = [];
     let count = 0;
     const produceUntil = (condition) =>
@@ -315,9 +323,7 @@ export const probingCases = {
     const { network, cluster, prefix } = rig;
     const call = await rig.connect({ direct: true });
     await untilCallsGoToOwners(call, rig);
-    let stream;
-    do stream = prefix + crypto.randomUUID();
-    while ((await ownerOf(cluster, stream)) !== 2);
+    const stream = await nameAt(cluster, 2, prefix);
     network.broken.set(2, () => {
       const withoutIt = (shard) => ({ ...shard, url: shard.url === network.urls[2] ? null : shard.url });
       network.editMap = (map) => ({ ...map, position: map.position + 1, shards: map.shards.map(withoutIt) });
@@ -341,6 +347,12 @@ async function untilCallsGoToOwners(call, { cluster, network, prefix }, nodes = 
     const areRouted = streams.every((stream, nth) => !nodes.includes(owners[nth]) || wentToOwner(stream, nth));
     return areRouted && nodes.every((node) => owners.includes(node));
   });
+}
+
+/** A new name under the prefix, which the node at this place owns. */
+async function nameAt(cluster, node, prefix) {
+  const stream = prefix + crypto.randomUUID();
+  return (await ownerOf(cluster, stream)) === node ? stream : nameAt(cluster, node, prefix);
 }
 
 async function ownerOf(cluster, stream) {

@@ -26,6 +26,8 @@ from ._stream_queue import Append, ClaimedOpening, Outcome, QueueContext, Queued
 # The items or the bytes from which a call is worth its cost, and so is not rationed.
 _LARGE_CALL_ITEMS = 256
 _LARGE_CALL_BYTES = 128 << 10
+# Nor are the first calls in flight. With so few, answers come quickly, and any wait would show.
+_FREE_CALLS = 3
 # The narrowest window. With a second call in flight, a node has work while one awaits the store.
 _MIN_WINDOW = 2
 # The memory charged for a queued record besides its body.
@@ -51,11 +53,13 @@ class ProducerOptions(StreamSettings, total=False):
     the names of the streams that were written lately."""
 
 
+# An item of a call: its stream's queue, its append unless it is a look-up, and what is sent.
+_CallItem = tuple[StreamQueue, Append | None, Item]
+
+
 @dataclass(slots=True)
 class _Call:
-    items: list[Item] = field(default_factory=list)
-    sources: list[tuple[StreamQueue, Append | None]] = field(default_factory=list)
-    """For each item its stream's queue, and its append unless it is a look-up."""
+    items: list[_CallItem] = field(default_factory=list)
     size: int = 0
 
 
@@ -201,14 +205,23 @@ class Dispatcher:
             self._fill_call(call, lanes[0], now)
             if not call.items:
                 continue
-            if len(call.items) < _LARGE_CALL_ITEMS and call.size < _LARGE_CALL_BYTES:
-                self._lanes.charge_small_call()
-                for other in lanes[1:] if calls_left == 1 else []:
-                    if other.is_overdue(now):
-                        self._fill_call(call, other, now)
-            self._calls_in_flight += 1
-            lanes[0].calls_in_flight += 1
-            self._spawn(self._send(lanes[0], call))
+            is_small = len(call.items) < _LARGE_CALL_ITEMS and call.size < _LARGE_CALL_BYTES
+            for other in lanes[1:] if is_small and calls_left == 1 else []:
+                if self._lanes.is_overdue(other, now):
+                    self._fill_call(call, other, now)
+            for items in self._with_look_ups_apart(call.items):
+                if is_small and self._calls_in_flight >= _FREE_CALLS:
+                    self._lanes.charge_small_call(len(call.items))
+                self._calls_in_flight += 1
+                lanes[0].calls_in_flight += 1
+                self._spawn(self._send(lanes[0], items))
+
+    def _with_look_ups_apart(self, items: list[_CallItem]) -> list[list[_CallItem]]:
+        """A call is answered when all its items are, so beside an append a look-up awaits a commit."""
+        look_ups = [it for it in items if it[1] is None]
+        if 0 < len(look_ups) < len(items) and self._calls_in_flight + 2 <= self._window:
+            return [look_ups, [it for it in items if it[1]]]
+        return [items]
 
     def _fill_call(self, call: _Call, lane: Lane, now: float) -> None:
         """Takes an item from each of the lane's streams in turn, until the call is full."""
@@ -220,8 +233,7 @@ class Dispatcher:
                     item = Item(queue.stream, "idempotent", self._encode_append(queue, append))
                 else:
                     item = look_up(queue.stream, self._context.creates)
-                call.items.append(item)
-                call.sources.append((queue, append))
+                call.items.append((queue, append, item))
                 call.size += len(item.json)
             queue.is_in_lane = queue.has_something_to_send()
             if queue.is_in_lane:
@@ -239,14 +251,14 @@ class Dispatcher:
             f"{self._creating_fields if queue.creates() else self._plain_fields}}}}}"
         )
 
-    async def _send(self, lane: Lane, call: _Call) -> None:
+    async def _send(self, lane: Lane, items: list[_CallItem]) -> None:
         sent_at = monotonic()
         try:
-            await send_batch(self._cluster, call.items, lane.owner)
+            await send_batch(self._cluster, [it[2] for it in items], lane.owner)
         finally:
             self._calls_in_flight -= 1
             lane.calls_in_flight -= 1
-        for (queue, append), item in zip(call.sources, call.items):
+        for queue, append, item in items:
             if append:
                 queue.finish(append, item)
             else:

@@ -15,6 +15,8 @@ from ._stream_queue import StreamQueue
 
 # The most small calls that can be saved up.
 _MAX_SPARE_CALLS = 32
+# A call of so many items shows a producer for which CPU matters more than 5 ms. Its ration is half.
+_HEAVY_CALL_ITEMS = 16
 
 
 @dataclass(slots=True, eq=False)
@@ -26,9 +28,6 @@ class Lane:
     """When the lane last became due, or had its turn."""
     calls_in_flight: int = 0
 
-    def is_overdue(self, now: float) -> bool:
-        return now - self.waits_since >= _timing.LONGEST_TURN
-
 
 class Lanes:
     def __init__(self, linger: float) -> None:
@@ -36,6 +35,7 @@ class Lanes:
         self._small_call_every = min(max(linger, 1e-9), _timing.SMALL_CALL_EVERY)
         self._spare_calls = float(_MAX_SPARE_CALLS)
         self._refilled_at = 0.0
+        self._latest_charge = 1
 
     def add(self, queue: StreamQueue, owner: str | None) -> None:
         lane = self._lanes.get(owner)
@@ -63,5 +63,9 @@ class Lanes:
         self._refilled_at = now
         return int(self._spare_calls)
 
-    def charge_small_call(self) -> None:
-        self._spare_calls -= 1
+    def charge_small_call(self, items: int) -> None:
+        self._latest_charge = 1 if items < _HEAVY_CALL_ITEMS else 2
+        self._spare_calls -= self._latest_charge
+
+    def is_overdue(self, lane: Lane, now: float) -> bool:
+        return now - lane.waits_since >= _timing.LONGEST_TURN * self._latest_charge

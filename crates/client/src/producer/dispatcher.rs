@@ -181,22 +181,34 @@ impl Dispatcher {
     /// is still in use.
     fn fill(&mut self, owner: OwnerUrl, mut destination: Destination) {
         while destination.window.has_room() {
-            let items = self.next_call(&mut destination.queue);
+            let mut items = self.next_call(&mut destination.queue);
             if items.is_empty() {
                 break;
             }
             destination.window.start_call();
-            let cluster = self.cluster.clone();
-            let owner = owner.clone();
-            self.calls.spawn(async move {
-                let sent = Instant::now();
-                let results = send_apart_if_rejected(&cluster, &items).await;
-                SettledCall { owner, took: sent.elapsed(), items, results }
-            });
+            // A call is answered when all of its items are, so beside an append a look-up would wait for a commit.
+            let is_look_up = |it: &ConditionalItem| !it.item.op.is_change();
+            if destination.window.has_room()
+                && items.iter().any(is_look_up)
+                && !items.iter().all(is_look_up)
+            {
+                destination.window.start_call();
+                self.start_call(&owner, items.extract_if(.., |it| is_look_up(it)).collect());
+            }
+            self.start_call(&owner, items);
         }
         if !destination.window.is_empty() {
             self.destinations.insert(owner, destination);
         }
+    }
+
+    fn start_call(&mut self, owner: &OwnerUrl, items: Vec<ConditionalItem>) {
+        let (cluster, owner) = (self.cluster.clone(), owner.clone());
+        self.calls.spawn(async move {
+            let sent = Instant::now();
+            let results = send_apart_if_rejected(&cluster, &items).await;
+            SettledCall { owner, took: sent.elapsed(), items, results }
+        });
     }
 
     /// Takes an append from each queued stream in turn, until they make a full call.
