@@ -26,6 +26,9 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 ## Streams and their storage
 
 - [A stream's state is a sum](heads-are-sums.md): a run holds only what its part of the log added, so recovery loads no stream.
+- [Whole heads](whole-heads.md): the owner adds a stream's whole head to its row in each checkpoint, so a lookup or a new owner needs only the newest rows.
+- [Cold appends](cold-appends.md): directory blocks are packed and searched in place, and a batch's cold streams are loaded together.
+- [The cost of checkpoints and merges](cost-of-merges.md): a quarter less, and in parallel. Compression alone is over the aim, and stays.
 - [Producers are rows](producers-are-rows.md): a stream's producers lie in rows of bounded size, which are read on demand.
 - [Stream objects](stream-objects.md): a stream gets an object of its own once one compaction holds 256 KiB of it.
 - [A year of history](a-year-of-history.md): small streams get objects too, once rewriting them has cost as much, and tiers merge 20 runs.

@@ -118,3 +118,27 @@ async fn reads_that_queue_for_memory_for_seconds_are_not_refused() {
     drop(store_down);
     assert!(reads.await.iter().all(Result::is_ok));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_stream_that_is_in_many_runs_is_loaded_with_one_get() {
+    let mut rig = Rig::new();
+    rig.config.idle_after = Duration::from_secs(20);
+    let ((node, faults), device) = (rig.start_faulty().await, name(0));
+    create(&node, &device).await;
+    for counter in 0..10 {
+        // A stream's head is noted once in a few batches.
+        for other in 1..10 {
+            create(&node, &name(10 * counter as usize + other)).await;
+        }
+        append(&node, &device, counter, "reading").await;
+        rig.until_trimmed().await;
+    }
+    rig.until("every stream to be cold", async || node.gauges().warm_streams == 0).await;
+    // By then the idle node has let go of all but its filters.
+    rig.host.sleep(rig.config.idle_after).await;
+
+    let before = faults.calls("get runs/").len();
+    append(&node, &device, 10, "reading").await;
+    assert_eq!(faults.calls("get runs/").len() - before, 1);
+    assert_eq!(read_all(&node, &device).await.unwrap(), ["reading"; 11]);
+}

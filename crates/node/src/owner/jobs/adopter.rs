@@ -323,7 +323,7 @@ impl Adopter {
         // written here. So a progress marker records it first, while filters and heads are loading
         // anyway.
         let filters = context.run_reader.load_recent_filters(&manifests);
-        self.start_loading_older_filters(manifests.clone());
+        self.start_warming(manifests.clone());
         let generation = snapshot.generation();
         server.change_shards(|set| {
             for (&Shard { range, epoch, ref deferred, .. }, manifest) in
@@ -403,10 +403,10 @@ impl Adopter {
         (manifests, first.expect("there is at least one shard"))
     }
 
-    /// Nothing waits for these filters. A call that needs one before it is there fetches it.
-    fn start_loading_older_filters(&self, manifests: Vec<Arc<Manifest>>) {
+    /// Nothing waits for the older filters or the directories. A call that needs one before it is there fetches it.
+    fn start_warming(&self, manifests: Vec<Arc<Manifest>>) {
         let run_reader = self.context.run_reader.clone();
-        self.context.host.detach(async move { run_reader.load_older_filters(&manifests).await });
+        self.context.host.detach(async move { run_reader.warm(&manifests).await });
     }
 }
 

@@ -29,21 +29,23 @@ impl RunReader {
             self.sizes.block_bytes / 100 * CACHE_PERCENT / manifests.len().max(FEWEST_SHARDS);
         let directories = async {
             filters.await;
-            join_all(manifests.iter().map(|it| self.prefetch_within(it, room))).await;
+            join_all(manifests.iter().map(|it| self.prefetch_directories(it, room))).await;
         };
         join(directories, self.load_older_filters(manifests)).await;
     }
 
     /// Brings whole directories into the cache, newest first, as far as they fit in `room`. A run is skipped if
     /// it has more blocks than the active streams would ask for one by one.
-    async fn prefetch_within(&self, manifest: &Manifest, mut room: usize) {
+    async fn prefetch_directories(&self, manifest: &Manifest, mut room: usize) {
         let now = self.bucket.host().wall();
         let Some(newest) = manifest.runs.last().filter(|_| manifest.is_active(now)) else { return };
         let active_streams = newest.rows_in(manifest.range);
         let (mut has_whole_heads, mut fetches) = (false, Vec::new());
         for run in manifest.runs.iter().rev() {
             // Once the newer runs have whole heads, an old one has none that an active stream needs.
-            if has_whole_heads && last_change_in(run) + timing::SHARD_ACTIVE_WITHIN < now {
+            if has_whole_heads
+                && last_change_in(run) + timing::SHARD_ACTIVE_WITHIN < last_change_in(newest)
+            {
                 break;
             }
             let Some(left) = room.checked_sub(run.tables().iter().map(directory_bytes).sum())
