@@ -43,8 +43,9 @@ impl Owner {
         for &is_noted in is_noted {
             for (head, stream) in self.heads.iter_mut().zip(0..) {
                 let mut entry = entry(stream, head.next.0);
-                if let Change::Write(Write { creation: Some(creation), .. }) = &mut entry.change {
-                    creation.settings = ContentType::JSON.into();
+                if let Change::Write(Write { creation, span, .. }) = &mut entry.change {
+                    creation.iter_mut().for_each(|it| it.settings = ContentType::JSON.into());
+                    span.timestamp = Timestamp(1 + span.first.0);
                 }
                 head.apply(&entry);
                 if is_noted {

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use freshet_admission::Tenant;
-use freshet_core::ObjectId;
+use freshet_core::{ObjectId, Timestamp};
 use freshet_host::ThreadPool;
 
 use super::cache::{CacheKey, Fetch, Loader};
@@ -64,15 +64,20 @@ impl RunReader {
         self.blocks(tenant, &[address], priority).remove(0).await
     }
 
-    /// Starts fetching each segment of the table's directory that is not at hand.
+    /// Starts fetching those segments of the table's directory that are not at hand, and mostly hold heads.
+    /// Others are filled by a few streams' producers or extents, of which few will be wanted.
     pub(super) fn prefetch_segments(&self, table: &Table, index: &Index) -> Vec<Fetch<Bytes>> {
         self.note_use();
         let (mut fetches, mut rest) = (Vec::new(), &index.blocks[..]);
         while let [(_, first), others @ ..] = rest {
             let segment = self.segment_of(index, *first);
             let count = others.iter().take_while(|(_, it)| it.range().end <= segment.end).count();
+            let changed = &index.changed[index.blocks.len() - rest.len()..][..=count];
             let (own, later) = rest.split_at(1 + count);
             rest = later;
+            if 2 * changed.iter().filter(|&&at| at > Timestamp(0)).count() <= own.len() {
+                continue;
+            }
             let range = table.locate(segment);
             let is_cached = |(_, block): &(_, BlockRef)| {
                 self.blocks.get((table.object, table.locate(block.range()).start)).is_some()
