@@ -34,7 +34,7 @@ stretches gives the same sum. Then:
   the database has lost a handoff, and stops the sealer.
 
 It costs more GETs to wake a stream that was written over a long time, but no more round trips. An
-idle stream ends up in one run.
+idle stream ends up in one run. An active one's rows have since got [whole heads](whole-heads.md) too.
 
 ## Expiry is a deletion
 

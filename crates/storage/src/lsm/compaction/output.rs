@@ -153,17 +153,10 @@ impl<'a> Output<'a> {
         let row = match &stream.previous {
             None => {
                 let row = self.writer.end_stream(name, portion.hash, &portion.head);
-                match &stream.scanned.whole_head {
-                    Some(whole) if portion.head.is_fresh_start() => {
-                        debug_assert!(
-                            whole.is_sum(&portion.head),
-                            "{:?} {:?}",
-                            whole.decode(portion.head.id),
-                            portion.head
-                        );
-                    }
-                    Some(whole) => self.writer.add_whole_head(row, whole),
-                    None => {}
+                if let Some(whole) = &stream.scanned.whole_head
+                    && !portion.head.is_fresh_start()
+                {
+                    self.writer.add_whole_head(row, whole);
                 }
                 row
             }

@@ -305,14 +305,14 @@ impl DirectoryBlockWriter {
 }
 
 /// The object and the block of an extent.
-type Place = (Option<ObjectId>, BlockRef);
+type ExtentPlace = (Option<ObjectId>, BlockRef);
 
 /// Values with their lengths. The first is empty.
 struct Pool {
     bytes: Vec<u8>,
     /// By the hash of a value, the offset of the last with that hash.
     slots: [u32; POOL_SLOTS],
-    last_place: Option<(Place, u64)>,
+    last_place: Option<(ExtentPlace, u64)>,
 }
 
 impl Pool {
@@ -333,7 +333,7 @@ impl Pool {
     }
 
     /// Only neighbours by name share a record block, so only the last place is remembered.
-    fn offset_of_place(&mut self, place: Place) -> u64 {
+    fn offset_of_place(&mut self, place: ExtentPlace) -> u64 {
         if let Some((_, offset)) = self.last_place.filter(|(last, _)| *last == place) {
             return offset;
         }
