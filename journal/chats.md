@@ -58,3 +58,11 @@ Three nodes with the stand-in store (30 to 150 ms a request) on a shared machine
 
 `testing/clients/bench-chats.js` gives the first three rows and that of 10,000 turns. The first rows compare the old client and server, in a release build, with the new in a development build. The others use one new server.
 A first token takes 1.17 to 1.22 times an append. It waits for the slower of two streams' commits, and then for the page's read. Answering before the message is durable would hide the first, and show an answer to a question that may be lost.
+
+## What a tester found
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A chat with a TTL expired during a long answer, and lost all its messages. | Tokens and tails touched only the token stream, and a look-up is no use of a stream. | The writer's check is now an append whose condition cannot hold. A read would need a further right, and a real append would fill the chat. |
+| After a stopped answer of 4.5 MB, every later message of the tab was too large. | The page sent the answer as a rescue, and its tools' results as amendments. | The page rescues only what the chat lacks. A rescue that does not fit gets a record of its own. |
+| Regenerating a page's first message posted no message. | The page began with an answer. | A page goes back to a user's message. |

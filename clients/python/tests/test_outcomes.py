@@ -275,15 +275,9 @@ class Plain(TestCase):
             import faulthandler, sys
             client = freshet.Freshet(url, token=token)
             receipt = client.producer(create=True, linger=1).append("locked", 1)
-
-            def close_once_the_future_is_locked(frame, event, _):
-                if (event, frame.f_code.co_name) == ("return", "__enter__"):
-                    client.close()
-
             faulthandler.dump_traceback_later(30, exit=True)
-            sys.setprofile(close_once_the_future_is_locked)
-            receipt.done()
-            sys.setprofile(None)
+            with receipt._condition:
+                client.close()
         """)
         self.assertEqual(ended.returncode, 0, ended.stderr)
         self.assertEqual(values(self.client.read("locked")), [1])

@@ -98,7 +98,7 @@ export class FreshetChatTransport<
     return (await this.loadPage(chatId, { size: Infinity })).messages;
   }
 
-  /** Like `loadMessages`, for only the newest messages: 20 by default. It reads little more than those. */
+  /** Like `loadMessages`, for only the newest messages: 20 by default, and back to a user's message. */
   async loadPage(chatId: string, options: { size?: number } = {}): Promise<ChatPage<Message>> {
     checkOptions("loadPage", options);
     const { size = DEFAULT_PAGE_MESSAGES } = options;
@@ -170,6 +170,7 @@ export class FreshetChatTransport<
     const rescued = [...chat.unfinished.keys()];
     // An abort leaves the request alone: the route may begin the answer anyway, and a stop must find that.
     const posted = Promise.resolve(chat.stopping).then(async () => {
+      await this.#dropNeedlessRescues(options.chatId, messages.at(-1));
       const response = await super.sendMessages({ ...options, messages, abortSignal: undefined });
       const address: TurnAddress = await new Response(response as ReadableStream).json();
       chat.storedProgress = progress;
@@ -194,6 +195,16 @@ export class FreshetChatTransport<
   /** The response has no chunks, but the address that `sendMessages` reads them from. */
   protected override processResponseStream(body: ReadableStream<Uint8Array>) {
     return body as ReadableStream as ReadableStream<UIMessageChunk>;
+  }
+
+  /** A stopped answer looks unfinished to its page, but its writer has usually stored it. */
+  async #dropNeedlessRescues(chatId: string, message?: PostedMessage<Message>): Promise<void> {
+    if (!message?.rescues) return;
+    const history = new ChatHistory(this.#client, this.#streamOf(chatId));
+    const turns = await history.newestTurns(2 * message.rescues.length).catch(() => []);
+    const stored = new Set(turns.flatMap(({ isDone, tokens }) => (isDone && tokens) || []));
+    message.rescues = message.rescues.filter(({ tokens }) => !stored.has(tokens));
+    if (message.rescues.length === 0) delete message.rescues;
   }
 
   #stateOf(chatId: string): ChatState<Message> {

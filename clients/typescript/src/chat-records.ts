@@ -11,10 +11,12 @@ import { replaceLeaves } from "./json.js";
 /**
  * A record of a chat. A turn is named by the number of its `message`, since two turns may be written at
  * once. Its chunks are in the chat only if it has no `tokens`, or if its answer was too large for one record.
+ * A `rescue` is one of its message's that was too large to go with that.
  */
 export type ChatRecord =
   | { message: UIMessage; tokens?: string }
   | { turn: number; chunk: UIMessageChunk }
+  | { turn: number; rescue: Rescue<UIMessage> }
   | { turn: number; done: true; answer?: UIMessage };
 
 /** A record of a token stream. An empty one only creates the stream, closes it, or finds out whether it is closed. */
@@ -44,8 +46,9 @@ export type PostedMessage<Message> = Message & {
   /** The earlier answer that the page continues, instead of replying to this message. */
   continues?: Message;
   /** The answers that the page has not seen finished. If their writers have died, these outlast the tokens. */
-  rescues?: { tokens: string; answer: Message }[];
+  rescues?: Rescue<Message>[];
 };
+export type Rescue<Message> = { tokens: string; answer: Message };
 export type Amendment = Pick<UIMessage, "id" | "parts">;
 
 /** The most turns that one request stops. */

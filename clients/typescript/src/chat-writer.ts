@@ -5,12 +5,13 @@
 
 import { generateId, type UIMessage, type UIMessageChunk } from "ai";
 
-import { type LookedUp, lookUp, sendBatch } from "./batch.js";
+import { sendBatch } from "./batch.js";
 import { assemble, withMessageId } from "./chat-assembly.js";
 import {
   type ChatRecord,
   continuedBy,
   MAX_STOPPED_TURNS,
+  type PostedMessage,
   type TokenRecord,
   tokenStream,
   type TurnAddress,
@@ -19,7 +20,7 @@ import type { Freshet } from "./client.js";
 import { FreshetError, hasCode, streamDeleted } from "./error.js";
 import { checkOptions } from "./options.js";
 import type { Producer } from "./producer.js";
-import { isLater, type RecordSequence } from "./stream-queue.js";
+import type { RecordSequence } from "./stream-queue.js";
 import { ANSWER_CHECK_EVERY_MS, DEFAULT_TOKEN_TTL_SECONDS } from "./timing.js";
 
 type Chunks = AsyncIterable<UIMessageChunk> | Iterable<UIMessageChunk>;
@@ -104,8 +105,7 @@ class TurnWriter {
     this.#client = producer.client;
     this.#tokenStream = tokenStream(stream, tokens);
     this.#tokenProducer = this.#client.producer({ create: true, ttlSeconds: tokenTtlSeconds });
-    const record = { message: asTheSdkSends(message), tokens };
-    const turn = producer.append(stream, record, { sequence: this.#inChat });
+    const turn = this.#storeMessage(asTheSdkSends(message), tokens);
     const opened = this.#appendToken({}).catch((error) => {
       if (!isStop(error)) throw error;
     });
@@ -199,16 +199,16 @@ class TurnWriter {
     return stored;
   }
 
-  /** Looks out for a stop while the model is silent, and for the chat's deletion. Returns what ends that. */
+  /** Looks out for a stop while the model is silent, and keeps the chat alive. Returns what ends that. */
   #keepChecking(): () => void {
-    let isLookingUp = false;
+    let isTouching = false;
     const check = async () => {
       if (!this.#hasAppendedSinceCheck) this.#appendToken({}).catch(() => {});
       this.#hasAppendedSinceCheck = false;
-      if (isLookingUp || this.#inChat.lastDeletion === undefined) return;
-      isLookingUp = true;
-      if (await this.#isChatDeleted().catch(() => false)) this.#interruption.abort(streamDeleted());
-      isLookingUp = false;
+      if (isTouching || this.#inChat.lastDeletion === undefined) return;
+      isTouching = true;
+      if (await this.#touchChat().catch(() => false)) this.#interruption.abort(streamDeleted());
+      isTouching = false;
     };
     const timer = setInterval(check, ANSWER_CHECK_EVERY_MS);
     // In Node.js, only the model is to keep the process alive.
@@ -216,11 +216,44 @@ class TurnWriter {
     return () => clearInterval(timer);
   }
 
-  async #isChatDeleted(): Promise<boolean> {
-    const item = lookUp(this.#options.stream, false);
-    const { last } = (await sendBatch<LookedUp>(this.#client.cluster, [item], {}))[0]!;
-    if (last instanceof FreshetError) return hasCode(last, "not_found", "gone");
-    return isLater(last.last_deletion, this.#inChat.lastDeletion);
+  /**
+   * Sends the chat an append whose condition cannot hold. That needs no right to read, and counts as a use,
+   * so a chat with a TTL does not expire while its answer goes elsewhere. Returns whether it has been deleted.
+   */
+  async #touchChat(): Promise<boolean> {
+    const { stream } = this.#options;
+    const condition = {
+      if_next: Number.MAX_SAFE_INTEGER,
+      last_deletion: this.#inChat.lastDeletion,
+    };
+    const json = JSON.stringify({ append: { stream, records: [{}], ...condition } });
+    const [attempts] = await sendBatch(
+      this.#client.cluster,
+      [{ stream, effect: "none", json }],
+      {},
+    );
+    return hasCode(attempts!.last, "not_found", "gone", "deleted_since");
+  }
+
+  /** Stores the turn's message, and returns its number. */
+  async #storeMessage(message: PostedMessage<UIMessage>, tokens: string): Promise<number> {
+    const { producer, stream } = this.#options;
+    const append = (record: ChatRecord) =>
+      producer.append(stream, record, { sequence: this.#inChat });
+    const { rescues, ...alone } = message;
+    try {
+      return await append({ message, tokens });
+    } catch (error) {
+      if (!rescues || !hasCode(error, "invalid")) throw error;
+    }
+    // Together they are too large for a record. An answer that is so even by itself stays only in its tokens.
+    const turn = await append({ message: alone, tokens });
+    for (const rescue of rescues) {
+      await append({ turn, rescue }).catch((error) => {
+        if (!hasCode(error, "invalid")) throw error;
+      });
+    }
+    return turn;
   }
 
   async #storeInChat(turn: number): Promise<void> {

@@ -266,7 +266,7 @@ const isDue = ({ state }: Append): boolean => state === "due";
 const isUnimpeded = ({ state }: Append): boolean => state === "sent" || state === "stored";
 
 /** Compares two logical times, which are an epoch and a batch's number with a dot between. */
-export function isLater(time: string, other: string | undefined): boolean {
+function isLater(time: string, other: string | undefined): boolean {
   if (other === undefined || time === other) return false;
   const [epoch, batch] = time.split(".").map(BigInt);
   const [otherEpoch, otherBatch] = other.split(".").map(BigInt);

@@ -702,6 +702,84 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     },
   );
 
+  await t.test("a chat does not expire during an answer that outlasts its TTL", async () => {
+    const answer = say("a", () => sleep(6500, "b"));
+    const brief = routeClient().producer({ create: true, ttlSeconds: 5 });
+    const turn = { producer: brief, stream: "chats/brief", message: userMessage("Q"), answer };
+    await (
+      await storeAnswer(turn)
+    ).stored;
+    assert.deepEqual(
+      [(await open("brief")).texts, (await admin.info("chats/brief")).next],
+      [["Q", "ab"], 2],
+    );
+  });
+
+  const largeResult = [
+    { type: "start", messageId: "large" },
+    { type: "tool-input-available", toolCallId: "t", toolName: "search", input: {} },
+    { type: "tool-output-available", toolCallId: "t", output: "x".repeat(4_500_000) },
+  ];
+
+  await t.test("a stopped answer is stored once, and the chat goes on", async () => {
+    answers.push(
+      (async function* () {
+        yield* largeResult;
+        await new Promise(() => {});
+      })(),
+      say("b"),
+    );
+    const chat = await open("stopped-large");
+    const sent = chat.sendMessage({ text: "Q" });
+    await until(() => chat.messages[1]?.parts[0]?.output);
+    await Promise.all([chat.transport.stop("stopped-large"), sent, outcomes.at(-1)]);
+    await chat.sendMessage({ text: "B" });
+    assert.deepEqual(
+      [chat.error, (await open("stopped-large")).texts],
+      [undefined, ["Q", "", "B", "b"]],
+    );
+    assert.ok(!JSON.stringify(await values(admin.read("chats/stopped-large"))).includes("rescue"));
+  });
+
+  await t.test(
+    "a dead route's answer is kept, though it is too large to go with the message",
+    async () => {
+      const tokens = "0".repeat(24);
+      await producer.append("chats/orphan-large", { message: userMessage("Q"), tokens });
+      await producer.appendAll(
+        `chats/orphan-large/tokens/${tokens}`,
+        largeResult.map((chunk) => ({ chunk })),
+      );
+      const chat = await open("orphan-large");
+      await Promise.all([chat.resumeStream(), chat.transport.stop("orphan-large")]);
+      answers.push(say("b"));
+      await chat.sendMessage({ text: "B" });
+      await admin.delete(`chats/orphan-large/tokens/${tokens}`);
+      const { messages, texts } = await open("orphan-large");
+      assert.deepEqual(
+        [chat.error, texts, messages[1].parts[0].output?.length],
+        [undefined, ["Q", "", "B", "b"], 4_500_000],
+      );
+    },
+  );
+
+  await t.test("a page's first answer can be regenerated", async () => {
+    answers.push(say("a"), say("b"), say("c"), say("again"));
+    const chat = await open("top");
+    for (const text of "ABC") await chat.sendMessage({ text });
+    const { transport } = await open("top");
+    const paged = new Chat({
+      id: "top",
+      transport,
+      messages: (await transport.loadPage("top", { size: 3 })).messages,
+    });
+    await paged.regenerate({ messageId: chat.messages[3].id });
+    assert.deepEqual(
+      [paged.error, (await open("top")).texts],
+      [undefined, ["A", "a", "B", "again"]],
+    );
+  });
+
   await t.test("an answer that is too large for one record is kept whole", async () => {
     const words = range(9).map((number) => `${number}`.repeat(1 << 20));
     const turn = { stream: "chats/huge", message: userMessage("Q"), answer: say(...words) };
@@ -717,7 +795,9 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     let page = await new FreshetChatTransport({ client: admin }).loadPage(id, { size });
     const messages = page.messages;
     while (page.older) {
-      assert.equal(page.messages.length, size);
+      // A page goes back to a user's message.
+      assert.equal(page.messages.length, size + (size % 2));
+      assert.equal(page.messages[0].role, "user");
       page = await page.older();
       messages.unshift(...page.messages);
     }

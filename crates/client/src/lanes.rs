@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 /// The last stamp of each lane that is not in use. There are as many lanes as there have been appends at once.
 static IDLE: Mutex<Vec<Stamp>> = Mutex::new(Vec::new());
 
-pub struct Lane(Stamp);
+pub struct StampLane(Stamp);
 
-impl Lane {
+impl StampLane {
     pub fn take() -> Self {
         let Some(last) = IDLE.lock().pop() else {
             let id = format!("{:020x}", rand::random::<u128>() >> 48);
@@ -26,7 +26,7 @@ impl Lane {
     }
 }
 
-impl Drop for Lane {
+impl Drop for StampLane {
     fn drop(&mut self) {
         IDLE.lock().push(self.stamp());
     }

@@ -13,7 +13,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::cluster::ClusterHandle;
-use crate::lanes::Lane;
+use crate::lanes::StampLane;
 use crate::{ClaimHolder, Error, batch, erasure, fork, tail};
 
 /// A handle on one stream. Cheap to clone.
@@ -90,8 +90,8 @@ impl Stream {
 
     async fn send_append(&self, append: Append, offset: Option<Offset>) -> Result<Ack, Error> {
         let must_learn = (append.if_next.is_some() || append.trim) && !append.bodies.is_empty();
-        let lane = (must_learn && append.stamp.is_none()).then(Lane::take);
-        let stamp = append.stamp.or(lane.as_ref().map(Lane::stamp));
+        let lane = (must_learn && append.stamp.is_none()).then(StampLane::take);
+        let stamp = append.stamp.or(lane.as_ref().map(StampLane::stamp));
         match self.call_at(offset, Op::Append(Append { stamp, ..append })).await? {
             Answer::Appended(ack) => Ok(ack),
             _ => Err(Error::UNKNOWN),
