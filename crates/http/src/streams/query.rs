@@ -76,7 +76,7 @@ impl ReadQuery {
                 if paging == (Paging { limit: paging.limit, ..Paging::default() }) => {}
             (Some(_), Some(_)) => {
                 return Err(ApiError::bad_request(
-                    "give a live read no before, until, max_bytes or backwards, and live=sse no limit",
+                    "a live read takes no before, until, max_bytes or backwards; of limits, none with live=sse",
                 ));
             }
         }

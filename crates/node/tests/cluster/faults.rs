@@ -41,6 +41,8 @@ struct State {
     failing_reads: Option<(String, StoreError)>,
     write_latency: Option<Duration>,
     read_latency: Option<Duration>,
+    /// The size of all ranges that GETs have asked for.
+    bytes_in_ranges: u64,
     database_latency: Option<Duration>,
 }
 
@@ -119,6 +121,10 @@ impl Faults {
     /// Fails the reads of keys that have this prefix, until [`mend_reads`](Self::mend_reads).
     pub fn fail_reads(&self, prefix: &str, error: StoreError) {
         self.state.send_modify(|state| state.failing_reads = Some((prefix.to_owned(), error)));
+    }
+
+    pub fn bytes_in_ranges(&self) -> u64 {
+        self.state.borrow().bytes_in_ranges
     }
 
     pub fn mend_reads(&self) {
@@ -225,6 +231,11 @@ impl Store for Faults {
         {
             return Err(error.clone());
         }
+        let bytes = range.as_ref().map_or(0, |range| range.end - range.start);
+        self.state.send_if_modified(|state| {
+            state.bytes_in_ranges += bytes;
+            false
+        });
         let latency = self.state.borrow().read_latency;
         if let Some(latency) = latency {
             Host::new(RealMachine::on_current_runtime()).sleep(latency).await;

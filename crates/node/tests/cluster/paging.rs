@@ -176,7 +176,9 @@ async fn a_page_of_a_long_cold_history_fetches_only_its_own_blocks_even_through_
     let first = rig.start(1).await.remove(0);
     create(&first, &name(0)).await;
     for _ in 0..300 {
-        add(&first, &name(0), &vec!["x".repeat(100); 10]).await;
+        let incompressible =
+            |_| String::from_iter((0..5).map(|_| format!("{:020}", rig.host.random())));
+        add(&first, &name(0), &Vec::from_iter((0..10).map(incompressible))).await;
     }
     fork(&first, name(1), name(0), Some(2000)).await;
     let all = all_of(&first, &name(0)).await;
@@ -197,12 +199,28 @@ async fn a_page_of_a_long_cold_history_fetches_only_its_own_blocks_even_through_
         (0, Start::At(Seq(1100)), Paging { until: until(1120), ..Paging::default() }, 1100..1120),
         (0, Start::Time(all[1300].1), Paging { until: until(1320), ..newest(0) }, 1300..1320),
     ] {
-        let gets = || faults.calls("get runs/").len() + faults.calls("get streams/").len();
         node.call(name(stream), Op::Inspect).await.unwrap();
-        let before = gets();
+        let before = faults.bytes_in_ranges();
         let page = page(&node, &name(stream), from, paging).await.unwrap();
         assert_eq!(numbers(&page), wanted);
-        assert!(gets() - before <= 8, "{} GETs for {wanted:?}", gets() - before);
+        let fetched = faults.bytes_in_ranges() - before;
+        assert!(fetched <= 8000, "{fetched} bytes were fetched for {wanted:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_backwards_seeks_no_inherited_record_in_the_forks_own_runs() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    add(node, &name(0), &vec!["inherited".into(); 3]).await;
+    fork(node, name(1), name(0), None).await;
+    add(node, &name(1), &vec!["in the runs".into(); 3]).await;
+    rig.until_trimmed().await;
+    add(node, &name(1), &["in memory".into()]).await;
+    for limit in 1..8 {
+        let page = page(node, &name(1), Start::Time(Timestamp(1)), newest(limit)).await.unwrap();
+        assert_eq!((numbers(&page), page.more), (7 - limit..7, limit < 7));
     }
 }
 
