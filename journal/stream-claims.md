@@ -25,6 +25,6 @@ Only the last was built.
 ## A conditional append's outcome
 
 The owner already recognised a repeat before it tested `if_next`, so a stamp is all that it takes. A new ID for each append would leave a row in the stream for each, for ever.
-One ID with a rising counter would stall behind a refused append. So a client keeps *lanes*: IDs that one append uses at a time, each time with a new epoch and the counter 0.
+One ID with a rising counter would stall behind a refused append. So a client keeps a pool of IDs, each of which one append uses at a time, each time with a new epoch and the counter 0.
 
 After a doubt, only two refusals are conclusive: a closed stream, and an end *beyond* the condition. If the end is still before it, a late copy may yet be stored.

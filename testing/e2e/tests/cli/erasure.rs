@@ -84,10 +84,10 @@ async fn no_command_removes_the_log_of_erasures() {
     let (_cluster, shell) = start(1).await;
     let kept = "can only be read or trimmed";
     shell.refuses("create _freshet/erasures --ttl 1s", 5, kept).await;
-    shell.refuses("configure _freshet/erasures --ttl 1s", 5, kept).await;
     shell.text("erase --prefix users/1/").await;
     for line in ["rm _freshet/erasures", "erase _freshet/erasures", "erase --prefix _freshet/"] {
         shell.refuses(line, 5, kept).await;
     }
+    shell.refuses("configure _freshet/erasures --ttl 1s", 5, kept).await;
     assert!(shell.text("ls _freshet/").await.contains("_freshet/erasures"));
 }
