@@ -2,6 +2,8 @@
 
 Found in the review of `070fa5e` that listed bugs 1 to 78.
 
+The bare create below has since given way to [a look-up of the free name](first-record.md), which keeps this bug shut in one commit.
+
 **How it showed.** An append with `create` was stored, its answer was lost, and the stream was erased. The retry made the stream again, with the record.
 
 **Cause.** All three producers sent `create` with every append.
