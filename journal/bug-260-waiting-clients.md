@@ -1,4 +1,4 @@
-# Bug 260: clients that wait collapsed a node for good
+# Bug 260: clients that wait collapsed a node for good (open for the very longest queues)
 
 **How it showed.** A node was short of CPU for 18 s, under producers that keep up to 512 appends of a stream in flight and never time out. Afterwards it stored
 3,000 of 15,000 appends a second and answered the rest with 409, and that only got worse.
@@ -11,9 +11,12 @@
 2. A refused append comes back at the end of the queue, behind its producer's later appends. Each of those is refused in turn, and so the stream goes round in laps of which only
    one is stored. The waste makes the queue longer, and the longer queue makes more laps.
 
-**Fix.** The node no longer refuses an append for a gap of its own making. If older requests of its tenant are still waiting for CPU, the append *falls back*: it takes the place
-in the queue that its arrival gives it, and is then submitted again. While over 1,024 of a tenant's requests have fallen back, none of its connections passes, which bounds their memory.
-The owner's longest wait is now 6 s, which is within the lease.
+**Fix.** The node no longer refuses an append for a gap that its own queue may explain. The append [*falls back*](../crates/http/src/transport/gap_wait.rs) into the queue, and is submitted again in its turn.
+
+- The first time, it takes the place that its arrival gives it. That removes the first half.
+- After that it goes to the end of the queue, where a retry of its predecessor would be. So one failed append starts no laps. It is refused when a whole queue has gone by without progress.
+- While over 256 of a tenant's appends for each thread are more than a second ahead of its oldest request, none of its connections passes. That bounds their memory.
+- The owner's longest wait is 6 s, which is within the lease.
 
 **Options.** One node of one thread was held to 22% of a core, and to a third of that for 18 s, under `freshet-lab bench steady --rate 2600 --streams 4000 --tailers 400 --zipf 0.6`.
 The small scale kept other programs on the machine from deciding the result. One run each, all with the wait of 6 s:
@@ -22,13 +25,27 @@ The small scale kept other programs on the machine from deciding the result. One
 |---|---|---|---|
 | Nothing else | 1,025 | 422 | 2,471 |
 | 429 for a gap of 32 or more, with the queue's delay as its `Retry-After` | 1,358 | 771 | 1,670 |
-| **Falling back** | 3,165 | 2,706 | 0 |
+| **Falling back** to its own place | 3,165 | 2,706 | 0 |
 | Both | 3,884 | 2,615 | 0 |
 
 We had expected the 429 to be the cure, since a producer that pauses sends its appends in order again. But most streams are too slow to get 32 behind before the node is lost. Beside falling back
 it was never given, so the last two rows differ only by chance. It would also make npm's producer lose records that a 409 does not, so it was not kept.
 
-**Test.** `an_append_that_passes_its_predecessor_in_the_nodes_own_queue_is_not_refused_for_the_gap`, in `crates/node/tests/cluster/overload.rs`.
+**The first fix was not enough.** It fell back only once, and counted only the appends that had already done so. At full size, on a quiet machine, the node had one thread, a core and 2 GiB,
+and two busy loops shared that core for 18 s. The load was `freshet-lab bench steady --streams 25000 --tailers 4000 --zipf 0.6`.
 
-**What is left.** The second half is the client's, and is still there. A producer with a deep pipeline that retries each append by itself, behind its later ones, stays in laps once anything
-else has failed one of its appends while the queue is longer than 6 s. So does one whose appends pass each other in different nodes' queues, or in the client. Freshet's producers and npm's do not retry in that way.
+| | Offered a second | Stored a second, 36 s or more after the cause, in each run | Most 409s a second |
+|---|---|---|---|
+| Before | 19,000 | 1,921; 1,839; 2,332 | 17,400 |
+| The first fix | 19,000 | **2,728**; 19,061; 19,082 | 16,264 |
+| As above, on a busy machine | 17,000 | 17,164; 16,859 | 14 |
+| The same | 19,000 | 19,981 | 3 |
+| The same, but the loops run for 36 s | 17,000 | **1,041** | 15,292 |
+
+**Tests.** The three in `crates/node/tests/cluster/overload.rs`.
+
+**What is left.** The last row. Its queue was 20 s long, with about 350,000 requests. Most likely those no longer fitted the receive queues, which get half of the memory for uploads.
+The node does not know the age of what stays in a socket, so it reads that in the wrong order. In any case appends that waited for their predecessors filled the memory for requests,
+none could fall back any more, and the laps began. Noting how many bytes each full socket holds at each interval would keep the order without that memory, and has not been tried.
+
+Laps can also begin when a producer's appends pass each other in different nodes' queues, or in the client. Only a producer that goes on sending while it retries stays in them. With five appends in flight, as npm's has, the node recovers.

@@ -38,3 +38,40 @@ Three things had to be added to keep the order, which reading found and no test 
 
 One task reads a link, and used to decode and decide all of its calls. Now its reads grow while they find a backlog, and each 128 KiB of that gets a thread: first to
 check and decode the packets, and then to decide the calls, divided by the owner's lanes. Below that size nothing is shared out, since waking a thread would cost more than it gains.
+
+## Figures
+
+**Flights.** `freshet-lab bench delivered --via any --rate 50000 --tenants 1 -- --threads 2`, on a busy machine. Other changes came at the same time, so these are the shares of `perf record`'s samples
+whose innermost frame of ours is in the module, times the nodes' CPU for each append:
+
+| µs for an append, in each run | Before | After |
+|---|---|---|
+| `relay::calls` | 3.4, 2.8, 2.9 | 1.1, 1.1 |
+| `http::batch` | 1.1, 1.0, 1.0 | 0.5, 0.4 |
+
+**A link's backlog on several threads,** with a lock for each flight and submissions of 1,024 items in place of 256. `freshet-lab bench delivered --via any --tenants 1 --duration 8s`, on 26 quiet cores, alternately:
+
+| Thousands of appends a second | Before | After |
+|---|---|---|
+| 2 nodes of 8 threads, 150,000 in flight | 636, 690, 681 | 686, 687, 712 |
+| 3 nodes of 4 threads, 150,000 in flight | 766, 779, 784 | 793, 799, 807 |
+| The same with 1,500,000 in flight | 1,001, 1,023, 937 | 1,079, 1,228, 1,203 |
+| CPU for an append in the second row, µs | 14.4, 14.7, 14.2 | 14.4, 13.2, 13.5 |
+
+The first two rows are limited by what is in flight, so they show little. The third is an overload, in which goodput rises and no append is refused.
+
+## What is left
+
+Relaying still costs an append two more encodings and decodings, of its call and of its update, and two more trips through the kernel. No change to the relay removes those: a client avoids them by sending to the owner.
+
+**A stock append over HTTP/2 gains little,** since it is a submission of one. With an SSE reader, on three nodes, its profile is flat, and mostly misses of the cache:
+
+| h2 and hyper | The kernel and tokio | Our HTTP layer | The relay, tails and links | The owner, the rules and storage |
+|---|---|---|---|---|
+| 28% | 13% | 20% | 11% | about 20% |
+
+So even a relay that cost nothing would leave it at 0.9. Getting to 0.6 would take most of our HTTP layer, the relay and half of the owner as well, or another implementation of HTTP/2.
+
+**One credit window for each owner has not been built,** and the pacer, deferral and the links' reserves remain. A window could replace the pacer only if an owner never refused a call for which it had given credit. But it learns
+what a call needs, such as a cold head or a large answer, only when it decides that call. So it would have to queue such calls for each tenant, where the relay does now.
+In the overload above, a window would have had no goodput to win back.

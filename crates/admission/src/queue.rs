@@ -193,6 +193,9 @@ impl FairQueue {
 
     /// The lowest rank among the flow's waiters.
     pub fn first_rank(&self, flow: Flow) -> Option<u64> {
+        if self.available() > 0 {
+            return None;
+        }
         let state = self.state.lock();
         let waiters = &state.tenants.get(&flow.tenant)?.flows.get(&flow)?.waiters;
         waiters.first_key_value().map(|(&(rank, _), _)| rank)

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::timing::SERVICE_RATE_WINDOW;
-use crate::{Claim, FairQueue, Flow, MemoryPool, Patience, Tenant};
+use crate::{Claim, FairQueue, Flow, MemoryPermit, MemoryPool, Patience, Tenant};
 
 /// Estimates of CPU time in microseconds. Only their proportions need be right.
 pub mod cost {
@@ -53,15 +53,15 @@ const QUANTUM: u32 = 1000;
 /// and those must not shut out the HTTP/2 connections that send little.
 const SINGLE_REQUEST_BACKLOG: usize = 64;
 
-/// While more of a tenant's requests than this have [fallen back](Scheduler::fall_back), none of its work passes
-/// older work. Each of them holds its memory until its turn, so they would otherwise fill the node.
-const MAX_FALLEN_BACK: usize = 1024;
+/// While more of a tenant's requests than this are [ahead](Scheduler::count_as_ahead) for each thread, none of its
+/// work passes older work. Each may hold its memory until that has begun, so they would otherwise fill the node.
+const MAX_AHEAD_PER_THREAD: usize = 256;
 
 /// Divides the CPU of the threads that serve requests between tenants.
 pub struct Scheduler {
     inner: Arc<SchedulerInner>,
-    /// It counts each tenant's requests that have fallen back, and limits nothing.
-    fallen_back: Arc<MemoryPool>,
+    /// Counts each tenant's requests that are ahead. Its limit is for each tenant, and not for all.
+    ahead: Arc<MemoryPool>,
     _refillers: Vec<Task<()>>,
 }
 
@@ -169,7 +169,7 @@ impl Scheduler {
         });
         let refiller = |_| host.spawn(ThreadPool::Requests, inner.clone().refill_forever());
         Self {
-            fallen_back: MemoryPool::new(0),
+            ahead: MemoryPool::new(MAX_AHEAD_PER_THREAD * threads),
             _refillers: (0..threads).map(refiller).collect(),
             inner,
         }
@@ -223,7 +223,12 @@ impl Scheduler {
 
     /// Whether the tenant's small backlogs may be served before its older ones.
     pub fn may_pass(&self, tenant: Tenant) -> bool {
-        self.fallen_back.held_by(tenant) <= MAX_FALLEN_BACK
+        self.ahead.held_by(tenant) <= self.ahead.limit()
+    }
+
+    /// Counts a request that has passed older work, and may depend on it, until the result is dropped.
+    pub fn count_as_ahead(&self, tenant: Tenant) -> MemoryPermit {
+        self.ahead.charge(tenant, 1)
     }
 
     /// When the oldest work arrived that waits in this tenant's queue.
@@ -232,10 +237,8 @@ impl Scheduler {
         Some(Instant(Duration::from_nanos(rank)))
     }
 
-    /// Waits until all work has begun that arrived before a request did. This is for a request that has passed
-    /// older work, and turns out to depend on it.
+    /// Waits until all of the tenant's work has begun that has `arrived` by this time.
     pub async fn fall_back(&self, tenant: Tenant, patience: Patience, arrived: Instant) {
-        let _counted = self.fallen_back.charge(tenant, 1);
         let (flow, cost) = (Discipline::OldestFirst.flow(tenant, patience), cost::REQUEST);
         let claim = Claim { flow, rank: rank_by_age(arrived), cost, remaining_cost: cost.into() };
         self.inner.queue.claim(claim).await.spend();

@@ -257,3 +257,7 @@ const _: () = assert!(EVICTION_GRACE.as_millis() < TAIL_MEMORY_WAIT.as_millis())
 const _: () = assert!(
     HTTP1_SHUTDOWN_GRACE.as_millis() + PATIENT_FROM_S as u128 * 1000 < SHUTDOWN_TIMEOUT.as_millis()
 );
+
+/// A queue for CPU from this length on can part a producer's appends by more than their owner waits. It is half of
+/// that wait, since a retry needs time for its way too.
+pub const LONG_CPU_WAIT: Duration = Duration::from_secs(1);

@@ -12,7 +12,7 @@ use crate::error::ApiError;
 use crate::header::*;
 use crate::records;
 use crate::response::ResponseBuilder;
-use crate::transport::{RequestContext, Upload};
+use crate::transport::{GapWait, RequestContext, Upload};
 
 /// The parsed headers of an append.
 pub struct AppendRequest {
@@ -77,19 +77,24 @@ impl AppendRequest {
         let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
         let mut op = Op::Append(append);
         access.confine_producer(&name, &mut op);
-        let call = |requester, (name, op, terms)| {
-            node.streams(requester).call_conditional(name, op, terms)
-        };
-        let again = producer_epoch.map(|_| (name.clone(), op.clone(), terms.clone()));
-        let (mut outcome, mut tag) = call(context.requester(), (name, op, terms)).tagged().await;
-        // The append may have passed its predecessor in this node's own queue. If it were refused for that, its
-        // retry would come behind all of the producer's later appends, and each of those would be refused too.
-        if let (Err(Refusal::ProducerGap { .. }), Some(again)) = (&outcome, again)
-            && let Some(requester) = Box::pin(context.let_earlier_requests_begin()).await
-        {
+        let mut requester = context.requester();
+        let mut gap_wait = producer_epoch.map(|_| GapWait::new(context));
+        let (outcome, tag) = loop {
+            let mut call =
+                node.streams(requester).call_conditional(name.clone(), op.clone(), terms.clone());
+            let (outcome, tag) = call.tagged().await;
+            let (Err(Refusal::ProducerGap { expected, .. }), Some(wait)) =
+                (&outcome, &mut gap_wait)
+            else {
+                break (outcome, tag);
+            };
+            // Boxed, so that an append that does not wait carries no room for it.
+            let Some(next) = Box::pin(wait.fall_back(*expected)).await else {
+                break (outcome, tag);
+            };
             access.check_unexpired()?;
-            (outcome, tag) = call(requester, again).tagged().await;
-        }
+            requester = next;
+        };
         match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {
             Answer::Appended(ack) => Ok(acknowledge(ack, tag, producer_epoch)),
             _ => Err(ApiError::unexpected_answer()),

@@ -27,7 +27,7 @@ use super::receive_queue::PIECE_BYTES;
 use super::state::{ConnectionState, OpenRequest};
 use crate::error::ApiError;
 use crate::tenancy::AccountConnection;
-use crate::timing::{ENDED_READER_LINGER, RECEIVE_INTERVAL, TAIL_MEMORY_WAIT};
+use crate::timing::{ENDED_READER_LINGER, TAIL_MEMORY_WAIT};
 
 /// The memory that an open request is charged, which includes [`PREPAID_BYTES`].
 const REQUEST_BYTES: usize = 3 << 10;
@@ -209,21 +209,9 @@ impl RequestContext {
     }
 
     /// When the request reached the node, which may be long before it was parsed.
-    fn received_at(&self) -> freshet_host::Instant {
+    pub(super) fn received_at(&self) -> freshet_host::Instant {
         let parsed = self.requester.arrived.unwrap_or_else(|| self.connection().now());
         freshet_host::Instant(parsed.0.saturating_sub(self.open.unread_for))
-    }
-
-    /// If requests that came before this one are still waiting for CPU, waits until they have all begun. Then
-    /// it returns the requester for another attempt, whose time counts from now.
-    pub async fn let_earlier_requests_begin(&self) -> Option<Requester> {
-        let Requester { tenant, patience, .. } = self.requester;
-        let scheduler = &self.admission().scheduler;
-        // The requests of one interval are received together, and in no particular order.
-        let latest = self.received_at() + RECEIVE_INTERVAL;
-        scheduler.oldest_arrival(tenant, patience).filter(|&oldest| oldest <= latest)?;
-        scheduler.fall_back(tenant, patience, latest).await;
-        Some(Requester { arrived: Some(self.connection().now()), ..self.requester })
     }
 
     /// Queues work that takes its CPU time in parts. Such work has a queue of its own, so the

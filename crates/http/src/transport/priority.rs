@@ -27,6 +27,8 @@ pub(super) const EARLY_TAIL: Priority = Priority::fraction(63, 64);
 pub(super) const TAIL: Priority = Priority::fraction(7, 8).long_lived();
 /// Reading more requests from a connection, and taking on a large one that has been read.
 pub(super) const MORE_REQUESTS: Priority = Priority::fraction(7, 8);
+/// An append that goes to the end of the queue for CPU. It must leave room for reading its predecessor.
+pub(super) const FALLING_BACK: Priority = Priority::fraction(3, 4);
 /// Records that are read before their client is ready for them.
 pub(super) const READ_AHEAD: Priority = Priority::fraction(1, 2);
 /// The body of a 401, which only explains it.

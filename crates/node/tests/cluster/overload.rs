@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use freshet_admission::{Backlog, Patience, Tenant};
+use freshet_node::Node;
 use futures::future::{join, join_all};
-use hyper::Request;
+use hyper::{Request, StatusCode};
 
 use crate::http::send;
 use crate::rig::{Rig, append, create, name, read_all};
@@ -23,30 +24,63 @@ async fn on_slow_cpu<T>(work: impl Future<Output = T>) -> T {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn an_append_that_passes_its_predecessor_in_the_nodes_own_queue_is_not_refused_for_the_gap() {
+/// Waits for CPU behind 15 s of a flood that arrives now.
+async fn wait_behind_flood(node: &Node) {
+    let (scheduler, began) = (&node.admission().scheduler, node.host().now());
+    let backlog = Backlog { since: began, requests: 1000 };
+    let turn = || scheduler.acquire_cpu_for(Tenant::DEFAULT, Patience::Waits, backlog, 1000);
+    join_all((0..1500).map(|_| turn())).await;
+    assert!(node.host().now() - began > Duration::from_secs(10), "the queue was too short");
+}
+
+/// Sends the producer's second append after `delay_s`. It passes any flood, since its backlog is small.
+async fn send_second(node: &Node, delay_s: u64) -> StatusCode {
+    node.host().sleep(Duration::from_secs(delay_s)).await;
+    let request = Request::post(format!("/v1/stream/{}", name(0)))
+        .header("content-type", "application/octet-stream")
+        .header("producer-id", "p")
+        .header("producer-epoch", "0")
+        .header("producer-seq", "1");
+    send(node, request.body("second".into()).unwrap()).await.status()
+}
+
+/// The producer's first append joins the queue after `first_s`, and its second is sent after `second_s`.
+async fn assert_both_are_stored(first_s: u64, second_s: u64) {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
     create(node, &name(0)).await;
-    let began = rig.host.now();
-    let scheduler = &node.admission().scheduler;
-    let backlog = Backlog { since: began, requests: 1000 };
-    let turn = || scheduler.acquire_cpu_for(Tenant::DEFAULT, Patience::Waits, backlog, 1000);
     let first = async {
-        join_all((0..1500).map(|_| turn())).await;
-        assert!(rig.host.now() - began > Duration::from_secs(10), "the queue was too short");
+        rig.host.sleep(Duration::from_secs(first_s)).await;
+        wait_behind_flood(node).await;
         append(node, &name(0), 0, "first").await;
     };
-    let second = async {
-        rig.host.sleep(Duration::from_secs(1)).await;
-        let request = Request::post(format!("/v1/stream/{}", name(0)))
-            .header("content-type", "application/octet-stream")
-            .header("producer-id", "p")
-            .header("producer-epoch", "0")
-            .header("producer-seq", "1");
-        send(node, request.body("second".into()).unwrap()).await.status()
-    };
-    let ((), status) = on_slow_cpu(join(first, second)).await;
+    let ((), status) = on_slow_cpu(join(first, send_second(node, second_s))).await;
     assert_eq!(status, 200);
     assert_eq!(read_all(node, &name(0)).await.unwrap(), ["first", "second"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_that_passes_its_predecessor_in_the_nodes_own_queue_is_not_refused_for_the_gap() {
+    assert_both_are_stored(0, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_waits_for_its_predecessors_retry_at_the_end_of_a_long_queue() {
+    assert_both_are_stored(1, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_whose_predecessor_never_comes_is_refused_although_the_queue_never_ends() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    let floods = join_all((0..4).map(async |turn| {
+        rig.host.sleep(Duration::from_secs(14 * turn)).await;
+        wait_behind_flood(node).await;
+    }));
+    tokio::select! {
+        biased;
+        status = send_second(node, 1) => assert_eq!(status, 409),
+        _ = on_slow_cpu(floods) => panic!("it waited for as long as the queue lasted"),
+    }
 }
