@@ -86,7 +86,7 @@ async function cpu(cluster) {
         kind === "typescript"
           ? ["node", "cpu.js", `${checkout}/clients/typescript/dist/index.js`]
           : ["python3", "cpu.py", kind];
-      const args = [`${ROOT}/testing/clients/${script}`, client, cluster.urls, cluster.token(), streams, rate, 8];
+      const args = [`${ROOT}/testing/clients/${script}`, client, cluster.urls[0], cluster.token(), streams, rate, 8];
       const [created, again] = (await promisify(execFile)(command, args, { env })).stdout.split("\n");
       console.log(`${kind} at ${rate}/s, ${checkout}: ${created} to new streams, ${again} again`);
     }
