@@ -57,7 +57,7 @@ The figures are thousands of records for a second of the process's CPU, and incl
 | asyncio; 5,000 | 19.8, 19.5, 18.4 | 7.7, 7.7, 6.7 | 18.3, 16.8, 15.8 | 7.7, 7.7, 7.2 |
 | asyncio; 1,000 | 5.8, 5.6, 5.6 | 1.7, 1.8, 1.8 | 6.1, 6.0, 6.0 | 1.9, 1.9, 1.8 |
 | Plain Python; 5,000 | 13.0, 13.4, 11.4 | 5.5, 5.8, 6.0 | 12.0, 11.5, 10.4 | 5.4, 5.6, 6.4 |
-| Plain Python; 1,000 | 4.8, 4.7, 4.9 | 1.4, 1.6 | 5.3, 5.3, 5.8 | 1.6, 1.6 |
+| Plain Python; 1,000 | 4.8, 4.7, 4.9 | 1.4, 1.6, 1.5 | 5.3, 5.3, 5.8 | 1.6, 1.6, 1.7 |
 
 **The aims are met at the lower rates, and missed at the higher:** 1.8 times in TypeScript, 2.6 with asyncio, and 2.2 in plain Python. At those rates the old clients fell behind, which made their calls large and cheap.
 What is left is flat. In TypeScript the collector has a fifth, for records that live through a commit, and the kernel's send an eighth. In Python no function has a tenth. Neither was run on a quiet machine, and Rust's producer was not measured.
