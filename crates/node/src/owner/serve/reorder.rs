@@ -15,7 +15,10 @@ use super::pending_call::PendingCall;
 use super::producer_cache::ProducerCache;
 use crate::timing::owner::{REORDER_MAX_EXTENSION, REORDER_TIMEOUT};
 
-const MAX_APPENDS_PER_STREAM: usize = 4096;
+/// A node's threads take several of a producer's batch calls at once, each of which can hold a thousand
+/// appends to one stream. Once one append is refused, so are all that the producer has sent behind it.
+/// Memory is bounded apart from this, which only bounds how long their release holds the lane.
+const MAX_APPENDS_PER_STREAM: usize = 1 << 16;
 
 /// Each creation or deletion of a stream has all of its buffered appends decided again, and those may then
 /// wait anew. This allows for one of each, and keeps a batch of thousands from deciding them thousands of times.

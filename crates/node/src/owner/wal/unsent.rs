@@ -187,8 +187,8 @@ impl OpenBatch<'_> {
         self.log.clock.floor_for_call(now)
     }
 
-    /// Goes on to the next batch if this one is full. It must come between two calls, since the entries of
-    /// one call belong in one batch.
+    /// Goes on to the next batch if this one is full, or if the writer is waiting to cut it. This must come
+    /// between two calls, since the entries of one call belong in one batch.
     pub fn make_room(&mut self) {
         if self.added.entry_bytes.max(self.charge.cost) < UNSETTLED_BYTES {
             return;
@@ -197,6 +197,8 @@ impl OpenBatch<'_> {
         let unsent = self.unsent;
         if unsent.limits.is_open_batch_full() {
             MutexGuard::unlocked(&mut self.log, || unsent.close_if_full());
+        } else {
+            MutexGuard::bump(&mut self.log);
         }
     }
 
