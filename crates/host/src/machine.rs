@@ -38,6 +38,9 @@ pub enum ThreadPool {
     Store,
     /// Clients' requests, and tasks that share their threads and so must not compute for long.
     Requests,
+    /// Pieces of work that a task [shares out](crate::map_in_parallel) and waits for. Each takes about a
+    /// millisecond, and must not queue behind a checkpoint.
+    Helpers,
     /// Long computations that something is waiting for, such as checkpoints and recoveries.
     Compute,
     /// Long computations at low priority, such as compactions.

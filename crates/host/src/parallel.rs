@@ -31,7 +31,7 @@ pub fn map_in_parallel<T: Send + 'static, R: Send + 'static>(
     });
     for _ in 1..threads.min(count) {
         let take_items = Arc::downgrade(&take_items);
-        host.detach_on(ThreadPool::Compute, async move {
+        host.detach_on(ThreadPool::Helpers, async move {
             if let Some(take_items) = take_items.upgrade() {
                 take_items();
             }
@@ -53,7 +53,7 @@ mod tests {
 
     #[tokio::test]
     async fn items_are_worked_on_at_once_and_their_results_keep_their_order() {
-        let host = Host::new(RealMachine::with_thread_pools(3).unwrap());
+        let host = Host::new(RealMachine::with_thread_pools(4).unwrap());
         let all_threads = Barrier::new(4);
         let doubled = map_in_parallel(&host, 4, Vec::from_iter(0..8), move |number| {
             all_threads.wait();

@@ -29,6 +29,7 @@ pub struct RealMachine {
     control: Handle,
     store: Handle,
     requests: Handle,
+    helpers: Handle,
     compute: Handle,
     background: Handle,
 }
@@ -43,6 +44,7 @@ impl RealMachine {
             wall_start: Some(time_of_day()),
             control: requests.clone(),
             store: requests.clone(),
+            helpers: requests.clone(),
             compute: requests.clone(),
             background: requests.clone(),
             requests,
@@ -52,6 +54,7 @@ impl RealMachine {
     /// Runs requests on the current runtime, and each other pool on threads of its own.
     pub fn with_thread_pools(threads: usize) -> io::Result<Self> {
         let compute = pool("compute", threads, 0)?;
+        let helpers = if threads > 1 { pool("helper", threads - 1, 0)? } else { compute.clone() };
         let background = pool("background", threads, 10)?;
         let control = Builder::new_multi_thread()
             .worker_threads(1)
@@ -68,6 +71,7 @@ impl RealMachine {
         Ok(Self {
             control: leak_runtime(control),
             store: leak_runtime(store),
+            helpers,
             compute,
             background,
             wall_start: None,
@@ -144,6 +148,7 @@ impl Machine for RealMachine {
             ThreadPool::Control => self.control.spawn(task),
             ThreadPool::Store => self.store.spawn(task),
             ThreadPool::Requests => self.requests.spawn(task),
+            ThreadPool::Helpers => self.helpers.spawn(task),
             ThreadPool::Compute => self.compute.spawn(task),
             ThreadPool::Background => self.background.spawn(task),
         };

@@ -64,7 +64,7 @@ impl freshet_host::Machine for Machine {
         }
         let sloth = match pool {
             ThreadPool::Control | ThreadPool::Store | ThreadPool::Requests => self.sloth,
-            ThreadPool::Compute => 500,
+            ThreadPool::Helpers | ThreadPool::Compute => 500,
             ThreadPool::Background => 700,
         };
         self.process.spawn(sloth, task);

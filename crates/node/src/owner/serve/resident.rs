@@ -76,21 +76,12 @@ impl ResidentStreams {
 
     /// Frees the `parts`, and the records and producer rows of their streams that are in the runs, now
     /// that a checkpoint holds the batches before `end`.
-    pub fn free_checkpointed(self: &Arc<Self>, mut parts: Vec<WalPart>, end: BatchNo) {
+    pub fn free_checkpointed(self: &Arc<Self>, parts: Vec<WalPart>, end: BatchNo) {
         let NodeContext { host, config, .. } = &*self.context;
         let entries: usize = parts.iter().map(|part| part.entries.len()).sum();
-        parts.sort_by_key(|part| part.lane);
-        let by_lane = Vec::from_iter(parts.chunk_by(|a, b| a.lane == b.lane).map(<[_]>::to_vec));
-        drop(parts);
+        let threads = config.threads.min(entries / FREED_PER_THREAD);
         let this = self.clone();
-        map_in_parallel(
-            host,
-            config.threads.min(entries / FREED_PER_THREAD),
-            by_lane,
-            move |parts| {
-                parts.into_iter().for_each(|part| this.free_part(part, end));
-            },
-        );
+        map_in_parallel(host, threads, parts, move |part| this.free_part(part, end));
     }
 
     fn free_part(&self, part: WalPart, end: BatchNo) {
