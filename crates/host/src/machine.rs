@@ -39,7 +39,7 @@ pub enum ThreadPool {
     /// Clients' requests, and tasks that share their threads and so must not compute for long.
     Requests,
     /// Pieces of work that a task [shares out](crate::map_in_parallel) and waits for. Each takes about a
-    /// millisecond, and must not queue behind a checkpoint.
+    /// millisecond, and must not queue behind a checkpoint. A node with one thread for requests uses that one.
     Helpers,
     /// Long computations that something is waiting for, such as checkpoints and recoveries.
     Compute,

@@ -54,7 +54,7 @@ impl RealMachine {
     /// Runs requests on the current runtime, and each other pool on threads of its own.
     pub fn with_thread_pools(threads: usize) -> io::Result<Self> {
         let compute = pool("compute", threads, 0)?;
-        let helpers = if threads > 1 { pool("helper", threads - 1, 0)? } else { compute.clone() };
+        let helpers = if threads > 1 { pool("helper", threads, 0)? } else { Handle::current() };
         let background = pool("background", threads, 10)?;
         let control = Builder::new_multi_thread()
             .worker_threads(1)

@@ -26,7 +26,7 @@ use std::time::Duration;
 use freshet_admission::MemoryPool;
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::LogBuckets;
-use freshet_host::ThreadPool::{Background, Compute, Requests};
+use freshet_host::ThreadPool::{Background, Compute, Helpers, Requests};
 use freshet_storage::wal::has_seal_notice;
 use futures::FutureExt;
 use futures::future::select_all;
@@ -39,7 +39,7 @@ use self::jobs::{
 pub(crate) use self::lanes::lane_bits;
 use self::serve::{FeedServer, Lister, ReadBarrier, StreamServer};
 use self::shards::{Committer, Markers, OwnedShards};
-use self::wal::WalBuffer;
+use self::wal::{Acknowledger, WalBuffer};
 use crate::context::NodeContext;
 use crate::third_bucket;
 use crate::timing::control::BUCKET_CHECK_INTERVAL;
@@ -139,8 +139,11 @@ impl Owner {
             shards: self.shards.clone(),
             gc: gc.clone(),
         };
+        // The writer's end shows as the acknowledger's, which first sends the answers that are due.
+        let (acknowledger, durable) = Acknowledger::new(context, wal);
+        let _writer = host.spawn(Requests, wal::run_writer(context.clone(), wal.clone(), durable));
         let tasks = [
-            host.spawn(Requests, wal::run_writer(context.clone(), wal.clone(), on_durable)),
+            host.spawn(Helpers, acknowledger.run(on_durable)),
             host.spawn(Requests, wal.rings.clone().make_keys_forever()),
             host.spawn(Requests, ring_upkeep.run()),
             host.spawn(Requests, ProgressReporter::new(context, wal, checkpointer).run()),

@@ -59,12 +59,17 @@ impl freshet_host::Machine for Machine {
     }
 
     fn spawn(&self, pool: ThreadPool, task: BoxFuture<'static, ()>) {
+        // A simulated node has one thread for requests.
+        let pool = if pool == ThreadPool::Helpers { ThreadPool::Requests } else { pool };
         if let Some(scheduler) = self.scheduler.as_ref().filter(|_| pool != ThreadPool::Control) {
             return scheduler.spawn(pool, task);
         }
         let sloth = match pool {
-            ThreadPool::Control | ThreadPool::Store | ThreadPool::Requests => self.sloth,
-            ThreadPool::Helpers | ThreadPool::Compute => 500,
+            ThreadPool::Control
+            | ThreadPool::Store
+            | ThreadPool::Requests
+            | ThreadPool::Helpers => self.sloth,
+            ThreadPool::Compute => 500,
             ThreadPool::Background => 700,
         };
         self.process.spawn(sloth, task);

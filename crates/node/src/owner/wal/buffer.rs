@@ -46,8 +46,6 @@ pub(crate) struct WalBuffer {
     pub(super) turns_in_vain: AtomicUsize,
     /// The writer's schedule, while it is busy enough to cut a batch whenever one is due.
     pub(super) steady_schedule: Mutex<Option<CutSchedule>>,
-    /// Whether the writer is sending the answers and updates of batches that have become durable.
-    pub(super) is_acknowledging: watch::Sender<bool>,
     backlog: watch::Sender<CheckpointBacklog>,
 }
 
@@ -78,7 +76,6 @@ impl WalBuffer {
             step_waiting_since: Mutex::default(),
             turns_in_vain: AtomicUsize::new(0),
             steady_schedule: Mutex::default(),
-            is_acknowledging: watch::Sender::default(),
             backlog: watch::Sender::default(),
         })
     }
@@ -114,11 +111,11 @@ impl WalBuffer {
         (overdue <= schedule.interval / 4).then_some(schedule)
     }
 
-    /// Waits until the writer has sent all the answers and updates that it is sending just now.
+    /// Waits until the answers and updates have been sent of the batch that is being acknowledged, if any is.
     pub async fn until_acknowledged(&self) {
-        if *self.is_acknowledging.borrow() {
-            until(&self.is_acknowledging, |&is_acknowledging| (!is_acknowledging).then_some(()))
-                .await;
+        let batch = self.acknowledged();
+        if batch < self.durable() {
+            self.until_in_backlog(batch).await;
         }
     }
 

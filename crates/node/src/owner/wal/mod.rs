@@ -1,10 +1,11 @@
 //! The owner's write-ahead log (WAL), with group commit.
 //!
 //! Entries and their answers collect in the open batch, which has a part for each [lane](super::lanes)
-//! ([`unsent`]). The [`writer`] cuts that batch, writes it to the bucket, and sends the answers once it is
-//! durable. It shares the work that grows with the batch among the node's threads. The batch then waits in
-//! the [`backlog`] until a checkpoint has put its entries into the shards' runs.
+//! ([`unsent`]). The [`writer`] cuts that batch and writes it to the bucket. Once it is durable, the
+//! [`acknowledger`] sends the answers. Both share the work that grows with the batch among the node's threads.
+//! The batch then waits in the [`backlog`] until a checkpoint has put its entries into the shards' runs.
 
+mod acknowledger;
 mod answers;
 mod backlog;
 mod batch;
@@ -18,6 +19,7 @@ mod rings;
 mod unsent;
 mod writer;
 
+pub(super) use acknowledger::Acknowledger;
 pub(super) use backlog::{CheckpointInput, DurableBatches, WalRoom};
 pub(super) use batch::WalPart;
 pub(super) use buffer::WalBuffer;

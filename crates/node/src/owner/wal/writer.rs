@@ -1,14 +1,13 @@
-//! The task that cuts batches, writes them to the bucket, and acknowledges them once they are
+//! The task that cuts batches, writes them to the bucket, and passes them on once they are
 //! durable. [`WriterProtocol`] says what is safe. This decides when it is worth a request.
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_core::timing::WAL_STUCK_TIMEOUT;
-use freshet_host::{Event, Instant, map_in_parallel};
+use freshet_host::{Event, Instant};
 use freshet_storage::LogCapacity;
 use freshet_storage::timing::slow_transfer;
 use freshet_storage::wal::{Landing, SlotObject, WalWindow, WriterProtocol};
@@ -16,8 +15,8 @@ use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 
-use super::answers::HeldAnswers;
-use super::batch::{WalBatch, WalPart};
+use super::acknowledger::DurableQueue;
+use super::batch::WalBatch;
 use super::buffer::WalBuffer;
 use super::carry_budget::CarryBudget;
 use super::encoding::encode;
@@ -34,22 +33,18 @@ use crate::timing::owner::{
 const STEADY_AFTER_CUTS: u32 = 32;
 /// For how many intervals a writer expects more appends, once two have overlapped.
 const CROWDED_FOR_CUTS: u32 = 16;
-/// The entries and answers for whose acknowledgement it is worth waking another thread.
-const ACKNOWLEDGED_PER_THREAD: usize = 512;
 
 /// Writes the WAL until it can take no more: it has been fenced, or its window is stuck.
-/// `on_durable` is called for each part of a batch, just before the part is acknowledged. Batches have
-/// their turns in order, and the parts of one batch at once, on several threads.
 pub(crate) async fn run_writer(
     context: Arc<NodeContext>,
     wal: Arc<WalBuffer>,
-    on_durable: impl Fn(&WalPart) + Clone + Send + Sync + 'static,
+    durable: DurableQueue,
 ) {
     let now = context.host.now();
     let writer = WalWriter {
         context: &context,
         wal: &wal,
-        on_durable,
+        durable,
         window: WalWindow::new(wal.keys.node, context.config.tuning.carry_bytes),
         in_flight: VecDeque::new(),
         landed: VecDeque::new(),
@@ -70,10 +65,10 @@ pub(crate) async fn run_writer(
     writer.run().await
 }
 
-struct WalWriter<'a, F> {
+struct WalWriter<'a> {
     context: &'a Arc<NodeContext>,
     wal: &'a WalBuffer,
-    on_durable: F,
+    durable: DurableQueue,
     window: WalWindow,
     /// The batches that are cut and have not landed, oldest first, each with the time of its cut.
     in_flight: VecDeque<(Instant, WalBatch)>,
@@ -122,7 +117,7 @@ enum CutReason {
     Idle,
 }
 
-impl<F: Fn(&WalPart) + Clone + Send + Sync + 'static> WalWriter<'_, F> {
+impl WalWriter<'_> {
     async fn run(mut self) {
         let host = &self.context.host;
         let mut puts = FuturesUnordered::new();
@@ -354,7 +349,7 @@ impl<F: Fn(&WalPart) + Clone + Send + Sync + 'static> WalWriter<'_, F> {
         WAL_MAX_INTERVAL / self.context.config.log_puts_per_s.max(1)
     }
 
-    /// Notes that `object` is in the bucket, and acknowledges the batches that this makes durable.
+    /// Notes that `object` is in the bucket, and passes on the batches that this makes durable.
     fn note_landed(&mut self, object: &SlotObject) {
         let host = &self.context.host;
         let (landed, durable) = self.wal.rings.step(|protocol| {
@@ -382,28 +377,10 @@ impl<F: Fn(&WalPart) + Clone + Send + Sync + 'static> WalWriter<'_, F> {
             return;
         }
         self.wal.set_durable(durable);
-        self.wal.is_acknowledging.send_modify(|it| *it = true);
         while let Some((_, batch)) = self.landed.pop_front_if(|(_, it)| it.number < durable) {
             self.wal.turns_in_vain.store(0, Relaxed);
-            self.acknowledge(batch);
+            self.durable.push(batch);
         }
-        self.wal.is_acknowledging.send_modify(|it| *it = false);
-    }
-
-    /// Sends the updates and the answers of a durable batch, and passes it on to the checkpoints.
-    fn acknowledge(&self, mut batch: WalBatch) {
-        let answers = std::mem::take(&mut batch.answers);
-        let work = batch.entries.count() + answers.iter().map(HeldAnswers::count).sum::<usize>();
-        let threads = self.context.config.threads.min(work / ACKNOWLEDGED_PER_THREAD);
-        let mut parts = Vec::from_iter(batch.entries.0.iter().cloned().zip(answers));
-        // The part with a busy stream begins first, so that the threads end together.
-        parts.sort_by_key(|(part, _)| Reverse(part.entries.len()));
-        let on_durable = self.on_durable.clone();
-        map_in_parallel(&self.context.host, threads, parts, move |(part, answers)| {
-            on_durable(&part);
-            answers.send();
-        });
-        self.wal.push_to_backlog(batch);
     }
 
     fn publish_lag(&self) {

@@ -1,0 +1,62 @@
+//! The task that acknowledges durable batches, so that the writer can go on cutting meanwhile.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use freshet_host::map_in_parallel;
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+
+use super::answers::HeldAnswers;
+use super::batch::{WalBatch, WalPart};
+use super::buffer::WalBuffer;
+use crate::context::NodeContext;
+
+/// The entries and answers for whose acknowledgement it is worth waking another thread.
+const ACKNOWLEDGED_PER_THREAD: usize = 512;
+
+/// Where the writer puts its durable batches, in order. The WAL's limits count them, and so bound the queue.
+pub(crate) struct DurableQueue(UnboundedSender<WalBatch>);
+
+impl DurableQueue {
+    pub(super) fn push(&self, batch: WalBatch) {
+        // The acknowledger ends only with the epoch.
+        drop(self.0.send(batch));
+    }
+}
+
+pub(crate) struct Acknowledger {
+    context: Arc<NodeContext>,
+    wal: Arc<WalBuffer>,
+    batches: UnboundedReceiver<WalBatch>,
+}
+
+impl Acknowledger {
+    pub fn new(context: &Arc<NodeContext>, wal: &Arc<WalBuffer>) -> (Self, DurableQueue) {
+        let (queue, batches) = mpsc::unbounded_channel();
+        (Self { context: context.clone(), wal: wal.clone(), batches }, DurableQueue(queue))
+    }
+
+    /// Sends the answers of each batch and passes it on to the checkpoints. It returns once the writer has
+    /// ended, and all that it has made durable is acknowledged.
+    ///
+    /// `on_durable` is called for each part of a batch, just before the part's answers are sent. Batches have
+    /// their turns in order, and the parts of one batch at once, on several threads.
+    pub async fn run(mut self, on_durable: impl Fn(&WalPart) + Clone + Send + Sync + 'static) {
+        let NodeContext { host, config, .. } = &*self.context;
+        while let Some(mut batch) = self.batches.recv().await {
+            let answers = std::mem::take(&mut batch.answers);
+            let work =
+                batch.entries.count() + answers.iter().map(HeldAnswers::count).sum::<usize>();
+            let threads = config.threads.min(work / ACKNOWLEDGED_PER_THREAD);
+            let mut parts = Vec::from_iter(batch.entries.0.iter().cloned().zip(answers));
+            // The part with a busy stream begins first, so that the threads end together.
+            parts.sort_by_key(|(part, _)| Reverse(part.entries.len()));
+            let on_durable = on_durable.clone();
+            map_in_parallel(host, threads, parts, move |(part, answers)| {
+                on_durable(&part);
+                answers.send();
+            });
+            self.wal.push_to_backlog(batch);
+        }
+    }
+}
