@@ -84,6 +84,11 @@ pub enum Wanted {
     Everything,
 }
 
+impl Wanted {
+    /// The most shards whose manifests one statement should read. A shard is split before its own is large.
+    pub const SHARDS_PER_STATEMENT: usize = 32;
+}
+
 /// A consistent view of the database at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MetadataSnapshot {

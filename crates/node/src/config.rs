@@ -52,6 +52,11 @@ pub struct NodeConfig {
     /// interval between batches. It is off because a store that forgets one write then loses records
     /// without a report. Turn it on only where the store is trusted never to: see `journal/wal-rings.md`.
     pub log_single_copy: bool,
+    /// Whether the node names a next owner for each of its shards, and keeps filters and heads in its caches when it
+    /// is named. A new owner then loads only the last checkpoint's. It is off because those loads usually end while
+    /// the WAL is being fenced, and it takes as much cache again. Turn it on for tens of millions of streams a node,
+    /// whose filters take longer to load. `journal/next-owners.md` has the figures.
+    pub warm_next_owners: bool,
     /// The interval between checkpoints.
     pub checkpoint_every: Duration,
     /// The size at which a compaction moves a stream's records into an object of their own. Records
@@ -120,6 +125,7 @@ impl Default for NodeConfig {
             max_record_bytes: Bodies::MAX_RECORD_BYTES,
             log_puts_per_s: 50,
             log_single_copy: false,
+            warm_next_owners: false,
             checkpoint_every: DEFAULT_CHECKPOINT_INTERVAL,
             stream_object_bytes: 256 << 10,
             reclaim_within: DEFAULT_RECLAIM_WITHIN,

@@ -2,7 +2,7 @@
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::{
-    Command, Heartbeats, Job, NewOwner, Plan, failover, failure_detector, placement, writers,
+    Command, Heartbeats, Job, NewOwner, Plan, failover, failure_detector, next_owners, writers,
 };
 
 use crate::context::NodeContext;
@@ -14,6 +14,25 @@ pub(crate) fn choose(
     node: NodeEpoch,
     heartbeats: &Heartbeats,
 ) -> Vec<NewOwner> {
+    let is_failed = !context.map_watcher.peek(|map| map.is_live(node));
+    choose_as_if(context, node, heartbeats, is_failed)
+}
+
+/// The choice that would be made if the live `node` failed now.
+pub(crate) fn choose_in_advance(
+    context: &NodeContext,
+    node: NodeEpoch,
+    heartbeats: &Heartbeats,
+) -> Vec<NewOwner> {
+    choose_as_if(context, node, heartbeats, true)
+}
+
+fn choose_as_if(
+    context: &NodeContext,
+    node: NodeEpoch,
+    heartbeats: &Heartbeats,
+    is_failed: bool,
+) -> Vec<NewOwner> {
     let map = &context.map();
     let mut fit = failure_detector::fit_nodes(map, heartbeats);
     fit.remove(&node);
@@ -23,12 +42,15 @@ pub(crate) fn choose(
     if !others.is_empty() {
         fit = others;
     }
-    let may_choose = map.is_live(node) || !failover::is_mass_failure(map);
+    let may_choose = !is_failed || !failover::is_mass_failure(map);
     let shards = map.shards_of(node).filter(|shard| may_choose || shard.is_moving_to_one_of(&fit));
-    let spread = if map.is_live(node) { 1 } else { writers::FAILOVER_SPREAD };
+    let spread = if is_failed { writers::FAILOVER_SPREAD } else { 1 };
     let count = context.config.writers(map.owners().len() * spread);
     let writers = writers::spread_over_zones(map, &fit, count);
-    placement::choose_owners(map, heartbeats, &writers, 1, shards)
+    let named = heartbeats.get(&node).map_or(&[][..], |heartbeat| &heartbeat.report.next_owners);
+    let in_advance = map.members.get(&node).filter(|member| is_failed && !member.sealed);
+    let avoided_zone = in_advance.map(|member| member.zone.as_str());
+    next_owners::choose(map, heartbeats, &writers, &Vec::from_iter(shards), named, avoided_zone)
 }
 
 /// Records the [choice](choose) in the map as planned moves, so that the new owners can warm their

@@ -7,7 +7,8 @@
 //! - [`failure_detector`] decides which nodes to seal;
 //! - [`failover`] decides which node recovers a sealed node's WAL;
 //! - [`writers`] decides how many nodes own shards, and which;
-//! - [`placement`] decides where shards go, and which are split.
+//! - [`placement`] decides where shards go, and which are split;
+//! - [`next_owners`] decides where they go when their owner fails or leaves.
 
 mod command;
 pub mod failover;
@@ -16,6 +17,7 @@ mod fingerprint;
 mod load_model;
 mod map;
 mod member;
+pub mod next_owners;
 pub mod placement;
 mod purge;
 mod quarantine;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::rings::Rings;
+use super::shard::NewOwner;
 use crate::codec::{self, DecodeError, Versioned};
 use crate::timing::{STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT};
 use crate::{BatchNo, NameHash, NodeEpoch, Timestamp};
@@ -46,6 +47,8 @@ pub struct NodeReport {
     pub rings: Rings,
     /// The node's requests to the main store, and to all log buckets. They are only shown to operators.
     pub requests: [BilledRequests; 2],
+    /// The nodes that are to keep their caches warm for the node's shards, and to get those if it fails.
+    pub next_owners: Vec<NewOwner>,
 }
 
 /// How many requests a process has sent to a store, by their price. Deletions are free.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::failure_detector::heartbeat_interval;
-use freshet_core::cluster::{ClusterMap, Heartbeats, Moment, NodeReport, ShardLoad};
+use freshet_core::cluster::{ClusterMap, Heartbeats, Moment, NewOwner, NodeReport, ShardLoad};
 use freshet_core::timing::WAL_STUCK_TIMEOUT;
 use freshet_host::{Instant, ThreadPool};
 use parking_lot::Mutex;
@@ -27,6 +27,7 @@ pub(crate) struct Heartbeater {
     loads: Mutex<Vec<ShardLoad>>,
     /// When the owner was last seen to be working off a backlog.
     last_behind: Mutex<Option<Instant>>,
+    next_owners: Mutex<Vec<NewOwner>>,
 }
 
 /// A period in which this node's heartbeats have reached the database without a break.
@@ -46,7 +47,12 @@ impl Heartbeater {
             round_trips: Mutex::default(),
             loads: Mutex::default(),
             last_behind: Mutex::default(),
+            next_owners: Mutex::default(),
         }
+    }
+
+    pub(super) fn name_next_owners(&self, next_owners: Vec<NewOwner>) {
+        *self.next_owners.lock() = next_owners;
     }
 
     /// Sends heartbeats. During `probation` they ask for no shards, unless no other node takes them.
@@ -99,6 +105,7 @@ impl Heartbeater {
             last_step,
             rings: self.owner.wal.rings.current(),
             requests: self.context.log_stores.billed_requests(),
+            next_owners: self.next_owners.lock().clone(),
         }
     }
 

@@ -6,6 +6,7 @@
 //! | [`StoreProbe`] | every node | tests whether this node can reach the store |
 //! | [`FailureDetector`] | every node | reads all heartbeats, and seals the nodes that have failed |
 //! | [`Failover`] | every node | starts this node's share of the [recoveries](recover) of sealed nodes |
+//! | [`Follower`] | every node, on request | names next owners for its shards, and warms its caches as one |
 //! | [`Coordinator`] | the oldest node | chooses the writers, places shards, and truncates the command log |
 //! | [`WalAuditor`] | the oldest node | checks that recovered WALs had no gap |
 //! | [`BucketSweeper`] | the oldest node | deletes the objects that crashes have left behind, and ends purges |
@@ -16,6 +17,7 @@ mod coordinator;
 mod expected_nodes;
 mod failover;
 mod failure_detector;
+mod follower;
 mod heartbeater;
 mod recovery;
 mod store_probe;
@@ -34,6 +36,7 @@ use self::coordinator::Coordinator;
 use self::expected_nodes::ExpectedNodes;
 use self::failover::Failover;
 use self::failure_detector::FailureDetector;
+use self::follower::Follower;
 pub(crate) use self::heartbeater::Heartbeater;
 pub(crate) use self::recovery::recover;
 use self::store_probe::StoreProbe;
@@ -100,6 +103,14 @@ impl Controller {
         let _log_buckets =
             host.spawn(ThreadPool::Background, sweeper.clone().sweep_log_buckets_forever());
         let _sweeper = host.spawn(ThreadPool::Background, sweeper.run_forever());
+        let _follower = self.context.config.warm_next_owners.then(|| {
+            let follower = Follower::new(
+                self.owner.clone(),
+                self.heartbeater.clone(),
+                self.failure_detector.clone(),
+            );
+            host.spawn(ThreadPool::Background, follower.run_forever())
+        });
         let _failure_detector = host.spawn(ThreadPool::Control, failure_detector);
         let store_probe = host.spawn(ThreadPool::Control, self.store_probe.clone().run_forever());
         join(store_probe, self.watch_for_cut_off_relays_forever()).await.0

@@ -19,7 +19,7 @@ use freshet_storage::wal::{
     KnownLog, ProgressReport, ReadPurpose, WalBuckets, WalReader, WalSurvey, fence_all_keys,
     post_seal_notice,
 };
-use futures::future::join;
+use futures::future::{join, join3};
 
 use crate::context::NodeContext;
 use crate::known_log::known_to_database;
@@ -187,21 +187,21 @@ impl Recovery<'_> {
         self.context.bucket_check.check_fencing(self.row.node, &self.buckets).await;
     }
 
-    /// Fences the WAL, and copies its last batches while the fences are under way.
+    /// Fences the WAL. The fences count only in the cluster's bucket, and only if the writer cannot overwrite them.
+    /// So the store is checked again once the first is in, and the last batches are copied meanwhile.
     async fn close(&self, mut reader: WalReader) -> ClosedWal {
         let node = self.row.node;
         loop {
             let copy = reader.skip_to_fences().await;
-            let fence = async {
-                if let Err(error) = reader.skip_to_end().await {
-                    tracing::error!(%node, %error, "leaving a sealed node's log to a node that can read it");
-                    std::future::pending().await
-                }
-                // The fences count only in the cluster's bucket, and only if the writer cannot overwrite them.
-                self.check_store().await;
-            };
-            join(fence, copy.save(&self.context.bucket, node)).await;
+            let save = copy.save(&self.context.bucket, node);
+            if let (Err(error), ..) = join3(reader.skip_to_end(), save, self.check_store()).await {
+                tracing::error!(%node, %error, "leaving a sealed node's log to a node that can read it");
+                std::future::pending().await
+            }
             if reader.next() == copy.batches.end {
+                if !reader.has_only_replaced() {
+                    self.check_store().await;
+                }
                 return ClosedWal { reader, copied: copy.batches.start };
             }
         }

@@ -74,7 +74,7 @@ impl BucketCheck {
     }
 
     /// Like [`check`](Self::check), and also tests conditional writes in the buckets of the WAL of `node`. A
-    /// recovery does this before it fences, so that no fence overwrites a batch, and again afterwards.
+    /// recovery does this before it fences, so that no fence overwrites a batch, and again once fences are in.
     pub async fn check_fencing(&self, node: NodeEpoch, wal: &WalBuckets) {
         let check_conditions = async {
             if wal.ignore_conditions(node).await {

@@ -179,6 +179,11 @@ pub const fn longest_detector_sleep(heartbeat_interval: Duration) -> Duration {
 /// longer may be stuck for good, as on a WAL that this release cannot read.
 pub const RECOVERY_COUNTS_FOR: Duration = Duration::from_secs(3);
 
+/// For how long a writer names no next owners after one of them has died. The count of deaths is forgotten once the
+/// longest pause has passed without another.
+pub const NEXT_OWNER_DEATH_PAUSE: DoublingWait =
+    DoublingWait { first: Duration::from_secs(30), longest: Duration::from_secs(3600) };
+
 // The store probe.
 
 /// How long the store must have answered none of a node's requests before the node probes it.

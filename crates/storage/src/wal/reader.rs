@@ -85,6 +85,10 @@ pub struct WalReader {
     /// A seal's listing, until it has been compared with the end. It is empty if it was too slow.
     listing: Option<Shared<Task<Arc<[WalListing]>>>>,
     has_fenced: bool,
+    /// Whether a fence has been found or stored.
+    has_fence: bool,
+    /// Whether every answer so far has been an object, an open key, or a fence that replaced one.
+    has_only_replaced: bool,
     /// The highest durable prefix that the writer is known to have had.
     durable: BatchNo,
     /// A seal's batches from there on, as far as they have been handed out. They fit in one window.
@@ -167,6 +171,8 @@ impl WalReader {
             concluded: None,
             listing: has_listing.then(|| begin_listing(buckets, log).shared()),
             has_fenced: false,
+            has_fence: false,
+            has_only_replaced: true,
             durable: start,
             undurable: BTreeMap::new(),
             is_wanted: Box::new(|_| true),
@@ -188,6 +194,12 @@ impl WalReader {
     /// All that the objects read so far have told of the rings.
     pub fn rings(&self) -> &Rings {
         self.sealer.rings()
+    }
+
+    /// Whether all fences so far have reached the bucket that their keys were read from, and nothing rests on a
+    /// key's absence. A look for the bucket's claim then counts for the fences too if it follows the reads.
+    pub fn has_only_replaced(&self) -> bool {
+        self.has_only_replaced
     }
 
     /// The most decoded entries, in bytes, that the caller may hold. Half of the reservation is for
@@ -235,11 +247,12 @@ impl WalReader {
         Ok(())
     }
 
-    /// Reads and checks the batches of a seal until only its fences are under way. Returns those that the WAL may
+    /// Reads and checks the batches of a seal until only fences are under way, and the first is in. Returns those that the WAL may
     /// hold only once. They are the last ones, unless an object beats a fence.
     pub async fn skip_to_fences(&mut self) -> EndCopy {
-        while self.take_batch().is_some() || !self.waits_only_for_fences() && self.advance().await {
-        }
+        while self.take_batch().is_some()
+            || !(self.has_fence && self.waits_only_for_fences()) && self.advance().await
+        {}
         let batches = self.durable.min(self.next())..self.next();
         EndCopy {
             frames: self.undurable.range(batches.clone()).map(|(_, it)| it.clone()).collect(),
@@ -532,6 +545,14 @@ impl WalReader {
             return;
         }
         let kind = self.visits.remove(&place).map(|visit| visit.kind);
+        self.has_fence |= matches!(answer, KeyAnswer::Fence | KeyAnswer::Replaced);
+        self.has_only_replaced &= matches!(
+            answer,
+            KeyAnswer::Object { .. }
+                | KeyAnswer::Oversized(_)
+                | KeyAnswer::Open(_)
+                | KeyAnswer::Replaced
+        );
         let finding = match answer {
             KeyAnswer::Oversized(bytes) => {
                 self.oversized.insert(place, bytes);
@@ -559,7 +580,7 @@ impl WalReader {
                 self.foreign_version = Some(version);
                 KeyFinding::Unusable
             }
-            KeyAnswer::Fence => KeyFinding::Fence,
+            KeyAnswer::Fence | KeyAnswer::Replaced => KeyFinding::Fence,
             KeyAnswer::Missing => KeyFinding::Missing,
             KeyAnswer::LaterLap | KeyAnswer::Damaged => KeyFinding::Unusable,
             KeyAnswer::BucketLost => KeyFinding::BucketLost,

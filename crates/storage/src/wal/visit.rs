@@ -33,6 +33,8 @@ pub(super) enum KeyAnswer {
     /// The slot's object has this length, which is more than was read.
     Oversized(u64),
     Fence,
+    /// This fence has replaced what the caller had read, so it has reached the same bucket as that read.
+    Replaced,
     /// A blank, a torn upload or an earlier lap.
     Open(Tag),
     LaterLap,
@@ -114,13 +116,18 @@ impl SlotKey {
         let body =
             if self.is_earlier { earlier::FENCE } else { fence_body(self.log.node, self.slot) };
         let mut backoff = Backoff::new(self.store.host(), "a fence");
+        let as_read = tag.clone();
         loop {
             let stored = match &tag {
                 Some(tag) => self.store.replace(&self.key, std::slice::from_ref(&body), tag).await,
                 None => self.store.create(&self.key, || body.clone()).await,
             };
             if stored.is_some() {
-                return KeyAnswer::Fence;
+                return if tag.is_some() && tag == as_read {
+                    KeyAnswer::Replaced
+                } else {
+                    KeyAnswer::Fence
+                };
             }
             let found = match self.read_until_sound(limit).await {
                 KeyAnswer::Open(found) => Some(found),

@@ -32,9 +32,6 @@ use crate::owner::shards::{Committer, Markers, OwnedShard, OwnedShards, ShardSet
 use crate::owner::wal::WalRings;
 use crate::timing::owner::READER_RECONNECT_GRACE;
 
-/// The most shards whose manifests one statement reads. A shard is split before its own is large.
-const SHARDS_PER_STATEMENT: usize = 32;
-
 pub(crate) struct Adopter {
     context: Arc<NodeContext>,
     rings: Arc<WalRings>,
@@ -390,7 +387,7 @@ impl Adopter {
     async fn read_manifests(&self, shards: &[Shard]) -> (Vec<Arc<Manifest>>, MetadataSnapshot) {
         let mut manifests = Vec::new();
         let mut first = None;
-        for shards in shards.chunks(SHARDS_PER_STATEMENT) {
+        for shards in shards.chunks(Wanted::SHARDS_PER_STATEMENT) {
             let ids = shards.iter().map(Shard::id).collect();
             let wanted = Wanted::Shards(self.committer.epoch, ids);
             let snapshot = self.committer.checked_snapshot(wanted).await;
