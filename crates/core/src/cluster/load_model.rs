@@ -98,14 +98,18 @@ impl<'a> LoadModel<'a> {
         self.map.shards().iter().map(|shard| self.load_of(shard)).sum::<i64>() as f64
     }
 
+    /// The level that every node would have in perfect balance.
+    pub fn fair_level(&self) -> f64 {
+        self.total() / self.nodes.values().map(|node_load| f64::from(node_load.weight)).sum::<f64>()
+    }
+
     /// The level that every node would have if the cluster had `count` nodes of the present average
     /// weight. It is infinite if the cluster already has that many.
     pub fn level_among(&self, count: usize) -> f64 {
         if self.nodes.is_empty() || self.nodes.len() >= count {
             return f64::INFINITY;
         }
-        let weights: f64 = self.nodes.values().map(|node_load| f64::from(node_load.weight)).sum();
-        self.total() / (weights / self.nodes.len() as f64 * count as f64)
+        self.fair_level() * self.nodes.len() as f64 / count as f64
     }
 
     /// The candidate whose level would be lowest with `extra` load added, and that level.
@@ -123,6 +127,17 @@ impl<'a> LoadModel<'a> {
         same_weight.remove(&(node_load.load, node));
         node_load.load += load;
         same_weight.insert((node_load.load, node));
+    }
+
+    /// Adds the shard's load to `node`, if at least half of it fits under `level`. Returns whether it did.
+    pub fn place_within(&mut self, shard: &Shard, node: NodeEpoch, level: f64) -> bool {
+        let load = self.load_of(shard);
+        let fits = |it: &NodeLoad| NodeLoad { load: it.load + load / 2, ..*it }.level() <= level;
+        let has_room = self.nodes.get(&node).is_some_and(fits);
+        if has_room {
+            self.add(node, load);
+        }
+        has_room
     }
 
     /// Adds the shard's load to the lightest candidate, and returns that node.

@@ -33,8 +33,11 @@ const MIN_MOVING_OPS_PER_S: u64 = 100;
 /// Chooses a new owner for each of `shards` among the `fit` nodes that have weight. A shard goes to
 /// its planned destination if it can, since that node has warmed its caches for it.
 ///
+/// Each new owner of a failed node's shards reads all of that node's WAL. So the shards of one WAL stay
+/// together, as far as that gives no node more than its share.
+///
 /// While fewer nodes are fit than [`expected`](super::failover::expected_nodes), each is filled
-/// only to its share among that many, and the lightest shards get no owner yet.
+/// only to its share among that many, and the shards of the lightest WALs get no owner yet.
 pub fn choose_owners<'a>(
     map: &ClusterMap,
     heartbeats: &Heartbeats,
@@ -44,21 +47,44 @@ pub fn choose_owners<'a>(
 ) -> Vec<NewOwner> {
     let mut load_model = LoadModel::new(map, heartbeats, fit);
     let mut shards: Vec<_> = shards.into_iter().collect();
-    shards.sort_by_cached_key(|shard| -load_model.load_of(shard));
+    let mut wal_loads = BTreeMap::<NodeEpoch, i64>::new();
+    for shard in &shards {
+        if let Some(wal) = wal_to_replay(shard) {
+            *wal_loads.entry(wal).or_default() += load_model.load_of(shard);
+        }
+    }
+    shards.sort_by_cached_key(|shard| {
+        let (wal, load) = (wal_to_replay(shard), load_model.load_of(shard));
+        (-wal.map_or(load, |wal| wal_loads[&wal]), wal, -load)
+    });
     // When many nodes fail at once, their recoverers all choose from the same map. Each draws its
     // own shortlist, or else the few lightest nodes would get everything.
     let key = shards.first().map_or(0, |shard| shard.id().0);
     load_model.shortlist(MIN_CANDIDATES.max(2 * shards.len()), key);
     let full = load_model.level_among(expected);
+    let fair = load_model.fair_level().min(full);
+    let mut readers = BTreeMap::new();
     let new_owner = |shard: &Shard| {
-        let node = match shard.plan {
-            Some(Plan::Move(to)) if load_model.nodes.contains_key(&to) => to,
+        let wal = wal_to_replay(shard);
+        let reader = wal.and_then(|wal| readers.get(&wal).copied());
+        let node = match (shard.plan, reader) {
+            (Some(Plan::Move(to)), _) if load_model.nodes.contains_key(&to) => to,
+            (_, Some(reader)) if load_model.place_within(shard, reader, fair) => reader,
             _ if load_model.lightest(0).is_some_and(|(_, level)| level >= full) => return None,
-            _ => load_model.place(shard)?,
+            _ => {
+                let node = load_model.place(shard)?;
+                readers.extend(wal.zip(Some(node)));
+                node
+            }
         };
         Some(NewOwner { shard: shard.id(), node })
     };
     shards.into_iter().filter_map(new_owner).collect()
+}
+
+/// The node whose WAL the shard's next owner would read last.
+fn wal_to_replay(shard: &Shard) -> Option<NodeEpoch> {
+    shard.owner().or(shard.deferred.last().map(|log| log.wal.node))
 }
 
 /// The balancer's next step: the moves that pins ask for, or else the splits that are due, or else

@@ -169,6 +169,20 @@ fn the_shards_of_dead_nodes_are_spread_so_that_none_need_move_again() {
     assert_eq!(fleet.plan_changes(), []);
 }
 
+#[test]
+fn the_wal_of_each_of_many_dead_nodes_is_read_by_few_of_those_that_replace_them() {
+    let mut fleet = Fleet::of([1; 30]);
+    let dead = Vec::from_iter((1..=30).map(NodeEpoch));
+    dead.iter().for_each(|&node| fleet.map.apply(Command::Seal(node)));
+    fleet.join([1; 30]);
+    let (map, heartbeats, fit) = (&fleet.map, fleet.heartbeats(), fleet.fit());
+    let new_owners = choose_owners(map, &heartbeats, &fit, 1, map.shards());
+    assert_eq!(new_owners.len(), map.shards().len());
+    let readings = new_owners.iter().map(|new| (map.shard_of(new.shard).owner(), new.node));
+    let readings = std::collections::BTreeSet::from_iter(readings).len();
+    assert!(readings <= 3 * dead.len(), "{readings} readings of {} WALs", dead.len());
+}
+
 proptest! {
     #[test]
     fn placement_comes_to_rest_under_any_weights_hot_streams_and_pins(

@@ -12,7 +12,7 @@ use freshet_host::Event;
 use freshet_node::{Node, NodeConfig, Requester};
 use futures::future::join_all;
 
-use crate::rig::{Rig, create, impatient, name, name_at, owns};
+use crate::rig::{Rig, create, impatient, name, name_at, owns, read_all};
 use crate::short_store::{Limits, ShortStore};
 use crate::wal::{WalObject, wal_objects};
 
@@ -337,6 +337,7 @@ async fn a_recovery_reads_a_long_wal_only_once_from_a_narrow_store() {
     store.limits.lock().bytes_per_s = Some(written as f64 / 3.0);
     drop(doomed);
     rig.until("the failover", async || owns(&nodes[0], &stream)).await;
+    assert_eq!(read_all(&nodes[0], &stream).await.unwrap().len(), 60);
     let read = store.traffic.lock().log_bytes_read;
     assert!(read < written * 3 / 2, "{read} bytes were read of {written}");
 }

@@ -105,6 +105,7 @@ async fn a_failover_that_takes_longer_than_the_ttl_does_not_expire_a_tailed_stre
     rig.host.sleep(LONG).await;
     drop(fences);
     rig.until("the failover", async || owns(&new_owner, &name)).await;
+    rig.until_replayed(&new_owner).await;
     assert_eq!(new_owner.list("", None, 10).await.unwrap().streams.len(), 1);
     assert_delivers(&mut tail, &new_owner, &name).await;
 }
@@ -203,6 +204,7 @@ async fn a_compaction_keeps_the_grace_as_it_is() {
     drop(owner);
     drop(tail);
     rig.until("the failover", async || owns(&other, &name)).await;
+    rig.until_replayed(&other).await;
     let nearly_expired = rig.host.sleep(GRACE + TTL - TTL / 8);
     let compactions = rig.host.count(Event::Compacted);
     rig.until("a compaction", async || rig.host.count(Event::Compacted) > compactions).await;
