@@ -43,6 +43,10 @@ pub const LAST_PROGRESS_REPORT_WAIT: Duration = Duration::from_millis(200);
 /// How much of a bucket's bandwidth the reads of a WAL's earlier batches may ask for at once.
 pub const WAL_READS_IN_FLIGHT: Duration = Duration::from_millis(600);
 const _: () = assert!(WAL_READS_IN_FLIGHT.as_millis() < ATTEMPT_TIMEOUT.as_millis());
+/// How long one of those reads is given before it is repeated, however slow the others are.
+pub const LONGEST_WAL_READ_PATIENCE: Duration = Duration::from_millis(2500);
+/// How often one that is overdue is compared with the others.
+pub const WAL_STRAGGLER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long the stop of a damaged WAL's shards waits for its gap report to be saved.
 pub const GAP_REPORT_PATIENCE: Duration = Duration::from_secs(3);
 /// How long one key of a WAL is waited for, once all others have answered, before it is taken to fail for

@@ -33,8 +33,8 @@ const MIN_MOVING_OPS_PER_S: u64 = 100;
 /// Chooses a new owner for each of `shards` among the `fit` nodes that have weight. A shard goes to
 /// its planned destination if it can, since that node has warmed its caches for it.
 ///
-/// Each new owner of a failed node's shards reads all of that node's WAL. So the shards of one WAL stay
-/// together, as far as that gives no node more than its share.
+/// Each new owner of a failed node's shards reads all of that node's WAL. So if there are several WALs, the
+/// shards of each stay together, as far as that gives no node more than its share.
 ///
 /// While fewer nodes are fit than [`expected`](super::failover::expected_nodes), each is filled
 /// only to its share among that many, and the shards of the lightest WALs get no owner yet.
@@ -66,7 +66,7 @@ pub fn choose_owners<'a>(
     let mut readers = BTreeMap::new();
     let new_owner = |shard: &Shard| {
         let wal = wal_to_replay(shard);
-        let reader = wal.and_then(|wal| readers.get(&wal).copied());
+        let reader = wal.filter(|_| wal_loads.len() > 1).and_then(|wal| readers.get(&wal).copied());
         let node = match (shard.plan, reader) {
             (Some(Plan::Move(to)), _) if load_model.nodes.contains_key(&to) => to,
             (_, Some(reader)) if load_model.place_within(shard, reader, fair) => reader,

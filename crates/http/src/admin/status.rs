@@ -100,6 +100,9 @@ fn describe(map: &ClusterMap, shard: &Shard) -> Value {
         "pin": shard.pin,
         "moving": matches!(shard.plan, Some(Plan::Move(_))),
     });
+    if !shard.deferred.is_empty() {
+        described["needs_logs_of"] = shard.deferred.iter().map(|log| json!(log.wal.node)).collect();
+    }
     if let Some(StopReason { node, reason, is_retried }) = map.stop_reason(shard) {
         described["stopped"] =
             json!({ "node_epoch": node, "reason": reason, "retried": is_retried });

@@ -82,7 +82,7 @@ pub(super) fn rebalance(
 
 pub(super) fn is_balanced(map: &ClusterMap, heartbeats: &Heartbeats, writers: usize) -> bool {
     fit_nodes(map, heartbeats).len() == map.members.len()
-        && map.shards().iter().all(|shard| shard.plan.is_none())
+        && map.shards().iter().all(|shard| shard.plan.is_none() && shard.deferred.is_empty())
         && rebalance(map, heartbeats, writers).is_some_and(|changes| changes.is_empty())
 }
 

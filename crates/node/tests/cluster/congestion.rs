@@ -342,6 +342,41 @@ async fn a_recovery_reads_a_long_wal_only_once_from_a_narrow_store() {
     assert!(read < written * 3 / 2, "{read} bytes were read of {written}");
 }
 
+/// Each of them reads the whole WAL, so its bytes need 12 s in all.
+#[tokio::test(start_paused = true)]
+async fn six_new_owners_that_share_a_narrow_store_each_read_a_long_wal_about_once() {
+    let mut rig = Rig::new();
+    rig.config = NodeConfig { checkpoint_every: Duration::from_secs(60), ..NodeConfig::default() };
+    rig.config.writer_load = None;
+    let store = ShortStore::install(&mut rig);
+    let mut nodes = rig.start(7).await;
+    let (doomed, host) = (nodes.pop().unwrap(), &rig.host);
+    let streams = Vec::from_iter((0..300).map(name).filter(|it| owns(&doomed, it)));
+    join_all(streams.iter().map(|stream| create(&doomed, stream))).await;
+    for stream in streams.iter().cycle().take(160) {
+        let record = Vec::from_iter((0..12_500).flat_map(|_| host.random().to_le_bytes()));
+        let op = Op::Append(Append { bodies: Bodies::one(&record).unwrap(), ..Append::default() });
+        doomed.call(stream.clone(), op).await.unwrap();
+    }
+    let written = store.traffic.lock().log_bytes;
+    store.limits.lock().bytes_per_s = Some(written as f64 / 2.0);
+    drop(doomed);
+    let (died, mut records) = (host.now(), 0);
+    for stream in &streams {
+        records += loop {
+            assert!(host.now() - died < Duration::from_secs(60), "{stream} is not served");
+            match read_all(&nodes[0], stream).await {
+                Ok(bodies) => break bodies.len(),
+                Err(_) => host.sleep(Duration::from_millis(100)).await,
+            }
+        };
+    }
+    assert_eq!(records, 160);
+    let read = store.traffic.lock().log_bytes_read;
+    eprintln!("DBG {:?} {read} {written}", host.now() - died);
+    assert!(read < 6 * written * 2, "{read} bytes were read of {written}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_healthy_store_keeps_its_carry_however_its_latencies_scatter() {
     for floor in Floor::BOTH {

@@ -1,6 +1,7 @@
 //! The memory that a node may spend on reading other nodes' logs.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -15,6 +16,7 @@ const PARTS: usize = 32;
 pub struct RecoveryBudget {
     parts: Arc<Semaphore>,
     part_bytes: usize,
+    answers: Arc<AtomicU64>,
 }
 
 /// One reader's part of a [`RecoveryBudget`], which goes back when this is dropped.
@@ -25,12 +27,21 @@ pub(super) struct RecoveryReservation {
 
 impl RecoveryBudget {
     pub fn new(bytes: usize) -> Self {
-        Self { parts: Arc::new(Semaphore::new(PARTS)), part_bytes: bytes / PARTS }
+        Self {
+            parts: Arc::new(Semaphore::new(PARTS)),
+            part_bytes: bytes / PARTS,
+            answers: Arc::default(),
+        }
     }
 
     /// The bytes that are reserved now.
     pub fn used(&self) -> usize {
         (PARTS - self.parts.available_permits()) * self.part_bytes
+    }
+
+    /// How many requests of all its readers have been answered. While that grows, they are slow and not stuck.
+    pub fn answers(&self) -> u64 {
+        self.answers.load(Relaxed)
     }
 
     /// Waits, in order of arrival, until some of the budget is free.
@@ -45,6 +56,10 @@ impl RecoveryBudget {
 impl RecoveryReservation {
     pub fn bytes(&self) -> usize {
         self.parts.num_permits() * self.budget.part_bytes
+    }
+
+    pub fn note_answer(&self) {
+        self.budget.answers.fetch_add(1, Relaxed);
     }
 
     /// Grows to half of what other readers do not hold, if that is more than it has.

@@ -22,7 +22,6 @@ mod notice;
 mod object;
 mod progress;
 mod protocol;
-mod read_pace;
 mod reader;
 mod ring_store;
 mod sealer;

@@ -27,10 +27,10 @@ use super::end_copy::EndCopy;
 use super::known_log::KnownLog;
 use super::listing::WalListing;
 use super::object::decode_batch;
-use super::read_pace::ReadPace;
 use super::sealer::{Awaited, KeyAction, KeyFinding, KeyRequest, ReadPurpose, Sealer, WalEnding};
 use super::visit::{KeyAnswer, SMALLEST_READ, SlotKey};
 use crate::keys::WalKeys;
+use crate::store::retrying::ReadPace;
 use crate::{Tag, Unreadable, timing};
 
 /// How many slots beyond the final window are read. With that window they cover the writer's
@@ -516,7 +516,7 @@ impl WalReader {
         let (number, answers) = (self.visits_begun, self.answer_sender.clone());
         let visit = async move {
             let answer = match (kind, pace) {
-                (VisitKind::FirstRead, Some(pace)) => pace.run(key.read(bytes, purpose)).await,
+                (VisitKind::FirstRead, Some(pace)) => key.read_at_pace(pace, bytes, purpose).await,
                 (VisitKind::FirstRead | VisitKind::Fetch, _) => key.read(bytes, purpose).await,
                 (VisitKind::Fence, _) => key.fence(tag, bytes).await,
             };
@@ -545,6 +545,7 @@ impl WalReader {
             return;
         }
         let kind = self.visits.remove(&place).map(|visit| visit.kind);
+        self.memory.note_answer();
         self.has_fence |= matches!(answer, KeyAnswer::Fence | KeyAnswer::Replaced);
         self.has_only_replaced &= matches!(
             answer,
@@ -562,7 +563,11 @@ impl WalReader {
                 self.durable = self.durable.max(durable);
                 let is_whole = frames.iter().all(|(_, frame)| frame.is_some());
                 let mut batches = Vec::new();
-                for (batch, frame) in frames.into_iter().filter_map(|(n, it)| Some((n, it?))) {
+                // No writer carries a batch for a whole window, so no conclusion waits for such a copy. To take it
+                // if it comes in time would make two readers differ.
+                let window = u64::from(self.log.window);
+                let frames = frames.into_iter().filter(|(batch, _)| slot - *batch < window);
+                for (batch, frame) in frames.filter_map(|(n, it)| Some((n, it?))) {
                     batches.push(batch);
                     self.keep(batch, frame, slot, bytes);
                 }

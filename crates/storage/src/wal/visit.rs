@@ -1,6 +1,7 @@
 //! Reading or fencing the key of one slot, in one bucket.
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::BatchNo;
@@ -12,7 +13,7 @@ use super::object::{Contents, Preamble, fence_body};
 use super::sealer::ReadPurpose;
 use super::{WalBucket, earlier};
 use crate::keys::WalKeys;
-use crate::store::retrying::READS_BEFORE_DAMAGE;
+use crate::store::retrying::{READS_BEFORE_DAMAGE, ReadPace};
 use crate::{RetryingStore, StorePriority, Tag, Tagged, Unreadable};
 
 /// The fewest bytes that are asked for. They cover a blank, a fence, and the preamble of any other object.
@@ -77,6 +78,17 @@ impl SlotKey {
     pub fn in_ring(bucket: &WalBucket, log: WalKeys, slot: BatchNo, key: String) -> Self {
         let store = bucket.store.with_priority(StorePriority::Recovery);
         Self { bucket: bucket.clone(), store, log, slot, key, is_earlier: false }
+    }
+
+    /// Like [`read`](Self::read), but in its turn.
+    pub async fn read_at_pace(
+        mut self,
+        pace: Arc<ReadPace>,
+        limit: u64,
+        purpose: ReadPurpose,
+    ) -> KeyAnswer {
+        self.store = self.store.paced_by(pace.clone());
+        pace.run(self.read(limit, purpose)).await
     }
 
     /// Names a slot for an operator, by its key if that is known.

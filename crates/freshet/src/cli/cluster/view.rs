@@ -62,6 +62,9 @@ pub struct ShardStatus {
     damage: Option<String>,
     #[serde(default)]
     salvaging: bool,
+    /// The sealed nodes whose WALs hold records of this shard that no checkpoint has yet.
+    #[serde(default)]
+    needs_logs_of: Vec<u64>,
 }
 
 #[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
@@ -143,6 +146,12 @@ impl fmt::Display for ClusterStatus {
             0 => {}
             orphans => write!(f, "; {} without an owner", count(orphans as u64, "shard"))?,
         }
+        for epoch in BTreeSet::from_iter(self.shards.iter().flat_map(|it| &it.needs_logs_of)) {
+            write!(
+                f,
+                "\nnode {epoch} is sealed, and its log holds records that no checkpoint has yet"
+            )?;
+        }
         for StopStatus { node_epoch, reason, retried } in BTreeSet::from_iter(self.stops()) {
             write!(f, "\nthe shards of node {node_epoch} are stopped: {reason}")?;
             let advice = match retried {
@@ -188,6 +197,20 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn a_sealed_node_is_shown_until_its_log_is_in_a_checkpoint() {
+        let shard = json!({ "start": "0", "owner": 2, "moving": false, "needs_logs_of": [1] });
+        let status = ClusterStatus {
+            balanced: false,
+            nodes: Vec::new(),
+            shards: vec![ShardStatus::deserialize(shard).unwrap()],
+            quarantined: Vec::new(),
+            overdue: Vec::new(),
+            purges: PurgesStatus { position: 0, completed: None, running: None },
+        };
+        assert!(status.to_string().contains("node 1 is sealed"), "{status}");
+    }
 
     #[test]
     fn a_shard_that_was_ordered_away_before_its_pin_has_not_settled() {

@@ -94,23 +94,26 @@ impl ShardRefuser {
     }
 
     /// Waits for the `marker` of an adoption, and for the `replay` of its WALs. Returns `None` if a request of either
-    /// kept failing, so that the shards have meanwhile been released to other nodes.
+    /// kept failing, so that the shards have meanwhile been released to other nodes. A replay is kept while it gets
+    /// any answers: the next owner would have to begin again, on the same slow store.
     pub(super) async fn refuse_if_hung<M, R>(
         &self,
         shards: &[Shard],
         marker: impl Future<Output = M>,
         replay: impl Future<Output = R>,
     ) -> Option<(M, R)> {
-        let NodeContext { host, bucket, log_stores, .. } = &*self.context;
+        let NodeContext { host, bucket, log_stores, recovery_budget, .. } = &*self.context;
         let (mut marker, mut replay) = (Box::pin(maybe_done(marker)), Box::pin(maybe_done(replay)));
         let patience = ADOPTION_PATIENCE.doubled(self.given_up.load(Relaxed));
+        let mut answers = recovery_budget.answers();
         while host.timeout(patience, join(&mut marker, &mut replay)).await.is_none() {
             let mut failing = Vec::new();
             if marker.as_mut().output_mut().is_none() {
                 failing
                     .extend([keys::MARKERS, keys::RECEIPTS].map(|it| bucket.longest_failing(it)));
             }
-            if replay.as_mut().output_mut().is_none() {
+            let is_stuck = std::mem::replace(&mut answers, recovery_budget.answers()) == answers;
+            if replay.as_mut().output_mut().is_none() && is_stuck {
                 let wals = shards[0].deferred.iter().map(|log| keys::log_prefix(log.wal.node));
                 failing.extend(wals.map(|prefix| log_stores.longest_failing(&prefix)));
             }
@@ -136,7 +139,12 @@ impl ShardRefuser {
         let heartbeats = self.context.metadata.read_heartbeats().await.ok()?;
         let mut chosen = new_owners::choose(&self.context, self.committer.epoch, &heartbeats);
         chosen.retain(|to| shards.iter().any(|shard| shard.id() == to.shard));
-        (!chosen.is_empty()).then_some(chosen)
+        let first = chosen.first()?.node;
+        // Each new owner would read their WALs again.
+        if !shards[0].deferred.is_empty() {
+            chosen.iter_mut().for_each(|to| to.node = first);
+        }
+        Some(chosen)
     }
 
     async fn release(&self, shards: &[Shard], new_owners: Vec<NewOwner>) {

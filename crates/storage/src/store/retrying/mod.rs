@@ -9,6 +9,7 @@ mod landmark;
 mod pages;
 mod priority;
 mod read;
+mod read_pace;
 mod retry;
 mod unreadable;
 mod write;
@@ -34,6 +35,7 @@ use self::held::HeldObjects;
 pub use self::pages::ListingPages;
 pub use self::priority::StorePriority;
 pub(crate) use self::read::READS_BEFORE_DAMAGE;
+pub(crate) use self::read_pace::ReadPace;
 use crate::{Space, Store, StoreError, timing};
 
 /// A node's handle on the store, for requests of one priority class. Cheap to clone.
@@ -50,6 +52,8 @@ pub struct RetryingStore {
     pub(crate) held: HeldObjects,
     /// Whether an [upload](Self::upload) only names its object, which the caller then holds.
     skips_uploads: bool,
+    /// The reads that these requests are a part of, if any.
+    pace: Option<Arc<ReadPace>>,
 }
 
 /// An object that only the right bucket has. See [`RetryingStore::with_landmark`].
@@ -111,6 +115,7 @@ impl RetryingStore {
             landmark: None,
             held: HeldObjects::default(),
             skips_uploads: false,
+            pace: None,
         }
     }
 
@@ -122,6 +127,11 @@ impl RetryingStore {
     /// A handle whose [uploads](Self::upload) send nothing.
     pub(crate) fn without_uploads(&self) -> Self {
         Self { skips_uploads: true, ..self.clone() }
+    }
+
+    /// A handle whose slow requests are repeated only if they are slow beside the others of this `pace`.
+    pub(crate) fn paced_by(self, pace: Arc<ReadPace>) -> Self {
+        Self { pace: Some(pace), ..self }
     }
 
     /// The size of the objects that are only in this node's memory.

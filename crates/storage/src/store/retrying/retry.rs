@@ -107,14 +107,17 @@ impl RetryingStore {
     ) -> Result<T, StoreError> {
         let permit = self.controller.admit(self.priority, &self.requesters, request, since).await;
         let hedge_after = self.hedge_after(request).filter(|_| repeats == 0);
+        let sent = self.host.now();
         let watch = async {
             if !self.is_worth_hedging(hedge_after).await {
                 permit.timed_out(self.timeout_factor(request, repeats)).await;
             }
+            if let Some(pace) = &self.pace {
+                pace.until_straggling(sent).await;
+            }
             let _ = tell_overdue.send(());
             future::pending().await
         };
-        let sent = self.host.now();
         let call = self.watch_for_silence(request, call);
         let result = select(pin!(call), pin!(watch)).await.factor_first().0;
         permit.finish(result.as_ref().err());
