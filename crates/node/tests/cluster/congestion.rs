@@ -344,7 +344,7 @@ async fn a_recovery_reads_a_long_wal_only_once_from_a_narrow_store() {
 
 /// Each of them reads the whole WAL, so its bytes need 12 s in all.
 #[tokio::test(start_paused = true)]
-async fn six_new_owners_that_share_a_narrow_store_each_read_a_long_wal_about_once() {
+async fn six_new_owners_that_share_a_narrow_store_each_read_a_long_wal_at_most_twice() {
     let mut rig = Rig::new();
     rig.config = NodeConfig { checkpoint_every: Duration::from_secs(60), ..NodeConfig::default() };
     rig.config.writer_load = None;
@@ -373,7 +373,6 @@ async fn six_new_owners_that_share_a_narrow_store_each_read_a_long_wal_about_onc
     }
     assert_eq!(records, 160);
     let read = store.traffic.lock().log_bytes_read;
-    eprintln!("DBG {:?} {read} {written}", host.now() - died);
     assert!(read < 6 * written * 2, "{read} bytes were read of {written}");
 }
 

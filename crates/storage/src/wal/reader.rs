@@ -67,8 +67,8 @@ pub struct WalReader {
     answers: mpsc::UnboundedReceiver<(Place, u64, KeyAnswer)>,
     answer_sender: mpsc::UnboundedSender<(Place, u64, KeyAnswer)>,
     visits_begun: u64,
-    /// One for each bucket.
-    paces: Vec<Arc<ReadPace>>,
+    /// By bucket, and by whether the objects are oversized.
+    paces: BTreeMap<(usize, bool), Arc<ReadPace>>,
     /// The objects that did not fit in a first read, with their lengths.
     oversized: BTreeMap<Place, u64>,
     /// The tags of the keys that were open when they were last read.
@@ -161,7 +161,7 @@ impl WalReader {
             answers,
             answer_sender,
             visits_begun: 0,
-            paces: buckets.all().map(|bucket| ReadPace::new(&bucket.store)).collect(),
+            paces: BTreeMap::new(),
             oversized: BTreeMap::new(),
             tags: BTreeMap::new(),
             batches: BTreeMap::new(),
@@ -509,16 +509,19 @@ impl WalReader {
     }
 
     fn begin_visit(&mut self, place @ (slot, bucket): Place, kind: VisitKind, bytes: u64) {
-        let pace = (slot < self.sealer.end()).then(|| self.paces[bucket].clone());
+        let kind_of_pace = (bucket, kind == VisitKind::Fetch);
         let bucket = self.buckets.all().nth(bucket).expect("the sealer counts the same buckets");
+        let pace = (slot < self.sealer.end()).then(|| {
+            self.paces.entry(kind_of_pace).or_insert_with(|| ReadPace::new(&bucket.store)).clone()
+        });
         let key = SlotKey::new(bucket, self.log, self.rings(), slot);
         let (purpose, tag) = (self.sealer.purpose(), self.tags.remove(&place));
         let (number, answers) = (self.visits_begun, self.answer_sender.clone());
         let visit = async move {
             let answer = match (kind, pace) {
-                (VisitKind::FirstRead, Some(pace)) => key.read_at_pace(pace, bytes, purpose).await,
-                (VisitKind::FirstRead | VisitKind::Fetch, _) => key.read(bytes, purpose).await,
                 (VisitKind::Fence, _) => key.fence(tag, bytes).await,
+                (_, Some(pace)) => key.read_at_pace(pace, bytes, purpose).await,
+                (_, None) => key.read(bytes, purpose).await,
             };
             _ = answers.send((place, number, answer));
         };
