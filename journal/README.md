@@ -15,6 +15,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Holes in the starting design](holes-in-the-design.md): each upload attempt has its own key, each commit states a floor for garbage collection, and other safeguards that the design lacked.
 - [Failover time](failover-time.md): a failover overlaps its round trips to the store, and sends each fence twice.
 - [No LIST in a failover](marks-off-the-failover.md): progress markers are listed only when the database may have been restored.
+- [Next owners](next-owners.md): naming them in advance, what they keep warm, and why they do not follow the WAL.
 - [Serving before the checkpoint](serving-before-the-checkpoint.md): a recovery commits only a WAL's end, and new owners serve from runs in memory.
 - [Recovering a long log](recovery-memory.md): recoveries share one memory budget, and replay a range of batches at a time.
 - [Liveness](liveness.md): silence only starts a probe, on a thread that serves no client, so a busy node is not sealed.
@@ -181,7 +182,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 67](bug-67-quarantine-and-false-damage.md): a hung recovery is taken over after 5 s, and a sealed node reports no damage. A chance quarantine still lasts 30 s (open).
 - [Bug 80](bug-80-copied-progress-reports.md): `adopt-copy` deletes the progress reports, which can be newer than a copy's WALs.
 - [Bug 93](bug-93-tools-over-a-reported-gap.md): a gap is reported in the bucket too, so that backups and rebuilds stop at it.
-- [Bug 81](bug-81-failover-in-a-flood.md): a failover was slow while appends filled the store's bandwidth.
+- [Bug 81](bug-81-failover-in-a-flood.md): a failover is slow while appends fill the store's bandwidth (open).
 - [Bug 189](bug-189-recovery-on-a-narrow-store.md): a recovery read a long WAL many times from a narrow store.
 - [Bugs 154 and 159](bug-154-commands-on-a-swapped-bucket.md): a rebuild, a backup and a prune believed a swapped bucket, and now confirm their requests by a landmark.
 - [Bug 151](bug-151-compaction-missed-its-own-deletion.md): a compaction took the uploads that it had deleted itself for missing.

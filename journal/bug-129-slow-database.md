@@ -42,5 +42,5 @@ Three of the four left requests unserved 10 s after a crash or a loss of power, 
 ## What is open
 
 A failover takes some thirty round trips to the database, one after the other, so it misses its 10 s from about 400 ms. It took 28 s at 900 ms on a paused clock, and 32 s at 600 ms
-with real nodes. From a second, every heartbeat times out, and the failover waits until the database is quicker. Nobody has tried to do with fewer round trips.
+with real nodes. From a second, every heartbeat times out, and the failover waits until the database is quicker. Those figures are from before a recovery read its snapshot beside the heartbeats, and announced the new owners in the background, which was not enough.
 `a_failover_takes_under_ten_seconds_while_the_database_takes_most_of_a_second` is expected to fail.

@@ -42,5 +42,6 @@ and `no_node_is_sealed_while_the_store_is_slow_or_down_for_all` is the test. In 
 ## What is open
 
 A recovery and an adoption make their requests to the store one after the other, and several of those are the checks that keep [bug 26](bug-26-appends-to-a-swapped-bucket.md) fixed.
-On a paused clock the failover kept its 10 s at 500 ms for each request, and missed them at 600 ms. `a_failover_takes_under_ten_seconds_on_a_store_that_takes_over_a_second` is expected to fail.
+[Serving before the checkpoint](serving-before-the-checkpoint.md) took some out of the row. On a paused clock the failover keeps its 10 s at 700 ms for each request, and misses them at 1.5 s.
+`a_failover_takes_under_ten_seconds_on_a_store_that_takes_over_a_second` is expected to fail.
 The tester also saw a node whose GETs hung keep its shards for 23 s on saturated cores. The same causes would explain that, but it was not traced.

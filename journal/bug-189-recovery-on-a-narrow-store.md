@@ -11,9 +11,19 @@ Unlike in [bug 81](bug-81-failover-in-a-flood.md), no append competes.
 - A recovery that takes 1.5 s is hedged by another node, and later by a third. Each reads the whole WAL.
 - After two deaths among those nodes, the WAL is replayed shard by shard, and read once for each shard.
 
-**The test** is `a_recovery_reads_a_long_wal_only_once_from_a_narrow_store`. It shows the first cause alone.
+**The tests** are `a_recovery_reads_a_long_wal_only_once_from_a_narrow_store`, and `six_new_owners_that_share_a_narrow_store_each_read_a_long_wal_at_most_twice`.
 
 **The fixes.** A longer timeout would slow every failover that loses a GET, since a node cannot tell a slow read from a lost one. So a reader asks for 32 objects at first, and then for as many as the bucket
 has shown that it delivers in 0.6 s. That costs a healthy store one more round trip. And a recovery now [reads only the WAL's end](serving-before-the-checkpoint.md), so its hedges read little.
 
-**What is left.** Each new owner reads the WAL once. A WAL whose first 32 objects are small, and whose later ones are large, is still asked for all at once.
+That was enough for one new owner. Six of them never finished: each gave up after 3 s, and passed its shards to five others, which all began again. The second test has a WAL of 32 MB that the store delivers in 2 s, so six readings need 12 s.
+Each row is one run on a paused clock, with the changes above it.
+
+| Change | Served after | Times read |
+|---|---|---|
+| A replay is kept while it gets answers, a hung one passes its shards to one node, and the pace may fall | 32 s | 14.7 |
+| A read is repeated only if it is four times as slow as the others | 30 s | 14.2 |
+| The second reads, of objects that did not fit in a first, are paced too | 24 s | 10.9 |
+
+**What is left.** Each new owner reads the WAL, so on a narrow store a failover's time grows with their number. With little memory for a long WAL, the first read of each object is cut short and wasted.
+After two deaths during a replay, each shard's adoption still reads the WAL by itself.

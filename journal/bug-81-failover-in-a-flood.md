@@ -23,5 +23,6 @@ did not fill it, and failovers took 1 to 5 s. It now gives a tenth. A tester jud
 So the two goals conflict as long as a recovery reads and uploads a WAL before its shards are served. What a writer accepts beyond the store's capacity for checkpoints
 is exactly what its failover must wait for.
 
-**The fix** was therefore to [serve before the checkpoint](serving-before-the-checkpoint.md). A failover now uploads only fences, a marker and a copy of the batches that were in flight, unless the new owner lacks the memory for its runs.
-The test looks at the map, so it shows that the shards have new owners in time. Those must still download the WAL before they serve.
+**What is open.** [Serving before the checkpoint](serving-before-the-checkpoint.md) took the upload of runs out of a failover, and that was not enough. The recovery must still read the WAL's last batches and store a copy of them,
+and each new owner must download the whole WAL, all beside the flood. With real nodes on a store of 4 MB/s, no stream of the dead writer was served for 125 s, as with the release before.
+The test is still expected to fail. It looks only at the map, so a fix must also make it demand that the shards are served. It passed for a while by chance, and the bug was wrongly taken for fixed.

@@ -1,7 +1,7 @@
 # Serving before the checkpoint
 
 **The problem.** A recovery read a dead node's whole WAL, uploaded a checkpoint of it, checked that, and only then gave the shards away. That was slow, and it was not safe either:
-a failover must wait for no listing, so this was the one checkpoint without [a proof of its uploads](proving-uploads.md) (bug 26). In a flood its upload starved (bug 81).
+a failover must wait for no listing, so this was the one checkpoint without [a proof of its uploads](proving-uploads.md) (bug 26). In a flood its upload starved, which is one cause of bug 81.
 
 **The design** is in [the commit protocol](../docs/commit-protocol.md#taking-over). The recovery commits only the WAL's end. Each new owner replays its own shards' entries, serves, and commits afterwards.
 
@@ -30,8 +30,26 @@ They begin on the durable part as soon as they are announced, beside the fences.
 **The cost.** Each new owner reads the whole WAL for its part of the shards, so a failover's GETs and decoding grow with the number of new owners. A batch that crashes whoever *decodes* it used to stop at the recovery, after seven deaths.
 If it lies before the last heartbeat's prefix, it now counts against each shard's adoption by itself.
 
+When many nodes are replaced at once, the shards of each WAL therefore go to as few nodes as balance allows.
+
+## An earlier seal
+
+A node whose heartbeats have stopped is sealed after 1.2 s, if at least two peers report that it does not answer them either. One peer's word is not enough, since that peer may be the one that is cut off.
+
+## What it gains
+
+Real nodes and a stand-in store of 30 to 150 ms, on a machine with over twice as much load as cores. Times are from the fault.
+
+| Fault and load | Sealed | Shards open | Before |
+|---|---|---|---|
+| Kill, 4 nodes, 8,000 appends/s, two runs | 0.1 s | 0.80 to 0.96 s, and the slowest probe took 1.1 s | Not run |
+| Pause, the same, one run | 1.25 s | The slowest probe took 2.3 s | Not run |
+| Pause, 3 nodes, 150,000 appends/s, three runs | 1.2 s | 2.1 to 2.3 s | 3.2 s, in one run |
+
+The marker is still stored before the new owner's first batch is sent. Sending them together would save one more round trip.
+
 ## Wrong guesses
 
-- The second test of conditional writes seemed able to go beside the fences, which saves a round trip. That reopened [bug 13](bug-13-fences-without-conditions.md), and its test said so.
-- A new owner whose reads of the WAL hung kept its shards for ever, where a recovery would have been hedged. It now releases them after 3 s, as it does for a marker.
+- The second test of conditional writes seemed able to go beside the fences, which saves a round trip. That reopened [bug 13](bug-13-fences-without-conditions.md), and its test said so. It now begins once the first fence is in, and is repeated unless every fence has replaced an object.
+- A new owner whose reads of the WAL hung kept its shards for ever, where a recovery would have been hedged. It now releases them after 3 s without an answer. At first it did so even while answers came, and on [a narrow store](bug-189-recovery-on-a-narrow-store.md) the shards went round for ever.
 - A node that leaves without draining no longer leaves a checkpoint behind. `serve` drains first, so this shows only if that times out.

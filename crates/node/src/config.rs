@@ -55,7 +55,7 @@ pub struct NodeConfig {
     /// Whether the node names a next owner for each of its shards, and keeps filters and heads in its caches when it
     /// is named. A new owner then loads only the last checkpoint's. It is off because those loads usually end while
     /// the WAL is being fenced, and it takes as much cache again. Turn it on for tens of millions of streams a node,
-    /// whose filters take longer to load. `journal/next-owners.md` has the figures.
+    /// whose filters take longer to load. See `journal/next-owners.md`.
     pub warm_next_owners: bool,
     /// The interval between checkpoints.
     pub checkpoint_every: Duration,

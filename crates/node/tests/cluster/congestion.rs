@@ -342,7 +342,7 @@ async fn a_recovery_reads_a_long_wal_only_once_from_a_narrow_store() {
     assert!(read < written * 3 / 2, "{read} bytes were read of {written}");
 }
 
-/// Each of them reads the whole WAL, so its bytes need 12 s in all.
+/// Each of them reads the whole WAL. They have too little memory to ask for all objects whole, so most are read again.
 #[tokio::test(start_paused = true)]
 async fn six_new_owners_that_share_a_narrow_store_each_read_a_long_wal_at_most_twice() {
     let mut rig = Rig::new();

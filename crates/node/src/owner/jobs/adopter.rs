@@ -25,7 +25,7 @@ use super::early_replay::EarlyReplays;
 use super::gc::GarbageCollector;
 use super::number_skip::skip_numbers;
 use super::refusal::ShardRefuser;
-use super::replay::{ReplayedRuns, Replayer};
+use super::replay::{ReplayedRuns, WalReplayer};
 use crate::context::NodeContext;
 use crate::owner::serve::StreamServer;
 use crate::owner::shards::{Committer, Markers, OwnedShard, OwnedShards, ShardSet};
@@ -41,7 +41,7 @@ pub(crate) struct Adopter {
     markers: Arc<Markers>,
     refuser: Arc<ShardRefuser>,
     gc: Arc<GarbageCollector>,
-    replayer: Replayer,
+    replayer: WalReplayer,
     early_replays: EarlyReplays,
     ready_for: Mutex<Vec<NameHash>>,
     /// Each expected shard's requests a second at its previous owner. Measured afresh, the requests
@@ -60,7 +60,7 @@ impl Adopter {
         gc: &Arc<GarbageCollector>,
         refuser: &Arc<ShardRefuser>,
     ) -> Arc<Self> {
-        let replayer = Replayer {
+        let replayer = WalReplayer {
             context: context.clone(),
             committer: committer.clone(),
             shards: shards.clone(),

@@ -13,12 +13,12 @@ use freshet_meta::EpochRow;
 use futures::future::join;
 use parking_lot::Mutex;
 
-use super::replay::{ReplayedLog, Replayer};
+use super::replay::{ReplayedLog, WalReplayer};
 use crate::known_log::known_to_database;
 use crate::quarantine::JobAttempt;
 
 pub(super) struct EarlyReplays {
-    replayer: Replayer,
+    replayer: WalReplayer,
     by_writer: Mutex<BTreeMap<NodeEpoch, EarlyReplay>>,
 }
 
@@ -35,7 +35,7 @@ fn are_same(a: &[Shard], b: &[Shard]) -> bool {
 }
 
 impl EarlyReplays {
-    pub fn new(replayer: Replayer) -> Self {
+    pub fn new(replayer: WalReplayer) -> Self {
         Self { replayer, by_writer: Mutex::default() }
     }
 
@@ -88,7 +88,7 @@ impl EarlyReplays {
             .retain(|&writer, early| early.shards.iter().all(|it| is_awaited(writer, it)));
     }
 
-    /// Like [`Replayer::replay`], but for what has been replayed early.
+    /// Like [`WalReplayer::replay`], but for what has been replayed early.
     pub async fn replay(
         &self,
         log: &DeferredLog,

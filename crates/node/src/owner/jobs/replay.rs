@@ -27,7 +27,7 @@ use crate::owner::serve::StreamServer;
 use crate::owner::shards::{Committer, OwnedShards};
 
 #[derive(Clone)]
-pub(super) struct Replayer {
+pub(super) struct WalReplayer {
     pub context: Arc<NodeContext>,
     pub committer: Arc<Committer>,
     pub shards: Arc<OwnedShards>,
@@ -81,7 +81,7 @@ impl ReplayedRuns {
     }
 }
 
-impl Replayer {
+impl WalReplayer {
     /// Replays one WAL for `shards`, which have the epochs that they had in it. Never returns if this release cannot
     /// decode the WAL. A new gap is looked for twice, because every key is missing while the store's address leads
     /// elsewhere.
