@@ -158,7 +158,7 @@ async fn rebuild_from(
     if let Some(range) = Adoptions::find_stale_root(&bucket, &log_stores, &roots, &runs).await {
         return Err(RebuildError::NoRoot(range));
     }
-    let replayer = Arc::new(WalReplayer { bucket, log_stores, runs, budget, config, consent });
+    let replayer = Arc::new(Replayer { bucket, log_stores, runs, budget, config, consent });
     let mut recoveries = futures::stream::iter(by_node.into_values())
         .map(|roots| host.spawn(ThreadPool::Compute, replayer.clone().recover(roots)))
         .buffer_unordered(CONCURRENT_RECOVERIES)
@@ -341,7 +341,7 @@ fn free_shard(root: &Root) -> Shard {
     Shard::new(root.range, root.shard().epoch, Ownership::Free)
 }
 
-struct WalReplayer {
+struct Replayer {
     bucket: RetryingStore,
     log_stores: LogStores,
     runs: UnnamedRuns,
@@ -350,7 +350,7 @@ struct WalReplayer {
     consent: RebuildConsent,
 }
 
-impl WalReplayer {
+impl Replayer {
     /// Fences and replays the WAL of one node, given its `roots`. Returns their whole manifests.
     async fn recover(self: Arc<Self>, roots: Vec<Root>) -> Result<Vec<TableRow>, RebuildError> {
         let Self { bucket, log_stores, runs, budget, config, .. } = &*self;
@@ -397,7 +397,7 @@ impl WalReplayer {
 
 /// The shards of one root's node, while WALs are replayed into them.
 struct RebuiltShards<'a> {
-    replayer: &'a WalReplayer,
+    replayer: &'a Replayer,
     seed: HashSeed,
     lease: Arc<ObjectIdLease>,
     tables: Vec<TableRow>,
@@ -415,7 +415,7 @@ impl RebuiltShards<'_> {
         shards: &[Shard],
         BatchRange { mut batches, end }: BatchRange,
     ) {
-        let (WalReplayer { bucket, config, .. }, seed) = (self.replayer, self.seed);
+        let (Replayer { bucket, config, .. }, seed) = (self.replayer, self.seed);
         let shards = self.still_whole(shards);
         // The other entries are of shards that have moved on, and are in their new roots.
         for batch in &mut batches {
@@ -443,7 +443,7 @@ impl RebuiltShards<'_> {
         node: NodeEpoch,
         shards: &[Shard],
     ) -> Result<(), RebuildError> {
-        let WalReplayer { bucket, config, consent, .. } = self.replayer;
+        let Replayer { bucket, config, consent, .. } = self.replayer;
         if !consent.accept_loss {
             return Err(RebuildError::Gap(gap.reason));
         }

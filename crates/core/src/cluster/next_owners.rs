@@ -44,11 +44,11 @@ pub fn choose(
             .reduce(f64::max)
             .filter(|_| choice.len() == shards.len())
     };
-    let is_elsewhere =
+    let is_in_other_zone =
         |node: &NodeEpoch| map.members.get(node).is_some_and(|it| Some(&*it.zone) != avoided_zone);
-    let elsewhere = candidates.iter().copied().filter(is_elsewhere).collect();
+    let in_other_zones = candidates.iter().copied().filter(is_in_other_zone).collect();
     let limit = highest_level(&fresh).map(|level| level * (1.0 + TOLERANCE));
     let is_balanced =
         |choice: &Vec<NewOwner>| highest_level(choice).is_some_and(|level| Some(level) <= limit);
-    [named.to_vec(), among(&elsewhere)].into_iter().find(is_balanced).unwrap_or(fresh)
+    [named.to_vec(), among(&in_other_zones)].into_iter().find(is_balanced).unwrap_or(fresh)
 }

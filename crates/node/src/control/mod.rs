@@ -6,18 +6,18 @@
 //! | [`StoreProbe`] | every node | tests whether this node can reach the store |
 //! | [`FailureDetector`] | every node | reads all heartbeats, and seals the nodes that have failed |
 //! | [`Failover`] | every node | starts this node's share of the [recoveries](recover) of sealed nodes |
-//! | [`Follower`] | every node, on request | names next owners for its shards, and warms its caches as one |
+//! | [`CacheWarmer`] | every node, on request | names next owners for its shards, and warms its caches as one |
 //! | [`Coordinator`] | the oldest node | chooses the writers, places shards, and truncates the command log |
 //! | [`WalAuditor`] | the oldest node | checks that recovered WALs had no gap |
 //! | [`BucketSweeper`] | the oldest node | deletes the objects that crashes have left behind, and ends purges |
 
 mod auditor;
 mod balancer;
+mod cache_warmer;
 mod coordinator;
 mod expected_nodes;
 mod failover;
 mod failure_detector;
-mod follower;
 mod heartbeater;
 mod recovery;
 mod store_probe;
@@ -32,11 +32,11 @@ use freshet_host::{Instant, ThreadPool};
 use futures::future::join;
 
 use self::auditor::WalAuditor;
+use self::cache_warmer::CacheWarmer;
 use self::coordinator::Coordinator;
 use self::expected_nodes::ExpectedNodes;
 use self::failover::Failover;
 use self::failure_detector::FailureDetector;
-use self::follower::Follower;
 pub(crate) use self::heartbeater::Heartbeater;
 pub(crate) use self::recovery::recover;
 use self::store_probe::StoreProbe;
@@ -103,13 +103,13 @@ impl Controller {
         let _log_buckets =
             host.spawn(ThreadPool::Background, sweeper.clone().sweep_log_buckets_forever());
         let _sweeper = host.spawn(ThreadPool::Background, sweeper.run_forever());
-        let _follower = self.context.config.warm_next_owners.then(|| {
-            let follower = Follower::new(
+        let _cache_warmer = self.context.config.warm_next_owners.then(|| {
+            let cache_warmer = CacheWarmer::new(
                 self.owner.clone(),
                 self.heartbeater.clone(),
                 self.failure_detector.clone(),
             );
-            host.spawn(ThreadPool::Background, follower.run_forever())
+            host.spawn(ThreadPool::Background, cache_warmer.run_forever())
         });
         let _failure_detector = host.spawn(ThreadPool::Control, failure_detector);
         let store_probe = host.spawn(ThreadPool::Control, self.store_probe.clone().run_forever());

@@ -512,7 +512,10 @@ impl WalReader {
         let kind_of_pace = (bucket, kind == VisitKind::Fetch);
         let bucket = self.buckets.all().nth(bucket).expect("the sealer counts the same buckets");
         let pace = (slot < self.sealer.end()).then(|| {
-            self.paces.entry(kind_of_pace).or_insert_with(|| ReadPace::new(&bucket.store)).clone()
+            self.paces
+                .entry(kind_of_pace)
+                .or_insert_with(|| ReadPace::new(bucket.store.host(), bucket.store.last_latency()))
+                .clone()
         });
         let key = SlotKey::new(bucket, self.log, self.rings(), slot);
         let (purpose, tag) = (self.sealer.purpose(), self.tags.remove(&place));

@@ -12,7 +12,6 @@ use freshet_host::{Host, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Semaphore;
 
-use super::RetryingStore;
 use crate::timing;
 
 const FIRST_READS: usize = 32;
@@ -46,17 +45,17 @@ struct Counts {
 }
 
 impl ReadPace {
-    pub fn new(store: &RetryingStore) -> Arc<Self> {
+    pub fn new(host: &Host, latency: Duration) -> Arc<Self> {
         Arc::new(Self {
-            host: store.host().clone(),
-            began: store.host().now(),
-            latency: store.last_latency(),
+            host: host.clone(),
+            began: host.now(),
+            latency,
             turns: Semaphore::new(FIRST_READS),
             counts: Mutex::new(Counts {
                 turns: FIRST_READS,
                 answers: 0,
                 under_way: 0,
-                counted_at: store.host().now(),
+                counted_at: host.now(),
                 busy: Duration::ZERO,
             }),
         })

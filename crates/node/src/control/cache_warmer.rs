@@ -21,7 +21,7 @@ use crate::new_owners;
 use crate::owner::Owner;
 use crate::timing::control::NEXT_OWNER_DEATH_PAUSE;
 
-pub(super) struct Follower {
+pub(super) struct CacheWarmer {
     context: Arc<NodeContext>,
     owner: Arc<Owner>,
     heartbeater: Arc<Heartbeater>,
@@ -35,7 +35,7 @@ pub(super) struct Follower {
     seen: BTreeMap<NodeEpoch, BatchNo>,
 }
 
-impl Follower {
+impl CacheWarmer {
     pub fn new(
         owner: Arc<Owner>,
         heartbeater: Arc<Heartbeater>,
