@@ -108,7 +108,7 @@ impl CacheWarmer {
         let tables = manifests.iter().flat_map(|manifest| manifest.tables());
         let wanted = BTreeSet::from_iter(tables.map(|table| (table.object, table.offset)));
         // The shards that are here, or on their way, need their caches more than ever.
-        let is_elsewhere = |manifest: &&Arc<Manifest>| {
+        let is_of_other_node = |manifest: &&Arc<Manifest>| {
             let mut parts =
                 map.shards().iter().filter(|it| it.range.overlap(manifest.range).is_some());
             parts.all(|it| {
@@ -117,7 +117,7 @@ impl CacheWarmer {
             })
         };
         let earlier =
-            self.followed.iter().filter(is_elsewhere).flat_map(|manifest| manifest.tables());
+            self.followed.iter().filter(is_of_other_node).flat_map(|manifest| manifest.tables());
         run_reader.forget(
             earlier.filter(|table| !wanted.contains(&(table.object, table.offset))),
             |_| true,
