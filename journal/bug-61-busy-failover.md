@@ -27,6 +27,16 @@ These figures leave out the appends to streams that had moved, which must follow
 
 **Still open.** At 150 the simulated survivors are saturated without any backlog. A prompt failover gives waits of 1.1 to 2.6 s, and a line that releases nothing gives 1.3 to 2.7 s.
 
+Measured again once [calls flew together](calls-fly-together.md), the survivors were 97% busy throughout the test. These are the longest waits in six seeds:
+
+| | Seconds |
+|---|---|
+| As it is | 7.2, 7.5, 7.8, 8.0, 8.1, 8.4 |
+| Without the line | 6.3, 7.0, 7.6, 8.6, 9.4, 9.8 |
+| Without the outage of the database, and so with hardly a backlog | 1.4, 2.2, 2.3, 3.4, 3.8, 4.9 |
+
+The last row fails too, so no order of working off the backlog can pass the test. The survivors need CPU to spare, and half of a simulated request's cost or so is a constant that no change to the node lowers.
+
 **Real nodes have not confirmed the fix.** Three, in the `dev` profile, had 19,000 appends a second and a third of the usual streams. Before the fix, a kill after an outage of the
 database kept healthy streams for 3.4 s and tails for 3.7 s. With the line that was 1.8 and 0.8 s, but the nodes were at 50% of their CPU before it, and not at 94%. In another run with the line,
 other programs took half of the nodes' cores, and tails were up to 16 s late.

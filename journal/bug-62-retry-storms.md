@@ -33,5 +33,16 @@ has the same burst with clients that do wait, and passes.
 | 1.5 s | 9,000 to 16,000 after 40 s | The overload did not end. |
 | Half a second less than the client's | Under 100 after 70 s in three seeds of four, and 2,000 in the other | Clients that stop after three attempts then spread those over 9 s. Of eight bursts in `--suite peak`, seven were not over after 10 s, against none. |
 
+Two bounds, from four seeds each, show that the nodes could end this overload. Neither was kept:
+
+| | The backlog after the burst | 15 s later |
+|---|---|---|
+| As it is (one seed) | 14,700 | 20,100 |
+| A refusal is never sent, so its client waits for its own timeout | 12,000 to 12,500 | 6,400 to 7,400 |
+| Writing a refusal costs nothing | 12,200 to 12,400 | 6,700 to 8,300 |
+
+So withholding refusals would pass the test. Done always, it is the second trial above, which fails the bursts of clients with three attempts. What is missing is a sign that tells the two kinds of overload apart on real nodes as well as in
+the simulation, where a refusal costs a far smaller part of an append.
+
 [A `Retry-After` that grows](refusals-feed-themselves.md#at-the-target-load) has made real clusters worse. Still untried: to make refusals wait only once an overload has
 outlasted its new requests, and to remember a tenant's impatience across its connections.

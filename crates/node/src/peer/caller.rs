@@ -153,3 +153,29 @@ impl PartialEq for Caller {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use freshet_core::StreamTag;
+    use freshet_core::stream::Answer;
+    use tokio::sync::mpsc::unbounded_channel;
+
+    use super::*;
+    use crate::peer::wire::CallKey;
+
+    #[test]
+    fn no_answer_reaches_the_own_relay_ahead_of_an_earlier_refusal() {
+        let ((channel, queued), (direct, posted)) = (unbounded_channel(), unbounded_channel());
+        let relay = OwnRelay::new(channel, Vec::new(), move |answers| drop(direct.send(answers)));
+        let caller = Caller::Own(relay.clone());
+        let answers = || vec![(CallKey::default(), Ok(Answer::Deleted), StreamTag::ANY)];
+
+        caller.send(PeerResponse::NotOwner(CallKey::default()));
+        caller.send_answers(answers());
+        assert_eq!((queued.len(), posted.len()), (2, 0));
+
+        relay.note_refusals_received(1);
+        caller.send_answers(answers());
+        assert_eq!((queued.len(), posted.len()), (2, 1));
+    }
+}
