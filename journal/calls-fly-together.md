@@ -64,7 +64,8 @@ The first two rows are limited by what is in flight, so they show little. The th
 
 Relaying still costs an append two more encodings and decodings, of its call and of its update, and two more trips through the kernel. No change to the relay removes those: a client avoids them by sending to the owner.
 
-**A stock append over HTTP/2 gains little,** since it is a submission of one. With an SSE reader, on three nodes, its profile is flat, and mostly misses of the cache:
+**A stock append over HTTP/2 gains nothing,** since it is a submission of one. `freshet-lab bench steady --nodes 3 --rate 20000 --streams 5000 --tailers 5000 --tenants 1 -- --threads 1`, alternately on a busy
+machine, took 65.7, 64.3 and 66.5 µs for an append at `67822936`, and **67.8, 68.1 and 68.1** at `b25e2122`. Run once side by side they took 60.9 and 60.2. Its profile is flat, and mostly misses of the cache:
 
 | h2 and hyper | The kernel and tokio | Our HTTP layer | The relay, tails and links | The owner, the rules and storage |
 |---|---|---|---|---|
