@@ -25,4 +25,4 @@ is exactly what its failover must wait for.
 
 **What is open.** [Serving before the checkpoint](serving-before-the-checkpoint.md) took the upload of runs out of a failover, and that was not enough. The recovery must still read the WAL's last batches and store a copy of them,
 and each new owner must download the whole WAL, all beside the flood. With real nodes on a store of 4 MB/s, no stream of the dead writer was served for 125 s, as with the release before.
-The test is still expected to fail. It looks only at the map, so a fix must also make it demand that the shards are served. It passed for a while by chance, and the bug was wrongly taken for fixed.
+The test is still expected to fail. While it looked only at the map it passed, and the bug was wrongly taken for fixed. It now also demands that the new owners have opened the shards.

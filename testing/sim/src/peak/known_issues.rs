@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use freshet_admission::Patience;
 use freshet_core::NodeEpoch;
+use freshet_core::cluster::Shard;
 use freshet_core::stream::{Append, Op, Start};
+use freshet_host::Event;
 use futures::future::{join, join_all};
 
 use super::load::{Load, RetryPolicy};
@@ -231,17 +233,22 @@ fn a_cluster_at_peak_load_on_a_narrow_store_is_soon_back_within_twice_its_quiet_
 #[test]
 #[should_panic(expected = "bug 81")]
 fn a_failover_takes_under_ten_seconds_though_appends_fill_the_stores_bandwidth() {
-    let failure = first_failure(8, &["still had no owner"], async |_| {
+    let failure = first_failure(8, &["still had no owner", "were not served"], async |_| {
         let (workload, _) = start_busy(REQUESTS_PER_S, PATIENT).await?;
         let cluster = &workload.cluster;
         cluster.weather.store_bandwidth.set(Some(3 * STORE_BYTES_PER_S / 10));
         sleep(Duration::from_secs(25)).await;
+        let adopted = || cluster.events()[&Event::ShardAdopted];
+        let (before, map) = (adopted(), cluster.audit.map());
         cluster.kill(0);
         sleep(Duration::from_secs(10)).await;
-        let map = cluster.audit.map();
+        let (earlier_owners, map) = (map.shards().iter().map(Shard::owner), cluster.audit.map());
+        let orphans = earlier_owners.filter(|it| !it.is_some_and(|node| map.is_live(node))).count();
+        let unserved = (orphans as u64).saturating_sub(adopted() - before);
         let owners = map.shards().iter().map(|shard| shard.owner());
         match owners.filter(|owner| !owner.is_some_and(|node| map.is_live(node))).count() {
-            0 => Ok(()),
+            0 if unserved == 0 => Ok(()),
+            0 => Err(format!("{unserved} shards were not served after 10 s")),
             shards => Err(format!("{shards} shards still had no owner after 10 s")),
         }
     });
