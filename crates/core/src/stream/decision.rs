@@ -64,7 +64,7 @@ pub enum Decision {
     Log(StreamId, Change, Answer),
     /// Log this write and then this trim, in one batch of the WAL. Then give the answer.
     LogWithTrim(StreamId, Change, Box<Change>, Answer),
-    /// Log this deletion of the stream with this ID, and then [`import`] the append.
+    /// Log this deletion of the stream with this ID, and then import the append.
     Replace(StreamId, Change, Append),
     /// Give this outcome. Nothing changes.
     Answer(Outcome),

@@ -1006,15 +1006,17 @@ async fn an_erasure_deletes_a_fork_whose_creation_was_paused_across_a_repair() {
 
 #[tokio::test(start_paused = true)]
 async fn an_erasure_deletes_a_fork_whose_references_check_was_paused_across_a_repair() {
-    let mut rig = Rig::new();
-    let (node, doomed) = start_survivor_and_doomed(&mut rig).await;
-    let (source, fork) = (name_at(&node), name_at(&doomed));
-    create(&node, &source).await;
-    node.fork(fork.clone(), Fork::of(source.clone())).await.unwrap();
-    // The third step deletes the fork, and the fourth finds that its reference may be dropped.
-    let erasure = node.streams(Tenant::DEFAULT).erase(fork.clone(), &|_| true);
-    pause_across_a_repair(&rig, (&node, doomed), erasure, 4).await;
-    assert_erasure_deletes_fork(&node, source, fork).await;
+    // The fifth step deletes the fork, and the sixth finds that its reference may be dropped.
+    for steps in [5, 6] {
+        let mut rig = Rig::new();
+        let (node, doomed) = start_survivor_and_doomed(&mut rig).await;
+        let (source, fork) = (name_at(&node), name_at(&doomed));
+        create(&node, &source).await;
+        node.fork(fork.clone(), Fork::of(source.clone())).await.unwrap();
+        let erasure = node.streams(Tenant::DEFAULT).erase(fork.clone(), &|_| true);
+        pause_across_a_repair(&rig, (&node, doomed), erasure, steps).await;
+        assert_erasure_deletes_fork(&node, source, fork).await;
+    }
 }
 
 /// A chain of four, whose last comes back with the loss of its deletion. The third has gone for good by then,

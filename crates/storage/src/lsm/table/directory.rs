@@ -137,7 +137,7 @@ impl<'a> RowValue<'a> {
         self.take_state(&mut fields)?.head(stream, self.time)
     }
 
-    /// The row's [whole head](WholeHead) if it has one, and else its own.
+    /// The row's whole head if it has one, and else its own.
     pub fn longest_head(&self) -> Result<StreamHead, DecodeError> {
         let whole = self.take_state(&mut self.after_states(1)?)?;
         if whole.is_none() {

@@ -75,7 +75,7 @@ pub struct Table {
 impl Versioned for Table {
     const VERSION: u8 = 10;
 
-    /// Version 9 has [other directory blocks](released_rows), and no head with originals. Version 6 also has no head that is `Continued`,
+    /// Version 9 has other directory blocks, and no head with originals. Version 6 also has no head that is `Continued`,
     /// none of the later fields of forks' links, and no [`Part::LaterExtents`].
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
         if matches!(version, 6 | 9) {
