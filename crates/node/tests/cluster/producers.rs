@@ -164,3 +164,18 @@ async fn an_append_whose_producer_cannot_be_read_is_refused_and_holds_up_no_othe
     let (old, new) = futures::join!(old, new);
     assert!(matches!((&old, &new), (Err(Refusal::Damaged(_)), Ok(_))), "{old:?}, {new:?}");
 }
+
+/// Several threads take a producer's batch calls, so that whole calls overtake one another.
+#[tokio::test(start_paused = true)]
+async fn ten_thousand_appends_that_overtake_their_predecessor_are_all_stored_in_order() {
+    let mut rig = Rig::new();
+    rig.config.memory_bytes = 2 << 30;
+    let (node, stream) = (rig.start(1).await.remove(0), name(0));
+    create(&node, &stream).await;
+    let counters = (1..=10_000).chain([0]);
+    let calls = counters.clone().map(|counter| node.call(stream.clone(), by(0, counter)));
+    for (counter, outcome) in counters.zip(join_all(calls).await) {
+        let Ok(Answer::Appended(ack)) = outcome else { panic!("append {counter}: {outcome:?}") };
+        assert_eq!(ack.records, Some(Seq(counter)..Seq(counter + 1)));
+    }
+}
