@@ -111,7 +111,8 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 
 ## CPU, memory and scale
 
-- [Threads](threads.md): streams lie under 128 locks on a shared runtime, and no shard has a task of its own.
+- [Threads](threads.md): all work shares one runtime, and no shard has a task of its own.
+- [Lanes](lanes.md): each lane of streams has its own part of the WAL's batch, and several threads encode and acknowledge a batch.
 - [Warm replay](warm-replay.md): a large answer hurries the ownership check, and large records are not copied into a response.
 - [The cost of an append](cost-per-append.md): fat LTO is kept, and a record in a batch misses its target of an eighth of an append.
 - [The cost of a record](cost-per-record.md): a record in a batch call mostly waits for memory, and its cost could not be halved.

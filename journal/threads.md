@@ -12,7 +12,7 @@ by hash, and whichever task holds a call decides it there and then. The answer w
 batch. So a relayed append costs its owner no task, future or timer, a busy shard is not held to one
 core, and a split has no state to divide. This was not built the other way; the profile gave no
 reason to. At 31,000 appends/s on each node no function took more than 3% of it, locks included,
-apart from the kernel's wake-ups and `memmove`.
+apart from the kernel's wake-ups and `memmove`. The locks have since become [lanes](lanes.md).
 
 ## Shared runtime against a thread per core
 

@@ -98,7 +98,7 @@ So the rings alone save 114 ms at the median, and the second object gives 33 bac
 **Large records looked five times slower.** `bench large --bandwidth-mb-s 80 --rate-mb-s 620 --duration 10s` wrote 22, 38 and 40 MB/s, against 186, 222 and 166.
 The listings that prove uploads and the rationing of keys were wrong guesses. A trace of the cuts showed an idle WAL with 1.25 MB in flight for the first 6 s, and about 240 MB/s
 from the tenth (one run of a development build). That is the size of the limit on a dominant tenant. Since [bug 236](bug-236-revocations-without-the-flag.md), a new cluster with tokens creates
-`_freshet/tenants`, which counted as another tenant's writing until the first checkpoint. The cluster's own streams no longer count.
+`_freshet/tenants`, which counted as another tenant's writing until the first checkpoint. The cluster's own streams no longer count. On a busy machine that gave 165, 156 and 226 MB/s, against 69, 64 and 59.
 
 **The simulation's peak load is at the edge.** A first lap takes it to about 80% of the cores, where the scenario refuses to go on. Small changes to the writer move single seeds across that line.
 
