@@ -212,7 +212,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 273](bug-273-offsets-after-a-whole-restore.md), open: a restored cluster accepts offsets from after its backup.
 - [Bug 274](bug-274-deleted-erasure-log.md): the erasure log could be deleted, and a restore then brought back what was erased.
 - [Bug 275](bug-275-first-keys-without-a-witness.md): the loss of every key of a WAL was silent just after a first adoption.
-- [Bugs 7 and 276](listing-a-sealed-ring.md): a listing beside each seal finds long runs of forgotten writes, and tells whether a silent key may be passed over.
+- [Bugs 7 and 276](listing-a-sealed-ring.md): a listing beside each seal finds long runs of forgotten writes, and tells whether a silent key may be passed over. Bug 278, open: a slow listing prolongs a failover.
 - [Bug 277](bug-277-one-copy-after-a-slow-spell.md): batches had one copy for seconds after a slow spell.
 - [Bug 290](bug-290-late-first-record.md), partly open: a late first record creates its stream after an erasure by prefix.
 - [Bug 227](bug-227-note-with-another-key.md): an untrusted record of a note ends no restore, and hides none.
@@ -221,6 +221,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 225](bug-225-second-run-undid-an-erasure.md): erasures are logged as keyed hashes, and no restore undoes them.
 - [Bug 207](bug-207-wals-left-by-a-move.md), partly open: `adopt-copy` names the folders in which the original's WALs stay.
 - [Bug 208](bug-208-positions-in-a-copied-folder.md), partly open: a copied `freshet-data/` begins a life of its own.
+- [Bug 279](bug-279-feed-after-an-undone-deletion.md), open: a running feed drops the new records of a stream whose deletion a rollback has undone.
 - [Bug 18](bug-18-unchecked-second-copy.md): a copy is mended only in the parts that were checked in the original.
 - [Bug 19](bug-19-prefix-restore.md): `restore --prefix` applies what was due, and checks before it deletes.
 - [Bug 20](bug-20-orphaned-forks.md): a backup tells a fork whose reference is lost from one that is too new.

@@ -25,4 +25,4 @@ The tests are named "a feed fails if a new record has the number of one that it 
 
 **An independent check.** No feed or export took kills, pauses, partitions, skewed clocks, forks, a retention or `restore --overwrite` for a rollback, and all three noticed a real one.
 A rollback can also revive a stream whose deletion a running TypeScript or Python feed has given. The filters now keep that stream's last timestamp, and fail if a record has an old number and a newer time.
-A record under a number that the feed never gave is still dropped. A feed may join a stream's last records into its deletion, and repeat them later, and a deletion has no time in the released encoding. So the two look the same.
+A record under a number that the feed never gave is still dropped. That is [bug 279](bug-279-feed-after-an-undone-deletion.md).

@@ -3,7 +3,7 @@
 
 use clap::Args;
 use freshet_host::{Host, RealMachine};
-use freshet_node::{Adoption, NodeConfig};
+use freshet_node::{Adoption, CopyConsent, NodeConfig};
 
 use crate::flags::{LocationFlags, Locations};
 use crate::stall;
@@ -21,16 +21,23 @@ pub struct AdoptCopyFlags {
     /// which then leaves its bucket for good
     #[arg(long)]
     same_address: bool,
+    // Lets a drill copy a busy cluster. Off because the incomplete copy of a stopped cluster looks the
+    // same, and would lose acknowledged records. See `journal/bug-272-copy-that-lacked-keys.md`.
+    /// The original was running while it was copied: end each WAL at the first batch that the copy
+    /// lacks, and drop the later records
+    #[arg(long)]
+    of_running_cluster: bool,
 }
 
 pub fn copy(flags: AdoptCopyFlags) -> anyhow::Result<()> {
     let locations = flags.locations.resolve()?;
     // No restart makes a SQLite file look like a copy, and its address may be relative.
     let is_sqlite = freshet_meta::sqlite_path(&locations.sql).is_some();
-    match flags.same_address || is_sqlite {
-        true => run(locations, Adoption::CopiesAtSameAddress),
-        false => run(locations, Adoption::Copies),
-    }
+    let consent = CopyConsent {
+        same_address: flags.same_address || is_sqlite,
+        of_running_cluster: flags.of_running_cluster,
+    };
+    run(locations, Adoption::Copies(consent))
 }
 
 pub fn database(flags: LocationFlags) -> anyhow::Result<()> {

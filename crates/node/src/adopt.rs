@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use freshet_host::Host;
 use freshet_meta::{Database, Pairing, Wanted};
-use freshet_storage::wal::{ProgressReport, StoreOpener, end_copied_wal};
+use freshet_storage::wal::{
+    KnownLog, ProgressReport, StoreOpener, end_copied_wal, gap_in_copied_wal,
+};
 use freshet_storage::{Store, keys};
 
 use crate::config::NodeConfig;
@@ -18,11 +20,18 @@ use crate::metadata::{Claimant, IfEmpty, retry_until_answered};
 #[derive(Clone, Copy, PartialEq)]
 pub enum Adoption {
     /// Both are copies, and are to be a cluster of their own.
-    Copies,
-    /// The same, though the database may be at the original's address, or be the restarted original.
-    CopiesAtSameAddress,
+    Copies(CopyConsent),
     /// The database is at a new address, and is to take the place of the one that has the bucket.
     Database,
+}
+
+/// What an operator allows of copies that would be refused otherwise.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct CopyConsent {
+    /// The database may be at the original's address, or be the restarted original.
+    pub same_address: bool,
+    /// The original was running while it was copied, so each WAL may end at the first batch that the copy lacks.
+    pub of_running_cluster: bool,
 }
 
 /// Pairs the database with the bucket, under the name and the addresses in `config`. Returns the folders of log
@@ -39,11 +48,7 @@ pub async fn adopt(
         NodeContext::open(host, store, open_log_store, database, config, IfEmpty::Fail).await?;
     let adopt = async {
         match adoption {
-            Adoption::Copies => {
-                refuse_original_address(&context).await;
-                adopt_copies(&context).await
-            }
-            Adoption::CopiesAtSameAddress => adopt_copies(&context).await,
+            Adoption::Copies(consent) => adopt_copies(&context, consent).await,
             Adoption::Database => {
                 context.claims.claim_bucket(Claimant::AdoptDatabase).await;
                 Vec::new()
@@ -62,9 +67,12 @@ async fn refuse_original_address(context: &NodeContext) {
     }
 }
 
-async fn adopt_copies(context: &NodeContext) -> Vec<String> {
+async fn adopt_copies(context: &NodeContext, consent: CopyConsent) -> Vec<String> {
+    if !consent.same_address {
+        refuse_original_address(context).await;
+    }
     let original = context.metadata.snapshot(&Wanted::Epochs).await.pairing;
-    let prepare = || detach_from_original(context, &original);
+    let prepare = || detach_from_original(context, &original, consent);
     context.claims.prepare_and_claim(Claimant::AdoptCopy, prepare).await;
     let folder =
         keys::log_bucket_folder(context.identity.seed, &original.bucket_name, original.life);
@@ -72,29 +80,52 @@ async fn adopt_copies(context: &NodeContext) -> Vec<String> {
 }
 
 /// Ends all that the copies hold of the running original. It may be repeated.
-async fn detach_from_original(context: &NodeContext, original: &Pairing) {
+async fn detach_from_original(context: &NodeContext, original: &Pairing, consent: CopyConsent) {
+    end_copied_wals(context, consent).await;
     context.log_upgrade(original).await;
-    end_copied_wals(context).await;
     // The nodes in the copied map are the original's. Sealing them keeps clients away from them.
     for row in context.metadata.snapshot(&Wanted::Epochs).await.epochs {
         context.metadata.seal_with_retries(row.node).await;
     }
 }
 
-/// A bucket is not copied at one moment, so its reports, and the WAL objects that were copied last, may tell
-/// of batches that the copy lacks. The heartbeats can still be believed, since the database is copied first.
-async fn end_copied_wals(context: &NodeContext) {
-    ProgressReport::delete_all(&context.bucket).await;
+/// A running cluster's bucket is not copied at one moment, so its reports, and the WAL objects that were copied
+/// last, may tell of batches that the copy lacks. The heartbeats can still be believed, since the database is
+/// copied first. An incomplete copy of a stopped cluster looks the same, so only an operator may have a WAL cut.
+async fn end_copied_wals(context: &NodeContext, consent: CopyConsent) {
+    let NodeContext { bucket, recovery_budget, .. } = context;
+    let wals = copied_wals(context).await;
+    for known in &wals {
+        let Some(gap) = gap_in_copied_wal(bucket, recovery_budget, known.clone()).await else {
+            continue;
+        };
+        if !consent.of_running_cluster {
+            context.fatal.stop_node(Mismatch::IncompleteCopy(gap.reason)).await
+        }
+        tracing::warn!(
+            "the copy lacks the WAL of node {} from batch {} on, of at least {} batches: {}",
+            known.log.node,
+            gap.from,
+            gap.stated_end.max(gap.from + 1),
+            gap.reason
+        );
+    }
+    ProgressReport::delete_all(bucket).await;
+    for known in wals {
+        end_copied_wal(bucket, recovery_budget, known).await;
+    }
+}
+
+/// What the database knows of each WAL that is in the copied bucket, and has yet to be recovered.
+async fn copied_wals(context: &NodeContext) -> Vec<KnownLog> {
     let snapshot = context.metadata.snapshot(&Wanted::Epochs).await;
     let map = context.map_watcher.reach_snapshot(&snapshot).await;
     let heartbeats =
         retry_until_answered(&context.host, || context.metadata.read_heartbeats()).await;
-    for row in &snapshot.epochs {
+    let rows = snapshot.epochs.iter().filter(|row| {
         let is_in_copy = map.members.get(&row.node).is_some_and(|it| it.log_buckets.is_empty());
         // A gap that the original has found is not the copy's doing.
-        if is_in_copy && map.shards_of(row.node).next().is_some() && !map.has_stopped(row.node) {
-            let known = known_to_database(&map, row, &heartbeats);
-            end_copied_wal(&context.bucket, &context.recovery_budget, known).await;
-        }
-    }
+        is_in_copy && map.shards_of(row.node).next().is_some() && !map.has_stopped(row.node)
+    });
+    rows.map(|row| known_to_database(&map, row, &heartbeats)).collect()
 }

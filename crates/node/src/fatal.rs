@@ -108,6 +108,13 @@ pub enum Mismatch {
          the database, and add --same-address. Add that too for a copy at the original's address"
     )]
     OriginalDatabase(String),
+    #[error(
+        "the copy of the bucket is incomplete: {0}. No record has been dropped. If the original had \
+         stopped, copy all of its `log/` again, and repeat this command. If it was running, add \
+         --of-running-cluster, which drops the records from there on and gives their numbers to new \
+         ones. If the objects are gone for good, run `freshet rebuild --accept-loss` on the copy"
+    )]
+    IncompleteCopy(String),
 }
 
 impl Fatal {

@@ -43,7 +43,7 @@ mod verify;
 mod wait;
 
 pub use admission::Requester;
-pub use adopt::{Adoption, adopt};
+pub use adopt::{Adoption, CopyConsent, adopt};
 pub use config::{NodeConfig, Tuning};
 pub use fatal::{Fatal, Mismatch};
 pub use node::{Environment, Gauges, Node};

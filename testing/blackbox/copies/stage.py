@@ -81,7 +81,7 @@ class Copies:
         self.claim("the dump is restored", await self.shell(self.restore.splitlines()[0], "second"), 0)
         await self.mix_up("before adoption", "second", bucket)
         self.claim("adopt-copy refuses both originals", await asyncio.to_thread(self.stray("originals", "adopt-copy").wait), 1)
-        self.claim("it takes both copies", await asyncio.to_thread(self.stray("copies", "adopt-copy", database="second", store=bucket).wait), 0)
+        self.claim("it takes both copies", await asyncio.to_thread(self.stray("copies", "adopt-copy", "--of-running-cluster", database="second", store=bucket).wait), 0)
         node, (port, admin, _) = self.serve("second", database="second", store=bucket)
 
         async def ready():

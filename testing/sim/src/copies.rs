@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_core::stream::Op;
 use freshet_meta::{Incarnation, MemoryDatabase};
-use freshet_node::{Adoption, Environment, Fatal, Node, NodeConfig, adopt};
+use freshet_node::{Adoption, CopyConsent, Environment, Fatal, Node, NodeConfig, adopt};
 use futures::FutureExt;
 use futures::future::join_all;
 
@@ -100,9 +100,19 @@ pub async fn drill(cluster: &Cluster, over: impl Future<Output = ()>) {
         if dice::percent(50) {
             config.bucket_name = COPY_NAME.to_owned();
             let Environment { host, store, open_log_store, database, .. } = world.clone();
-            adopt(host, store, open_log_store, database, config.clone(), Adoption::Copies)
-                .await
-                .expect("both are copies");
+            adopt(
+                host,
+                store,
+                open_log_store,
+                database,
+                config.clone(),
+                Adoption::Copies(CopyConsent {
+                    of_running_cluster: true,
+                    ..CopyConsent::default()
+                }),
+            )
+            .await
+            .expect("both are copies");
         }
         let node = Node::start(world, config).await.expect("the copies are of one moment");
         join_all(names.map(|name| node.call(name, Op::Delete))).await;

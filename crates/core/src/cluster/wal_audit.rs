@@ -1,6 +1,6 @@
 //! The audit of recovered write-ahead logs (WALs), which catches a loss that recovery missed.
 //!
-//! A recovery does not wait for a slow listing, so it can mistake a long gap for the WAL's end. A
+//! A recovery can mistake a long gap for the WAL's end, if the store hides the objects beyond it. A
 //! recovered WAL is therefore kept until its *audit*: a listing of the slots beyond its fences. A
 //! writer never starts a slot a whole window past its durable prefix, so an object there proves that
 //! acknowledged batches were lost. The writer's shards then stop until an operator accepts the loss.

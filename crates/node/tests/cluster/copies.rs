@@ -7,7 +7,7 @@ use freshet_core::codec::Versioned;
 use freshet_core::stream::{Answer, Op, Refusal};
 use freshet_core::{Generation, LogPosition, StreamName};
 use freshet_meta::{Database, Incarnation, Pairing, Wanted};
-use freshet_node::{Adoption, Fatal, Mismatch, Node, adopt};
+use freshet_node::{Adoption, CopyConsent, Fatal, Mismatch, Node, adopt};
 use freshet_storage::wal::ProgressReport;
 use freshet_storage::{Put, RetryingStore, keys};
 use futures::future::join_all;
@@ -17,7 +17,7 @@ use crate::faults::Faults;
 use crate::http;
 use crate::rebuild::{REPLACE, try_rebuild};
 use crate::rig::{Rig, append, create, is_behind, name, name_at, read_all, soon};
-use crate::wal::wal_objects;
+use crate::wal::{Harm, wal_objects};
 
 const COPY: &str = "copy";
 
@@ -70,7 +70,7 @@ impl Rig {
     }
 
     pub async fn adopt_with_database_of(&self, other: &Self) -> Result<(), Fatal> {
-        self.adopt(other, Adoption::Copies).await
+        self.adopt(other, Adoption::Copies(CopyConsent::default())).await
     }
 
     async fn adopt(&self, database_of: &Self, adoption: Adoption) -> Result<(), Fatal> {
@@ -177,8 +177,54 @@ async fn a_drill_serves_a_copy_whose_progress_reports_are_newer_than_its_wal() {
 
     refusal(production.adopt_with_database_of(&drill).await);
     assert!(!reports().await.is_empty());
-    drill.adopt_with_database_of(&drill).await.unwrap();
+    let refused = refusal(drill.adopt_with_database_of(&drill).await);
+    assert!(matches!(refused, Mismatch::IncompleteCopy(_)), "{refused}");
+    let consent = CopyConsent { of_running_cluster: true, ..CopyConsent::default() };
+    drill.adopt(&drill, Adoption::Copies(consent)).await.unwrap();
     assert_eq!(read_all(&drill.try_start().await.unwrap(), &name(0)).await.unwrap(), ["copied"]);
+}
+
+/// The gap is in keys that were made after the last heartbeat. Reports tell of it, or only later objects do.
+#[tokio::test(start_paused = true)]
+async fn an_incomplete_copy_of_a_crashed_cluster_is_refused_until_it_is_whole() {
+    let production = Rig::new();
+    let (node, faults) = production.start_faulty().await;
+    create(&node, &name(0)).await;
+    let _outage = faults.hold("sql");
+    let records = Vec::from_iter((0..150).map(|it| it.to_string()));
+    for (counter, record) in (0..).zip(&records) {
+        append(&node, &name(0), counter, record).await;
+    }
+    drop(node);
+    let objects = wal_objects(&*production.store).await;
+    let last = objects.len();
+    for (missed, has_reports) in
+        [(last - 60..last - 56, true), (100..last - 2, false), (100..last, true)]
+    {
+        for harm in [Harm::Lost, Harm::Forgotten] {
+            let copy = production.copy_elsewhere().await;
+            if !has_reports {
+                copy.store.delete(&copy.keys(keys::PROGRESS).await).await.unwrap();
+            }
+            for object in &objects[missed.clone()] {
+                object.harm(&*copy.store, harm).await;
+            }
+            for _ in 0..2 {
+                let refused = refusal(copy.adopt_with_database_of(&copy).await);
+                assert!(matches!(refused, Mismatch::IncompleteCopy(_)), "{refused}");
+            }
+            refusal(copy.try_start().await);
+
+            for object in &objects[missed.clone()] {
+                object.restore(&*copy.store).await;
+            }
+            copy.adopt_with_database_of(&copy).await.unwrap();
+            assert_eq!(
+                read_all(&copy.try_start().await.unwrap(), &name(0)).await.unwrap(),
+                records
+            );
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -441,10 +487,15 @@ async fn adopt_copy_takes_a_restarted_original_only_if_told_to() {
     original.restart_database();
     let (copy, pairing) = (original.copy_elsewhere().await, original.pairing().await);
 
-    let adopted = copy.adopt(&original, Adoption::Copies).await;
+    let adopted = copy.adopt(&original, Adoption::Copies(CopyConsent::default())).await;
     assert!(matches!(refusal(adopted), Mismatch::OriginalDatabase(_)));
     assert_eq!(original.pairing().await, pairing);
-    copy.adopt(&original, Adoption::CopiesAtSameAddress).await.unwrap();
+    copy.adopt(
+        &original,
+        Adoption::Copies(CopyConsent { same_address: true, ..CopyConsent::default() }),
+    )
+    .await
+    .unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -606,13 +657,13 @@ async fn no_node_starts_after_a_killed_adopt_copy_until_that_has_been_run_again(
             (copy.host.clone(), copy.log_stores.opener(), copy.config.clone());
         tokio::select! {
             biased;
-            done = adopt(host, faults.clone(), opener, faults.clone(), config, Adoption::Copies) => {
+            done = adopt(host, faults.clone(), opener, faults.clone(), config, Adoption::Copies(CopyConsent::default())) => {
                 panic!("it got past {step}: {done:?}")
             }
             () = held.caught(1) => {}
         }
         assert!(matches!(refusal(copy.try_start().await), Mismatch::OtherName { .. }));
-        copy.adopt(&copy, Adoption::Copies).await.unwrap();
+        copy.adopt(&copy, Adoption::Copies(CopyConsent::default())).await.unwrap();
         production.assert_served_by(&copy.start(1).await[0]).await;
     }
 }

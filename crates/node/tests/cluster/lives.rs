@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_core::cluster::Command;
-use freshet_node::{Adoption, Fatal, Mismatch, Node, RestoreError, adopt};
+use freshet_node::{Adoption, CopyConsent, Fatal, Mismatch, Node, RestoreError, adopt};
 use freshet_storage::Put;
 use freshet_storage::backup::BackupError;
 
@@ -70,7 +70,7 @@ async fn a_second_adopted_copy_under_one_name_does_not_meet_the_first_ones_wal()
             log_stores.opener(),
             database.clone(),
             copy.config.clone(),
-            Adoption::Copies,
+            Adoption::Copies(CopyConsent::default()),
         )
         .await
         .unwrap();

@@ -6,7 +6,7 @@ use freshet_core::stream::{Append, ContentType, Create, Op};
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_http::{AllowedHosts, AllowedOrigins, Port, WebhookTargets};
 use freshet_meta::{Database, Pairing};
-use freshet_node::{Adoption, Node, StreamSelection, adopt};
+use freshet_node::{Adoption, CopyConsent, Node, StreamSelection, adopt};
 use futures::future::{join, join_all};
 use hyper::Request;
 use serde_json::{Value, json};
@@ -206,9 +206,16 @@ async fn an_adopted_copy_sends_no_wake_until_the_put_is_repeated() {
     copy.config.bucket_name = "copy".to_owned();
     let Rig { host, store, log_stores, database, config, .. } = &copy;
     let opener = log_stores.opener();
-    adopt(host.clone(), store.clone(), opener, database.clone(), config.clone(), Adoption::Copies)
-        .await
-        .unwrap();
+    adopt(
+        host.clone(),
+        store.clone(),
+        opener,
+        database.clone(),
+        config.clone(),
+        Adoption::Copies(CopyConsent::default()),
+    )
+    .await
+    .unwrap();
     expect_pause_until_put(&copy.start(1).await[0]).await;
 }
 

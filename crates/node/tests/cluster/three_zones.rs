@@ -6,7 +6,7 @@ use std::time::Duration;
 use freshet_core::cluster::Command;
 use freshet_core::stream::{Answer, Append, Op, Refusal};
 use freshet_core::{Bodies, StreamName};
-use freshet_node::{Adoption, Node, adopt};
+use freshet_node::{Adoption, CopyConsent, Node, adopt};
 use futures::future::{join, join_all};
 
 use crate::backups::Vault;
@@ -573,7 +573,7 @@ async fn a_copy_of_the_cluster_never_touches_the_originals_wals() {
         log_stores.opener(),
         database.clone(),
         copy.config.clone(),
-        Adoption::Copies,
+        Adoption::Copies(CopyConsent::default()),
     )
     .await
     .unwrap();
@@ -599,7 +599,7 @@ async fn move_to_another_bucket() -> (Rig, Vec<String>) {
     moved.config.bucket_name = "moved".to_owned();
     moved.config.checkpoint_every = Duration::from_secs(1);
     let Rig { host, store, log_stores, database, config, .. } = &moved;
-    let adoption = Adoption::CopiesAtSameAddress;
+    let adoption = Adoption::Copies(CopyConsent { same_address: true, ..CopyConsent::default() });
     let folders = adopt(
         host.clone(),
         store.clone(),

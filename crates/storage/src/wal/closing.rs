@@ -1,6 +1,7 @@
 //! Ending a WAL on an operator's word: one whose loss is accepted, or the copy of one that was running.
 
 use freshet_core::BatchNo;
+use freshet_core::cluster::WalGap;
 use futures::{StreamExt, stream};
 
 use super::earlier::parse_receipt;
@@ -10,7 +11,7 @@ use super::reader::WalReader;
 use super::sealer::{ReadPurpose, slots};
 use super::survey::{PARALLEL_KEYS, WalSurvey, written_slots};
 use super::visit::{KeyAnswer, SMALLEST_READ, SlotKey};
-use super::{RecoveryBudget, WalBucket, WalBuckets};
+use super::{RecoveryBudget, WalBucket, WalBuckets, add_stored_witnesses};
 use crate::keys::WalKeys;
 use crate::{ListedObject, Put, RetryingStore, StorePriority, keys};
 
@@ -33,6 +34,22 @@ pub async fn fence_all_keys(buckets: &WalBuckets, log: WalKeys, trim: BatchNo) {
         stream::iter(fences).buffer_unordered(PARALLEL_KEYS).count().await;
     };
     buckets.list_and_ask(&log.folder(), StorePriority::Recovery, fence_bucket).await;
+}
+
+/// The first batch that the copy of a WAL, in the main `store`, lacks although it may have been acknowledged.
+/// Every report and object in the copy counts as a witness, and nothing is changed.
+pub async fn gap_in_copied_wal(
+    store: &RetryingStore,
+    budget: &RecoveryBudget,
+    known: KnownLog,
+) -> Option<WalGap> {
+    let buckets = WalBuckets::main(store);
+    let (known, written) = add_stored_witnesses(store, &buckets, known).await;
+    let purpose = ReadPurpose::Observe { limit: written + u64::from(known.log.window) };
+    let mut reader = WalReader::open(&buckets, budget, known, purpose).await;
+    // Another release's WAL is never cut, and is left to a node that can read it.
+    reader.skip_to_end().await.ok()?;
+    reader.outcome().err()
 }
 
 /// Makes the copy of a running WAL, in the main `store`, end at the first batch that it lacks.
