@@ -60,6 +60,7 @@ but it would send 60 MB/s several times more, so the limit stays.
 With `--streams 1 --in-flight 50000`, a node took 2,000 to 8,000 appends a second on any number of threads, and the generator sent millions again. Batch calls overtake one
 another, and a stream could hold only 4,096 appends that wait for a predecessor. One refusal then refused all behind it. It now holds 65,536, within the same pool of memory.
 That gave 302,000 a second on one thread and 319,000 on four, in one run each. The appends in flight limit both, so they do not show the stream's own limit.
+With `--latency zero --in-flight 60000 --duration 3s` on a crowded machine, one thread took 267, 257 and 309 thousand a second, and four took 286, 573 and 362.
 
 ## Wrong guesses
 
