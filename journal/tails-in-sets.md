@@ -29,7 +29,7 @@ Only the last was built. The others were counted on paper.
 - The subscriptions take many updates in one call. They sort them by stripe, take each lock once for up to 32, and prefetch.
 - A subscription is found by its two hashes, without a comparison of names. A reader checks the stream's ID anyway.
 - The updates' memory is one counter, charged once for a batch and refunded once for a frame.
-- A response is woken after all updates of the call have been buffered, so it sends one frame and not several.
+- A response is woken after all updates of the call have been buffered.
 
 ## What each step gained
 
@@ -38,3 +38,15 @@ Each pair alternated, on a machine that other work kept at a load of 100. The co
 | Step | µs for a delivered append, before | After |
 |---|---|---|
 | Sets, with updates still passed one at a time | 19.8, 18.5 | 17.5, 16.7 |
+
+The next step gave each thread a task that takes a whole part's updates from the owner, in place of the one local channel. It landed together with [the lanes](lanes.md), and was not timed by itself.
+In a profile after it, at 400,000 streams, the relay's tails were 4.4% of an append's 11 µs, or 0.5 µs, without the encoding and the copies of the frame. With JSON a delivered append cost 14.2 µs.
+
+The WAL's writer could call the subscriptions itself, which saves a wake-up. But a stream with a crowd of readers would then delay the next batch.
+
+A batch's updates arrive in up to 64 parts. So after a frame that was not full, a response gathers for 1 ms. The alternative was to hold all wake-ups until the last part, which helps no relayed tail. Neither was measured.
+
+## What is left
+
+- An update for another node still takes its link's lock and is encoded by itself. With `--via any`, a delivered append cost 14.4 µs against 11.1.
+- A delivery by SSE costs what it did. In a profile of single appends over HTTP/2, `h2`, `hyper` and the transport were a quarter, and the tails 2.4%.
