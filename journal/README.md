@@ -212,7 +212,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 273](bug-273-offsets-after-a-whole-restore.md), open: a restored cluster accepts offsets from after its backup.
 - [Bug 274](bug-274-deleted-erasure-log.md): the erasure log could be deleted, and a restore then brought back what was erased.
 - [Bug 275](bug-275-first-keys-without-a-witness.md): the loss of every key of a WAL was silent just after a first adoption.
-- [Bugs 7 and 276](listing-a-sealed-ring.md): a listing beside each seal finds long runs of forgotten writes, and tells whether a silent key may be passed over. Bug 278, open: a slow listing prolongs a failover.
+- [Bugs 7 and 276](listing-a-sealed-ring.md): a listing beside each seal finds long runs of forgotten writes, and tells whether a silent key may be passed over. A slow listing leaves bug 7 open.
 - [Bug 277](bug-277-one-copy-after-a-slow-spell.md): batches had one copy for seconds after a slow spell.
 - [Bug 290](bug-290-late-first-record.md), partly open: a late first record creates its stream after an erasure by prefix.
 - [Bug 227](bug-227-note-with-another-key.md): an untrusted record of a note ends no restore, and hides none.

@@ -12,7 +12,7 @@ Found in the review of `070fa5e` that listed bugs 1 to 78.
 
 **What is left.** A ring has a second kind of loss. A write that the store *forgets* leaves a blank or an earlier lap, which looks like the WAL's end. A sealer reads 32 slots past its window, so it finds a run of up to 63 such slots, if the
 object after them answers within a second. A longer run that no heartbeat or report tells of is found by the audit, after the shards have been served. Receipts showed that case at once, unless they were forgotten too.
-[A listing beside the seal](listing-a-sealed-ring.md) now finds that run before the shards are served.
+[A listing beside the seal](listing-a-sealed-ring.md) now finds that run before the shards are served, unless the listing is slow too.
 
 ## Before the rings
 

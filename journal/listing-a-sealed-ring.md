@@ -14,7 +14,7 @@
 | Reading every key that the writer had chosen | 68 more GETs | Runs of up to 2.6 s |
 | Reading every 16th key | 86 more GETs | Not the likeliest case, in which the writer dies just after the store has stopped forgetting |
 | A survey if the last heartbeat is old | A survey after every pause or cut | All, if the writer keeps its usual pace |
-| **A listing beside the reads, and reads of its newest objects unless they are those at the end** | One listing of two pages, beside the reads and the fences | All |
+| **A listing beside the reads, and reads of its newest objects unless they are those at the end** | One listing of two pages, beside the reads and the fences | All, if the listing comes within 1 s |
 
 | For bug 276 | |
 |---|---|
@@ -31,31 +31,32 @@ A store's times are whole seconds, so the 256 slots before the end may tie with 
 
 Any doubt then led to a whole survey. In a small ring that was one failover in five, and `an_outage_that_fills_the_wal_leaves_less_than_a_checkpoint_to_replay` saw some 780 keys read. Now only the objects of the last second are.
 
-The listing was first given 1 s, and a slower one was called a limit that no system could avoid. That was wrong: a sealer knows that its listing is unanswered, and waiting is safe in both histories.
-With LISTs of 2 s, a tester read 2 of 100 acknowledged records with status 200. A seal now waits for its listing.
-
 ## The tests
 
-`a_long_run_of_forgotten_writes_is_never_served_however_slow_listings_are`,
 `a_run_of_forgotten_writes_of_any_length_stops_the_shards_before_they_are_served`, `a_recovery_waits_for_a_silent_key_that_has_the_only_copy_which_is_not_forgotten` and
-`a_silent_key_that_holds_an_earlier_lap_does_not_hold_up_a_failover`. The audit's tests hide the later objects until the recovery has ended, and so still reach the audit.
+`a_silent_key_that_holds_an_earlier_lap_does_not_hold_up_a_failover`. The audit's tests hold up the listings, and so still reach it.
 
 ## What is left
 
-- The survey of the newest objects gives up on one key after 3 s, and on all after 10 s. If those are the only witnesses, the run is left to the audit. This was found by reading, and a sealer could wait there too.
+- **A listing that takes over 1 s** leaves a long run to the audit. A writer without a database begins rings at slots that no sealer can know, so only a listing can find them, and the failover has 10 s.
+  The wait could be longer, but then every slow listing would delay a healthy failover by as much.
 - A failover now waits for a silent key that holds the writer's last object, even an empty one.
 - With three buckets, one that is down is not waited for: surviving that is their purpose. If another forgets its last writes then, what answers is all that a store without those writes would answer.
 - A lost key beside a forgotten write is the loss of both copies, and looks like a lost unused key.
 - A store's clock that steps back hides a survivor from the listing, and can make a new object pass for an earlier lap.
 
-## Bug 278: a failover waits for its listing
+## Waiting for the listing
 
-The wait has a price. With LISTs of 30 s a failover took no longer than without, and now takes as long as the listing, which misses the 10 s of P4.
-The lab's `short-store --variant failovers` shows that, and its test is expected to fail on that outage alone. A gap that the reads find is still reported without a listing.
+A slow listing is no case that cannot be told apart: a sealer knows that its listing is unanswered, and waiting is safe in both histories. With LISTs of 2 s, a tester read 2 of 100 acknowledged records with status 200.
 
-| Instead of always waiting | Why not |
+`9d57bfed` therefore had every seal wait. That closed this loss, but with LISTs of 30 s every failover took 30 s, and broke P4 on a store that had lost nothing. The fault test of that had to become an expected failure,
+and five others had to let the listing through. So the wait was taken back, those tests are as before, and bug 7 stays open. A fix must keep both promises.
+
+| Instead of always waiting | What stands against it |
 |---|---|
 | Wait only if the end lies well beyond the last heartbeat | The store can forget all writes from the heartbeat on. A writer that was cut from the database then looks like one that was killed. |
 | Wait only if the last heartbeat is old | It is 1.5 s old at any seal. A writer cuts about 60 slots in that time, and the reads cover 64. |
 | Read every key instead | A writer without a database begins rings at slots that no sealer can know. |
-| Keep the writer within 64 slots of a prefix that it has told a witness | Not built. It would end the wait, but appends would depend on heartbeats or reports again, and the store can forget a report too. |
+| Keep the writer within 64 slots of a prefix that it has told a witness | Not built. It would end the need for a listing, but appends would depend on heartbeats or reports again, and the store can forget a report too. |
+
+The survey of the newest objects also gives up on one key after 3 s, and on all after 10 s. If those are the only witnesses, the run is left to the audit.

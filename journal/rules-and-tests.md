@@ -231,6 +231,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 
 | Rule | File | Mutation | Test that fails | |
 |---|---|---|---|---|
+| A recovery waits for no listing | `storage/wal/seal.rs` | The listing is given a day | `a_recovery_does_not_wait_for_a_listing_of_the_log` | old |
 | It takes a stretch at a time | `storage/wal/seal.rs` | `next_stretch` ignores its limit | `a_log_that_is_larger_than_the_budget_is_recovered_as_several_checkpoints` | old |
 | And commits them all | `node/control/recovery.rs` | Only the last tables are kept | `a_log_that_is_larger_than_the_budget_is_recovered_as_several_checkpoints` | old |
 | A heartbeat shows how far a log went | `node/control/recovery.rs` | `reported` is the trim point | `a_log_that_is_lost_whole_is_damage_if_a_heartbeat_told_of_it` | new |

@@ -52,6 +52,9 @@ pub const GAP_REPORT_PATIENCE: Duration = Duration::from_secs(3);
 /// How long one key of a WAL is waited for, once all others have answered, before it is taken to fail for
 /// good. Several attempts fit in.
 pub const SILENT_KEY_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a seal gives the listing of its WAL, from the first read on. A healthy store needs less time for
+/// the two pages than for the reads and the fences beside them.
+pub const WAL_LISTING_PATIENCE: Duration = Duration::from_secs(1);
 
 // Log buckets
 

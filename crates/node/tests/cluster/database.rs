@@ -118,11 +118,13 @@ async fn a_failover_after_an_outage_of_the_database_takes_under_ten_seconds() {
     let slow = Faults::new(rig.store.clone(), rig.database.clone());
     slow.delay_reads(Duration::from_millis(150));
     rig.host.sleep(Duration::from_secs(300)).await;
+    let listings = slow.hold("list log/");
     let new_owner = rig.try_start_with(slow.clone(), slow).await.unwrap();
     let since = rig.host.now();
     rig.until("the failover", async || new_owner.gauges().shards > 0).await;
     let outage = rig.host.now() - since;
     assert!(outage < Duration::from_secs(10), "{outage:?}");
+    drop(listings);
     assert!(read_all(&new_owner, &name(0)).await.unwrap() == records);
     let own = format!("progress/{}-", new_owner.epoch().unwrap());
     let is_swept = async || rig.keys("progress/").await.iter().all(|key| key.starts_with(&own));

@@ -166,20 +166,12 @@ async fn free_shards_get_an_owner_although_the_coordinator_is_stuck() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_recovery_waits_for_only_one_listing_of_the_log() {
+async fn a_recovery_does_not_wait_for_a_listing_of_the_log() {
     let mut rig = Rig::new();
     let dead = leave_a_log(&mut rig).await;
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
-    let first = faults.hold_answers("list log/1-");
-    let hold_later_listings = async {
-        first.caught(1).await;
-        let later = faults.hold("list log/");
-        drop(first);
-        later
-    };
-    let start = rig.try_start_with(faults.clone(), faults.clone());
-    let (new_owner, _listings) = futures::join!(start, hold_later_listings);
-    let new_owner = new_owner.unwrap();
+    let _listings = faults.hold("list log/");
+    let new_owner = rig.try_start_with(faults.clone(), faults).await.unwrap();
     rig.until("the recovery", async || !new_owner.map().members.contains_key(&dead)).await;
     assert_eq!(read_all(&new_owner, &name(0)).await.unwrap(), ["a", "b"]);
 }

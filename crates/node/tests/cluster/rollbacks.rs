@@ -167,18 +167,14 @@ async fn a_running_node_stops_once_its_store_begins_to_ignore_conditions() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_failover_waits_for_no_listing_but_that_of_the_wal() {
+async fn a_failover_waits_for_no_listing() {
     let rig = Rig::new();
     let ((new_owner, faults), owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
     let name = name_at(&owner);
     create(&owner, &name).await;
     append(&owner, &name, 0, "before").await;
-    let of_wal = format!("list {}", keys::log_prefix(owner.epoch().unwrap()));
-    let first = faults.hold_answers("list");
-    drop(owner);
-    rig.until("the WAL's listing", async || !faults.calls(&of_wal).is_empty()).await;
     let _listings = faults.hold("list");
-    drop(first);
+    drop(owner);
     append(&new_owner, &name, 1, "after").await;
 }
 

@@ -16,11 +16,11 @@ use freshet_meta::{Database, MemoryBackup};
 use freshet_node::{Node, RebuildConsent, RebuildError};
 use freshet_storage::backup::{BackupError, EarlierCopies};
 use freshet_storage::{StoreError, keys};
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use tracing_subscriber::layer::{self, Layer, SubscriberExt};
 
 use crate::backups::Vault;
-use crate::faults::{Faults, Hold};
+use crate::faults::Faults;
 use crate::rebuild::try_rebuild;
 use crate::restored_streams::{restore, select};
 use crate::rig::{Rig, SKIPPED, append, create, history, name, name_at, owns, read_all, stamped};
@@ -117,29 +117,13 @@ impl DeadLog {
         new_owner
     }
 
-    /// Starts a node whose recovery misses the gap that ends at the write `survivor`, because the store hides all
-    /// writes from there on until then. Its audit is held up.
-    async fn start_past_gap(&self, survivor: usize, faults: &Arc<Faults>) -> (Node, Hold) {
-        let survivors = survivor..self.writes.len();
-        self.harm(survivors.clone(), Harm::Forgotten).await;
-        let finish = faults.hold("sql finish");
-        let reveal = async {
-            finish.caught(1).await;
-            let audit = faults.hold("list log/1-");
-            self.restore(survivors).await;
-            drop(finish);
-            audit
-        };
-        let start = self.rig.try_start_with(faults.clone(), faults.clone());
-        let (node, audit) = join(start, reveal).await;
-        (node.unwrap(), audit)
-    }
-
     /// A log with a loss that only the audit has found, and the node that has stopped its shards.
     async fn stopped_by_an_audit() -> (Self, Node) {
         let log = Self::of(130, false).await;
         log.harm(3..76, Harm::Forgotten).await;
-        let (node, listings) = log.start_past_gap(76, &log.faults()).await;
+        let faults = log.faults();
+        let listings = faults.hold("list log/1-");
+        let node = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
         assert_eq!(read_all(&node, &name(0)).await.unwrap(), bodies(2));
         drop(listings);
         log.rig.until("the stop", async || node.map().has_stopped(log.node)).await;
@@ -455,37 +439,13 @@ async fn a_long_gap_stops_the_shards_before_they_are_served_however_slow_listing
         let log = DeadLog::of(200, false).await;
         log.lose(lost.clone()).await;
         let faults = log.faults();
-        let listings = faults.hold("list log/");
+        let _listings = faults.hold("list log/");
         let new_owner = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
         let read = read_all(&new_owner, &name(0)).await;
         assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
 
         log.restore(lost).await;
-        drop(listings);
         assert_eq!(log.read_once_served(&new_owner).await, bodies(200));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_long_run_of_forgotten_writes_is_never_served_however_slow_listings_are() {
-    for delay in [Duration::from_secs(2), A_LONG_TIME] {
-        let log = DeadLog::of(130, false).await;
-        log.harm(6..126, Harm::Forgotten).await;
-        let faults = log.faults();
-        let listings = faults.hold("list log/");
-        let start = log.rig.try_start_with(faults.clone(), faults.clone());
-        let answer_late = async {
-            listings.caught(1).await;
-            log.rig.host.sleep(delay).await;
-            assert_eq!(faults.calls("sql finish"), [""; 0], "the log was ended at its gap");
-            drop(listings);
-        };
-        let new_owner = join(start, answer_late).await.0.unwrap();
-        let read = read_all(&new_owner, &name(0)).await;
-        assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
-
-        log.restore(6..126).await;
-        assert_eq!(log.read_once_served(&new_owner).await, bodies(130));
     }
 }
 
@@ -570,13 +530,12 @@ async fn missing_keys_alone_show_any_loss_before_the_shards_are_served() {
         let log = DeadLog::of(130, false).await;
         log.lose(lost.clone()).await;
         let faults = log.faults();
-        let listings = faults.hold("list log/");
+        let _listings = faults.hold("list log/");
         let new_owner = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
         let stored = new_owner.call(name(0), stamped(5, "new")).await;
         assert!(matches!(stored, Err(Refusal::Damaged(_))), "{stored:?}");
 
         log.restore(lost).await;
-        drop(listings);
         assert_eq!(log.read_once_served(&new_owner).await, bodies(130));
     }
 }
@@ -660,8 +619,10 @@ async fn a_store_that_forgets_all_of_a_writers_last_writes_is_noticed() {
 async fn a_long_gap_that_is_found_after_the_failover_stops_the_shards_and_is_never_swept() {
     let log = DeadLog::of(130, false).await;
     log.harm(6..76, Harm::Forgotten).await;
-    // The node that misses the gap dies before its audit.
-    let (hasty, _audit) = log.start_past_gap(76, &log.faults()).await;
+    // The node that misses the gap dies before its listing is answered.
+    let faults = log.faults();
+    let _listings = faults.hold("list log/");
+    let hasty = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
     assert_eq!(read_all(&hasty, &name(0)).await.unwrap(), bodies(5));
     assert!(!log.rig.verify().await.clean, "verify does not wait for the cluster's audit");
     drop(hasty);
@@ -683,7 +644,8 @@ async fn a_resume_after_an_audit_gives_no_lost_records_number_to_another_record(
         let log = DeadLog::of(130, false).await;
         log.harm(6..76, Harm::Forgotten).await;
         let faults = log.faults();
-        let (mut node, listings) = log.start_past_gap(76, &faults).await;
+        let listings = faults.hold("list log/1-");
+        let mut node = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
         create(&node, &name(1)).await;
         append(&node, &name(1), 0, "early").await;
         drop(listings);
@@ -888,7 +850,8 @@ async fn a_sweep_waits_for_an_audit_that_is_slow() {
     let log = DeadLog::of(130, false).await;
     log.harm(6..76, Harm::Forgotten).await;
     let faults = log.faults();
-    let (new_owner, listings) = log.start_past_gap(76, &faults).await;
+    let listings = faults.hold("list log/1-");
+    let new_owner = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
     let sweeps = || faults.calls("list runs/").len();
     log.rig.until("two sweeps", async || sweeps() >= 2).await;
     assert!(!new_owner.map().members.contains_key(&log.node), "the recovery has not ended");

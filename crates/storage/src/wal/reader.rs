@@ -82,7 +82,7 @@ pub struct WalReader {
     foreign_version: Option<u8>,
     /// Since when a conclusion has stood at this end, but for the answers that it can do without.
     concluded: Option<(BatchNo, Instant)>,
-    /// A seal's listing, until it has been compared with the end.
+    /// A seal's listing, until it has been compared with the end. It is empty if it was too slow.
     listing: Option<Shared<Task<Arc<[WalListing]>>>>,
     has_fenced: bool,
     /// Whether a fence has been found or stored.
@@ -625,9 +625,11 @@ impl WalReader {
     }
 }
 
-/// Lists a WAL beside its first reads. A seal finds no end without the listing, however slow that is: a writer
-/// that has lost its witnesses goes on into keys that nothing else tells of.
+/// Lists a WAL beside its first reads. A listing may be slow on a healthy store, and is then left to the audit.
 fn begin_listing(buckets: &WalBuckets, log: WalKeys) -> Task<Arc<[WalListing]>> {
-    let listings = WalListing::of_each_bucket(buckets.clone(), log);
-    buckets.host().spawn(ThreadPool::Store, listings.map(Arc::from))
+    let (host, listings) =
+        (buckets.host().clone(), WalListing::of_each_bucket(buckets.clone(), log));
+    buckets.host().spawn(ThreadPool::Store, async move {
+        host.timeout(timing::WAL_LISTING_PATIENCE, listings).await.unwrap_or_default().into()
+    })
 }

@@ -58,23 +58,9 @@ async fn nor_does_it_when_every_client_times_out_and_retries() {
     passes(PeakScenario::ShortStore { variant, options: impatient() }).await;
 }
 
-/// A seal waits for the listing of its WAL. Only the outage that slow listings cause is expected.
 #[tokio::test]
-#[should_panic(expected = "bug 278")]
 async fn failovers_need_no_prompt_listing_and_no_key_that_takes_many_writes() {
-    let check = |report: PeakReport| {
-        println!("{report}");
-        let is_outage = |failure: &String| failure.contains("longest unavailable (P4)");
-        anyhow::ensure!(report.failures.iter().all(is_outage), "the scenario failed otherwise");
-        let slow = report.phases.iter().position(|it| it.name.contains("LISTs")).unwrap();
-        // The phase after a failure is its recovery.
-        for phase in report.phases[..slow].iter().chain(&report.phases[slow + 2..]) {
-            anyhow::ensure!(phase.unavailable_s <= 10.0, "a long outage in {}", phase.name);
-        }
-        anyhow::ensure!(report.has_passed(), "bug 278: the failover has waited for a listing");
-        Ok(())
-    };
-    short_store(ShortStoreVariant::Failovers).run(Size::Small, None, check).await.unwrap();
+    passes(short_store(ShortStoreVariant::Failovers)).await;
 }
 
 #[tokio::test]
