@@ -25,5 +25,7 @@ Each row is one run on a paused clock, with the changes above it.
 | A read is repeated only if it is four times as slow as the others | 30 s | 14.2 |
 | The second reads, of objects that did not fit in a first, are paced too | 24 s | 10.9 |
 
+With real nodes of 4 GiB, six new owners served such a WAL after 14.6 s, and read it seven times in all.
+
 **What is left.** Each new owner reads the WAL, so on a narrow store a failover's time grows with their number. With little memory for a long WAL, the first read of each object is cut short and wasted.
 After two deaths during a replay, each shard's adoption still reads the WAL by itself.

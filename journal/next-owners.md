@@ -13,5 +13,5 @@ By arithmetic, three followers would make 150 GETs a second for each writer, abo
 
 ## What remains
 
-- The option's gain and cost have not been measured on real nodes. `a_named_next_owner_gets_the_shard_and_has_its_heads_at_hand` shows only that it works.
+- The option has not been measured with many streams. With 20,000 idle ones on four nodes, one run each way showed no gain beyond the noise: a kill took 0.9 s against 1.0, and a pause 2.5 s against 2.1.
 - A planned move still checkpoints before it releases. It could defer its WAL as a failover does.

@@ -29,3 +29,8 @@ With over a thousand old ones for each new one in a commit, each takes a LIST an
 **The tests** are `no_checkpoint_is_committed_while_the_address_leads_to_two_buckets_at_once`, its twins for a compaction and a recovery, `a_slow_listing_holds_up_no_append_but_the_commit_of_a_stray_checkpoint`, and `crates/storage/tests/upload_proof.rs`.
 
 **What failed.** On SeaweedFS a node's first checkpoint was never committed: a listing that starts after `claims` skips that whole folder. It now starts earlier. `clients_see_no_error_when_a_node_joins` showed it.
+
+## A slow look-up
+
+A new owner remembers no keys, so its first proofs look streams up. On a simulated node with little memory those look-ups took up to 12 s, no checkpoint was committed meanwhile, and the WAL filled,
+though a listing from the claim would have answered in 10 ms. So the first look-up is now given a second, and the listings from further back then begin.

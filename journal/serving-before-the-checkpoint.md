@@ -42,8 +42,8 @@ Real nodes and a stand-in store of 30 to 150 ms, on a machine with over twice as
 
 | Fault and load | Sealed | Shards open | Before |
 |---|---|---|---|
-| Kill, 4 nodes, 8,000 appends/s, two runs | 0.1 s | 0.80 to 0.96 s, and the slowest probe took 1.1 s | Not run |
-| Pause, the same, one run | 1.25 s | The slowest probe took 2.3 s | Not run |
+| Kill, 4 nodes, 8,000 appends/s, three runs | 0.1 s | The slowest probe took 1.0 to 1.1 s | 1.4 s, in one run |
+| Pause, the same, two runs | 1.2 s | The slowest probe took 2.1 to 2.3 s | 3.1 s, in one run |
 | Pause, 3 nodes, 150,000 appends/s, three runs | 1.2 s | 2.1 to 2.3 s | 3.2 s, in one run |
 
 The marker is still stored before the new owner's first batch is sent. Sending them together would save one more round trip.

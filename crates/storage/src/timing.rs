@@ -26,6 +26,8 @@ pub const READ_PATIENCE: Duration = Duration::from_secs(5);
 pub const FAILING_FILTER_PATIENCE: Duration = Duration::from_secs(1);
 /// How often a salvage or an adoption looks whether an object that it waits for keeps failing.
 pub const FAILING_OBJECT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long the proof of an upload waits for a look-up of a stream before it lists from further back.
+pub const PROOF_LOOKUP_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a background read is retried. It is longer because a compaction that gives up wastes
 /// all that it has done.
 pub const BACKGROUND_READ_PATIENCE: Duration = Duration::from_secs(60);

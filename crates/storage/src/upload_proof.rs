@@ -14,6 +14,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use freshet_core::{HashRange, HashSeed, NameHash};
 use freshet_host::Backoff;
@@ -23,7 +24,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use crate::lsm::{Manifest, RunReader, Scan};
-use crate::{ReadError, RetryingStore, keys};
+use crate::{ReadError, RetryingStore, keys, timing};
 
 /// How many keys a store lists in one answer.
 const PAGE_KEYS: usize = 1000;
@@ -175,11 +176,12 @@ impl PageSearch<'_> {
         let far = Vec::from_iter(far.chain([("", before_claims)]));
 
         let mut backoff = Backoff::new(self.bucket.host(), "the proof of an upload");
-        let mut starts = &near;
+        // A look-up may queue for long behind other reads, and a listing from further back often needs none.
+        let (mut starts, mut patience) = (&near, Some(timing::PROOF_LOOKUP_PATIENCE));
         loop {
             let mut listings = FuturesUnordered::new();
             for (folder, start) in starts {
-                listings.push(self.list_up_to(key, folder, start));
+                listings.push(self.list_up_to(key, folder, start, patience));
             }
             while let Some((page, is_trusted)) = listings.next().await {
                 if !page.contains(key) {
@@ -194,19 +196,26 @@ impl PageSearch<'_> {
                 }
             }
             backoff.wait("no listing shows it beside a known object").await;
-            starts = &far;
+            (starts, patience) = (&far, None);
         }
     }
 
     /// Lists `folder` from `start` on. Returns the page on which `key` belongs, and whether it is trusted.
-    async fn list_up_to(&self, key: &str, folder: &str, start: &str) -> (ListedKeys, bool) {
+    /// A page whose look-ups outlast the `patience` is not.
+    async fn list_up_to(
+        &self,
+        key: &str,
+        folder: &str,
+        start: &str,
+        patience: Option<Duration>,
+    ) -> (ListedKeys, bool) {
         let mut after = start.to_owned();
         let mut trusted_overlap = ListedKeys::new();
         loop {
             let listed = self.bucket.list_page(folder, after.as_str()..keys::END, PAGE_KEYS).await;
             let page = ListedKeys::from_iter(listed.into_iter().map(|object| object.key));
             let is_trusted = page.intersection(&trusted_overlap).count() > OVERLAP_KEYS / 2
-                || self.has_known_object(&page).await;
+                || self.has_known_object(&page, patience).await;
             if page.len() < PAGE_KEYS || page.last().is_some_and(|last| key <= last.as_str()) {
                 return (page, is_trusted);
             }
@@ -217,11 +226,15 @@ impl PageSearch<'_> {
         }
     }
 
-    async fn has_known_object(&self, page: &ListedKeys) -> bool {
+    async fn has_known_object(&self, page: &ListedKeys, patience: Option<Duration>) -> bool {
         if page.contains(self.claim) || self.proofs.remembers_any(page) {
             return true;
         }
         let Some(committed) = self.committed else { return false };
-        committed.has_any(page, &self.uploads).await
+        let look_up = committed.has_any(page, &self.uploads);
+        match patience {
+            Some(patience) => self.bucket.host().timeout(patience, look_up).await == Some(true),
+            None => look_up.await,
+        }
     }
 }
