@@ -153,9 +153,12 @@ async def slow_clients_are_dropped(node):
 
 async def connections_and_sizes_are_bounded(node):
     await node.start("--memory=256MiB")
-    zipped = CREATE | {"Content-Encoding": "gzip"}
+    compressed = {"Content-Encoding": "gzip"}
+    zipped = CREATE | compressed
     await node.expect("a compressed request gets 415", [415], "POST", "s", gzip.compress(b"[0]"), zipped)
-    node.claim("so does a batch", (await call(node.port, "POST", "/v1/batch", gzip.compress(b"[]"), zipped)).status, 415)
+    # A batch call takes no `Freshet-Create`, and a request with a header that would be ignored gets 400 before its body is looked at.
+    batches = [await call(node.port, "POST", "/v1/batch", gzip.compress(b"[]"), headers) for headers in (compressed, zipped)]
+    node.claim("so does a batch", [answer.status for answer in batches], [415, 400])
     for send, fine, too_long in ((call, 60_000, 1_000_000), (curl, 15_000, 17_000)):
         statuses = [(await send(node.port, "GET", path("s"), headers={"X": "x" * size})).status for size in (fine, too_long)]
         node.claim(f"headers of {fine} and {too_long} bytes", [statuses[0], statuses[1] in (0, 431)], [404, True])
