@@ -92,7 +92,8 @@ class Copies:
         client.note = lambda _, **fields: self.recorder.note("copied", t0=t0, **fields)
         for stream in load.hot_streams(0):
             await client.replay(0, stream)
-            self.claim("the copy takes changes", [(await call(port, how, path(stream), ["copy"])).status for how in ("POST", "DELETE")], [204, 204])
+            changes = [await call(port, "POST", path(stream), ["copy"]), await call(port, "DELETE", path(stream))]
+            self.claim("the copy takes changes", [answer.status for answer in changes], [204, 204])
         await self.mix_up("after adoption", "second", bucket)
         self.claim("the copy's node runs on", node.poll(), None)
         node.terminate()
