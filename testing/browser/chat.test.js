@@ -80,7 +80,8 @@ test("a chat pages back and stops its model from another tab, through the kill o
   await until(() => log.includes("The model was aborted: five"));
   const all = await texts(page);
   assert.ok(answerTo("five").startsWith(all.at(-1)) && all.at(-1) !== answerTo("five"));
-  assert.deepEqual(await texts(other.page), all.slice(-5));
+  // A page begins at a question, so the other tab has two whole turns before the last.
+  assert.deepEqual(await texts(other.page), all.slice(-6));
 
   // The stopped answer reaches the chat soon after its model has been aborted.
   await until(async () => {
