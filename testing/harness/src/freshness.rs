@@ -21,7 +21,8 @@ pub fn ensure_current(binary: &Path) -> Result<()> {
     let dep_info = binary.with_extension("d");
     let rule =
         fs::read_to_string(&dep_info).with_context(|| format!("reading {}", dep_info.display()))?;
-    for source in prerequisites(&rule)? {
+    // Git's files are listed for the commit in `--version`. A commit alone changes no behaviour.
+    for source in prerequisites(&rule)?.into_iter().filter(|file| !file.ends_with("HEAD")) {
         ensure!(modified(&source)? <= built, "{} has changed", source.display());
     }
     Ok(())
@@ -57,9 +58,10 @@ mod tests {
         let root = dir.path().display();
         let binary = dir.path().join("server");
         let source = dir.path().join("with space.rs");
-        let rule = format!("{root}/server: {root}/main.rs {root}/with\\ space.rs\n");
+        let rule = format!("{root}/server: {root}/HEAD {root}/main.rs {root}/with\\ space.rs\n");
         fs::create_dir(dir.path().join("deps")).unwrap();
         write_at(&dir.path().join("main.rs"), 1);
+        write_at(&dir.path().join("HEAD"), 3);
         write_at(&source, 1);
         write_at(&binary, 2);
         ensure_current(&binary).expect_err("nothing says what it was built from");
