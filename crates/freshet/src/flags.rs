@@ -153,7 +153,7 @@ pub struct ServeFlags {
     zone: Option<String>,
     /// The requests a second that a node should own before another is given shards. Only nodes with
     /// shards write a log, which is most of the bill. With 0 all have shards. Give every node the
-    /// same [default: 20000 with one thread, and 40000 with more]
+    /// same [default: 30000 for each thread, up to eight]
     #[arg(long, env = "FRESHET_WRITER_LOAD", value_name = "N")]
     writer_load: Option<u32>,
     /// The largest record, from 1KiB to 8MiB. A larger JSON value is refused, and a larger body of
@@ -163,7 +163,7 @@ pub struct ServeFlags {
     max_record_size: usize,
 
     /// Write-ahead batches a second while busy. More lowers latency and raises the store's bill
-    /// [default: 50, and 100 with --log-store]
+    /// [default: 50, rising to 100 at 75000 appends a second; 100 with --log-store]
     #[arg(long, env = "FRESHET_LOG_PUTS_PER_S", value_name = "N")]
     log_puts_per_s: Option<NonZeroU32>,
     // Gains 33 ms at the median and 23 at p99. Off because one forgotten write then loses records in
@@ -255,6 +255,7 @@ impl ServeFlags {
             memory_bytes: memory_bytes.try_into()?,
             max_record_bytes: self.max_record_size,
             log_puts_per_s: self.log_puts_per_s.map_or(default_log_puts_per_s, NonZeroU32::get),
+            crowded_log_puts_per_s: self.log_puts_per_s.is_none().then_some(100),
             log_single_copy: self.log_single_copy,
             warm_next_owners: self.warm_next_owners,
             checkpoint_every: self.checkpoint_every,
@@ -268,10 +269,10 @@ impl ServeFlags {
     }
 }
 
-/// Owning 20,000 requests a second takes about a third of a thread, which leaves room for the load to
-/// triple. Further threads do not raise it, since the time of a failover grows with a writer's load.
+/// Owning 30,000 requests a second takes about a third of a thread, which leaves room for the load to
+/// triple. Threads beyond eight do not raise it, since the time of a failover grows with a writer's load.
 fn default_writer_load(threads: usize) -> u32 {
-    20_000 * threads.min(2) as u32
+    30_000 * threads.min(8) as u32
 }
 
 pub fn memory_limit_bytes() -> u64 {

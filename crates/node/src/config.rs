@@ -46,8 +46,10 @@ pub struct NodeConfig {
     pub memory_bytes: usize,
     /// The largest record that this node accepts from its clients.
     pub max_record_bytes: usize,
-    /// The most PUTs a second to this node's WAL.
+    /// The batches a second of a WAL that is never idle.
     pub log_puts_per_s: u32,
+    /// What that rate may rise to, while each batch still holds very many calls.
+    pub crowded_log_puts_per_s: Option<u32>,
     /// Whether a WAL in one bucket acknowledges a batch that only one object holds. That saves about one
     /// interval between batches. It is off because a store that forgets one write then loses records
     /// without a report. Turn it on only where the store is trusted never to: see `journal/wal-rings.md`.
@@ -124,6 +126,7 @@ impl Default for NodeConfig {
             memory_bytes: 2 << 30,
             max_record_bytes: Bodies::MAX_RECORD_BYTES,
             log_puts_per_s: 50,
+            crowded_log_puts_per_s: None,
             log_single_copy: false,
             warm_next_owners: false,
             checkpoint_every: DEFAULT_CHECKPOINT_INTERVAL,

@@ -12,6 +12,7 @@ mod batch;
 mod buffer;
 mod carry_budget;
 mod clock;
+mod cut_rate;
 mod encoding;
 mod lag_limit;
 mod limits;

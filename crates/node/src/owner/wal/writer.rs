@@ -16,9 +16,11 @@ use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 
 use super::acknowledger::DurableQueue;
+use super::answers::HeldAnswers;
 use super::batch::WalBatch;
 use super::buffer::WalBuffer;
 use super::carry_budget::CarryBudget;
+use super::cut_rate::CutRate;
 use super::encoding::encode;
 use super::lag_limit::LagLimit;
 use crate::context::NodeContext;
@@ -53,6 +55,7 @@ pub(crate) async fn run_writer(
             interval: Duration::ZERO,
             seed: context.host.random() as u32,
         },
+        rate: CutRate::new(&context.config, now),
         busy_cuts: 0,
         last_cut: now,
         is_last_batch_lone: false,
@@ -76,6 +79,7 @@ struct WalWriter<'a> {
     landed: VecDeque<(Instant, WalBatch)>,
     /// Gives the earliest time at which the next batch may be cut.
     schedule: CutSchedule,
+    rate: CutRate,
     /// How many batches have been cut since one was last due with nothing in it.
     busy_cuts: u32,
     last_cut: Instant,
@@ -185,13 +189,13 @@ impl WalWriter<'_> {
         let was_reached = self.wal.unsent.limits.has_reached_lag_limit();
         let allowed = self.lag_limit.update(now, lag, was_reached);
         let ration = self.wal.rings.key_ration().min(WAL_MAX_INTERVAL);
-        let pause = if ration > self.configured_interval() { ration } else { Duration::ZERO };
+        let pause = if ration > self.rate.interval() { ration } else { Duration::ZERO };
         // A busy writer's empty second objects are the first to go when keys are slow to come.
         if self.busy_cuts > 0
-            && ration * 32 > self.configured_interval()
+            && ration * 32 > self.rate.interval()
             && self.wal.durable().0 > self.wal.keys.window.into()
         {
-            self.crowded_until = now + self.configured_interval() * CROWDED_FOR_CUTS;
+            self.crowded_until = now + self.rate.interval() * CROWDED_FOR_CUTS;
         }
         self.wal.unsent.limits.limit_lag(
             allowed,
@@ -294,7 +298,7 @@ impl WalWriter<'_> {
             () if self.is_last_batch_lone => Duration::ZERO,
             () if can_carry || self.wal.unsent.has_work() => WAL_HEDGE_AFTER,
             // The object is tiny, so a store that is short of bandwidth is no reason to put it off.
-            () => self.configured_interval().min(WAL_HEDGE_AFTER),
+            () => self.rate.interval().min(WAL_HEDGE_AFTER),
         };
         // On a slow store, a short gap in the appends is not worth an object that repeats all of the carry.
         let gap = if can_carry { capacity.baseline * 2 / 3 } else { Duration::ZERO };
@@ -311,6 +315,7 @@ impl WalWriter<'_> {
             host.note(Event::BatchHedged);
         }
         self.last_cut = now;
+        self.rate.note_cut(now, batch.answers.iter().map(HeldAnswers::count).sum());
         self.is_last_batch_lone = !is_awaited && now >= self.crowded_until;
         // A batch that is too large to be carried is sent again each time that its age doubles.
         let is_overdue = |since: Instant| {
@@ -333,7 +338,7 @@ impl WalWriter<'_> {
     }
 
     fn schedule_next_cut(&mut self, conditions: &WriterConditions) {
-        let interval = self.configured_interval().max(min_interval(&conditions.capacity));
+        let interval = self.rate.interval().max(min_interval(&conditions.capacity));
         self.schedule.interval = interval;
         // Timers fire late. Counting from when this cut was due keeps the rate all the same.
         let earliest = Instant(conditions.now.0.saturating_sub(interval / 4));
@@ -342,11 +347,6 @@ impl WalWriter<'_> {
         self.busy_cuts = self.busy_cuts.saturating_add(1);
         *self.wal.steady_schedule.lock() =
             (self.busy_cuts >= STEADY_AFTER_CUTS).then_some(self.schedule);
-    }
-
-    /// The interval between batches that keeps to the configured rate of PUTs.
-    fn configured_interval(&self) -> Duration {
-        WAL_MAX_INTERVAL / self.context.config.log_puts_per_s.max(1)
     }
 
     /// Notes that `object` is in the bucket, and passes on the batches that this makes durable.
