@@ -6,13 +6,29 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::mock_release;
+use crate::version::{ClusterVersion, SupportedVersions, TooOld};
+
 /// Why bytes could not be decoded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
     #[error("the bytes are malformed")]
     Malformed,
-    #[error("format version {0} is unknown to this release; upgrade this node")]
+    #[error("format version {0} is unknown to this release")]
     Version(u8),
+    #[error(
+        "this release is too old: a later one has written format version {0}. Upgrade this program"
+    )]
+    LaterVersion(u8),
+    #[error(transparent)]
+    TooOld(#[from] TooOld),
+}
+
+impl DecodeError {
+    /// Whether the bytes are sound, and a later release would read them.
+    pub fn needs_later_release(self) -> bool {
+        matches!(self, Self::LaterVersion(_) | Self::TooOld(_))
+    }
 }
 
 /// A value that may be read by a different release than wrote it. Its encoding begins with a
@@ -20,21 +36,41 @@ pub enum DecodeError {
 pub trait Versioned: Serialize + for<'de> Deserialize<'de> {
     const VERSION: u8;
 
+    /// The cluster's version that a reader of this value must support. Most values do not record one. They
+    /// get the oldest that this release writes, which every member of its cluster can read.
+    fn cluster_version(&self) -> ClusterVersion {
+        SupportedVersions::THIS_RELEASE.oldest
+    }
+
     fn to_bytes(&self) -> Bytes {
+        self.to_bytes_in(self.cluster_version())
+    }
+
+    /// Encodes the value for a cluster of this version. A type whose [`VERSION`](Self::VERSION) has risen
+    /// since the last release overrides this, to write the earlier format until the upgrade is finalised.
+    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
         let mut bytes = vec![Self::VERSION];
         encode(self, &mut bytes);
+        if cluster.is_mock() {
+            bytes[0] += 1;
+            mock_release::scramble(&mut bytes[1..]);
+        }
         bytes.into()
     }
 
     fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        match bytes.split_first() {
-            Some((&version, rest)) if version == Self::VERSION => decode(rest),
-            Some((&version, rest)) => Self::from_earlier_version(version, rest),
-            None => Err(DecodeError::Malformed),
-        }
+        let (&version, rest) = bytes.split_first().ok_or(DecodeError::Malformed)?;
+        let value = match version.checked_sub(Self::VERSION) {
+            None => Self::from_earlier_version(version, rest)?,
+            Some(0) => decode(rest)?,
+            Some(1) if mock_release::IS_BUILT => decode(&mock_release::scrambled(rest))?,
+            Some(_) => return Err(DecodeError::LaterVersion(version)),
+        };
+        TooOld::check(value.cluster_version())?;
+        Ok(value)
     }
 
-    /// Decodes the `bytes` that follow another version's byte. By default none is known.
+    /// Decodes the `bytes` that follow an earlier version's byte. By default none is known.
     fn from_earlier_version(version: u8, _bytes: &[u8]) -> Result<Self, DecodeError> {
         Err(DecodeError::Version(version))
     }

@@ -14,6 +14,7 @@ pub mod feed;
 mod headers;
 mod life;
 pub mod listing;
+pub mod mock_release;
 mod name;
 mod numbers;
 mod offset;
@@ -23,6 +24,7 @@ mod record;
 pub mod stand_in;
 pub mod stream;
 pub mod timing;
+mod version;
 
 pub use headers::{BadHeaders, Headers};
 pub use life::ClusterLife;

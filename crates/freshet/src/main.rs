@@ -78,8 +78,8 @@ fn main() -> ExitCode {
     };
     log.start();
     let outcome = match cli.command {
-        None => serve::run(cli.serve),
-        Some(TopLevelCommand::Serve(flags)) => serve::run(*flags),
+        None => serve::run(cli.serve, VERSION),
+        Some(TopLevelCommand::Serve(flags)) => serve::run(*flags, VERSION),
         Some(TopLevelCommand::Key(command)) => command.run(),
         Some(TopLevelCommand::Token(flags)) => flags.run(),
         Some(TopLevelCommand::Verify(flags)) => verify::run(flags),

@@ -19,7 +19,7 @@ use crate::runtime::run_until_exit;
 use crate::security::PortKind;
 use crate::store::{self, StoreUser};
 
-pub fn run(flags: ServeFlags) -> anyhow::Result<()> {
+pub fn run(flags: ServeFlags, release: &'static str) -> anyhow::Result<()> {
     use_all_allowed_files();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(flags.threads())
@@ -27,10 +27,10 @@ pub fn run(flags: ServeFlags) -> anyhow::Result<()> {
         .enable_all()
         .build()?;
     // No task that is still running holds acknowledged data, so none is waited for.
-    run_until_exit(runtime, run_node(flags))
+    run_until_exit(runtime, run_node(flags, release))
 }
 
-async fn run_node(flags: ServeFlags) -> anyhow::Result<()> {
+async fn run_node(flags: ServeFlags, release: &str) -> anyhow::Result<()> {
     let mut stop = StopSignals::new()?;
     let locations = flags.locations.resolve()?;
     for (kind, flag, address) in [
@@ -47,6 +47,7 @@ async fn run_node(flags: ServeFlags) -> anyhow::Result<()> {
     let mut config = flags.config(clients.local_addr()?, peers.local_addr()?)?;
     tokio::spawn(purge_near_memory_limit(config.memory_bytes));
     config.set_process_memory(config.memory_bytes);
+    config.release = release.to_owned();
     let url = config.url.clone();
     let admin_url =
         format!("{}://{}", flags.security.scheme(PortKind::Admin), operators.local_addr()?);

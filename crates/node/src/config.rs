@@ -21,6 +21,8 @@ use crate::timing::owner::WAL_KEYS_AHEAD;
 /// The settings that an operator can change, each with a flag of `freshet serve`.
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
+    /// The name of this build, which the cluster's status shows. It has no flag.
+    pub release: String,
     /// The URL at which clients reach this node.
     pub url: String,
     /// The address at which other nodes reach this node.
@@ -113,6 +115,7 @@ pub struct Tuning {
 impl Default for NodeConfig {
     fn default() -> Self {
         Self {
+            release: env!("CARGO_PKG_VERSION").to_owned(),
             url: "http://127.0.0.1:4437".to_owned(),
             peer_address: "127.0.0.1:4439".to_owned(),
             bucket_name: "bucket".to_owned(),

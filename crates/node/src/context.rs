@@ -10,7 +10,7 @@ use freshet_core::cluster::{ClusterMap, Command, WalGap};
 use freshet_core::{NameHash, NodeEpoch, StreamName};
 use freshet_host::{Host, Task, ThreadPool};
 use freshet_meta::{Database, Pairing};
-use freshet_storage::lsm::RunReader;
+use freshet_storage::lsm::{RunReader, TableSizes};
 use freshet_storage::wal::{GapReport, LogStores, RecoveryBudget, StoreOpener};
 use freshet_storage::{RetryingStore, Store, keys};
 use parking_lot::Mutex;
@@ -161,6 +161,11 @@ impl NodeContext {
 
     pub fn map(&self) -> Arc<ClusterMap> {
         self.map_watcher.map()
+    }
+
+    /// How a table that is begun now is to be written.
+    pub fn table_sizes(&self) -> TableSizes {
+        TableSizes { version: self.map().version(), ..self.config.sizes() }
     }
 
     /// For how long the database has not answered this node's reads, heartbeats or commits.

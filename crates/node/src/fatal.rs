@@ -1,7 +1,7 @@
 //! Errors after which a node must not go on, and the signal that stops it.
 
 use freshet_core::NodeEpoch;
-use freshet_core::cluster::{ClusterVersion, SupportedVersions};
+use freshet_core::cluster::TooOld;
 use freshet_core::codec::DecodeError;
 use freshet_host::watch;
 use freshet_storage::lsm::checkpoint::ForeignEntry;
@@ -22,15 +22,12 @@ pub enum Fatal {
     Unconditional,
     #[error(
         "node {0} is running another release, which this one cannot work beside. Nothing has been \
-         changed. To change the release, stop every node first"
+         changed. Upgrade by one release at a time, with `freshet cluster finalise-upgrade` after each. \
+         From 0.1.0, or to skip a release, stop every node first"
     )]
     OtherRelease(NodeEpoch),
-    #[error(
-        "this release is too old for the cluster: the cluster's version is {0}, and this release \
-         supports none after {newest}. Upgrade this node",
-        newest = SupportedVersions::THIS_RELEASE.newest
-    )]
-    TooOld(ClusterVersion),
+    #[error(transparent)]
+    TooOld(#[from] TooOld),
     #[error("cannot read what the database holds: {0}")]
     Unreadable(#[from] DecodeError),
 }

@@ -46,6 +46,7 @@ pub use admission::Requester;
 pub use adopt::{Adoption, CopyConsent, adopt};
 pub use config::{NodeConfig, Tuning};
 pub use fatal::{Fatal, Mismatch};
+pub use metadata::ClusterIdentity;
 pub use node::{Environment, Gauges, Node};
 pub use peer::wire;
 pub use rebuild::{RebuildConsent, RebuildError, rebuild};

@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use crate::owner::{Owner, lane_bits};
-use crate::peer::handshake::{self, Purpose};
+use crate::peer::handshake::{self, GreetedConnection, Purpose};
 use crate::peer::receiver::{LinkEnd, LinkReceiver};
 use crate::peer::send_buffer::SendBuffer;
 use crate::peer::silence::SilenceTimer;
@@ -72,27 +72,27 @@ pub(crate) async fn listen_forever(network: &dyn Network, owner: &Arc<Owner>) ->
 async fn serve_connection(
     owner: Arc<Owner>,
     links: Arc<InboundLinks>,
-    mut connection: Connection,
+    connection: Connection,
     displaced: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let context = owner.context.clone();
-    let handshake = handshake::accept(&context, &mut connection, owner.epoch);
+    let handshake = handshake::accept(&context, connection, owner.epoch);
     let accepted = tokio::select! {
         biased;
         accepted = context.host.timeout(PEER_HANDSHAKE_TIMEOUT, handshake) => accepted,
         () = displaced => None,
     };
     match accepted.ok_or(io::ErrorKind::TimedOut)?? {
-        (Purpose::Probe, _) => probe::answer(&context, connection).await,
-        (Purpose::Witness, _) => {
-            let answer = witness::answer(&context, connection);
+        (greeted, Purpose::Probe, _) => probe::answer(&context, greeted.connection).await,
+        (greeted, Purpose::Witness, _) => {
+            let answer = witness::answer(&context, greeted.connection);
             context.host.timeout(WITNESS_TIMEOUT, answer).await.ok_or(io::ErrorKind::TimedOut)?
         }
-        (Purpose::Link, process) => {
+        (connection, Purpose::Link, process) => {
             let serving = serve_link(owner, links, connection, process);
             context.host.spawn(ThreadPool::Requests, serving).await
         }
-        (Purpose::TailLink, process) => {
+        (connection, Purpose::TailLink, process) => {
             let link = InboundLink::new(&owner, process);
             let serving = async move { serve_until_closed(&owner, connection, &link).await };
             context.host.spawn(ThreadPool::Requests, serving).await
@@ -105,7 +105,7 @@ async fn serve_connection(
 async fn serve_link(
     owner: Arc<Owner>,
     links: Arc<InboundLinks>,
-    connection: Connection,
+    connection: GreetedConnection,
     process: u64,
 ) -> io::Result<()> {
     let link = Arc::new(InboundLink::new(&owner, process));
@@ -142,7 +142,7 @@ fn submit_on_threads(
 
 async fn serve_until_closed(
     owner: &Arc<Owner>,
-    connection: Connection,
+    GreetedConnection { connection, version }: GreetedConnection,
     link: &InboundLink,
 ) -> io::Result<()> {
     let host = &owner.context.host;
@@ -223,12 +223,13 @@ async fn serve_until_closed(
     let receiver = LinkReceiver {
         context: &owner.context,
         send_buffer: &link.send_buffer,
+        version,
         end: LinkEnd::Owner,
     };
     let ended = tokio::select! {
         biased;
         read = receiver.read_packets(reader, on_bytes, on_packets) => read,
-        written = link.send_buffer.drain(host, writer, gather, trailer, give_up) => written,
+        written = link.send_buffer.drain(host, version, writer, gather, trailer, give_up) => written,
         () = until_silent_for(LINK_IDLE_TIMEOUT) => Err(io::ErrorKind::TimedOut.into()),
     };
     link.send_buffer.close();

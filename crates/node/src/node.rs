@@ -308,6 +308,7 @@ impl Node {
                 | Command::Drain(_)
                 | Command::Resume(_)
                 | Command::AcceptLoss(_)
+                | Command::RaiseVersion(_)
                 | Command::Jobs(JobEvent::Retried, _)
         );
         assert!(allowed, "any other command needs a guard, or is the coordinator's");

@@ -10,7 +10,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, Ownership, Shard, TimeSetting, WalGap, deferred_logs};
+use freshet_core::cluster::{
+    ClusterMap, Ownership, Shard, SupportedVersions, TimeSetting, WalGap, deferred_logs,
+};
 use freshet_core::codec::{DecodeError, Versioned};
 use freshet_core::{
     ClusterLife, Generation, HashRange, HashSeed, LogPosition, NodeEpoch, Timestamp,
@@ -19,7 +21,7 @@ use freshet_host::{Host, Instant, ThreadPool};
 use freshet_meta::{BucketClaim, Database, Incarnation, Pairing, Rebuilt, TableRow, Wanted};
 use freshet_storage::keys;
 use freshet_storage::lsm::checkpoint::Checkpoint;
-use freshet_storage::lsm::{LostWalEnd, RunReader};
+use freshet_storage::lsm::{LostWalEnd, RunReader, TableSizes};
 use freshet_storage::markers::{Adoptions, MarkerBody, ProgressMarker, Root, Roots, UnnamedRuns};
 use freshet_storage::time_setting;
 use freshet_storage::wal::{
@@ -74,7 +76,7 @@ pub enum RebuildError {
     Gap(String),
     #[error("{0}. Its streams have gone on, so add --accept-loss to go on without those records")]
     AuditedGap(String),
-    #[error("a write-ahead log was written by another release: {0}")]
+    #[error("cannot read what the bucket holds: {0}")]
     Format(#[from] DecodeError),
     #[error(
         "the store ignores If-None-Match or If-Match, so old nodes cannot be fenced; see \
@@ -104,6 +106,8 @@ pub async fn rebuild(
         old_end = old.end;
     }
     let bucket = RetryingStore::new(store, host.clone());
+    // A release that is too old to finish must not take the bucket from its database.
+    Roots::read(&bucket).await.version()?;
     report("Claiming the bucket".to_owned());
     let claim = take_bucket(&bucket).await?;
     // No node has run in a bucket that had no claim, such as a restore's.
@@ -158,7 +162,9 @@ async fn rebuild_from(
     if let Some(range) = Adoptions::find_stale_root(&bucket, &log_stores, &roots, &runs).await {
         return Err(RebuildError::NoRoot(range));
     }
-    let replayer = Arc::new(Replayer { bucket, log_stores, runs, budget, config, consent });
+    let version = roots.version()?.max(SupportedVersions::THIS_RELEASE.oldest);
+    let sizes = TableSizes { version, ..config.sizes() };
+    let replayer = Arc::new(Replayer { bucket, log_stores, runs, budget, config, sizes, consent });
     let mut recoveries = futures::stream::iter(by_node.into_values())
         .map(|roots| host.spawn(ThreadPool::Compute, replayer.clone().recover(roots)))
         .buffer_unordered(CONCURRENT_RECOVERIES)
@@ -184,7 +190,7 @@ async fn rebuild_from(
     let margin = POSITION_MARGIN + claim.generation.0;
     let position = reached.fold(old_end, LogPosition::max) + margin;
     let shards = roots.all().iter().map(free_shard).collect();
-    let mut map = ClusterMap::rebuilt(position, shards);
+    let mut map = ClusterMap::rebuilt(position, shards, version);
     for Root { body, .. } in roots.all() {
         map.retire_log_buckets(body.log_buckets.iter().map(|bucket| &bucket.url));
         map.retire_log_buckets(&body.uncleared_log_buckets);
@@ -347,6 +353,7 @@ struct Replayer {
     runs: UnnamedRuns,
     budget: RecoveryBudget,
     config: NodeConfig,
+    sizes: TableSizes,
     consent: RebuildConsent,
 }
 
@@ -426,7 +433,7 @@ impl RebuiltShards<'_> {
         }
         let checkpoint = Checkpoint {
             seed,
-            sizes: config.sizes(),
+            sizes: self.replayer.sizes,
             stream_object_bytes: config.stream_object_bytes,
             shards: &shards,
             end,
@@ -453,7 +460,7 @@ impl RebuiltShards<'_> {
             run_reader: &RunReader::new(bucket.clone(), config.cache_sizes()),
             lease: &self.lease,
             seed: self.seed,
-            sizes: config.sizes(),
+            sizes: self.replayer.sizes,
             from: gap.from,
         };
         let skips = lost.write_runs(&shards, &self.tables).await?;

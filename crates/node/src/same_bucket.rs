@@ -82,6 +82,6 @@ async fn witnesses_for(owner: &Owner) -> Vec<NodeEpoch> {
 }
 
 async fn ask(dialer: &Dialer, node: NodeEpoch, marker: ProgressMarker) -> io::Result<bool> {
-    let connection = dialer.connect(node, Purpose::Witness).await?;
-    witness::ask(connection.ok_or(io::ErrorKind::ConnectionRefused)?, marker).await
+    let greeted = dialer.connect(node, Purpose::Witness).await?;
+    witness::ask(greeted.ok_or(io::ErrorKind::ConnectionRefused)?.connection, marker).await
 }

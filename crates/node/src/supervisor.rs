@@ -209,6 +209,7 @@ impl Supervisor {
             log_buckets: log_buckets.clone(),
             sealed: false,
             versions: SupportedVersions::THIS_RELEASE,
+            release: config.release.clone(),
         };
         seal_outdated_members(&context.metadata, &context.map()).await;
         context.log_upgrade(&context.claims.pairing()).await;

@@ -4,6 +4,7 @@
 use std::cell::RefCell;
 use std::io::Cursor;
 
+use freshet_core::mock_release;
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::compress_bound;
 
@@ -22,8 +23,19 @@ pub fn compress(raw: &[u8], bytes: &mut Vec<u8>) {
     compressed.expect("there is room for any result");
 }
 
+/// What a block of the [mock release](mock_release) begins with. No frame of zstd does.
+const MOCK_TAG: u8 = 0;
+
+pub fn compress_as_mock(raw: &[u8], bytes: &mut Vec<u8>) {
+    bytes.push(MOCK_TAG);
+    compress(&mock_release::scrambled(raw), bytes);
+}
+
 /// `None` unless the result has exactly `raw_bytes`.
 pub fn decompress(stored: &[u8], raw_bytes: usize) -> Option<Vec<u8>> {
+    if let (true, [MOCK_TAG, frame @ ..]) = (mock_release::IS_BUILT, stored) {
+        return decompress(frame, raw_bytes).map(|raw| mock_release::scrambled(&raw));
+    }
     let raw = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(stored, raw_bytes)).ok()?;
     (raw.len() == raw_bytes).then_some(raw)
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Put, RetryingStore, frame, keys};
 
 #[derive(Serialize, Deserialize)]
-struct BootTime {
+pub struct BootTime {
     boot_id: u128,
     millis: i64,
 }

@@ -31,6 +31,7 @@ const STREAMS: u64 = 1000;
 const RECORD_BYTES: usize = 1000;
 const WINDOW_BYTES: usize = 10_000;
 const SIZES: TableSizes = TableSizes {
+    version: freshet_core::cluster::SupportedVersions::THIS_RELEASE.newest,
     directory_block_bytes: 1 << 10,
     record_block_bytes: 4 << 10,
     stream_block_bytes: 4 << 10,

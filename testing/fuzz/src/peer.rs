@@ -74,11 +74,11 @@ async fn greet(solo: &Solo, connection: &mut DuplexStream) {
     let Pairing { claim, peer_secret: secret, .. } =
         solo.database.metadata_snapshot(&Wanted::Epochs).await.unwrap().pairing;
     let (magic, epoch) = (u64::from_be_bytes(*b"freshetI"), solo.node.epoch().unwrap());
-    let hello = [magic, 0, epoch.0, 0, 0, 0, claim.generation.0, claim.nonce];
-    let (hello, mut welcome) = (hello.map(u64::to_be_bytes).concat(), [0; 40 + 32]);
+    let hello = [magic, 0, epoch.0, 0, 1, 0, 0, claim.generation.0, claim.nonce];
+    let (hello, mut welcome) = (hello.map(u64::to_be_bytes).concat(), [0; 48 + 32]);
     connection.write_all(&hello).await.unwrap();
     connection.read_exact(&mut welcome).await.unwrap();
     let proof = Hmac::<Sha256>::new_from_slice(&secret.map(u64::to_be_bytes).concat()).unwrap();
-    let proof = proof.chain_update(b"dialer").chain_update(hello).chain_update(&welcome[..40]);
+    let proof = proof.chain_update(b"dialer").chain_update(hello).chain_update(&welcome[..48]);
     connection.write_all(&proof.finalize().into_bytes()).await.unwrap();
 }

@@ -13,6 +13,7 @@ use tokio::runtime::{Builder, Runtime};
 pub const SEED: HashSeed = HashSeed(1);
 /// So small that a few records fill several of each.
 pub const SIZES: TableSizes = TableSizes {
+    version: freshet_core::cluster::SupportedVersions::THIS_RELEASE.newest,
     directory_block_bytes: 64,
     record_block_bytes: 32,
     stream_block_bytes: 32,

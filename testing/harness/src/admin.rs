@@ -17,6 +17,9 @@ pub struct ClusterView {
     /// The epoch of the node that answered, once it has joined.
     pub node_epoch: Option<u64>,
     pub balanced: bool,
+    /// The cluster's version. Release 0.1.0 has none.
+    #[serde(default)]
+    pub version: u16,
     pub nodes: Vec<NodeView>,
     pub shards: Vec<ShardView>,
 }

@@ -20,6 +20,17 @@ pub fn freshet_lab() -> Result<PathBuf> {
     find_built("freshet-lab", "FRESHET_LAB_BIN", &FOUND)
 }
 
+/// The mock of the next release: `$FRESHET_NEXT_BIN`, or else the one in the build directory, if that is current.
+pub fn next_release() -> Result<PathBuf> {
+    let (variable, remedy) = ("FRESHET_NEXT_BIN", "run scripts/build-next-release");
+    let dirs = build_dirs().map(|dir| dir.join("next-release/debug"));
+    let binary = find("freshet", variable, dirs, remedy)?;
+    if env::var_os(variable).is_none() {
+        freshness::ensure_current(&binary).context(remedy)?;
+    }
+    Ok(binary)
+}
+
 pub fn weed() -> Result<PathBuf> {
     let installed = build_dirs().map(|dir| dir.join("tools/seaweedfs/bin"));
     find("weed", "FRESHET_WEED_BIN", installed.chain(search_path()), "run scripts/install")

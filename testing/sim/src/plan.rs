@@ -305,6 +305,7 @@ fn config() -> NodeConfig {
                 record_block_bytes: bytes(16 << 10),
                 stream_block_bytes: bytes(16 << 10),
                 object_bytes: dice::pick(&[256, 4096, 16 << 20]),
+                ..TableSizes::default()
             },
             compaction_fan_in: 2 + dice::below(4),
             lowest_tier_bytes: dice::pick(&[128, 1024, 256 << 10]),

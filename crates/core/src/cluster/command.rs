@@ -12,8 +12,8 @@ use super::quarantine::{Job, JobEvent, WalGap};
 use super::rings::Rings;
 use super::shard::{NewOwner, PlanChange};
 use super::time::TimeSetting;
-use super::version::ClusterVersion;
 use crate::codec::{self, DecodeError, Versioned};
+use crate::version::ClusterVersion;
 use crate::{BatchNo, HashRange, LogPosition, NameHash, NodeEpoch, StreamEpoch, Timestamp};
 
 /// One change to the cluster map. In each command, a shard is named by a hash in its range.

@@ -15,9 +15,9 @@ use super::rings::Rings;
 use super::shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, Shard};
 use super::shard_table::ShardTable;
 use super::time::TimeSetting;
-use super::version::{ClusterVersion, SupportedVersions};
 use super::wal_audit::{FailedAudit, WalAudits};
 use crate::codec::{self, DecodeError, Versioned};
+use crate::version::ClusterVersion;
 use crate::{HashRange, LogPosition, NameHash, NodeEpoch, StreamEpoch, Timestamp};
 
 /// How many finished nodes' WAL ends the map keeps. A relay needs a WAL's end only for a moment, to
@@ -59,6 +59,10 @@ pub struct ClusterMap {
 impl Versioned for ClusterMap {
     const VERSION: u8 = 14;
 
+    fn cluster_version(&self) -> ClusterVersion {
+        self.version
+    }
+
     fn from_earlier_version(version: u8, mut bytes: &[u8]) -> Result<Self, DecodeError> {
         if !matches!(version, 8 | 13) {
             return Err(DecodeError::Version(version));
@@ -98,9 +102,7 @@ pub struct StopReason<'a> {
 impl ClusterMap {
     /// The map with which a rebuilt database begins: no nodes, and these `shards`, which must be in
     /// order and cover every hash.
-    pub fn rebuilt(position: LogPosition, shards: Vec<Shard>) -> Self {
-        // The bucket may hold any format that this release reads.
-        let version = SupportedVersions::THIS_RELEASE.newest;
+    pub fn rebuilt(position: LogPosition, shards: Vec<Shard>, version: ClusterVersion) -> Self {
         let mut map =
             Self { position, shards: ShardTable::new(shards), version, ..Self::default() };
         // The rebuild may have accepted a loss, and only the lost database knew of an unfinished repair.

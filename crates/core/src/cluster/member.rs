@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::version::SupportedVersions;
+use crate::version::SupportedVersions;
 use crate::{BatchNo, NodeEpoch};
 
 /// The live and the sealed nodes. Every command copies the map, so its versions share each member.
@@ -33,6 +33,8 @@ pub struct Member {
     pub sealed: bool,
     /// The cluster's versions in which the node's release can serve.
     pub versions: SupportedVersions,
+    /// The name of that release, for operators. It is empty for the releases that declared none.
+    pub release: String,
 }
 
 /// A [`Member`] as it was stored before clusters had versions.
@@ -43,8 +45,8 @@ impl From<UnversionedMember> for Member {
     fn from(stored: UnversionedMember) -> Self {
         let UnversionedMember(url, peer_address, zone, weight, window, log_buckets, sealed) =
             stored;
-        let versions = SupportedVersions::default();
-        Self { url, peer_address, zone, weight, window, log_buckets, sealed, versions }
+        let (versions, release) = Default::default();
+        Self { url, peer_address, zone, weight, window, log_buckets, sealed, versions, release }
     }
 }
 

@@ -29,7 +29,6 @@ mod shard;
 mod shard_table;
 mod shards_done;
 mod time;
-mod version;
 mod wal_audit;
 pub mod writers;
 
@@ -44,5 +43,6 @@ pub use report::{BilledRequests, FailingRequest, Heartbeat, Heartbeats, NodeRepo
 pub use rings::{MOST_WAL_BUCKETS, RingKey, Rings};
 pub use shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, PlanChange, Shard, deferred_logs};
 pub use time::{Moment, TimeSetting};
-pub use version::{ClusterVersion, SupportedVersions};
 pub use wal_audit::FailedAudit;
+
+pub use crate::version::{ClusterVersion, SupportedVersions, TooOld};

@@ -31,6 +31,7 @@ pub fn member(weight: u16) -> Member {
         log_buckets: Default::default(),
         sealed: false,
         versions: SupportedVersions::THIS_RELEASE,
+        release: String::new(),
     }
 }
 

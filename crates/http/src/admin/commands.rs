@@ -1,10 +1,11 @@
 //! The admin port's routes that change the cluster. Each checks its request against the cluster
 //! map, and proposes a [`Command`] to the metadata log.
 
+use std::cmp::Ordering;
 use std::fmt::Display;
 
 use axum::extract::{Path, State};
-use freshet_core::cluster::{Command, JobEvent};
+use freshet_core::cluster::{ClusterMap, ClusterVersion, Command, JobEvent};
 use freshet_core::{NameHash, NodeEpoch};
 use http::StatusCode;
 
@@ -94,6 +95,37 @@ pub async fn unpin(
     let command = Command::Pin { shard: shard_at(&shard)?, node: None };
     admin.node()?.apply(command).await.map_err(in_doubt)?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Raises the cluster's version, after which no release that lacks it can start. Whether every live node
+/// supports it is decided in the log, since one of an earlier release may be joining.
+pub async fn finalise_upgrade(
+    State(admin): State<AdminState>,
+    Path(version): Path<ClusterVersion>,
+) -> Result<StatusCode, ApiError> {
+    let node = admin.node()?;
+    // An order that is bound to fail is not sent: if it were delayed, it could succeed unasked.
+    let mut map = node.current_map().await;
+    if map.version() < version && nodes_without(&map, version).is_empty() {
+        map = node.apply(Command::RaiseVersion(version)).await.map_err(in_doubt)?;
+    }
+    match map.version().cmp(&version) {
+        Ordering::Equal => Ok(StatusCode::NO_CONTENT),
+        Ordering::Greater => Err(ApiError::conflict(format!(
+            "the cluster's version is {} already, and never falls",
+            map.version()
+        ))),
+        Ordering::Less => Err(ApiError::conflict(format!(
+            "not every node supports version {version}, so nothing has been changed. Upgrade or stop: {}",
+            nodes_without(&map, version).join(", ")
+        ))),
+    }
+}
+
+/// Names the live nodes that do not support `version`.
+fn nodes_without(map: &ClusterMap, version: ClusterVersion) -> Vec<String> {
+    let without = map.live().filter(|(_, member)| !member.versions.contains(version));
+    without.map(|(epoch, member)| format!("node {epoch} ({})", member.url)).collect()
 }
 
 /// The error for a command whose proposal got no answer. It is no 503, after which a caller would take

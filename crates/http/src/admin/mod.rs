@@ -45,6 +45,7 @@ impl AdminServer {
             .route("/weigh/{node_epoch}/{weight}", post(commands::weigh))
             .route("/pin/{shard}/{node_epoch}", post(commands::pin))
             .route("/unpin/{shard}", post(commands::unpin))
+            .route("/finalise-upgrade/{version}", post(commands::finalise_upgrade))
             .route("/tenants", get(tenants::list))
             .route("/tenants-position", get(tenants::position))
             .route("/tenants/{subject}", delete(tenants::forget))

@@ -69,6 +69,8 @@ pub async fn cluster(State(admin): State<AdminState>) -> Result<Json<Value>, Api
             "zone": member.zone,
             "weight": member.weight,
             "sealed": member.sealed,
+            "release": member.release,
+            "versions": member.versions,
             "shards": shares.get(&Some(epoch)).unwrap_or(&0),
             "failing_requests": Value::from_iter(failing),
         })
@@ -85,6 +87,7 @@ pub async fn cluster(State(admin): State<AdminState>) -> Result<Json<Value>, Api
         "overdue": Value::from_iter(overdue),
         "purges": purge::describe(&map),
         "position": map.position,
+        "version": map.version(),
         "node_epoch": node.epoch(),
         "balanced": node.is_balanced(),
         "nodes": Value::from_iter(nodes),

@@ -99,6 +99,11 @@ impl MetadataClient {
         self.map_watcher.peek(|map| map.position)
     }
 
+    /// Encodes `value` in the format of the cluster's version.
+    fn encode(&self, value: &impl Versioned) -> Bytes {
+        value.to_bytes_in(self.map_watcher.peek(ClusterMap::version))
+    }
+
     /// Returns the position of the command log after a write, or `None` if the write was refused.
     /// Stops the node if the database has lost commands that this node has read.
     async fn check_outcome(&self, outcome: WriteOutcome) -> Option<LogPosition> {
@@ -134,7 +139,7 @@ impl MetadataClient {
     /// Begins a node epoch. Its number is the position of its `Join` in the command log.
     pub async fn join(&self, member: Member) -> NodeEpoch {
         let nonce = self.host.random();
-        let command = Command::Join(member).to_bytes();
+        let command = self.encode(&Command::Join(member));
         let join = || self.database.join(self.seen(), nonce, command.clone());
         let outcome = retry_until_answered(&self.host, join).await;
         NodeEpoch(self.check_outcome(outcome).await.expect("a join is never refused").0)
@@ -161,7 +166,7 @@ impl MetadataClient {
         tables: &[TableRow],
         command: &Command,
     ) -> Option<LogPosition> {
-        let finish = || self.database.finish(self.seen(), epoch, tables, command.to_bytes());
+        let finish = || self.database.finish(self.seen(), epoch, tables, self.encode(command));
         self.check_outcome(retry_until_answered(&self.host, finish).await).await
     }
 
@@ -179,7 +184,7 @@ impl MetadataClient {
 
     /// Seals an epoch. Returns `false` if it had been sealed already.
     pub async fn seal(&self, node: NodeEpoch) -> Answered<bool> {
-        let seal = self.database.seal(self.seen(), node, Command::Seal(node).to_bytes());
+        let seal = self.database.seal(self.seen(), node, self.encode(&Command::Seal(node)));
         let outcome = call_once(&self.host, DATABASE_TIMEOUT, seal).await?;
         Ok(self.check_outcome(outcome).await.is_some())
     }
@@ -191,7 +196,7 @@ impl MetadataClient {
 
     /// Appends a command to the command log, and returns its position.
     pub async fn propose(&self, command: &Command) -> Answered<LogPosition> {
-        let propose = self.database.propose(self.seen(), command.to_bytes());
+        let propose = self.database.propose(self.seen(), self.encode(command));
         let outcome = call_once(&self.host, PROPOSAL_TIMEOUT, propose).await?;
         Ok(self.check_outcome(outcome).await.expect("a proposal is never refused"))
     }
@@ -232,7 +237,7 @@ impl MetadataClient {
     ) -> Answered<Duration> {
         let sent = self.host.now();
         self.heartbeat_unanswered_since.lock().get_or_insert(sent);
-        let write = self.database.write_heartbeat(node, report.to_bytes());
+        let write = self.database.write_heartbeat(node, self.encode(report));
         let ((), round_trip) = self.heartbeat_queue.call(&self.host, write).await?;
         *self.heartbeat_unanswered_since.lock() = None;
         let now = self.host.now();

@@ -10,7 +10,7 @@ use crate::fatal::{Fatal, Mismatch};
 
 /// The constants of a cluster. Its first node draws them at random and stores them in the database.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ClusterIdentity {
+pub struct ClusterIdentity {
     pub seed: HashSeed,
 }
 
@@ -26,7 +26,7 @@ pub(crate) enum IfEmpty {
 }
 
 impl ClusterIdentity {
-    pub async fn load(
+    pub(crate) async fn load(
         metadata: &MetadataClient,
         bucket: &RetryingStore,
         if_empty: IfEmpty,

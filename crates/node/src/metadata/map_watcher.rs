@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, Fingerprint, SupportedVersions};
+use freshet_core::cluster::{ClusterMap, Fingerprint, TooOld};
 use freshet_core::codec::Versioned;
 use freshet_core::{Generation, LogPosition};
 use freshet_host::{Event, Host, Instant, watch};
@@ -131,12 +131,13 @@ impl MapWatcher {
         self.host.timeout(timeout, answered).await.map(|incarnation| (self.map(), incarnation))
     }
 
-    /// Replaces the map with one that may have come from a peer, provided that it is newer and
-    /// continues the same history. Returns whether it did.
+    /// Replaces the map with one that may have come from a peer, provided that it is newer, continues
+    /// the same history, and has a version that this release supports. Returns whether it did.
     pub fn accept_if_newer(&self, map: ClusterMap) -> bool {
         self.map.send_if_modified(|own| {
             let is_newer = map.position > own.position
-                && !map.has_diverged_from(own.position, own.fingerprint());
+                && !map.has_diverged_from(own.position, own.fingerprint())
+                && TooOld::check(map.version()).is_ok();
             if is_newer {
                 *own = Arc::new(map);
             }
@@ -222,11 +223,10 @@ impl MapWatcher {
             }
             None => base.clone(),
         };
-        check_version(&map)?;
         for command in &commands {
             map.apply_stored(command)?;
             // The next command may be in the new version's format.
-            check_version(&map)?;
+            TooOld::check(map.version())?;
         }
         assert_eq!(map.position, end, "the command log has a gap");
         check_history(&map, end, fingerprint)?;
@@ -234,13 +234,6 @@ impl MapWatcher {
         self.accept_if_newer(map);
         Ok(())
     }
-}
-
-fn check_version(map: &ClusterMap) -> Result<(), Fatal> {
-    if map.version() > SupportedVersions::THIS_RELEASE.newest {
-        return Err(Fatal::TooOld(map.version()));
-    }
-    Ok(())
 }
 
 /// Fails if the commands that took `map` up to `position` do not have this `fingerprint`.

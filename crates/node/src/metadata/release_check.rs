@@ -1,7 +1,8 @@
-//! What a starting node does about members whose release has no cluster's version in common with its own.
+//! What a starting node does if the cluster's version is older than any that its release writes.
 //!
-//! Whatever the node writes is unreadable to those *outdated* members. So it refuses to start while
-//! one is running. It seals those that have stopped, and its `Join` then raises the cluster's version.
+//! The node can serve only once the version has risen, which ends the chance of a rollback. So it refuses to
+//! start while an *outdated* member, one that serves in the present version, is running. It seals those that
+//! have stopped, and its `Join` then raises the cluster's version.
 
 use std::collections::BTreeSet;
 
@@ -15,8 +16,11 @@ use super::retry::retry_until_answered;
 use crate::fatal::Fatal;
 
 fn outdated_members(map: &ClusterMap) -> BTreeSet<NodeEpoch> {
-    let oldest = SupportedVersions::THIS_RELEASE.oldest;
-    map.live().filter(|(_, member)| member.versions.newest < oldest).map(|(node, _)| node).collect()
+    let own = SupportedVersions::THIS_RELEASE.oldest;
+    let is_outdated = |versions: SupportedVersions| {
+        versions.newest < own || map.version() < own && versions.contains(map.version())
+    };
+    map.live().filter(|(_, member)| is_outdated(member.versions)).map(|(node, _)| node).collect()
 }
 
 /// Fails if an outdated member is sending heartbeats. This writes nothing.

@@ -3,12 +3,17 @@
 //!
 //! A copy of the database knows the secret too, and its map lists the original's nodes. So the nodes
 //! also compare their claims on the bucket, which are equal only if they use the same database.
+//!
+//! Each end also names the newest cluster's version that its release supports, and the connection then speaks
+//! the protocol of the lower of the two. Nothing that is sent is stored as it is, so a link need not wait for
+//! an upgrade to be finalised. The handshake itself is the same in every release, and must never change.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_core::NodeEpoch;
+use freshet_core::cluster::{ClusterVersion, SupportedVersions};
 use freshet_host::{Connection, Network};
 use freshet_meta::{BucketClaim, Pairing};
 use hmac::{Hmac, KeyInit, Mac};
@@ -28,11 +33,10 @@ pub(crate) enum Purpose {
 }
 
 impl Purpose {
-    /// The first eight bytes of a connection. The last is the version of the peer protocol.
+    /// The first eight bytes of a connection.
     const fn magic(self) -> u64 {
         u64::from_be_bytes(match self {
             Self::Link => *b"freshetI",
-            // It has the version of a link.
             Self::TailLink => Self::Link.magic().to_le_bytes(),
             Self::Witness => *b"fwitnes1",
             Self::Probe => *b"fprobe_4",
@@ -41,10 +45,19 @@ impl Purpose {
 }
 
 /// The dialer's first message: the magic, its epoch, the epoch that it wants to reach, its process
-/// ID, two random numbers, and the generation and nonce of its claim.
-type Hello = [u64; 8];
-/// The listener's reply: its epoch, two random numbers, and the generation and nonce of its claim.
-type Welcome = [u64; 5];
+/// ID, its newest version, two random numbers, and the generation and nonce of its claim.
+type Hello = [u64; 9];
+/// The listener's reply: its epoch, its newest version, two random numbers, and the generation and nonce of its claim.
+type Welcome = [u64; 6];
+
+const NEWEST_VERSION: u64 = SupportedVersions::THIS_RELEASE.newest.0 as u64;
+
+/// A connection whose handshake is over.
+pub(crate) struct GreetedConnection {
+    pub connection: Connection,
+    /// The version whose protocol both ends speak.
+    pub version: ClusterVersion,
+}
 
 /// This process as the dialling end of connections.
 pub(crate) struct Dialer {
@@ -67,7 +80,7 @@ impl Dialer {
         &self,
         node: NodeEpoch,
         purpose: Purpose,
-    ) -> io::Result<Option<Connection>> {
+    ) -> io::Result<Option<GreetedConnection>> {
         let context = &self.context;
         let address =
             context.map_watcher.peek(|map| Some(map.members.get(&node)?.peer_address.clone()));
@@ -78,49 +91,67 @@ impl Dialer {
         let random = || context.host.random();
         let pairing = context.claims.pairing();
         let [generation, nonce] = claim_words(pairing.claim);
-        let hello =
-            [purpose.magic(), own, node.0, self.process, random(), random(), generation, nonce];
+        let hello = [
+            purpose.magic(),
+            own,
+            node.0,
+            self.process,
+            NEWEST_VERSION,
+            random(),
+            random(),
+            generation,
+            nonce,
+        ];
         connection.write_all(&encode_words(&hello)).await?;
-        let welcome = read_words(&mut connection).await?;
+        let welcome @ [listener, newest, ..]: Welcome = read_words(&mut connection).await?;
         let is_genuine =
             verify_proof(&mut connection, proof(&pairing, b"listener", hello, welcome)).await?;
-        if !is_genuine || welcome[0] != node.0 {
+        if !is_genuine || listener != node.0 {
             return Ok(None);
         }
         let proof = proof(&pairing, b"dialer", hello, welcome).finalize().into_bytes();
         connection.write_all(&proof).await?;
         compare_claims(context, hello, welcome)?;
-        Ok(Some(connection))
+        Ok(Some(GreetedConnection { connection, version: common_version(newest)? }))
     }
 }
 
-/// The listener's side of the handshake. Returns what the connection is for, and the dialer's
+/// The listener's side of the handshake. Also returns what the connection is for, and the dialer's
 /// process ID.
 pub(crate) async fn accept(
     context: &NodeContext,
-    connection: &mut Connection,
+    mut connection: Connection,
     own: NodeEpoch,
-) -> io::Result<(Purpose, u64)> {
-    let hello @ [magic, _, wanted, process, ..]: Hello = read_words(connection).await?;
+) -> io::Result<(GreetedConnection, Purpose, u64)> {
+    let hello @ [magic, _, wanted, process, newest, ..]: Hello =
+        read_words(&mut connection).await?;
     let purpose = [Purpose::Link, Purpose::TailLink, Purpose::Probe, Purpose::Witness]
         .into_iter()
         .find(|it| it.magic() == magic);
-    let purpose = purpose.ok_or_else(|| {
-        io::Error::other("the caller does not speak this version of the peer protocol")
-    })?;
+    let purpose =
+        purpose.ok_or_else(|| io::Error::other("the caller does not speak the peer protocol"))?;
     let pairing = context.claims.pairing();
     let [generation, nonce] = claim_words(pairing.claim);
-    let welcome = [own.0, context.host.random(), context.host.random(), generation, nonce];
+    let welcome =
+        [own.0, NEWEST_VERSION, context.host.random(), context.host.random(), generation, nonce];
     let mut reply = encode_words(&welcome);
     reply.extend(proof(&pairing, b"listener", hello, welcome).finalize().into_bytes());
     connection.write_all(&reply).await?;
-    if verify_proof(connection, proof(&pairing, b"dialer", hello, welcome)).await?
+    if verify_proof(&mut connection, proof(&pairing, b"dialer", hello, welcome)).await?
         && wanted == own.0
     {
-        compare_claims(context, hello, welcome).map(|()| (purpose, process))
+        compare_claims(context, hello, welcome)?;
+        Ok((GreetedConnection { connection, version: common_version(newest)? }, purpose, process))
     } else {
         Err(io::Error::other("the caller does not know the cluster's secret"))
     }
+}
+
+/// The newest version that this release shares with a peer whose own newest is `theirs`.
+fn common_version(theirs: u64) -> io::Result<ClusterVersion> {
+    let version = ClusterVersion(theirs.min(NEWEST_VERSION) as u16);
+    let is_supported = SupportedVersions::THIS_RELEASE.contains(version);
+    is_supported.then_some(version).ok_or_else(|| io::Error::other("the peer's release is too old"))
 }
 
 fn claim_words(claim: BucketClaim) -> [u64; 2] {

@@ -6,7 +6,8 @@
 //! same reason.
 
 use bytes::Bytes;
-use freshet_core::codec;
+use freshet_core::cluster::ClusterVersion;
+use freshet_core::{codec, mock_release};
 use freshet_storage::frame;
 
 use super::wire::PacketHeader;
@@ -17,11 +18,22 @@ pub(super) const MAX_KEPT_BUFFER_BYTES: usize = 256 << 10;
 /// Encodes a packet. `messages` appends the whole messages.
 pub(super) fn encode_packet(
     packet: &mut Vec<u8>,
+    version: ClusterVersion,
     header: &PacketHeader<Bytes>,
     messages: impl FnOnce(&mut Vec<u8>),
 ) {
     frame::write(packet, |payload| {
+        let start = payload.len();
         codec::encode(header, payload);
         messages(payload);
+        if version.is_mock() {
+            mock_release::scramble(&mut payload[start..]);
+        }
     });
+}
+
+/// A packet's header and messages, if its checksum is right.
+pub(super) fn open_packet(packet: &Bytes, version: ClusterVersion) -> Option<Bytes> {
+    let payload = frame::read(packet)?;
+    Some(if version.is_mock() { mock_release::scrambled(&payload).into() } else { payload })
 }

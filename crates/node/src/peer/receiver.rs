@@ -6,6 +6,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::{Bytes, BytesMut};
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::codec;
 use freshet_host::{map_in_parallel, yield_now};
 use freshet_storage::frame;
@@ -15,7 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::SemaphorePermit;
 
-use super::packets::MAX_KEPT_BUFFER_BYTES;
+use super::packets::{MAX_KEPT_BUFFER_BYTES, open_packet};
 use super::send_buffer::SendBuffer;
 use super::wire::{FlowSignal, PacketHeader};
 use crate::context::NodeContext;
@@ -40,8 +41,8 @@ struct DecodedPacket<T> {
 }
 
 impl<T: DeserializeOwned> DecodedPacket<T> {
-    fn decode(frame: Bytes) -> Option<Self> {
-        let packet = frame::read(&frame)?;
+    fn decode(frame: Bytes, version: ClusterVersion) -> Option<Self> {
+        let packet = open_packet(&frame, version)?;
         let mut rest = &packet[..];
         let (signals, slice): PacketHeader<&[u8]> = codec::take(&mut rest).ok()?;
         let slice = slice.map(|(slice, bytes_left)| (packet.slice_ref(slice), bytes_left));
@@ -88,6 +89,7 @@ pub(crate) struct LinkReceiver<'a> {
     pub context: &'a NodeContext,
     /// That of the same end of the link.
     pub send_buffer: &'a SendBuffer,
+    pub version: ClusterVersion,
     pub end: LinkEnd<'a>,
 }
 
@@ -102,6 +104,8 @@ impl<'a> LinkReceiver<'a> {
     ) -> io::Result<()> {
         let NodeContext { host, receive_memory, config, .. } = self.context;
         let malformed = || io::Error::new(io::ErrorKind::InvalidData, "a packet is malformed");
+        let version = self.version;
+        let decode = move |frame| DecodedPacket::<T>::decode(frame, version);
         let is_owner = matches!(self.end, LinkEnd::Owner);
         let window = receive_memory.add_link();
         let mut announced_bytes = MIN_WINDOW_BYTES;
@@ -159,7 +163,7 @@ impl<'a> LinkReceiver<'a> {
             let size = frames.iter().map(Bytes::len).sum::<usize>();
             let threads = (size / BYTES_PER_THREAD).clamp(1, config.threads);
             let mut packets = Vec::with_capacity(frames.len());
-            for packet in map_in_parallel(host, threads, frames, DecodedPacket::<T>::decode) {
+            for packet in map_in_parallel(host, threads, frames, decode) {
                 let DecodedPacket { header: (signals, slice), mut messages } =
                     packet.ok_or_else(malformed)?;
                 for signal in signals {

@@ -22,6 +22,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
 use freshet_admission::{MemoryPermit, MemoryPool, Priority, Tenant};
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::{StreamName, codec};
 use freshet_host::{Host, Instant};
 use futures::FutureExt;
@@ -450,6 +451,7 @@ impl SendBuffer {
     pub async fn drain<G: Future<Output = ()>, S: Future<Output = ()>>(
         &self,
         host: &Host,
+        version: ClusterVersion,
         mut writer: impl AsyncWrite + Unpin,
         gather: impl Fn(Instant) -> G,
         trailer: impl Fn(&mut Vec<u8>, bool),
@@ -485,7 +487,7 @@ impl SendBuffer {
                 }
                 header
             };
-            encode_packet(&mut packet, &header, |payload| {
+            encode_packet(&mut packet, version, &header, |payload| {
                 payload.extend_from_slice(&messages);
                 trailer(payload, matches!(header, (_, Some((_, 0)))));
             });
@@ -592,7 +594,7 @@ mod tests {
         tokio::select! {
             biased;
             () = buffer.until_not_full() => assert!(host.now() - began >= Duration::from_secs(1)),
-            _ = buffer.drain(&host, near, |_| ready(()), |_, _| {}, pending) => panic!("it has closed"),
+            _ = buffer.drain(&host, ClusterVersion(1), near, |_| ready(()), |_, _| {}, pending) => panic!("it has closed"),
             _ = relay => panic!("it has closed"),
             () = host.sleep(Duration::from_secs(2)) => panic!("it is still full"),
         }

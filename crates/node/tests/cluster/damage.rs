@@ -46,6 +46,7 @@ impl Scene {
             record_block_bytes,
             stream_block_bytes,
             object_bytes,
+            ..TableSizes::default()
         };
         rig.config.reclaim_within = Duration::from_secs(60);
         rig.config.sweep_every = Duration::from_secs(20);

@@ -144,6 +144,7 @@ async fn pages_add_up_to_their_range_wherever_its_records_are() {
         record_block_bytes: 32,
         stream_block_bytes: 32,
         object_bytes: 4 << 10,
+        ..TableSizes::default()
     };
     for (sizes, stream_object_bytes) in [(None, 1 << 20), (Some(tiny), 1 << 20), (Some(tiny), 0)] {
         let mut rig = Rig::new();

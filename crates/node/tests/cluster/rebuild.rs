@@ -269,8 +269,11 @@ async fn a_slow_rebuild_leaves_alone_the_cluster_that_another_has_rebuilt() {
     drop(rig.start(1).await);
     rig.database.restore(MemoryBackup::default());
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
-    let reading = faults.hold("get marks/");
+    let marking = faults.hold("put marks/");
     let rival = async {
+        marking.caught(1).await;
+        let reading = faults.hold("get marks/");
+        drop(marking);
         reading.caught(1).await;
         try_rebuild(&rig, RebuildConsent::default()).await.unwrap();
         let node = rig.start(1).await.remove(0);

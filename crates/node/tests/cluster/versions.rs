@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterVersion, Command, Member, SupportedVersions};
+use freshet_core::cluster::{ClusterVersion, Command, Member, SupportedVersions, TooOld};
 use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_meta::{Database, Incarnation, Wanted, WriteOutcome};
 use freshet_node::Fatal;
+use freshet_storage::backup::EarlierCopies;
+use freshet_storage::markers::MarkerBody;
+use freshet_storage::{Put, frame};
 
+use crate::backups::Vault;
+use crate::rebuild::{REPLACE, try_rebuild};
 use crate::rig::*;
 
 /// A `Join` in version 9, from before clusters had versions.
@@ -72,7 +77,67 @@ async fn a_node_that_is_too_old_says_so_and_writes_nothing() {
     rig.database.restart_as(Incarnation(7));
     let before = rig.database.metadata_snapshot(&Wanted::Epochs).await.unwrap();
 
-    assert_eq!(rig.try_start().await.err(), Some(Fatal::TooOld(next)));
+    assert_eq!(rig.try_start().await.err(), Some(Fatal::TooOld(TooOld(next))));
     let after = rig.database.metadata_snapshot(&Wanted::Epochs).await.unwrap();
     assert_eq!((after.pairing, after.end), (before.pairing, before.end));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_does_not_finalise_the_upgrade_of_running_nodes_by_starting() {
+    let rig = Rig::new();
+    let earlier = join(&rig, EARLIER_JOIN).await;
+    rig.seal(earlier).await;
+    let Ok(Command::Join(member)) = Command::from_bytes(EARLIER_JOIN) else { panic!() };
+    let versions =
+        SupportedVersions { oldest: ClusterVersion(0), ..SupportedVersions::THIS_RELEASE };
+    let command = Command::Join(Member { versions, ..member }).to_bytes();
+    rig.database.join(LogPosition(0), 8, command).await.unwrap();
+    let epoch = NodeEpoch(earlier.0 + 2);
+    let run_member = async {
+        for _ in 0..100 {
+            rig.database.write_heartbeat(epoch, EARLIER_REPORT.into()).await.unwrap();
+            rig.host.sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let (started, ()) = tokio::join!(rig.try_start(), run_member);
+    assert_eq!(started.err(), Some(Fatal::OtherRelease(epoch)));
+}
+
+/// Makes the markers of a stopped cluster say that it has this version.
+async fn stopped_cluster_of(version: ClusterVersion) -> Rig {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    create(&node, &name(0)).await;
+    drop(node);
+    rig.host.sleep(Duration::from_secs(1)).await;
+    for key in rig.keys("marks/").await {
+        let stored = frame::read(&rig.store.get(&key, None).await.unwrap()).unwrap();
+        let body = MarkerBody { version, ..MarkerBody::from_bytes(&stored).unwrap() };
+        let mut framed = Vec::new();
+        frame::write(&mut framed, |payload| payload.extend(body.to_bytes()));
+        rig.store.put(&key, vec![framed.into()], Put::Overwrite).await.unwrap();
+    }
+    rig
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_that_is_too_old_says_so_and_leaves_the_bucket_to_its_database() {
+    let next = ClusterVersion(SupportedVersions::THIS_RELEASE.newest.0 + 1);
+    let rig = stopped_cluster_of(next).await;
+    let before = (rig.keys("claims/").await, rig.keys("marks/").await);
+    let error = try_rebuild(&rig, REPLACE).await.unwrap_err();
+    assert!(error.to_string().contains(&TooOld(next).to_string()), "{error}");
+    assert_eq!((rig.keys("claims/").await, rig.keys("marks/").await), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_release_that_writes_the_clusters_version_backs_it_up() {
+    let SupportedVersions { oldest, newest } = SupportedVersions::THIS_RELEASE;
+    for (version, words) in [(oldest.0 - 1, "has not been upgraded"), (newest.0 + 1, "too old")] {
+        let vault = Vault::of(&stopped_cluster_of(ClusterVersion(version)).await);
+        let error = vault.try_take(EarlierCopies::Trust).await.unwrap_err();
+        assert!(error.to_string().contains(words), "{error}");
+        assert_eq!(vault.rig.keys("").await, [""; 0]);
+    }
+    assert_eq!(Vault::of(&stopped_cluster_of(newest).await).take().await.version, newest);
 }

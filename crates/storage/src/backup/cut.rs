@@ -10,11 +10,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use freshet_core::cluster::{DeferredLog, Ownership, Shard, deferred_logs};
+use freshet_core::cluster::{ClusterVersion, DeferredLog, Ownership, Shard, deferred_logs};
 use freshet_core::stream::Entry;
 use freshet_core::{BatchNo, Generation, HashRange, HashSeed, LogicalTime, NodeEpoch};
 use freshet_host::ThreadPool;
 use futures::future::{join, try_join_all};
+use parking_lot::Mutex;
 
 use super::copier::run_objects;
 use super::error::BackupError;
@@ -42,6 +43,8 @@ pub(super) struct ShardCutter {
     seed: HashSeed,
     copier: Arc<ShardCopier>,
     budget: RecoveryBudget,
+    /// The latest version of the cluster that any cut has found.
+    version: Mutex<ClusterVersion>,
 }
 
 /// One shard as a backup holds it.
@@ -139,7 +142,13 @@ impl ShardCutter {
             seed,
             copier,
             budget: RecoveryBudget::new(WAL_BUDGET_BYTES),
+            version: Mutex::default(),
         })
+    }
+
+    /// The cluster's version that a reader of the cuts so far must support.
+    pub fn version(&self) -> ClusterVersion {
+        *self.version.lock()
     }
 
     /// Cuts the shards that cover `ranges`. Each has every change that was acknowledged before this call.
@@ -153,6 +162,8 @@ impl ShardCutter {
         let mut shards = Vec::new();
         while !ranges.is_empty() {
             let roots = read_roots(&self.source).await?;
+            let version = self.version().max(roots.version()?);
+            *self.version.lock() = version;
             let by_node = roots_within(&roots, &std::mem::take(&mut ranges));
             let (listed, unlisted): (Vec<_>, Vec<_>) =
                 by_node.into_values().partition(|roots| wal_ends.contains_key(&roots[0].node));
@@ -268,7 +279,7 @@ impl ShardCutter {
         let free = |shard: &MarkedShard| Shard::new(shard.range, shard.epoch, Ownership::Free);
         let checkpoint = Checkpoint {
             seed: self.seed,
-            sizes: TableSizes::default(),
+            sizes: TableSizes { version: self.version(), ..TableSizes::default() },
             stream_object_bytes: usize::MAX,
             shards: &Vec::from_iter(shards.iter().map(free)),
             end,

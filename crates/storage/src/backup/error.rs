@@ -16,6 +16,11 @@ pub enum BackupError {
         .0.start
     )]
     NoRoot(HashRange),
+    #[error(
+        "the cluster has not been upgraded to this release, and its own release could not read this \
+         one's backups. Nothing has been written. Take the backup with the release that the nodes run"
+    )]
+    OlderCluster,
     #[error("no backup was found; check the URL, and see `freshet backup list`")]
     NoBackup,
     #[error("{0} is not empty; choose a prefix that nothing else uses")]
@@ -80,6 +85,7 @@ impl BackupError {
     pub(super) fn in_cluster(error: ReadError) -> Self {
         match error {
             ReadError::Unavailable(_) => Self::Unavailable(error),
+            ReadError::LaterRelease(error) => Self::Format(error),
             _ => Self::DamagedCluster(error.to_string()),
         }
     }

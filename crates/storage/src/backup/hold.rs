@@ -7,6 +7,7 @@
 //! *confirmed* with a second object, by which later runs find the backup.
 
 use freshet_core::Timestamp;
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::codec::{self, DecodeError, Versioned};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,10 @@ pub struct BackupHold {
 impl Versioned for BackupHold {
     /// Raise it with that of [`Backup`].
     const VERSION: u8 = 4;
+
+    fn cluster_version(&self) -> ClusterVersion {
+        self.backup.version
+    }
 
     fn from_earlier_version(version: u8, mut bytes: &[u8]) -> Result<Self, DecodeError> {
         if version != 3 {

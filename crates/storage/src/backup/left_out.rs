@@ -89,7 +89,7 @@ impl LeftOut {
         }
         let checkpoint = Checkpoint {
             seed: backup.seed,
-            sizes: TableSizes::default(),
+            sizes: TableSizes { version: backup.version, ..TableSizes::default() },
             stream_object_bytes: usize::MAX,
             shards: &next,
             end,

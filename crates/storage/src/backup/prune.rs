@@ -34,7 +34,7 @@ use crate::{ListedObject, Put, ReadError, keys};
 
 /// Tells one prune from the next.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct PruneNote {
+pub struct PruneNote {
     nonce: u64,
 }
 

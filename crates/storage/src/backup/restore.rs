@@ -79,6 +79,7 @@ async fn copy_and_mark(
     let mut shards = Vec::from_iter(backup.shards.iter().map(restored));
     left_out.delete_in(backup, bucket, &mut shards).await;
     let body = MarkerBody {
+        version: backup.version,
         seed: backup.seed,
         window: 1,
         floor: u64::MAX,

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_core::cluster::SupportedVersions;
 use freshet_core::stream::{Change, Entry};
 use freshet_core::{
     BatchNo, Generation, HashRange, HashSeed, LogPosition, LogicalTime, NodeEpoch, Timestamp,
@@ -79,6 +80,9 @@ async fn take_from(
     progress: BackupProgress,
 ) -> Result<Backup, BackupError> {
     let roots = read_roots(&source).await?;
+    if roots.version()? < SupportedVersions::THIS_RELEASE.oldest {
+        return Err(BackupError::OlderCluster);
+    }
     let MarkerBody { seed, life, .. } = *roots.latest_body();
     if let Some(report) = GapReport::read_audited(&source).await.pop() {
         return Err(BackupError::AuditedGap(report.reason));
@@ -305,6 +309,7 @@ impl BackupJob {
         let CopyRound { time, window, shards, contents, .. } = round;
         let ShardContents { streams, bytes, .. } = contents;
         Ok(Backup {
+            version: self.cutter.version(),
             time,
             until: time + window,
             streams,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::cluster::TimeSetting;
+use freshet_core::cluster::{ClusterVersion, TimeSetting};
 use freshet_core::codec::{self, DecodeError, Versioned};
 use freshet_core::{Generation, HashSeed, LogPosition, Timestamp};
 use freshet_host::Host;
@@ -21,6 +21,8 @@ const UNREACHABLE_GENERATION: Generation = Generation(999_999_999_999);
 /// One point in time of a cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Backup {
+    /// The cluster's version. The backup has that version's formats, and so has a cluster restored from it.
+    pub version: ClusterVersion,
     /// Every change that was acknowledged before this time is in the backup. It also names the backup.
     pub time: Timestamp,
     /// No change that was sent after this time is in it.
@@ -55,6 +57,7 @@ impl Backup {
             _ => (codec::take(bytes)?, TimeSetting::take_version_1(bytes)?),
         };
         Ok(Self {
+            version: ClusterVersion::default(),
             time,
             until,
             streams,
@@ -76,6 +79,10 @@ impl Backup {
 impl Versioned for Backup {
     const VERSION: u8 = 6;
 
+    fn cluster_version(&self) -> ClusterVersion {
+        self.version
+    }
+
     fn from_earlier_version(version: u8, mut bytes: &[u8]) -> Result<Self, DecodeError> {
         let backup = Self::take_earlier_version(version, &mut bytes)?;
         codec::decode(bytes).map(|()| backup)
@@ -85,7 +92,7 @@ impl Versioned for Backup {
 /// The cluster whose backups a store holds. A copy of that cluster, or one that was restored from
 /// it, may use the same keys for other objects, so its backups must go elsewhere.
 #[derive(PartialEq, Serialize, Deserialize)]
-pub(super) struct SourceIdentity {
+pub struct SourceIdentity {
     pub bucket_name: String,
     pub first_claim: Option<BucketClaim>,
 }

@@ -33,8 +33,8 @@ pub(crate) use scan::{ExtentPage, LostRowEffects, RecordSource, Scan, ScannedStr
 pub(crate) use stream_object::StreamObjectWriter;
 pub use table::{
     BlockRef, ChangeTimes, DirectoryBlock, EpochStarts, Extent, Index, Part, Row, RowKey, RowValue,
-    StreamRef, Table, TableSizes, WrittenTable,
+    RunLabel, StreamRef, Table, TableSizes, WrittenTable,
 };
 pub(crate) use table::{
-    Piece, RecordBlocks, RunLabel, TableWriter, WholeHead, decode_spans, upgrade_directory_block,
+    Piece, RecordBlocks, TableWriter, WholeHead, decode_spans, upgrade_directory_block,
 };

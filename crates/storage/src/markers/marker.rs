@@ -4,7 +4,9 @@ use std::cmp::Ordering;
 use std::fmt;
 
 use bytes::Bytes;
-use freshet_core::cluster::{ClusterMap, DeferredLog, Fingerprint, LogBuckets, Rings};
+use freshet_core::cluster::{
+    ClusterMap, ClusterVersion, DeferredLog, Fingerprint, LogBuckets, Rings,
+};
 use freshet_core::codec::{self, DecodeError, Versioned};
 use freshet_core::{
     BatchNo, ClusterLife, Generation, HashRange, HashSeed, LogPosition, NodeEpoch, StreamEpoch,
@@ -38,6 +40,8 @@ pub struct ProgressMarker {
 /// All that a rebuild needs to know of one node.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MarkerBody {
+    /// The cluster's version. Neither the node's WAL nor any of these shards' tables has a later format.
+    pub version: ClusterVersion,
     pub seed: HashSeed,
     /// The window of the node's WAL.
     pub window: u16,
@@ -107,14 +111,18 @@ impl MarkedShard {
 impl Versioned for MarkerBody {
     const VERSION: u8 = 6;
 
+    fn cluster_version(&self) -> ClusterVersion {
+        self.version
+    }
+
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        // Each version has added fields at the end. An empty list, like `None` and 0, is one zero.
+        // Each version has added fields at the end, and version 6 also the first. An empty list, like `None` and 0, is one zero.
         let missing: &[u8] = match version {
             3 => &[0; 4],
             5 => &[],
             _ => return Err(DecodeError::Version(version)),
         };
-        let mut extended = [bytes, missing].concat();
+        let mut extended = [&[0], bytes, missing].concat();
         codec::encode(&(Rings::default(), Vec::<DeferredShard>::new()), &mut extended);
         codec::decode(&extended)
     }
@@ -134,15 +142,16 @@ impl MarkerBody {
         for _ in 0..READS_BEFORE_DAMAGE {
             let found = bucket.try_get(key, 0, None).await?;
             let found = found.ok_or_else(|| ReadError::Gone(key.to_owned()))?;
-            if let Some(body) = frame::read(&found).and_then(|it| Self::from_bytes(&it).ok()) {
-                return Ok(Some(body));
+            match frame::read(&found).map(|payload| Self::from_bytes(&payload)) {
+                Some(Ok(body)) => return Ok(Some(body)),
+                Some(Err(error)) if error.needs_later_release() => return Err(error.into()),
+                Some(Err(_)) | None => is_torn = Self::is_torn(&found),
             }
-            is_torn = Self::is_torn(&found);
         }
         if is_torn {
             return Ok(None);
         }
-        Err(ReadError::Damaged(format!("{key} fails its checksum, or is of another release")))
+        Err(ReadError::Damaged(format!("{key} fails its checksum, or is of no known release")))
     }
 
     /// Whether `framed` ends too early. A whole body whose frame has a corrupt length does not.

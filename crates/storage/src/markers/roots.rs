@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshet_core::cluster::{ClusterMap, DeferredLog, Ownership, Shard};
+use freshet_core::cluster::{ClusterMap, ClusterVersion, DeferredLog, Ownership, Shard};
+use freshet_core::codec::DecodeError;
 use freshet_core::{BatchNo, HashRange, NameHash, NodeEpoch, ObjectId, StreamEpoch};
 use futures::future::join_all;
 
@@ -167,6 +168,16 @@ impl Roots {
     pub fn latest_body(&self) -> &MarkerBody {
         let latest = self.roots.iter().max_by_key(|root| root.shard().adoption());
         &latest.expect("the caller has checked that no range is uncovered").body
+    }
+
+    /// The cluster's version, as far as the markers know it. Fails if this release is too old for it.
+    pub fn version(&self) -> Result<ClusterVersion, DecodeError> {
+        for error in &self.damaged {
+            if let ReadError::LaterRelease(error) = error {
+                return Err(*error);
+            }
+        }
+        Ok(self.markers.values().map(|(_, body)| body.version).max().unwrap_or_default())
     }
 
     /// The hashes from the first one that has no root, if there is one.

@@ -2,12 +2,15 @@
 //!
 //! Each begins with a [`Preamble`], and a fence is nothing more. A write-ahead object goes on with a
 //! header and the batches, each in its own frame so that damage to one spares the others.
+//!
+//! Blanks and fences keep this version whatever the cluster's is: a sealed node of the release before must
+//! still know a fence when it finds one.
 
 use bytes::Bytes;
-use freshet_core::cluster::Rings;
+use freshet_core::cluster::{ClusterVersion, Rings};
 use freshet_core::codec::{self, DecodeError};
 use freshet_core::stream::Entry;
-use freshet_core::{BatchNo, NodeEpoch};
+use freshet_core::{BatchNo, NodeEpoch, mock_release};
 use serde::{Deserialize, Serialize};
 
 use super::protocol::CutSlot;
@@ -17,6 +20,8 @@ use crate::{Unreadable, frame};
 const MAGIC: [u8; 3] = *b"FWL";
 /// Version 10. The byte counts on from the digits of the earlier versions.
 const VERSION: u8 = b'9' + 1;
+/// The same, except in the [mock release](mock_release).
+const NEWEST_VERSION: u8 = VERSION + mock_release::IS_BUILT as u8;
 /// The first frame holds those and the object's length, in every version. Its size is fixed and its
 /// checksum is its own, so that no flipped bit can make a whole object pass for a torn one.
 const FIRST_FRAME_BYTES: usize = frame::HEADER_BYTES + 12;
@@ -50,7 +55,7 @@ pub struct Preamble {
 impl Preamble {
     /// `None` unless `front` begins with a sound preamble of this version.
     pub fn parse(front: &Bytes) -> Option<Self> {
-        let (VERSION, length) = version_and_length(front)? else { return None };
+        let (VERSION..=NEWEST_VERSION, length) = version_and_length(front)? else { return None };
         let second = frame::read(&front.slice(FIRST_FRAME_BYTES..))?;
         let (&kind, rest) = second.split_first()?;
         let (node, slot) = rest.split_first_chunk()?;
@@ -63,11 +68,11 @@ impl Preamble {
         })
     }
 
-    fn encode(self) -> Vec<u8> {
+    fn encode(self, version: u8) -> Vec<u8> {
         let mut front = Vec::new();
         frame::write(&mut front, |bytes| {
             bytes.extend(MAGIC);
-            bytes.push(VERSION);
+            bytes.push(version);
             bytes.extend(self.length.to_le_bytes());
         });
         frame::write(&mut front, |bytes| {
@@ -86,16 +91,26 @@ pub(super) fn version_and_length(front: &Bytes) -> Option<(u8, u64)> {
     Some((version, u64::from_le_bytes(length.try_into().ok()?)))
 }
 
+/// The error for a sound object that has this `byte` for its version, and that this release cannot read.
+pub(super) fn foreign_version(byte: u8) -> DecodeError {
+    let version = byte.wrapping_sub(b'0');
+    if byte > NEWEST_VERSION {
+        DecodeError::LaterVersion(version)
+    } else {
+        DecodeError::Version(version)
+    }
+}
+
 /// What closes `slot` to its writer.
 pub fn fence_body(node: NodeEpoch, slot: BatchNo) -> Bytes {
-    Preamble { kind: WalObjectKind::Fence, node, slot, length: FENCE_BYTES }.encode().into()
+    Preamble { kind: WalObjectKind::Fence, node, slot, length: FENCE_BYTES }.encode(VERSION).into()
 }
 
 /// What a new key holds. Some stores derive a tag from the bytes, so `random` must be new at each
 /// attempt: an attempt that went to another bucket would otherwise leave the same tag there.
 pub fn blank_body(node: NodeEpoch, random: u64) -> Bytes {
     let kind = WalObjectKind::Blank;
-    let mut body = Preamble { kind, node, slot: BatchNo(0), length: BLANK_BYTES }.encode();
+    let mut body = Preamble { kind, node, slot: BatchNo(0), length: BLANK_BYTES }.encode(VERSION);
     body.extend(random.to_le_bytes());
     body.into()
 }
@@ -118,7 +133,11 @@ impl WalHeader {
     /// The header of the write-ahead object that begins with `front`, if it is sound.
     pub fn parse(front: &Bytes) -> Option<Self> {
         Preamble::parse(front).filter(|preamble| preamble.kind == WalObjectKind::Batches)?;
-        codec::decode(&frame::read(&front.slice(PREAMBLE_BYTES..))?).ok()
+        let header = frame::read(&front.slice(PREAMBLE_BYTES..))?;
+        if mock_release::IS_BUILT && version_and_length(front)?.0 == NEWEST_VERSION {
+            return codec::decode(&mock_release::scrambled(&header)).ok();
+        }
+        codec::decode(&header).ok()
     }
 }
 
@@ -131,16 +150,28 @@ pub struct SlotObject {
 
 impl SlotObject {
     /// `frames` are those of the batches that the slot covers.
-    pub fn new(node: NodeEpoch, cut: CutSlot, adoptions: Bytes, frames: Vec<Bytes>) -> Self {
+    pub fn new(
+        node: NodeEpoch,
+        cluster: ClusterVersion,
+        cut: CutSlot,
+        adoptions: Bytes,
+        frames: Vec<Bytes>,
+    ) -> Self {
         assert_eq!(cut.covers.len(), frames.len(), "each batch has one frame");
         let batches = cut.covers.iter().copied().zip(frames.iter().map(Bytes::len)).collect();
         let CutSlot { slot, durable, landed, .. } = cut;
         let stated = WalHeader { durable, landed, rings: cut.rings.clone(), batches, adoptions };
         let mut header = Vec::new();
-        frame::write(&mut header, |bytes| codec::encode(&stated, bytes));
+        frame::write(&mut header, |bytes| {
+            codec::encode(&stated, bytes);
+            if cluster.is_mock() {
+                mock_release::scramble(&mut bytes[frame::HEADER_BYTES..]);
+            }
+        });
+        let version = if cluster.is_mock() { NEWEST_VERSION } else { VERSION };
         let length = PREAMBLE_BYTES + header.len() + frames.iter().map(Bytes::len).sum::<usize>();
         let kind = WalObjectKind::Batches;
-        let mut front = Preamble { kind, node, slot, length: length as u64 }.encode();
+        let mut front = Preamble { kind, node, slot, length: length as u64 }.encode(version);
         front.extend(header);
         Self { cut, body: std::iter::once(front.into()).chain(frames).collect() }
     }

@@ -236,7 +236,7 @@ impl WalReader {
             }
         }
         if let Some(version) = self.foreign_version {
-            return Err(DecodeError::Version(version));
+            return Err(super::object::foreign_version(version));
         }
         Ok((!batches.is_empty()).then(|| BatchRange { batches, end: self.next() }))
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::{BatchNo, NodeEpoch};
 
 use super::object::SlotObject;
@@ -19,6 +20,8 @@ const RESTING_SLOTS: u16 = 2;
 
 pub struct WalWindow {
     node: NodeEpoch,
+    /// The cluster's version when the node's epoch began. All objects of one WAL have the same format.
+    version: ClusterVersion,
     carry_bytes: usize,
     carry_batches: usize,
     adoptions: Bytes,
@@ -35,9 +38,9 @@ struct BatchFrame {
 }
 
 impl WalWindow {
-    pub fn new(node: NodeEpoch, carry_bytes: usize) -> Self {
+    pub fn new(node: NodeEpoch, version: ClusterVersion, carry_bytes: usize) -> Self {
         let (adoptions, frames) = Default::default();
-        Self { node, carry_bytes, carry_batches: usize::MAX, adoptions, frames }
+        Self { node, version, carry_bytes, carry_batches: usize::MAX, adoptions, frames }
     }
 
     /// Sets how many earlier batches each object may carry from now on.
@@ -81,7 +84,7 @@ impl WalWindow {
         cut.landed = first_resting.unwrap_or(cut.landed);
         self.frames.insert(cut.slot, BatchFrame { bytes: frame, is_empty, copies: 1, rests: 0 });
         let frames = cut.covers.iter().map(|batch| self.frames[batch].bytes.clone()).collect();
-        SlotObject::new(self.node, cut, self.adoptions.clone(), frames)
+        SlotObject::new(self.node, self.version, cut, self.adoptions.clone(), frames)
     }
 
     /// Records that `object` has landed, which may advance the durable prefix.

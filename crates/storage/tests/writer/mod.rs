@@ -31,7 +31,7 @@ impl SteppedWriter {
         let mut this = Self {
             protocol: WriterProtocol::new(shape),
             first_rings: Rings::default(),
-            window: WalWindow::new(LOG.node, carry_bytes),
+            window: WalWindow::new(LOG.node, Default::default(), carry_bytes),
             store: RingStore::new(buckets, LOG, || async {}),
         };
         this.make_keys().await;

@@ -24,6 +24,10 @@ async fn the_status_shows_a_writer_in_each_zone_and_a_standby() {
     roles.sort();
     assert_eq!(roles, ["zone-0 standby", "zone-0 writer", "zone-1 writer", "zone-2 writer"]);
     assert!(status.contains("4 nodes, 3 writers, "), "{status}");
+    let release = shell.text("--version").await.replace("freshet ", "");
+    assert_eq!(status.matches(&release).count(), 4, "{status}");
+    assert!(status.contains("the cluster's version is 1\n"), "{status}");
+    assert!(shell.text("cluster finalise-upgrade").await.contains("no node supports a later"));
     cluster.stop().await.unwrap();
 }
 
@@ -64,7 +68,7 @@ async fn a_drained_node_only_relays_until_it_is_weighed_again() {
     shell.text(&format!("cluster drain {drained}")).await;
     let status = shell.text("cluster status").await;
     let row = status.lines().find(|line| line.contains(drained)).unwrap();
-    assert!(row.split_whitespace().skip(3).eq(["0", "0", "0", "drained"]), "{status}");
+    assert!(row.split_whitespace().skip(3).take(4).eq(["0", "0", "0", "drained"]), "{status}");
     assert_eq!(Shell::at(&nodes[..1]).text("read a/b?c").await, "kept\n");
     shell.refuses(&format!("cluster drain {other}"), 4, "no other node").await;
     shell.refuses(&format!("cluster move s --to {drained}"), 4, "takes no shards").await;

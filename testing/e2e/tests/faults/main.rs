@@ -3,4 +3,5 @@
 mod backup;
 mod database;
 mod failover;
+mod region;
 mod stores;

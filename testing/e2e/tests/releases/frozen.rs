@@ -89,6 +89,12 @@ impl Frozen {
         succeed(&mut self.command(line)).await;
     }
 
+    pub async fn refuses(&self, line: &str, words: &str) {
+        let output = self.command(line).output().await.unwrap();
+        let says_so = String::from_utf8_lossy(&output.stderr).contains(words);
+        assert!(!output.status.success() && says_so, "{line}: {output:?}");
+    }
+
     pub async fn start(&self) -> Node {
         let line = "serve --auth-keys=auth-keys.json --tenants --threads=2 --checkpoint-every=1s";
         let mut process = self.command(line).spawn().unwrap();

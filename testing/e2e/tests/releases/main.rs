@@ -86,6 +86,8 @@ async fn restore(release: &str) {
 
 async fn back_up_and_restore(release: &str) {
     let frozen = Frozen::on_sqlite(release).await;
+    frozen.refuses("backup --backups=new-backups", "has not been upgraded").await;
+    frozen.start().await.kill().await;
     frozen.run("backup --backups=new-backups").await;
     restore_from(frozen, "new-backups").await;
 }

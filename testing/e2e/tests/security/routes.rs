@@ -63,6 +63,7 @@ const ADMIN_ROUTES: &[Route] = &[
     ("POST /accept-loss/x", "--admin", 400),
     ("GET /purge", "--admin", 200),
     ("POST /purge", "--admin", 200),
+    ("POST /finalise-upgrade/99", "--admin", 409),
     ("POST /retry", "--admin", 404),
     ("POST /weigh/7/1", "--admin", 404),
     ("POST /pin/0000000000000000/7", "--admin", 409),

@@ -202,6 +202,11 @@ impl Cluster {
         self.nodes[node].wait_ready(&self.admin).await.with_context(about(node))
     }
 
+    /// Replaces [`ClusterOptions::server`] for the nodes and commands that are started from now.
+    pub fn set_server(&mut self, server: PathBuf) {
+        self.recipe.server = server;
+    }
+
     /// Adds to [`ClusterOptions::node_flags`] for the processes that are started from now.
     pub fn add_node_flag(&mut self, flag: &str) {
         self.recipe.flags.push(flag.to_owned());

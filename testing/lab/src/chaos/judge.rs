@@ -70,6 +70,9 @@ pub fn judge(scenario: &str, observations: &Observations, story: Story, end: Mic
 
     let mut failures = Vec::from_iter(breaches.iter().map(ToString::to_string));
     failures.extend(other_failures(observations, &story, &run));
+    if story.wait_limit.is_some_and(|limit| longest_wait > limit) {
+        failures.push(format!("a client has waited for {} s", seconds(longest_wait)));
+    }
     Report {
         scenario: scenario.to_owned(),
         operations: attempts.len(),

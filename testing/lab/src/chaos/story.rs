@@ -24,6 +24,8 @@ pub struct Story {
     pub damaged_from: Option<Micros>,
     /// No request may fail at all.
     pub is_seamless: bool,
+    /// The longest that a client may wait, if that is less than the promises allow.
+    pub wait_limit: Option<Micros>,
     /// What the scenario itself found wrong.
     pub failures: Vec<String>,
     pub figures: BTreeMap<&'static str, f64>,

@@ -24,6 +24,8 @@ scenarios! {
     the_death_of_every_node_loses_nothing: Scenario::MassFailure,
     a_third_of_the_nodes_die_with_a_log_bucket_and_nothing_is_lost: Scenario::ZoneLoss,
     a_rolling_restart_shows_clients_no_error: Scenario::RollingRestart,
+    an_upgrade_and_its_rollback_show_clients_no_error: Scenario::RollingUpgrade,
+    neighbouring_releases_recover_each_others_nodes: Scenario::MixedReleases,
     many_streams_change_epoch_at_once_and_lose_nothing: Scenario::EpochBurst,
     a_node_that_is_cut_off_gives_way: Scenario::Partition,
     service_goes_on_without_the_database: Scenario::SqlOutage,

@@ -60,6 +60,9 @@ enum ClusterCommand {
         #[arg(long, group = "ShardSelector")]
         all: bool,
     },
+    /// End an upgrade once every node runs the new release. After this there is no rollback
+    #[command(alias = "finalize-upgrade")]
+    FinaliseUpgrade,
     /// Remove all deleted records from the bucket now, and confirm that they have left
     Purge {
         /// Return at once. `freshet cluster status` shows when the purge is complete
@@ -117,6 +120,7 @@ pub async fn run(ClusterFlags { command, format, admin }: ClusterFlags) -> Resul
         ClusterCommand::Unpin { selector, .. } => {
             unpin(admin, format, selector.hash(admin).await?).await
         }
+        ClusterCommand::FinaliseUpgrade => finalise_upgrade(admin, format).await,
         ClusterCommand::Purge { no_wait } => purge(admin, format, no_wait).await,
         ClusterCommand::Resume { node } => resume(admin, format, node).await,
         ClusterCommand::AcceptLoss { selector } => {
@@ -181,6 +185,17 @@ async fn unpin(admin: &AdminClient, format: OutputFormat, hash: Option<String>) 
     let freed = pinned(&view);
     let text = format!("unpinned {}", count(freed.len() as u64, "shard"));
     format.print(json!({ "unpinned": freed }), text)
+}
+
+async fn finalise_upgrade(admin: &AdminClient, format: OutputFormat) -> Result<()> {
+    let view = admin.view().await?;
+    let (before, version) = (view.version, view.newest_version());
+    admin.order(&["finalise-upgrade", &version.to_string()]).await?;
+    let text = match version == before {
+        true => format!("the cluster's version is {version}, and no node supports a later one"),
+        false => format!("the upgrade is final: the cluster's version has risen to {version}"),
+    };
+    format.print(json!({ "version": version, "previous_version": before }), text)
 }
 
 /// Asks for a purge. It sets no limit on the wait, since one shard's compaction can take many minutes.

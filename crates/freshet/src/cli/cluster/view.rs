@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
+use freshet_core::cluster::{ClusterVersion, SupportedVersions};
 use serde::Deserialize;
 
 use super::purge::PurgesStatus;
@@ -12,6 +13,9 @@ use crate::cli::output::{count, table};
 #[derive(Deserialize)]
 pub struct ClusterStatus {
     balanced: bool,
+    /// Release 0.1.0 gives none, and 0 stands for it. The same goes for a member's versions and release.
+    #[serde(default)]
+    pub version: ClusterVersion,
     pub nodes: Vec<MemberStatus>,
     /// In the order of their hashes.
     pub shards: Vec<ShardStatus>,
@@ -41,6 +45,10 @@ pub struct MemberStatus {
     pub weight: u16,
     pub shards: u64,
     sealed: bool,
+    #[serde(default)]
+    release: String,
+    #[serde(default)]
+    versions: SupportedVersions,
     failing_requests: Vec<FailingRequestStatus>,
 }
 
@@ -113,7 +121,31 @@ impl ClusterStatus {
         stopped.chain(self.quarantined.iter().map(|it| it.job.clone())).collect()
     }
 
-    fn row(&self, node: &MemberStatus) -> [String; 7] {
+    fn live_versions(&self) -> impl Iterator<Item = SupportedVersions> {
+        self.nodes.iter().filter(|node| !node.sealed).map(|node| node.versions)
+    }
+
+    /// The version that the cluster has once its upgrade is final.
+    pub fn newest_version(&self) -> ClusterVersion {
+        self.live_versions().map(|it| it.newest).fold(self.version, Ord::max)
+    }
+
+    fn describe_version(&self) -> String {
+        let (version, newest) = (self.version, self.newest_version());
+        let upgrade = match self.live_versions().filter(|it| !it.contains(newest)).count() {
+            _ if version == newest => String::new(),
+            0 => format!(
+                "; a rollback works until `freshet cluster finalise-upgrade` raises it to {newest}"
+            ),
+            left => format!(
+                "; {} to upgrade before it can rise to {newest}",
+                count(left as u64, "node")
+            ),
+        };
+        format!("the cluster's version is {version}{upgrade}")
+    }
+
+    fn row(&self, node: &MemberStatus) -> [String; 8] {
         let pinned = self.shards.iter().filter(|shard| shard.pin == Some(node.epoch)).count();
         let state = match node {
             _ if self.stops().any(|stop| stop.node_epoch == node.epoch) => "stopped",
@@ -124,16 +156,19 @@ impl ClusterStatus {
             _ => "writer",
         };
         let MemberStatus { epoch, url, weight, shards, .. } = node;
-        let zone = if node.zone.is_empty() { "-" } else { &node.zone };
-        [epoch as &dyn ToString, url, &zone, weight, shards, &pinned, &state]
+        let [zone, release] =
+            [&node.zone, &node.release].map(|it| if it.is_empty() { "-" } else { it });
+        [epoch as &dyn ToString, url, &zone, weight, shards, &pinned, &state, &release]
             .map(ToString::to_string)
     }
 }
 
 impl fmt::Display for ClusterStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut rows =
-            vec![["NODE", "URL", "ZONE", "WEIGHT", "SHARDS", "PINNED", "STATE"].map(Into::into)];
+        let mut rows = vec![
+            ["NODE", "URL", "ZONE", "WEIGHT", "SHARDS", "PINNED", "STATE", "RELEASE"]
+                .map(Into::into),
+        ];
         rows.extend(self.nodes.iter().map(|node| self.row(node)));
         writeln!(f, "{}\n", table(&rows))?;
 
@@ -146,6 +181,7 @@ impl fmt::Display for ClusterStatus {
             0 => {}
             orphans => write!(f, "; {} without an owner", count(orphans as u64, "shard"))?,
         }
+        write!(f, "\n{}", self.describe_version())?;
         for epoch in BTreeSet::from_iter(self.shards.iter().flat_map(|it| &it.needs_logs_of)) {
             write!(
                 f,
@@ -203,6 +239,7 @@ mod tests {
         let shard = json!({ "start": "0", "owner": 2, "moving": false, "needs_logs_of": [1] });
         let status = ClusterStatus {
             balanced: false,
+            version: ClusterVersion(1),
             nodes: Vec::new(),
             shards: vec![ShardStatus::deserialize(shard).unwrap()],
             quarantined: Vec::new(),

@@ -160,7 +160,7 @@ impl Checkpointer {
         lease.note_checkpoint(input.end);
         let checkpoint = Checkpoint {
             seed: context.identity.seed,
-            sizes: context.config.sizes(),
+            sizes: context.table_sizes(),
             stream_object_bytes: context.config.stream_object_bytes,
             shards: &shards,
             end: input.end,

@@ -163,7 +163,7 @@ impl CompactionJob<'_> {
             run_reader: context.run_reader.clone(),
             lease: self.committer.object_ids.lease(),
             seed: context.identity.seed,
-            sizes: context.config.sizes(),
+            sizes: context.table_sizes(),
             spill: context.config.spill_policy(),
             range: self.shard.range(),
             tombstone_retention: (context.host.wall() < context.map().keeps_tombstones_until)

@@ -38,7 +38,7 @@ pub(super) async fn skip_numbers(
                 run_reader: &context.run_reader,
                 lease: &lease,
                 seed: context.identity.seed,
-                sizes: context.config.sizes(),
+                sizes: context.table_sizes(),
                 from: BatchNo(0),
             };
             let runs = upload_and_prove(&context, &owned, &lease, StorePriority::Recovery, || {

@@ -148,7 +148,7 @@ impl WalReplayer {
         let NodeContext { bucket, config, identity, run_reader, .. } = &*self.context;
         let checkpoint = Checkpoint {
             seed: identity.seed,
-            sizes: config.sizes(),
+            sizes: self.context.table_sizes(),
             stream_object_bytes: config.stream_object_bytes,
             shards: &shards,
             end,

@@ -130,6 +130,7 @@ impl Markers {
         let map = self.context.map();
         let uncleared = map.uncleared_log_buckets().into_iter().map(str::to_owned);
         MarkerBody {
+            version: map.version(),
             seed: self.context.identity.seed,
             window: self.context.config.tuning.window,
             log_buckets: self.log_buckets.clone(),

@@ -98,7 +98,7 @@ impl OwnedShards {
             self.context.claims.check_not_deposed().await;
         }
         match error {
-            ReadError::Unavailable(_) => Some(Refusal::Unavailable),
+            ReadError::Unavailable(_) | ReadError::LaterRelease(_) => Some(Refusal::Unavailable),
             ReadError::Lost(lost) => Some(Refusal::Lost { first: lost.start, next: lost.end }),
             ReadError::Gone(_) if !is_current() => {
                 self.context.host.note(Event::ReadReloaded);

@@ -47,7 +47,11 @@ pub(crate) async fn run_writer(
         context: &context,
         wal: &wal,
         durable,
-        window: WalWindow::new(wal.keys.node, context.config.tuning.carry_bytes),
+        window: WalWindow::new(
+            wal.keys.node,
+            context.map().version(),
+            context.config.tuning.carry_bytes,
+        ),
         in_flight: VecDeque::new(),
         landed: VecDeque::new(),
         schedule: CutSchedule {

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_core::{NodeEpoch, codec};
-use freshet_host::{Connection, Event};
+use freshet_host::Event;
 use tokio_util::io::{InspectReader, InspectWriter};
 
 use super::jam::JamDetector;
@@ -24,7 +24,7 @@ use super::link::{LinkObserver, PeerLink, RemoteLink, ResponseRelay};
 use super::prober::ProbeStatus;
 use super::table::PeerTable;
 use crate::context::NodeContext;
-use crate::peer::handshake::Purpose;
+use crate::peer::handshake::{GreetedConnection, Purpose};
 use crate::peer::receiver::{LinkEnd, LinkReceiver};
 use crate::peer::wire::{Call, FlowSignal, PeerRequest, PeerResponse};
 use crate::timing::relay::{
@@ -104,7 +104,7 @@ impl PeerConnection {
     }
 
     /// Runs one link over `connection`. Fails if the link breaks.
-    async fn run_link_until_unused(&self, connection: Connection) -> io::Result<()> {
+    async fn run_link_until_unused(&self, connection: GreetedConnection) -> io::Result<()> {
         let remote = Arc::<RemoteLink>::default();
         let on_up = |link| self.table.update(self.node, Some(link), false);
         tokio::select! {
@@ -194,7 +194,7 @@ impl PeerConnection {
     /// Sends and receives a link's messages until that fails. `on_up` gets the link once it can be used.
     async fn carry_messages(
         &self,
-        connection: Connection,
+        GreetedConnection { connection, version }: GreetedConnection,
         remote: &Arc<RemoteLink>,
         on_up: impl Fn(Arc<PeerLink>),
     ) -> io::Error {
@@ -277,6 +277,7 @@ impl PeerConnection {
         let receiver = LinkReceiver {
             context: &self.context,
             send_buffer: &remote.send_buffer,
+            version,
             end: LinkEnd::Relay {
                 expects_large_answer: &remote.expects_large_answer,
                 is_owner_receiving: &remote.is_owner_receiving,
@@ -285,7 +286,7 @@ impl PeerConnection {
         let ended = tokio::select! {
             biased;
             read = receiver.read_packets(reader, on_bytes, on_packets) => read,
-            written = remote.send_buffer.drain(host, writer, gather, trailer, pending) => written,
+            written = remote.send_buffer.drain(host, version, writer, gather, trailer, pending) => written,
         };
         ended.err().unwrap_or_else(|| io::ErrorKind::UnexpectedEof.into())
     }

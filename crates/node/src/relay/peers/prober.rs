@@ -122,7 +122,7 @@ impl ProbeTask {
             Some(connection) => connection,
             None => {
                 let connected = self.dialer.connect(self.node, Purpose::Probe).await?;
-                connected.ok_or(io::ErrorKind::ConnectionRefused)?
+                connected.ok_or(io::ErrorKind::ConnectionRefused)?.connection
             }
         };
         let is_busy = probe::ask_if_busy(&mut connection).await?;

@@ -118,7 +118,13 @@ async fn forget_newer_links_in_wal(rig: &Rig, distant: usize) {
         let (covers, frames) =
             batches.into_iter().map(|(number, it)| (number, forget(&it.unwrap()))).unzip();
         let cut = CutSlot { slot, key: rings.key(slot).unwrap(), durable, landed, rings, covers };
-        let object = SlotObject::new(node, cut, WalHeader::parse(&body).unwrap().adoptions, frames);
+        let object = SlotObject::new(
+            node,
+            Default::default(),
+            cut,
+            WalHeader::parse(&body).unwrap().adoptions,
+            frames,
+        );
         rig.store.put(&key, vec![object.to_bytes()], Put::Overwrite).await.unwrap();
     }
 }

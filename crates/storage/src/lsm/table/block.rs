@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use freshet_core::cluster::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
-use crate::compression::{compress, decompress};
+use crate::compression::{compress, compress_as_mock, decompress};
 
 /// Where a block lies in its table or stream object, and what it must hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +20,15 @@ pub struct BlockRef {
 impl BlockRef {
     /// Compresses `raw` onto the end of `object`.
     pub(in crate::lsm) fn write(raw: &[u8], object: &mut Vec<u8>) -> Self {
+        Self::write_with(compress, raw, object)
+    }
+
+    /// The same for a table's index, whose format depends on the cluster's version.
+    pub(super) fn write_index(version: ClusterVersion, raw: &[u8], object: &mut Vec<u8>) -> Self {
+        Self::write_with(if version.is_mock() { compress_as_mock } else { compress }, raw, object)
+    }
+
+    fn write_with(compress: fn(&[u8], &mut Vec<u8>), raw: &[u8], object: &mut Vec<u8>) -> Self {
         let start = object.len();
         compress(raw, object);
         let stored = &object[start..];

@@ -14,7 +14,7 @@ use crate::frame;
 const SKIPPABLE_FRAME_MAGIC: u32 = 0x184d_2a50;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct RunLabel {
+pub struct RunLabel {
     /// The WAL of the node that has written the object had reached this batch. Zero if that is not known.
     pub wal_end: BatchNo,
     /// The shard of each table, with a stream epoch in which it has been adopted.

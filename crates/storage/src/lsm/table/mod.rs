@@ -31,7 +31,7 @@ pub use self::directory::{DirectoryBlock, Row, RowValue};
 pub use self::extent::Extent;
 pub use self::index::Index;
 pub use self::key::{Part, RowKey, StreamRef};
-pub(crate) use self::label::RunLabel;
+pub use self::label::RunLabel;
 pub(crate) use self::records::{Piece, RecordBlocks, decode_spans};
 pub(crate) use self::released_rows::upgrade_directory_block;
 pub(crate) use self::whole_head::WholeHead;

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use freshet_core::cluster::{ClusterVersion, SupportedVersions};
 use freshet_core::stream::{ProducerId, ProducerState, StreamHead, TailState};
 use freshet_core::{HashRange, LogicalTime, NameHash, ObjectId, StreamId, Timestamp};
 
@@ -20,9 +21,11 @@ use super::{
 const USUAL_KEY_BYTES: usize = 48;
 const USUAL_STATE_BYTES: usize = 128;
 
-/// The sizes that blocks and objects are filled to.
+/// The sizes that blocks and objects are filled to, and their format.
 #[derive(Clone, Copy, Debug)]
 pub struct TableSizes {
+    /// The cluster's version. The default is one that every member supports.
+    pub version: ClusterVersion,
     /// Waking a cold stream fetches one of these from each run that knows it.
     pub directory_block_bytes: usize,
     /// Small streams share these, and a read of one pays for its neighbours.
@@ -35,6 +38,7 @@ pub struct TableSizes {
 impl Default for TableSizes {
     fn default() -> Self {
         Self {
+            version: SupportedVersions::THIS_RELEASE.oldest,
             directory_block_bytes: 16 << 10,
             record_block_bytes: 64 << 10,
             stream_block_bytes: 1 << 20,
@@ -271,7 +275,7 @@ impl TableWriter {
             object: ObjectId::default(),
             offset: 0,
             directory,
-            index: BlockRef::write(&index.encode(), &mut bytes),
+            index: BlockRef::write_index(self.sizes.version, &index.encode(), &mut bytes),
             rank,
             first_name,
             hashes,

@@ -16,6 +16,9 @@ pub enum ReadError {
     Damaged(String),
     #[error(transparent)]
     Unreadable(#[from] Unreadable),
+    /// The object is sound, but only a later release can read it.
+    #[error(transparent)]
+    LaterRelease(DecodeError),
     #[error("the store does not answer: {0}")]
     Unavailable(String),
     /// An operator has accepted the loss of these records.
@@ -33,6 +36,9 @@ impl ReadError {
 
 impl From<DecodeError> for ReadError {
     fn from(error: DecodeError) -> Self {
+        if error.needs_later_release() {
+            return Self::LaterRelease(error);
+        }
         Self::Damaged(format!("a block passes its checksum, but {error}"))
     }
 }

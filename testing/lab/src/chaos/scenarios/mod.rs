@@ -7,6 +7,7 @@ mod nodes;
 mod overload;
 mod random;
 mod sealer;
+mod upgrade;
 mod zone;
 
 use std::path::Path;
@@ -33,6 +34,10 @@ pub enum Scenario {
     ZoneLoss,
     /// Each node in turn gets SIGTERM and is started again. No client may see an error.
     RollingRestart,
+    /// The same, to the next release, back, and forward again, which is then finalised. No wait may pass 2 s.
+    RollingUpgrade,
+    /// Each of two releases recovers the other's killed node. After the upgrade the older one is refused.
+    MixedReleases,
     /// All of a node's streams change epoch at once, and then commands pour into the log.
     EpochBurst,
     /// A node is cut from its peers, from SQL and from the store, both ways and one way.
@@ -52,7 +57,7 @@ pub enum Scenario {
 }
 
 impl Scenario {
-    pub fn all() -> [Self; 14] {
+    pub fn all() -> [Self; 16] {
         use Scenario::*;
         [
             Kill,
@@ -61,6 +66,8 @@ impl Scenario {
             MassFailure,
             ZoneLoss,
             RollingRestart,
+            RollingUpgrade,
+            MixedReleases,
             EpochBurst,
             Partition,
             SqlOutage,
@@ -80,6 +87,8 @@ impl Scenario {
             Self::MassFailure => "mass-failure",
             Self::ZoneLoss => "zone-loss",
             Self::RollingRestart => "rolling-restart",
+            Self::RollingUpgrade => "rolling-upgrade",
+            Self::MixedReleases => "mixed-releases",
             Self::EpochBurst => "epoch-burst",
             Self::Partition => "partition",
             Self::SqlOutage => "sql-outage",
@@ -102,7 +111,12 @@ impl Scenario {
             log_stores.log_stores = 3;
         }
         let options = ClusterOptions {
-            nodes: if let Self::ZoneLoss = self { 6 } else { 4 },
+            nodes: match self {
+                Self::ZoneLoss => 6,
+                // With three, each is a writer.
+                Self::RollingUpgrade | Self::MixedReleases => 3,
+                _ => 4,
+            },
             log_stores,
             node_flags: self.node_flags(size).split(' ').map(str::to_owned).collect(),
             cuttable: matches!(
@@ -145,6 +159,8 @@ impl Scenario {
             Self::MassFailure => nodes::mass_failure(trial).await,
             Self::ZoneLoss => zone::lose(trial).await,
             Self::RollingRestart => nodes::rolling_restart(trial).await,
+            Self::RollingUpgrade => upgrade::roll(trial).await,
+            Self::MixedReleases => upgrade::kill(trial).await,
             Self::EpochBurst => burst::epoch_burst(trial).await,
             Self::Partition => nodes::partition(trial).await,
             Self::SqlOutage => database::outage(trial).await,

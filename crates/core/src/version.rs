@@ -11,11 +11,20 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::mock_release;
+
 /// One version of every stored format, and of the peer protocol. `docs/formats.md` lists them.
 ///
 /// The default, 0, stands for the releases that knew of no cluster's version.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClusterVersion(pub u16);
+
+impl ClusterVersion {
+    /// Whether this is the version that the [mock of the next release](mock_release) adds.
+    pub fn is_mock(self) -> bool {
+        mock_release::IS_BUILT && self == SupportedVersions::THIS_RELEASE.newest
+    }
+}
 
 impl fmt::Display for ClusterVersion {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -31,10 +40,28 @@ pub struct SupportedVersions {
 }
 
 impl SupportedVersions {
-    /// While this is a single version, no writer has to look at the cluster's.
-    pub const THIS_RELEASE: Self = Self { oldest: ClusterVersion(1), newest: ClusterVersion(1) };
+    /// From the next release on, `oldest` must be the newest version of the release before.
+    pub const THIS_RELEASE: Self = Self {
+        oldest: ClusterVersion(1),
+        newest: ClusterVersion(1 + mock_release::IS_BUILT as u16),
+    };
 
     pub fn contains(self, version: ClusterVersion) -> bool {
         (self.oldest..=self.newest).contains(&version)
+    }
+}
+
+/// This release has met a cluster, or a backup, of this later version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "this release is too old for the cluster: the cluster's version is {0}, and this release \
+     supports none after {newest}. Upgrade this program",
+    newest = SupportedVersions::THIS_RELEASE.newest
+)]
+pub struct TooOld(pub ClusterVersion);
+
+impl TooOld {
+    pub fn check(version: ClusterVersion) -> Result<(), Self> {
+        if version > SupportedVersions::THIS_RELEASE.newest { Err(Self(version)) } else { Ok(()) }
     }
 }

@@ -1,0 +1,149 @@
+//! Upgrades to a [mock of the next release](freshet_core::mock_release), whose formats this one cannot read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::process::Output;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use freshet_harness::programs;
+use freshet_storage::frame;
+use freshet_storage::wal::{Preamble, WalObjectKind};
+
+use super::nodes::restart;
+use crate::chaos::story::SECOND;
+use crate::chaos::trial::{Harm, Trial};
+
+const TOO_OLD: &str = "this release is too old";
+/// For so long the clients write to a node before it is killed, so that its WAL has records to recover.
+const WRITING: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+enum Release {
+    This,
+    Next,
+}
+
+/// Replaces every node, rolls that back, replaces them again, and finalises the upgrade.
+pub async fn roll(trial: &mut Trial) -> Result<()> {
+    trial.story.is_seamless = true;
+    trial.story.wait_limit = Some(2 * SECOND);
+    let before = trial.view().await?.version;
+    for release in [Release::Next, Release::This, Release::Next] {
+        choose(trial, release)?;
+        for node in trial.nodes() {
+            restart(trial, node).await?;
+            if node == 0 {
+                refused(finalise(trial).await?, "not every node supports")?;
+            }
+        }
+        ensure!(trial.view().await?.version == before, "the version has risen by itself");
+    }
+    trial.phase("finalise");
+    succeeded(finalise(trial).await?)?;
+    ensure!(trial.view().await?.version == before + 1, "the version has not risen");
+    // Shards now move between WALs of both formats, in tables of the new one.
+    restart(trial, 0).await?;
+    trial.endure(WRITING).await?;
+    let formats = wal_formats(trial).await?;
+    let of = |epoch| formats.get(&epoch).context("a node has no WAL");
+    let (restarted, other) = (trial.epoch_of(0).await?, trial.epoch_of(1).await?);
+    ensure!(of(restarted)? > of(other)?, "no WAL has the new format: {formats:?}");
+    ensure!(formats.values().all(|it| it.len() == 1), "a WAL has changed its format: {formats:?}");
+    Ok(())
+}
+
+/// Has each release recover the other's WAL. Then finalises, and tries this release's node and commands.
+pub async fn kill(trial: &mut Trial) -> Result<()> {
+    choose(trial, Release::Next)?;
+    restart(trial, 0).await?;
+    fail_over(trial, "kill the only new node", 0).await?;
+
+    let last = trial.nodes().end - 1;
+    for node in 1..last {
+        restart(trial, node).await?;
+    }
+    fail_over(trial, "kill the only old node", last).await?;
+
+    let backups = trial.cluster.log_dir().join("backups").display().to_string();
+    let verify_backup = ["backup", "verify", "--backups", &backups];
+    trial.phase("the old commands read what the new ones wrote");
+    succeeded(trial.cluster.back_up(&backups).await?)?;
+    choose(trial, Release::This)?;
+    succeeded(trial.cluster.run(&verify_backup).await?)?;
+    succeeded(trial.cluster.back_up(&backups).await?)?;
+
+    trial.phase("finalise");
+    choose(trial, Release::Next)?;
+    succeeded(finalise(trial).await?)?;
+    restart(trial, 0).await?;
+    fail_over(trial, "kill a node whose WAL has the new format", 0).await?;
+    succeeded(trial.cluster.back_up(&backups).await?)?;
+    succeeded(trial.cluster.run(&verify_backup).await?)?;
+
+    trial.phase("the old release is refused");
+    trial.clients.avoid(last, true);
+    trial.cluster.terminate(last).await?;
+    choose(trial, Release::This)?;
+    trial.cluster.spawn(last).await?;
+    ensure!(!trial.cluster.wait_exit(last).await?.success(), "the old node has not failed");
+    ensure!(trial.times_said(last, TOO_OLD)? > 0, "the old node has not said why it fails");
+    refused(trial.cluster.run(&verify_backup).await?, TOO_OLD)?;
+    refused(trial.cluster.back_up(&backups).await?, TOO_OLD)?;
+    for command in [&["verify"][..], &["adopt-database"], &["rebuild", "--replace"]] {
+        refused(trial.cluster.run_command(command).await?, TOO_OLD)?;
+    }
+    choose(trial, Release::Next)?;
+    trial.cluster.restart(last).await?;
+    trial.cluster.wait_balanced().await
+}
+
+/// Makes the nodes and commands that are started from now on those of `release`.
+fn choose(trial: &mut Trial, release: Release) -> Result<()> {
+    trial.cluster.set_server(match release {
+        Release::This => programs::freshet()?,
+        Release::Next => programs::next_release()?,
+    });
+    Ok(())
+}
+
+/// Kills a node, and starts it again only once the others own all of its shards.
+async fn fail_over(trial: &mut Trial, name: &str, node: usize) -> Result<()> {
+    trial.endure(WRITING).await?;
+    ensure!(trial.cluster.writers().await?.contains(&node), "node {node} owns no shard");
+    trial.phase(name);
+    trial.hurt(node, Harm::Kill).await?;
+    trial.cluster.wait_balanced().await?;
+    trial.endure(WRITING).await?;
+    trial.mend().await
+}
+
+async fn finalise(trial: &Trial) -> Result<Output> {
+    let admin = &trial.cluster.state().nodes[0].admin_url;
+    trial.cluster.run(&["cluster", "finalise-upgrade", "--admin", admin]).await
+}
+
+/// The version bytes in the objects of each node epoch's WAL.
+async fn wal_formats(trial: &Trial) -> Result<BTreeMap<u64, BTreeSet<u8>>> {
+    let mut formats = BTreeMap::<_, BTreeSet<_>>::new();
+    for bucket in [trial.store(), trial.store().log_bucket(0)] {
+        for (_, front) in bucket.fronts().await? {
+            if let Some(Preamble { kind: WalObjectKind::Batches, node, .. }) =
+                Preamble::parse(&front.clone().into())
+            {
+                formats.entry(node.0).or_default().insert(front[frame::HEADER_BYTES + "FWL".len()]);
+            }
+        }
+    }
+    Ok(formats)
+}
+
+fn succeeded(output: Output) -> Result<()> {
+    ensure!(output.status.success(), "a command has failed: {output:?}");
+    Ok(())
+}
+
+fn refused(output: Output, words: &str) -> Result<()> {
+    let says_so = String::from_utf8_lossy(&output.stderr).contains(words);
+    ensure!(!output.status.success() && says_so, "expected {words:?}, but got {output:?}");
+    Ok(())
+}
