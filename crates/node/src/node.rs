@@ -82,6 +82,8 @@ pub struct Gauges {
     pub database_silence_s: f64,
     /// The bytes, both ways, on this node's links to owners in other zones, since it started.
     pub cross_zone_bytes: u64,
+    /// The GETs since the node started, by their priority class.
+    pub store_gets: std::collections::BTreeMap<freshet_storage::StorePriority, u64>,
 }
 
 impl Node {
@@ -262,6 +264,7 @@ impl Node {
             store_silence_s: context.bucket.stalled().as_secs_f64(),
             database_silence_s: self.database_silence().as_secs_f64(),
             cross_zone_bytes: context.cross_zone_bytes.load(Relaxed),
+            store_gets: context.bucket.gets_by_class(),
             ..Gauges::default()
         };
         if let Some(owner) = self.supervisor.owner() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use freshet_client::Token;
 use freshet_core::{HashRange, NameHash};
 use http::header::AUTHORIZATION;
@@ -91,6 +91,21 @@ impl Admin {
         let url = format!("{admin_url}/pin/{shard}/{node_epoch}");
         self.http.post(url).send().await?.error_for_status()?;
         Ok(())
+    }
+
+    /// The values of these metrics, which have no labels.
+    pub async fn metrics<const N: usize>(
+        &self,
+        admin_url: &str,
+        names: [&str; N],
+    ) -> Result<[f64; N]> {
+        let response = self.http.get(format!("{admin_url}/metrics")).send().await?;
+        let (text, mut values) = (response.error_for_status()?.text().await?, [0.0; N]);
+        for (value, name) in values.iter_mut().zip(names) {
+            let found = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+            *value = found.with_context(|| format!("{admin_url} has no metric {name}"))?.parse()?;
+        }
+        Ok(values)
     }
 
     pub async fn get<T: DeserializeOwned>(&self, admin_url: &str, path: &str) -> Result<T> {

@@ -55,6 +55,15 @@ impl Cores {
         (claimed.len() == wanted).then(|| Pinning { nodes, others, _claims: claims.into() })
     }
 
+    /// Pins the nodes unless `cores_each` is 0, and also returns the cores for everything else.
+    pub fn divide(self, nodes: usize, cores_each: usize) -> Result<(Option<Pinning>, Self)> {
+        let pin =
+            || self.pin(nodes, cores_each).context("too few cores are free: give fewer --cores");
+        let pinning = (cores_each > 0).then(pin).transpose()?;
+        let others = pinning.as_ref().map_or(self, |pinning| pinning.others.clone());
+        Ok((pinning, others))
+    }
+
     /// Confines the calling thread, and the threads and processes that it starts from now on.
     pub(super) fn enter(&self) -> Result<()> {
         let mut set = CpuSet::new();

@@ -101,7 +101,7 @@ impl HealthCheck {
     }
 }
 
-fn backends(urls: &[String]) -> Result<Vec<Backend>> {
+pub fn backends(urls: &[String]) -> Result<Vec<Backend>> {
     ensure!(!urls.is_empty(), "a load needs a node to go to");
     let backend = |url: &String| {
         let uri = url.parse::<Uri>().ok().filter(|uri| uri.scheme_str() == Some("http"));

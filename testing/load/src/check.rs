@@ -123,19 +123,45 @@ pub fn records(
         if framing == Framing::Json && expected > start {
             rest = rest.strip_prefix(b",").ok_or(Wrong::Altered(expected))?;
         }
-        record.clear();
-        content.write(expected, &mut record);
-        rest = rest.strip_prefix(record.as_slice()).ok_or_else(|| match claimed_number(rest) {
-            Some(found) if found > expected => Wrong::Skipped { expected, found },
-            Some(found) if found < expected => Wrong::Repeated { expected, found },
-            _ => Wrong::Altered(expected),
-        })?;
+        rest = after_record(content, expected, rest, &mut record)?;
         expected += 1;
     }
     if expected != stated_end {
         return Err(Wrong::Offset { end: expected, stated: stated_end });
     }
     Ok(())
+}
+
+/// The same for records that come one by one.
+pub fn separate_records<'a>(
+    content: Content,
+    stated: Range<u64>,
+    records: impl Iterator<Item = &'a [u8]>,
+) -> Result<(), Wrong> {
+    let (mut end, mut scratch) = (stated.start, Vec::new());
+    for record in records {
+        if !after_record(content, end, record, &mut scratch)?.is_empty() {
+            return Err(Wrong::Altered(end));
+        }
+        end += 1;
+    }
+    if end == stated.end { Ok(()) } else { Err(Wrong::Offset { end, stated: stated.end }) }
+}
+
+/// Checks that `bytes` begin with the `expected` record, and returns the rest of them.
+fn after_record<'a>(
+    content: Content,
+    expected: u64,
+    bytes: &'a [u8],
+    scratch: &mut Vec<u8>,
+) -> Result<&'a [u8], Wrong> {
+    scratch.clear();
+    content.write(expected, scratch);
+    bytes.strip_prefix(scratch.as_slice()).ok_or_else(|| match claimed_number(bytes) {
+        Some(found) if found > expected => Wrong::Skipped { expected, found },
+        Some(found) if found < expected => Wrong::Repeated { expected, found },
+        _ => Wrong::Altered(expected),
+    })
 }
 
 #[cfg(test)]
@@ -193,6 +219,18 @@ mod tests {
                 assert!(read(&right[..at]).is_err(), "cut at {at}");
             }
         }
+    }
+
+    #[test]
+    fn separate_records_are_held_to_their_numbers_and_their_bounds() {
+        let read = |records: &[&[u64]]| {
+            let records = Vec::from_iter(records.iter().map(|numbers| body(numbers)));
+            separate_records(content(), 5..7, records.iter().map(Vec::as_slice))
+        };
+        assert_eq!(read(&[&[5], &[6]]), Ok(()));
+        assert_eq!(read(&[&[5, 6]]), Err(Wrong::Altered(5)));
+        assert_eq!(read(&[&[5]]), Err(Wrong::Offset { end: 6, stated: 7 }));
+        assert_eq!(read(&[&[5], &[7]]), Err(Wrong::Skipped { expected: 6, found: 7 }));
     }
 
     #[test]

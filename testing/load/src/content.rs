@@ -46,6 +46,7 @@ impl Content {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(self.key.wrapping_add(number));
         let size = match (self.sizes, rng.random_range(0..10_000)) {
             (Sizes::Small, _) => rng.random_range(80..=120),
+            (Sizes::Messages, _) => rng.random_range(160..=320),
             (Sizes::Mixed, 0) => rng.random_range(64 << 10..=1 << 20),
             (Sizes::Mixed, 1..=200) => rng.random_range(160..=4 << 10),
             (Sizes::Mixed, _) => rng.random_range(48..=160),
@@ -115,6 +116,16 @@ mod tests {
         for other in [record(2, 2, 3), record(1, 3, 3), record(1, 2, 4)] {
             assert_ne!(record(1, 2, 3), other);
         }
+    }
+
+    #[test]
+    fn messages_have_240_bytes_and_compress_about_threefold() {
+        let record =
+            |number: u64| Content::new(1, number / 60, Sizes::Messages).record(number % 60);
+        let block = Vec::from_iter((0..270).flat_map(record));
+        assert!((230..250).contains(&(block.len() / 270)));
+        let ratio = block.len() as f64 / zstd::bulk::compress(&block, 1).unwrap().len() as f64;
+        assert!((2.7..3.3).contains(&ratio), "{ratio}");
     }
 
     #[test]

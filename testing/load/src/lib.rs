@@ -27,6 +27,7 @@ mod stream;
 mod summary;
 mod surge;
 mod tally;
+pub mod target;
 mod worker;
 
 use std::cell::Cell;

@@ -13,6 +13,7 @@ use futures::future::OptionFuture;
 use http::header::AUTHORIZATION;
 use http::uri::Authority;
 use http::{HeaderMap, HeaderValue, Request, StatusCode};
+use rand::seq::IteratorRandom;
 use tokio::sync::Mutex;
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{sleep, timeout};
@@ -80,6 +81,16 @@ impl Nodes {
     pub fn pick(&self, preferred: usize) -> Option<Rc<Node>> {
         self.pick_among(preferred, Node::is_in_service)
             .or_else(|| self.pick_among(preferred, |node| node.answering.get()))
+    }
+
+    /// The `preferred` node if it is in service, or else one at random.
+    pub fn pick_or_any(&self, preferred: usize) -> Option<Rc<Node>> {
+        let nodes = self.all.borrow();
+        let serving = || nodes.iter().filter(|node| node.is_in_service()).choose(&mut rand::rng());
+        Some(&nodes[preferred % nodes.len()])
+            .filter(|it| it.is_in_service())
+            .or_else(serving)
+            .cloned()
     }
 
     fn pick_among(&self, preferred: usize, is_eligible: fn(&Node) -> bool) -> Option<Rc<Node>> {
@@ -273,6 +284,11 @@ pub struct Reply {
 }
 
 impl Reply {
+    /// The node that is answering.
+    pub fn address(&self) -> &Authority {
+        &self.lease.node.address
+    }
+
     pub async fn next_piece(&mut self) -> Result<Option<Bytes>, Setback> {
         let piece = self.body.next_piece().await?;
         self.lease.node.heard_lately.set(true);

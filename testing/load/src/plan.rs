@@ -94,6 +94,8 @@ pub enum Sizes {
     Small,
     /// Mostly 48 to 160 bytes; one in 50 up to 4 KiB, one in 10,000 up to 1 MiB.
     Mixed,
+    /// From 160 to 320 bytes, which compress about threefold.
+    Messages,
 }
 
 /// One more stream, with very many readers.
@@ -125,7 +127,7 @@ impl Share {
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
     /// Divides this share among `parts`, and returns one of them.
-    pub(super) fn part(self, part: usize, parts: usize) -> Self {
+    pub fn part(self, part: usize, parts: usize) -> Self {
         Self { index: self.index + self.count * part as u64, count: self.count * parts as u64 }
     }
 

@@ -13,6 +13,10 @@ use crate::content::Framing;
 use crate::nodes::Reply;
 use crate::setback::Setback;
 
+/// The ID of every stream's one producer.
+pub const PRODUCER: &str = "load";
+
+static TTL: HeaderName = HeaderName::from_static("stream-ttl");
 static PRODUCER_ID: HeaderName = HeaderName::from_static("producer-id");
 static PRODUCER_EPOCH: HeaderName = HeaderName::from_static("producer-epoch");
 static PRODUCER_SEQ: HeaderName = HeaderName::from_static("producer-seq");
@@ -109,14 +113,27 @@ pub fn append(stream: Uri, counter: u64, framing: Framing, body: Vec<u8>) -> Req
     let headers = request.headers_mut();
     headers.insert(CONTENT_TYPE, content_type(framing));
     headers.insert(CONTENT_LENGTH, length.into());
-    headers.insert(&PRODUCER_ID, HeaderValue::from_static("load"));
+    headers.insert(&PRODUCER_ID, HeaderValue::from_static(PRODUCER));
     headers.insert(&PRODUCER_EPOCH, HeaderValue::from_static("0"));
     headers.insert(&PRODUCER_SEQ, counter.into());
     request
 }
 
 pub fn close(stream: Uri) -> Request<Bytes> {
-    let mut request = request(Method::POST, stream, Bytes::new());
+    closing(request(Method::POST, stream, Bytes::new()))
+}
+
+pub fn with_ttl(mut create: Request<Bytes>, ttl: Option<Duration>) -> Request<Bytes> {
+    create.headers_mut().extend(ttl.map(|ttl| (TTL.clone(), ttl.as_secs().into())));
+    create
+}
+
+pub fn in_producer_epoch(mut append: Request<Bytes>, epoch: u64) -> Request<Bytes> {
+    append.headers_mut().insert(&PRODUCER_EPOCH, epoch.into());
+    append
+}
+
+pub fn closing(mut request: Request<Bytes>) -> Request<Bytes> {
     request.headers_mut().insert(&CLOSED, HeaderValue::from_static("true"));
     request
 }

@@ -18,6 +18,7 @@ mod scale;
 mod storage;
 mod store_meter;
 mod target;
+mod target_load;
 
 use std::fs;
 use std::path::PathBuf;
@@ -38,6 +39,7 @@ pub(crate) use self::storage::{Shelf, write};
 use self::storage::{bulk, cold, feed_resume, idle, producers, replay, soak, sweep, warm_replay};
 pub(crate) use self::store_meter::StoreMeter;
 use self::target::{Target, TargetOptions};
+use self::target_load::TargetLoadOptions;
 
 /// Each benchmark checks every answer, and fails on a wrong one.
 #[derive(Debug, Subcommand)]
@@ -123,6 +125,21 @@ pub enum Bench {
     },
     /// A change feed that resumes when few of very many streams have changed
     FeedResume(feed_resume::FeedResumeOptions),
+    /// A part of the target: chats, answers and devices among very many idle streams
+    Target {
+        #[command(flatten)]
+        target: TargetOptions,
+        #[command(flatten)]
+        load: TargetLoadOptions,
+    },
+    /// Reports on `target` from the files that its shares saved
+    TargetMerge {
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        /// End with the figures as one line of JSON
+        #[arg(long)]
+        json: bool,
+    },
     /// Reports on a load from the files that its shares saved
     Merge {
         #[arg(required = true)]
@@ -200,6 +217,10 @@ impl Bench {
             Self::AgedCluster(options) => aged::real::run(options).await,
             Self::Large(options) => large::run_ingest(options).await,
             Self::LargeFailover(options) => large::run_failover(options).await,
+            Self::Target { target, load } => target_load::run(target, load).await,
+            Self::TargetMerge { files, json } => {
+                target_load::report::merge(&files).map(|all| publish_figures(all, json))
+            }
             Self::Merge { files, output } => output.publish(&merge(&files)?, Figures::new()),
             Self::BareServer => bare_server::serve().await,
         }

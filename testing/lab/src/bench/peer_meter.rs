@@ -16,6 +16,10 @@ use super::store_meter::SECONDS_PER_MONTH;
 const DOLLARS_PER_GB: f64 = 0.02;
 const NODES_ASKED_AT_ONCE: usize = 32;
 
+pub fn cross_zone_dollars_per_month(bytes_per_s: f64) -> f64 {
+    bytes_per_s / 1e9 * DOLLARS_PER_GB * SECONDS_PER_MONTH
+}
+
 /// What each node did while the load was measured, by its admin URL. A node that did not answer both
 /// before and after, or was restarted in between, is left out.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,7 +46,7 @@ impl PeerUse {
     }
 
     pub fn dollars_per_month(&self) -> f64 {
-        self.cross_zone_bytes_per_s() / 1e9 * DOLLARS_PER_GB * SECONDS_PER_MONTH
+        cross_zone_dollars_per_month(self.cross_zone_bytes_per_s())
     }
 
     /// Adds the nodes that only another share of the load has asked.

@@ -46,7 +46,7 @@ pub struct TargetOptions {
     state: Option<PathBuf>,
     /// Otherwise, start a cluster of this many nodes
     #[arg(long, default_value_t = 3)]
-    nodes: usize,
+    pub nodes: usize,
     /// Make that cluster ask for tokens, and give the load one for each of this many tenants
     #[arg(long, default_value_t = 0)]
     tenants: usize,
@@ -85,24 +85,31 @@ impl TargetOptions {
         self,
         benchmark: impl AsyncFnOnce(&Target) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        if let Some(file) = self.state {
-            let state = fs::read(&file).with_context(|| format!("reading {}", file.display()))?;
-            benchmark(&serde_json::from_slice::<State>(&state)?.try_into()?).await
-        } else if !self.urls.is_empty() {
-            let Self { urls, admin_urls, admin_token, tokens, store_url, .. } = self;
-            benchmark(&Target {
-                urls,
-                admin_urls,
-                admin_token,
-                tokens,
-                store_url,
-                pids: Vec::new(),
-            })
-            .await
-        } else {
-            let options = ClusterOptions { tenants: self.tenants, ..self.own.options(self.nodes) };
-            with_cluster(options, benchmark).await
+        match self.running()? {
+            Some(target) => benchmark(&target).await,
+            None => with_cluster(self.own(), benchmark).await,
         }
+    }
+
+    /// The cluster that is already running, if the flags name one.
+    pub fn running(&self) -> anyhow::Result<Option<Target>> {
+        if let Some(file) = &self.state {
+            let state = fs::read(file).with_context(|| format!("reading {}", file.display()))?;
+            return serde_json::from_slice::<State>(&state)?.try_into().map(Some);
+        }
+        Ok((!self.urls.is_empty()).then(|| Target {
+            urls: self.urls.clone(),
+            admin_urls: self.admin_urls.clone(),
+            admin_token: self.admin_token.clone(),
+            tokens: self.tokens.clone(),
+            store_url: self.store_url.clone(),
+            pids: Vec::new(),
+        }))
+    }
+
+    /// The cluster to start otherwise.
+    pub fn own(self) -> ClusterOptions {
+        ClusterOptions { tenants: self.tenants, ..self.own.options(self.nodes) }
     }
 }
 
@@ -132,7 +139,7 @@ impl OwnCluster {
     }
 }
 
-async fn start_balanced(options: ClusterOptions) -> anyhow::Result<Cluster> {
+pub async fn start_balanced(options: ClusterOptions) -> anyhow::Result<Cluster> {
     let mut cluster = Cluster::start(options).await?;
     cluster.wait_balanced().await?;
     Ok(cluster)

@@ -69,6 +69,19 @@ fn batched_offers_records_through_several_producers() {
 }
 
 #[test]
+fn the_targets_load_gets_right_answers_through_a_kill() {
+    let size = "--scale 0.001 --streams 100000 --histories 500 --listings 5 --workers 2";
+    let steps = "--steps seed,costs,load --cost-rate 20 --cost-duration 1s --short-ttl 20s";
+    let times = "--warm-up 0s --duration 6s --line-every 3s --kill-after 3s";
+    let figures = bench(&format!(
+        "target --nodes 2 {size} {steps} {times} --json -- --threads=2 --checkpoint-every=500ms"
+    ));
+    let timed = ["delivery_p99_ms", "replay_p99_ms", "kill_longest_wait_ms", "start_ready_s"];
+    assert_positive(&figures, &timed);
+    assert_positive(&figures, &["lone_replay_gets", "lone_listing_per_s", "dollars_per_month"]);
+}
+
+#[test]
 fn workers_that_share_a_feed_get_every_record() {
     let load = "--rate 2000 --streams 200 --tailed 20 --warm-up 2s --duration 1s";
     assert_positive(&bench(&format!("feed --nodes 2 {load} --json")), &["feed_p99_over_tail"]);

@@ -14,6 +14,7 @@ mod retry;
 mod unreadable;
 mod write;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -75,6 +76,8 @@ struct StoreHealth {
     last_latency: Duration,
     /// How long a small GET is given before it is hedged.
     hedge_after: Duration,
+    /// The GETs that each class has sent.
+    gets: BTreeMap<StorePriority, u64>,
 }
 
 impl StoreHealth {
@@ -97,6 +100,7 @@ impl RetryingStore {
             unserved_since: None,
             last_latency: Duration::ZERO,
             hedge_after: timing::INITIAL_HEDGE_DELAY,
+            gets: BTreeMap::new(),
         };
         let store = Arc::new(BilledStore::new(store));
         let controller = CongestionController::new(host.clone());
@@ -154,6 +158,11 @@ impl RetryingStore {
 
     pub(crate) fn billed_requests(&self) -> BilledRequests {
         self.store.requests()
+    }
+
+    /// The GETs that each class has sent, including retries and hedges.
+    pub fn gets_by_class(&self) -> BTreeMap<StorePriority, u64> {
+        self.health.lock().gets.clone()
     }
 
     pub fn host(&self) -> &Host {
@@ -239,6 +248,9 @@ impl RetryingStore {
             }
             health.waiting_since.get_or_insert(self.host.now());
             health.unserved_since.get_or_insert(self.host.now());
+            if !matches!(request, StoreRequest::Put(_)) {
+                *health.gets.entry(self.priority).or_default() += 1;
+            }
         }
         let sent = self.host.now();
         let result = call.await;

@@ -2,7 +2,8 @@
 
 /// What a request is for, most important first. When the store is the bottleneck, the later
 /// classes make way for the earlier ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum StorePriority {
     /// This node's own write-ahead log.
     Log,

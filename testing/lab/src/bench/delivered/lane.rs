@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use freshet_load::Latencies;
+use freshet_load::target::{ITEMS_PER_CALL, LINGER};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -16,9 +17,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::Clock;
 use super::wire::{Endpoint, Stream, Write};
 
-/// How long appends are gathered, and the most in one call. Both are as in the Rust producer.
-const LINGER: Duration = Duration::from_millis(5);
-const APPENDS_PER_CALL: usize = 1024;
 /// Beyond this many calls, a producer that has a rate falls behind it.
 const MAX_CALLS_IN_FLIGHT: usize = 512;
 const CREATING_CALLS_IN_FLIGHT: usize = 8;
@@ -99,9 +97,9 @@ impl Lane {
 
     /// Gives each stream its first record.
     pub async fn create_streams(mut self) -> Result<Self> {
-        for first in (0..self.streams.len()).step_by(APPENDS_PER_CALL) {
+        for first in (0..self.streams.len()).step_by(ITEMS_PER_CALL) {
             self.settle_until(CREATING_CALLS_IN_FLIGHT - 1).await?;
-            self.send(first..self.streams.len().min(first + APPENDS_PER_CALL), Instant::now());
+            self.send(first..self.streams.len().min(first + ITEMS_PER_CALL), Instant::now());
         }
         self.settle_until(0).await?;
         Ok(self)
@@ -127,7 +125,7 @@ impl Lane {
         while Instant::now() < period.end {
             let (appends, calls) = match pace {
                 Pace::InFlight(appends) => {
-                    (appends.min(APPENDS_PER_CALL), appends.div_ceil(APPENDS_PER_CALL))
+                    (appends.min(ITEMS_PER_CALL), appends.div_ceil(ITEMS_PER_CALL))
                 }
                 Pace::Rate(rate) => {
                     let due_by = |time: Instant| (time - period.start).as_secs_f64() * rate;
@@ -135,7 +133,7 @@ impl Lane {
                         due += LINGER;
                     }
                     sleep_until(due).await;
-                    let appends = (due_by(due) as usize - count).min(APPENDS_PER_CALL);
+                    let appends = (due_by(due) as usize - count).min(ITEMS_PER_CALL);
                     (appends, MAX_CALLS_IN_FLIGHT)
                 }
             };

@@ -13,6 +13,7 @@ use freshet_core::stream::{
 };
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_load::Content;
+use freshet_load::target::is_passing;
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -335,12 +336,7 @@ fn binary_result(outcome: Outcome) -> Result<Option<Stored>> {
             let first = it.records.map(|records| records.start.0);
             Ok(Some(Stored { first, duplicate: it.duplicate }))
         }
-        Err(
-            Refusal::Overloaded(_)
-            | Refusal::Unavailable
-            | Refusal::Unknown
-            | Refusal::ProducerGap { .. },
-        ) => Ok(None),
+        Err(refusal) if is_passing(&refusal) => Ok(None),
         other => bail!("an append was answered with {other:?}"),
     }
 }

@@ -5,7 +5,7 @@ mod failover;
 mod ingest;
 mod load;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
 use freshet_client::{Client, Config};
@@ -43,11 +43,7 @@ impl LargeOptions {
         benchmark: impl AsyncFnOnce(&mut Cluster, LargeLoadOptions) -> Result<Figures> + Send + 'static,
     ) -> Result<()> {
         let Self { json, load, cores, memory, mut own } = self;
-        let allowed = Cores::allowed()?;
-        let pin =
-            || allowed.pin(nodes, cores).context("too few cores are free: give fewer --cores");
-        let pinning = (cores > 0).then(pin).transpose()?;
-        let other_cores = pinning.as_ref().map_or(allowed, |pinning| pinning.others.clone());
+        let (pinning, other_cores) = Cores::allowed()?.divide(nodes, cores)?;
         own.node_flags.push(format!("--memory={}", memory.0));
         let options = ClusterOptions { pinning, tenants: 1, ..own.options(1) };
         let run = async move || {

@@ -1,0 +1,54 @@
+//! A stream that the load is using, and what its one writer knows of it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use freshet_core::StreamName;
+use freshet_core::stream::Chunk;
+use tokio::time::Instant;
+
+use crate::Content;
+use crate::check::{self, Known, Position, Wrong};
+
+/// How a stream's requests travel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Via {
+    /// In batch calls and `/v1/tail`, to the owner.
+    Batch,
+    /// In the protocol's own calls, to this node. SSE goes to the next.
+    Stock(usize),
+}
+
+pub struct Entity {
+    pub name: StreamName,
+    pub content: Content,
+    pub via: Via,
+    /// The number of the first record that this load appends, whose producer's counter is 0.
+    pub first: u64,
+    pub known: Cell<Known>,
+    /// If the stream is tailed, when each record was due that its tailer has not had yet.
+    pub undelivered: RefCell<Option<VecDeque<Instant>>>,
+}
+
+impl Entity {
+    pub fn new(name: StreamName, content: Content, via: Via, records: u64) -> Rc<Self> {
+        let known = Known { sent: records, acknowledged: records, ..Known::default() }.into();
+        Rc::new(Self { name, content, via, first: records, known, undelivered: None.into() })
+    }
+
+    /// The number of the record that the tailer is to get next.
+    pub fn next_delivery(&self) -> u64 {
+        self.known.get().sent - self.undelivered.borrow().as_ref().map_or(0, VecDeque::len) as u64
+    }
+
+    /// Checks that a chunk has the right records from number `from` on. Returns where it leaves its reader.
+    pub fn check_chunk(&self, from: u64, chunk: &Chunk) -> Result<Position, Wrong> {
+        if chunk.start.0 != from {
+            return Err(Wrong::Protocol(format!("a read from {from} began at {}", chunk.start)));
+        }
+        let next = chunk.end().0;
+        check::separate_records(self.content, from..next, chunk.bodies())?;
+        Ok(Position { next, up_to_date: chunk.is_up_to_date(), closed: chunk.is_final() })
+    }
+}
