@@ -102,6 +102,23 @@ async fn a_put_has_its_providers_precondition_and_checksum() {
 }
 
 #[tokio::test]
+async fn a_kms_key_is_named_in_uploads_and_not_in_reads() {
+    let builder = AmazonS3Builder::new()
+        .with_region("r")
+        .with_skip_signature(true)
+        .with_config("aws_sse_kms_key_id".parse().unwrap(), "the-key");
+    let s3 =
+        Provider::start(|url| ObjectStoreBackend::s3(builder.clone().with_endpoint(url), "b/p"))
+            .await;
+    let (put, _) = s3.conditional_put(412).await;
+    assert!(put.contains("x-amz-server-side-encryption: aws:kms\r\n"), "{put}");
+    assert!(put.contains("x-amz-server-side-encryption-aws-kms-key-id: the-key\r\n"), "{put}");
+    // S3 refuses a GET that has those headers.
+    let (get, _) = tokio::join!(s3.answer(404), s3.store.get("key", None));
+    assert!(!get.contains("encryption"), "{get}");
+}
+
+#[tokio::test]
 async fn each_status_has_its_meaning() {
     let throttled = || StoreError::Throttled(String::new());
     let denied = || StoreError::Denied(String::new());

@@ -20,6 +20,14 @@ pub fn s3(mut builder: AmazonS3Builder, path: &str) -> Result<(impl ObjectStore,
         // tenth of the cost.
         builder = builder.with_checksum_algorithm(Checksum::CRC64NVME).with_unsigned_payload(true);
     }
+    let (encryption, kms_key) = ("server_side_encryption".parse()?, "sse_kms_key_id".parse()?);
+    if let (None, Some(key)) =
+        (builder.get_config_value(&encryption), builder.get_config_value(&kms_key))
+        && !key.is_empty()
+    {
+        // The client would drop a key that comes alone, and objects would be stored without it.
+        builder = builder.with_sse_kms_encryption(key);
+    }
     for (key, value) in http_settings() {
         builder = builder.with_config(AmazonS3ConfigKey::Client(key), value);
     }
