@@ -1,10 +1,10 @@
-# From the repository's root: docker build -f deploy/Dockerfile -t freshet:0.1.0 .
+# From the repository's root: git archive HEAD | docker build -f deploy/Dockerfile -t freshet -
 # This file has been linted, but never built. See README.md beside it.
 
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
-RUN cargo build --profile dist --locked && strip --strip-debug target/dist/freshet
+RUN cargo build --profile dist --locked && strip target/dist/freshet
 
 FROM debian:bookworm-slim
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/

@@ -1,4 +1,5 @@
-# Scrapes the pods of kubernetes.yml. Elsewhere, list the admin ports under static_configs.
+# Scrapes the pods of the Helm release freshet in the namespace default.
+# Elsewhere, list the admin ports under static_configs.
 rule_files: [alerts.yml]
 
 scrape_configs:

@@ -131,6 +131,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 
 ## The code
 
+- [Packages](packages.md): one script packages one binary, only that binary's crate knows the commit, and the chart always has an autoscaler.
 - [Names and parts](names-and-parts.md): the code has the field's names and small types, and tests keep it so. It became longer, not shorter.
 - [Timers that disagree](timers-that-disagree.md): of eight suspected contradictions, three were mended in whole or in part, and the rest are explained.
 

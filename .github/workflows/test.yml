@@ -24,6 +24,7 @@ jobs:
       options: --init --privileged
     steps:
       - uses: actions/checkout@v4
+      - uses: azure/setup-helm@v4
       - run: rustup component add rustfmt clippy
       - run: cargo install --locked cargo-nextest@0.9.143
       - run: scripts/test

@@ -73,7 +73,7 @@ async def answer(id, **fields):
         result = {"value": await perform(**{NAMES.get(name, name): it for name, it in fields.items()})}
     except FreshetError as error:
         result = {"error": error.code}
-    except Exception:
+    except Exception:  # noqa: BLE001
         result = {"error": traceback.format_exc()}
     print(json.dumps({"id": id, **result}), flush=True)
 

@@ -318,7 +318,7 @@ async fn crowd(node: &Node, port: u16, count: usize, start: &[u8]) -> Vec<TcpStr
 
 #[tokio::test]
 async fn a_crowd_without_tokens_on_the_admin_port_fails_no_probe() {
-    /// That of the liveness probe in `deploy/kubernetes.yml`.
+    /// That of the liveness probe in `deploy/helm`.
     const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
     let node = Node::start(AUTH).await;
     for start in ["", "GET /"] {
