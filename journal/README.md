@@ -44,6 +44,8 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Subscriptions](subscriptions.md): each is one record that is replaced by compare-and-swap, and a task that follows the feed.
 - [A change feed](change-feed.md): a feed reads the runs and the WAL in memory, and its position is one epoch and one time.
 - [Feeding a warehouse](feeding-a-warehouse.md): a worker commits changes in any order, a group's lag is the age of its position, and an export commits to a bucket by replacing a manifest.
+- [Listing by stems](listing-by-stems.md): filters hold names' prefixes, so a listing reads only the runs that have its names (bug 261).
+- [Filters and caches](filters-and-caches.md): a filter's width follows its run's size, and indexes, heads and blocks share one budget (bug 263).
 - [What grew with the bytes stored](growth.md): sweeps go a page at a time, a new owner waits only for recent filters, and a cold page of a listing is one round of GETs.
 - [Calls fly together](calls-fly-together.md): the relay keeps one entry for each owner's part of a batch, and indexes calls by stream only when their order is at risk.
 - [Tails wait in sets](tails-in-sets.md): a caught-up stream of a batch tail has a slot and no future, and updates are handed over in batches.

@@ -35,10 +35,8 @@ Three nodes of four threads in a development build, on a shared machine, with 1,
 | Appends from 16 writers, three times | 93, 92, 99 | 209, 169, 168 |
 | The same beside 110 pages a second, asked for by the same process | 100, 97, 102 | 169, 169, 169 |
 
-**What is bad about it.** However narrow the prefix, a page reads a directory block of every run of
-every shard, since filters know only whole names. At 12,000 shards of 5 runs that would be 60,000
-blocks, each a GET unless it is cached. That size has not been run. Listing is for people and for
-housekeeping, and not for every page view of an application.
+**What was bad about it.** However narrow the prefix, a page read a directory block of every run of
+every shard, since filters knew only whole names. They now [hold prefixes too](listing-by-stems.md).
 
 The simulation counts a page as an inspection of each stream in its range. Of 2,000 seeds, 1,286
 fail if the log is left out, and 2 if the ownership check is.

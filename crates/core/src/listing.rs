@@ -2,9 +2,10 @@
 //! owner returns a page, and the pages are combined.
 
 use serde::{Deserialize, Deserializer, Serialize, de};
+use smallvec::SmallVec;
 
 use crate::stream::{Activity, ContentType, Info};
-use crate::{Seq, StreamName, Timestamp};
+use crate::{HashSeed, NameHash, Seq, StreamName, Timestamp};
 
 /// The most streams in one page.
 pub const MAX_LIMIT: usize = 1000;
@@ -26,9 +27,34 @@ impl NameRange {
         name.starts_with(&self.prefix) && self.after.as_ref().is_none_or(|it| it.as_str() < name)
     }
 
+    /// The hashes of the stems that every name in the range has, shortest first.
+    pub fn stem_hashes(&self) -> SmallVec<[NameHash; Stem::MAX_DEPTH]> {
+        Stem::all_of(&self.prefix).map(Stem::hash).collect()
+    }
+
     /// Whether every name in the range sorts before `name`.
     pub fn end_before(&self, name: &str) -> bool {
         name > self.prefix.as_str() && !name.starts_with(&self.prefix)
+    }
+}
+
+/// A prefix of a name that ends in `/` or `:`. Filters hold stems beside names, so that a listing can pass over
+/// whatever has no name with its prefix. The first stem of a name has a *depth* of 1.
+#[derive(Clone, Copy, Debug)]
+pub struct Stem<'a>(pub &'a [u8]);
+
+impl<'a> Stem<'a> {
+    pub const MAX_DEPTH: usize = 12;
+
+    /// The stems of a name, shortest first. Those of a prefix are the first of every name with that prefix.
+    pub fn all_of(name: &'a str) -> impl Iterator<Item = Self> {
+        let name = name.as_bytes();
+        memchr::memchr2_iter(b'/', b':', name).take(Self::MAX_DEPTH).map(|at| Self(&name[..=at]))
+    }
+
+    /// It needs no seed, since a collision costs only a read.
+    pub fn hash(self) -> NameHash {
+        HashSeed(0).hash_bytes(self.0)
     }
 }
 

@@ -11,7 +11,7 @@ use freshet_storage::lsm::compaction::{SpillPolicy, Tiers};
 use freshet_storage::lsm::{CacheSizes, TableSizes};
 use freshet_storage::wal::WalShape;
 
-use crate::memory;
+use crate::memory::{self, CacheBudget};
 use crate::timing::control::{
     DEFAULT_CHECKPOINT_INTERVAL, DEFAULT_FEED_RETENTION, DEFAULT_IDLE_AFTER,
     DEFAULT_RECLAIM_WITHIN, DEFAULT_SWEEP_INTERVAL,
@@ -224,13 +224,14 @@ impl NodeConfig {
         self.share(memory::TOKEN_CACHE) + memory::CLIENT_FLOOR_BYTES
     }
 
-    pub(crate) fn head_bytes(&self) -> usize {
-        self.share(memory::HEADS)
+    pub(crate) fn cache_budget(&self) -> CacheBudget {
+        CacheBudget(self.share(memory::CACHES))
     }
 
-    /// The part of [`Self::head_bytes`] that much-forked streams may take. A small node adds to it.
+    /// The part of the heads' memory that much-forked streams may take. A small node adds to it.
     pub(crate) fn fork_ref_bytes(&self) -> usize {
-        (self.head_bytes() / 2).max(memory::FORK_REF_FLOOR_BYTES).min(self.memory_bytes / 3)
+        let head_bytes = self.cache_budget().usual_limits().heads;
+        (head_bytes / 2).max(memory::FORK_REF_FLOOR_BYTES).min(self.memory_bytes / 3)
     }
 
     pub(crate) fn log_bytes(&self) -> usize {
@@ -293,9 +294,10 @@ impl NodeConfig {
     }
 
     pub(crate) fn cache_sizes(&self) -> CacheSizes {
+        let limits = self.cache_budget().usual_limits();
         CacheSizes {
-            index_bytes: self.share(memory::INDEX_CACHE),
-            block_bytes: self.share(memory::BLOCK_CACHE).min(4 << 30),
+            index_bytes: limits.indexes,
+            block_bytes: limits.blocks,
             fresh_bytes: self.share(memory::FRESH_CACHE).min(1 << 30),
             reading_bytes: self.share(memory::READS).min(1 << 30),
             window_bytes: (self.sizes().object_bytes / 12).clamp(512, 1 << 20),

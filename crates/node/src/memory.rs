@@ -47,12 +47,9 @@ shares! {
     WAL = 12,
     /// The tables and stream objects of the checkpoints that are being written.
     CHECKPOINT = 5,
-    /// The heads of warm streams, with their fork references.
-    HEADS = 10,
-    /// The cache of runs' filters and indexes.
-    INDEX_CACHE = 3,
-    /// The cache of runs' blocks.
-    BLOCK_CACHE = 5,
+    /// Runs' indexes with their filters, the heads of warm streams with their fork references, and runs' blocks.
+    /// [`CacheBudget`] divides it among them.
+    CACHES = 18,
     /// The cache of objects that this node has just written.
     FRESH_CACHE = 2,
     /// Blocks that readers are waiting for.
@@ -70,3 +67,57 @@ shares! {
 /// The memory of all running compactions, in tables. Each holds its output table, a copy of it, and
 /// about two tables' worth of windows on its inputs; two large compactions and four small ones can run at once.
 pub const TABLES_IN_COMPACTION: usize = 10;
+
+/// Each compaction passes over all cached blocks, to drop those of its inputs.
+const MOST_BLOCK_BYTES: usize = 4 << 30;
+
+/// The bytes of [`CACHES`], which go to indexes, heads and blocks by need.
+///
+/// Indexes come first. A stream takes a few bytes there, and without them each create fetches a whole index.
+/// Of the rest, heads are sure of two thirds and blocks of one. Each may also use what the other leaves.
+#[derive(Clone, Copy)]
+pub(crate) struct CacheBudget(pub usize);
+
+/// A number of bytes for each of the three.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct CacheParts {
+    pub indexes: usize,
+    pub heads: usize,
+    pub blocks: usize,
+}
+
+impl CacheBudget {
+    /// The most that each part may hold, while they hold what is `used`.
+    pub fn limits(self, used: CacheParts) -> CacheParts {
+        let indexes = self.0 / 3 * 2;
+        let rest = self.0 - used.indexes.min(indexes);
+        let heads = rest - used.blocks.min(rest / 3);
+        let blocks = rest - used.heads.min(rest - rest / 3);
+        CacheParts { indexes, heads, blocks: blocks.min(MOST_BLOCK_BYTES) }
+    }
+
+    /// The limits on a node with many streams, whose heads and blocks both want more than they get. Sizes that
+    /// cannot follow the limits, such as that of a read-ahead, go by these.
+    pub fn usual_limits(self) -> CacheParts {
+        self.limits(CacheParts { indexes: self.0 / 6, heads: self.0, blocks: self.0 })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn limits([indexes, heads, blocks]: [usize; 3]) -> [usize; 3] {
+        let limits = CacheBudget(1800).limits(CacheParts { indexes, heads, blocks });
+        [limits.indexes, limits.heads, limits.blocks]
+    }
+
+    #[test]
+    fn each_cache_may_use_what_the_others_leave_and_gives_it_back_when_they_grow() {
+        assert_eq!(limits([0, 0, 0]), [1200, 1800, 1800]);
+        assert_eq!(limits([0, 100, 1700]), [1200, 1200, 1700]);
+        assert_eq!(limits([0, 1700, 100]), [1200, 1700, 600]);
+        assert_eq!(limits([0, 1700, 1700]), [1200, 1200, 600]);
+        assert_eq!(limits([1200, 1200, 600]), [1200, 400, 200]);
+    }
+}

@@ -1,5 +1,7 @@
 //! What a compaction holds in memory, and what it leaves there.
 
+#[path = "compaction/listings.rs"]
+mod listings;
 #[path = "compaction/whole_heads.rs"]
 mod whole_heads;
 

@@ -49,6 +49,9 @@ pub struct NodeReport {
     pub requests: [BilledRequests; 2],
     /// The nodes that are to keep their caches warm for the node's shards, and to get those if it fails.
     pub next_owners: Vec<NewOwner>,
+    /// The size of the indexes of the node's shards, in percent of what it can keep in memory. Beyond 100, creates
+    /// need GETs.
+    pub index_percent: u16,
 }
 
 /// How many requests a process has sent to a store, by their price. Deletions are free.

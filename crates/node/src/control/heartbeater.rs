@@ -25,6 +25,7 @@ pub(crate) struct Heartbeater {
     round_trips: Mutex<[Duration; 2]>,
     /// The latest measurement of the shards' loads.
     loads: Mutex<Vec<ShardLoad>>,
+    index_percent: Mutex<u16>,
     /// When the owner was last seen to be working off a backlog.
     last_behind: Mutex<Option<Instant>>,
     next_owners: Mutex<Vec<NewOwner>>,
@@ -46,6 +47,7 @@ impl Heartbeater {
             contact: Mutex::default(),
             round_trips: Mutex::default(),
             loads: Mutex::default(),
+            index_percent: Mutex::default(),
             last_behind: Mutex::default(),
             next_owners: Mutex::default(),
         }
@@ -106,6 +108,7 @@ impl Heartbeater {
             rings: self.owner.wal.rings.current(),
             requests: self.context.log_stores.billed_requests(),
             next_owners: self.next_owners.lock().clone(),
+            index_percent: *self.index_percent.lock(),
         }
     }
 
@@ -171,6 +174,8 @@ impl Heartbeater {
         loop {
             let loads = self.owner.shards.loads();
             *self.loads.lock() = loads;
+            let index_percent = self.owner.shards.index_percent();
+            *self.index_percent.lock() = index_percent;
             if self.owner.is_behind() {
                 *self.last_behind.lock() = Some(self.context.host.now());
             }

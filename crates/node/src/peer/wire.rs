@@ -88,7 +88,8 @@ pub struct ListRequest {
 
 impl ListRequest {
     /// Roughly the memory that a page needs while it is put together.
-    pub(crate) const BYTES: usize = 512 << 10;
+    pub(crate) const BYTES: usize = 1024 * Self::BYTES_PER_STREAM;
+    pub(crate) const BYTES_PER_STREAM: usize = 512;
 }
 
 #[derive(Debug, Serialize, Deserialize)]

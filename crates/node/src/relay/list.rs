@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshet_admission::{Patience, Tenant};
+use freshet_admission::{MemoryPermit, Patience, Tenant};
 use freshet_core::cluster::ClusterMap;
 use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT, NameRange};
 use freshet_core::stream::{Answer, Op, Refusal, Shortage};
@@ -25,6 +25,8 @@ use crate::timing::relay::{LIST_LINK_CHECK_INTERVAL, LIST_RETRY_PAUSE};
 
 /// How many owners one listing asks at a time.
 const PARALLEL_OWNERS: usize = 64;
+/// The memory with which a listing begins. Most list a few streams, and thousands of those may be under way.
+const FIRST_BYTES: usize = 64 * ListRequest::BYTES_PER_STREAM;
 
 type ListOutcome = Result<ListResponse, Refusal>;
 
@@ -33,6 +35,14 @@ pub(crate) struct ListClient {
     calls: Arc<CallTable>,
     /// The requests that wait for an owner's response, by serial.
     in_flight: Mutex<BTreeMap<u64, oneshot::Sender<ListOutcome>>>,
+}
+
+/// The owners' parts of a page, merged.
+struct GatheredPage {
+    page: ListPage,
+    /// The names in it that seem to have expired, wholly or in part.
+    expired: BTreeSet<StreamName>,
+    _memory: MemoryPermit,
 }
 
 /// Forgets a request when the listing stops waiting for it.
@@ -60,12 +70,13 @@ impl ListClient {
     ) -> Result<ListPage, Refusal> {
         let page = async {
             let limit = limit.clamp(1, MAX_LIMIT);
-            let (page, expired) = self.gather(requester, &names, limit, false).await?;
+            let GatheredPage { page, expired, _memory } =
+                self.gather(requester, &names, limit, false).await?;
             let apply_expiry = |listed| self.apply_expiry(requester.tenant, listed, &expired);
             let streams = try_join_all(page.streams.into_iter().map(apply_expiry)).await?;
             Ok(ListPage { streams: streams.into_iter().flatten().collect(), ..page })
         };
-        self.within_limits(requester, page).await
+        self.until_deadline(requester, page).await
     }
 
     /// A page of all streams that may still be stored: also those that are soft-deleted or have expired.
@@ -75,25 +86,18 @@ impl ListClient {
         names: NameRange,
     ) -> Result<ListPage, Refusal> {
         let page = self.gather(requester, &names, MAX_LIMIT, true);
-        Ok(self.within_limits(requester, page).await?.0)
+        Ok(self.until_deadline(requester, page).await?.page)
     }
 
-    /// Runs a listing once there is memory for it, until the request's deadline.
-    async fn within_limits<T>(
+    async fn until_deadline<T>(
         &self,
         requester: Requester,
         listing: impl Future<Output = Result<T, Refusal>>,
     ) -> Result<T, Refusal> {
-        let Requester { tenant, patience, .. } = requester;
         let host = &self.context.host;
-        let page = async {
-            let memory = self.context.admission.requests.take(tenant, ListRequest::BYTES, NORMAL);
-            let memory = host.timeout(patience.longest_wait(), memory).await.flatten();
-            let _memory = memory.ok_or(Refusal::Overloaded(Shortage::Memory))?;
-            listing.await
-        };
         let now = host.now();
-        host.timeout(requester.deadline(now) - now, page).await.unwrap_or(Err(Refusal::Unavailable))
+        let result = host.timeout(requester.deadline(now) - now, listing).await;
+        result.unwrap_or(Err(Refusal::Unavailable))
     }
 
     /// Takes an owner's response to the request with this serial.
@@ -103,16 +107,43 @@ impl ListClient {
         }
     }
 
-    /// Asks owners until every hash is covered. Returns the merged page, and the names in it that
-    /// seem to have expired, wholly or in part.
+    /// Gathers a page. The first page of a prefix begins with little memory. If it outgrows that and there is no more,
+    /// or if an owner has no room, it gives up all that it holds and queues for a whole page's memory. So a flood of
+    /// wide listings waits here, and not at the owners.
     async fn gather(
         &self,
         Requester { tenant, patience, .. }: Requester,
         names: &NameRange,
         limit: usize,
         with_soft_deleted: bool,
-    ) -> Result<(ListPage, BTreeSet<StreamName>), Refusal> {
-        let NodeContext { host, map_watcher, .. } = &*self.context;
+    ) -> Result<GatheredPage, Refusal> {
+        let attempt = |bytes, waits_for_room| async move {
+            let memory = self.context.admission.requests.take(tenant, bytes, NORMAL);
+            let memory = self.context.host.timeout(patience.longest_wait(), memory).await.flatten();
+            let memory = memory.ok_or(Refusal::Overloaded(Shortage::Memory))?;
+            Ok(self.ask_owners(names, limit, with_soft_deleted, memory, waits_for_room).await)
+        };
+        let may_be_narrow = names.after.is_none() && !names.prefix.is_empty();
+        if may_be_narrow {
+            match attempt(FIRST_BYTES, false).await? {
+                Err(Refusal::Overloaded(_)) => {}
+                result => return result,
+            }
+        }
+        attempt(ListRequest::BYTES, patience == Patience::Waits).await?
+    }
+
+    /// Asks owners until every hash is covered.
+    async fn ask_owners(
+        &self,
+        names: &NameRange,
+        limit: usize,
+        with_soft_deleted: bool,
+        mut memory: MemoryPermit,
+        waits_for_room: bool,
+    ) -> Result<GatheredPage, Refusal> {
+        let NodeContext { host, map_watcher, admission, .. } = &*self.context;
+        let tenant = memory.tenant();
         let mut page = ListPage::default();
         let mut expired = BTreeSet::new();
         let mut unanswered = vec![HashRange::ALL];
@@ -135,16 +166,19 @@ impl ListClient {
                     Ok(response) => {
                         page.absorb(response.page, limit);
                         expired.extend(response.expired);
+                        if page.streams.len() * ListRequest::BYTES_PER_STREAM > memory.bytes() {
+                            let whole =
+                                admission.requests.try_take(tenant, ListRequest::BYTES, NORMAL);
+                            memory = whole.ok_or(Refusal::Overloaded(Shortage::Memory))?;
+                        }
                     }
                     Err(Refusal::Unavailable) => unanswered.extend(hashes),
-                    Err(Refusal::Overloaded(_)) if patience == Patience::Waits => {
-                        unanswered.extend(hashes)
-                    }
+                    Err(Refusal::Overloaded(_)) if waits_for_room => unanswered.extend(hashes),
                     Err(refusal) => return Err(refusal),
                 }
             }
             if unanswered.is_empty() {
-                return Ok((page, expired));
+                return Ok(GatheredPage { page, expired, _memory: memory });
             }
             unanswered.sort_by_key(|range| range.start);
             map_watcher.refresh_soon();

@@ -59,6 +59,52 @@ async fn a_listing_is_exact_through_compactions_splits_moves_and_a_crash() {
     assert_eq!(list(&nodes[0], "streams/x", 10).await, (Vec::new(), 1));
 }
 
+fn chats_of(user: usize) -> Vec<StreamName> {
+    Vec::from_iter((0..3).map(|chat| StreamName::new(&format!("users/{user}/{chat}")).unwrap()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_user_is_listed_whole_from_runs_and_from_the_lanes_of_the_wal() {
+    let mut rig = Rig::new();
+    rig.config.threads = 4;
+    let node = &rig.start(1).await[0];
+    for chat in 0..3 {
+        join_all((0..100).map(async |user| create(node, &chats_of(user)[chat]).await)).await;
+        if chat == 0 {
+            rig.until_trimmed().await;
+        }
+    }
+    join_all((0..100).map(|user| node.call(chats_of(user).remove(1), Op::Delete))).await;
+    let listed = join_all((0..100).map(async |it| list(node, &format!("users/{it}/"), 10).await.0));
+    for (user, listed) in listed.await.into_iter().enumerate() {
+        assert_eq!(listed, [0, 2].map(|chat| chats_of(user).remove(chat)));
+    }
+    assert!(node.gauges().uncheckpointed_bytes > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_listings_of_many_users_wait_for_the_store_together() {
+    let mut rig = Rig::new();
+    rig.config.tuning.sizes.directory_block_bytes = 256;
+    let first = rig.start(1).await.remove(0);
+    join_all((0..600).flat_map(chats_of).map(async |name| create(&first, &name).await)).await;
+    first.leave().await;
+    let (node, faults) = rig.start_faulty().await;
+    list(&node, "nobody/", 10).await;
+    // An idle node keeps only its indexes.
+    rig.host.sleep(rig.config.idle_after).await;
+
+    let (round_trip, began) = (Duration::from_millis(100), rig.host.now());
+    faults.delay_reads(round_trip);
+    let check = async |user| {
+        assert_eq!(list(&node, &format!("users/{user}/"), 1000).await.0, chats_of(user));
+    };
+    let before = faults.calls("get runs/").len();
+    join_all((0..600).step_by(10).map(check)).await;
+    assert!(faults.calls("get runs/").len() - before >= 60, "the listings were not cold");
+    assert!(rig.host.now() - began < 4 * round_trip);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_page_ends_among_tombstones_and_the_next_goes_on_from_there() {
     let rig = Rig::new();

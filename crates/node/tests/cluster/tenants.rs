@@ -262,7 +262,7 @@ async fn a_storm_of_creates_does_not_make_another_tenants_streams_cold() {
     let node = rig.start(1).await.remove(0);
     let create = |streams: Streams, n| streams.call(name(n), Op::Create(Create::default()));
     try_join_all((0..200).map(|n| create(quiet(&node), n))).await.unwrap();
-    for round in 1..=40 {
+    for round in 1..=70 {
         rig.host.sleep(Duration::from_millis(100)).await;
         try_join_all((0..200).map(|n| create(noisy(&node), round * 200 + n))).await.unwrap();
     }

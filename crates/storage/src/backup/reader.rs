@@ -88,7 +88,8 @@ impl BackupReader {
         let limit = (MAX_LIMIT as f64 / shard.share()) as usize;
         let query =
             ListQuery { tenant: Tenant::DEFAULT, seed: self.seed, hashes: shard, names, limit };
-        let scan = query.take(&self.run_reader, self.manifest_of(shard.start)).await;
+        let plan = query.plan(&self.run_reader, self.manifest_of(shard.start));
+        let scan = query.take(&self.run_reader, &plan).await;
         let ListScan { heads, through } = scan.map_err(BackupError::in_backup)?;
         Ok((heads, through))
     }

@@ -84,6 +84,11 @@ impl Run {
         (&self.0[at], &self.1[at])
     }
 
+    /// The link to each table's index.
+    pub(super) fn index_links(&self) -> &[IndexLink] {
+        &self.1
+    }
+
     fn number_of_table(&self, key: &str) -> usize {
         self.0[1..].partition_point(|table| *table.first_name <= *key)
     }

@@ -1,14 +1,17 @@
 //! An owner's part of a listing. It is computed from what a recovery would find, which is the runs
 //! and the durable WAL. So it takes no stream's lock, and cannot show what is not durable.
+//!
+//! Every owner is asked for every listing, and most have few of its names or none. So a listing is first planned from
+//! memory, and then waits for turns and takes memory by the blocks that it has to read.
 
 use std::sync::Arc;
 
-use freshet_admission::{FairQueue, MemoryPool};
+use freshet_admission::{FairQueue, Flow, MemoryPermit, MemoryPool};
 use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT};
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_core::{BatchNo, HashRange, NameHash};
 use freshet_host::ThreadPool;
-use freshet_storage::lsm::{ListQuery, ListScan};
+use freshet_storage::lsm::{ListPlan, ListQuery, ListScan};
 use futures::future::try_join_all;
 
 use super::read_barrier::ReadBarrier;
@@ -20,10 +23,16 @@ use crate::peer::Caller;
 use crate::peer::wire::{ListRequest, ListResponse, PeerResponse};
 use crate::timing::owner::LIST_TIMEOUT;
 
-/// The number of listings that run at once. It is low, to leave the store and the CPUs to streams.
-const PARALLEL_LISTINGS: u32 = 2;
-/// The number of shards that one listing scans at once. Their runs are more than the GETs that the
-/// store is sent at once, so a higher number would only hold more memory.
+/// The number of listings that search the WAL and the filters at once. It is low, to leave the CPUs to streams.
+const PARALLEL_PLANS: u32 = 2;
+/// About how many directory blocks all listings read at once. That is twice the GETs that the store is sent at
+/// once, since a listing keeps its part until its slowest block has come. More would only hold more memory.
+const PARALLEL_BLOCKS: u32 = 512;
+/// A listing of more blocks is a wide one. Narrow ones do not queue behind those.
+const NARROW_BLOCKS: usize = 32;
+/// A guess at what each block that is read adds to the response.
+const RESPONSE_BYTES_PER_BLOCK: usize = 4 << 10;
+/// The number of shards that one listing scans at once.
 const PARALLEL_SHARDS: usize = 64;
 /// An owner returns twice its expected share of a page, plus this many streams in case it has more.
 const SPARE_STREAMS: usize = 16;
@@ -34,7 +43,8 @@ pub(crate) struct Lister {
     shards: Arc<OwnedShards>,
     barrier: Arc<ReadBarrier>,
     waiting_memory: Arc<MemoryPool>,
-    queue: FairQueue,
+    planning: FairQueue,
+    reading: FairQueue,
 }
 
 impl Lister {
@@ -51,16 +61,15 @@ impl Lister {
             shards: shards.clone(),
             barrier: barrier.clone(),
             waiting_memory: waiting_memory.clone(),
-            queue: FairQueue::new(PARALLEL_LISTINGS),
+            planning: FairQueue::new(PARALLEL_PLANS),
+            reading: FairQueue::new(PARALLEL_BLOCKS),
         })
     }
 
     /// Starts a listing, whose response is sent to `caller`.
     pub fn submit(self: &Arc<Self>, request: ListRequest, caller: &Caller) {
         let serial = request.serial;
-        // On a very small node, one listing must not take the whole pool.
-        let bytes = ListRequest::BYTES.min(self.waiting_memory.limit() / 7);
-        let memory = self.waiting_memory.try_take(request.tenant, bytes, NORMAL);
+        let memory = self.waiting_memory.try_take(request.tenant, RESPONSE_BYTES_PER_BLOCK, NORMAL);
         let Some(memory) = memory.filter(|memory| caller.has_room_for(memory)) else {
             let refusal = Refusal::Overloaded(Shortage::Memory);
             return caller.send(PeerResponse::List(serial, Err(refusal)));
@@ -70,67 +79,90 @@ impl Lister {
         self.context.host.detach(async move {
             let host = &this.context.host;
             let listing = async {
-                let result = host.spawn(ThreadPool::Compute, this.clone().list(request)).await;
+                let listing = this.clone().list(request, memory);
+                let result = host.spawn(ThreadPool::Compute, listing).await;
                 this.barrier.wait().await.and(result)
             };
-            let result =
-                host.timeout(LIST_TIMEOUT, listing).await.unwrap_or(Err(Refusal::Unavailable));
-            caller.send_bulk(PeerResponse::List(serial, result), memory);
+            match host.timeout(LIST_TIMEOUT, listing).await.unwrap_or(Err(Refusal::Unavailable)) {
+                Ok((response, memory)) => {
+                    caller.send_bulk(PeerResponse::List(serial, Ok(response)), memory)
+                }
+                Err(refusal) => caller.send(PeerResponse::List(serial, Err(refusal))),
+            }
         });
     }
 
-    async fn list(self: Arc<Self>, request: ListRequest) -> Result<ListResponse, Refusal> {
-        let _permit = self.queue.acquire(request.tenant.into(), 1).await;
-        let names = &request.names;
+    async fn list(
+        self: Arc<Self>,
+        request: ListRequest,
+        mut memory: MemoryPermit,
+    ) -> Result<(ListResponse, MemoryPermit), Refusal> {
+        let ListRequest { tenant, ref names, with_soft_deleted, .. } = request;
+        let planning = self.planning.acquire(tenant.into(), 1).await;
         let limit = request.limit.clamp(1, MAX_LIMIT);
         // The WAL is read before the manifests, so that no batch is missed: a batch leaves the WAL
         // only after it has joined the runs.
         let batches = self.wal.durable_batches(BatchNo(0)).await;
         let set = self.shards.current();
         // An erasure must not take a lost source for absent before it has its stand-in.
-        if request.with_soft_deleted && self.context.map().ref_repair().is_some() {
+        if with_soft_deleted && self.context.map().ref_repair().is_some() {
             return Err(Refusal::Unavailable);
         }
         let parts = split_by_shard(&set, &request.hashes).ok_or(Refusal::Unavailable)?;
+        let seed = self.context.identity.seed;
+        let plans = parts.iter().map(|&(hashes, shard)| {
+            let query = ListQuery { tenant, seed, hashes, names, limit };
+            (query.plan(&self.context.run_reader, &shard.manifest), query, shard)
+        });
+        let plans = Vec::from_iter(plans.filter(|(plan, ..)| plan.blocks > 0));
+        let blocks: usize = plans.iter().map(|(plan, ..)| plan.blocks).sum();
+        self.grow(&mut memory, blocks * RESPONSE_BYTES_PER_BLOCK)?;
+
         let share = parts.iter().map(|(hashes, _)| hashes.share()).sum();
         let is_requested = |hash: NameHash| {
             let index = parts.partition_point(|(hashes, _)| hashes.last < hash);
             parts.get(index).is_some_and(|(hashes, _)| hashes.contains(hash))
         };
-
-        let entries = batches
-            .iter()
-            .filter(|(number, _)| *number >= set.checkpointed)
-            .flat_map(|(_, entries)| entries)
-            .filter(|it| {
-                names.contains(it.name.as_str()) && is_requested(self.context.hash(&it.name))
-            });
+        let entries = batches.entries_of(names, set.checkpointed);
+        let entries = entries.filter(|it| is_requested(self.context.hash(&it.name)));
         let from_wal = ListScan::of_entries(entries, names, limit, share);
-        drop(batches);
+        drop((batches, planning));
+        self.grow(&mut memory, from_wal.heads.len() * ListRequest::BYTES_PER_STREAM)?;
 
-        let seed = self.context.identity.seed;
+        let flow = Flow { class: (blocks > NARROW_BLOCKS).into(), ..tenant.into() };
+        let _reading = self.reading.acquire(flow, (blocks as u32).min(PARALLEL_BLOCKS / 2)).await;
         let mut scan = ListScan::default();
-        for parts in parts.chunks(PARALLEL_SHARDS) {
-            let scans = parts.iter().map(|&(hashes, shard)| {
-                self.scan_runs(
-                    ListQuery { tenant: request.tenant, seed, hashes, names, limit },
-                    shard,
-                )
-            });
+        for plans in plans.chunks(PARALLEL_SHARDS) {
+            let scans = plans.iter().map(|(plan, query, shard)| self.scan_runs(query, plan, shard));
             try_join_all(scans).await?.into_iter().for_each(|from_runs| scan.absorb(from_runs));
         }
         scan.absorb(from_wal);
         let max_streams = (2.0 * limit as f64 * share) as usize + SPARE_STREAMS;
-        Ok(self.response(scan, max_streams.min(limit), request.with_soft_deleted))
+        let response = self.response(scan, max_streams.min(limit), with_soft_deleted);
+        self.grow(&mut memory, response.page.streams.len() * ListRequest::BYTES_PER_STREAM)?;
+        Ok((response, memory))
+    }
+
+    /// Raises a listing's `memory` to `bytes`, or to what a whole page takes.
+    fn grow(&self, memory: &mut MemoryPermit, bytes: usize) -> Result<(), Refusal> {
+        // On a very small node, one listing must not take the whole pool.
+        let bytes = bytes.min(ListRequest::BYTES).min(self.waiting_memory.limit() / 7);
+        if bytes > memory.bytes() {
+            let larger = self.waiting_memory.try_take(memory.tenant(), bytes, NORMAL);
+            *memory = larger.ok_or(Refusal::Overloaded(Shortage::Memory))?;
+        }
+        Ok(())
     }
 
     /// Scans one shard's runs. If the manifest is merely out of date, the relay asks again.
     async fn scan_runs(
         &self,
-        query: ListQuery<'_>,
+        query: &ListQuery<'_>,
+        plan: &ListPlan,
         shard: &OwnedShard,
     ) -> Result<ListScan, Refusal> {
-        match query.take(&self.context.run_reader, &shard.manifest).await {
+        shard.meter.count_listing(plan.uncached_blocks);
+        match query.take(&self.context.run_reader, plan).await {
             Ok(scan) => Ok(scan),
             Err(error) => {
                 let refusal =

@@ -15,6 +15,7 @@ use super::pending_call::PendingCall;
 use super::producer_cache::RowGeneration;
 use super::stream::{ResidentStream, StripeEntry};
 use crate::context::NodeContext;
+use crate::memory::CacheParts;
 use crate::owner::lanes::{Lane, Lanes, lane_bits};
 use crate::owner::shards::ShardSet;
 use crate::owner::wal::WalPart;
@@ -127,8 +128,7 @@ impl ResidentStreams {
                 idle_cutoff = now.0.checked_sub(config.idle_after).map(Instant);
             }
             let pressure = self.fork_ref_memory.take_pressure();
-            let fork_ref_bytes = self.fork_ref_memory.used().min(config.head_bytes() / 2);
-            let stripe_limit = (config.head_bytes() - fork_ref_bytes) / STRIPES;
+            let stripe_limit = self.divide_cache_budget() / STRIPES;
             let is_any_over = self.lock_each().any(|stripe| stripe.bytes > stripe_limit);
             let totals = if is_any_over { self.count_by_tenant() } else { BTreeMap::new() };
             for mut stripe in self.lock_each() {
@@ -149,6 +149,16 @@ impl ResidentStreams {
                 evicted.into_iter().for_each(|_| host.note(Event::StreamEvicted));
             }
         }
+    }
+
+    /// Gives the cache of blocks its present limit, and returns that of the stripes.
+    fn divide_cache_budget(&self) -> usize {
+        let NodeContext { config, run_reader, .. } = &*self.context;
+        let ((indexes, blocks), (_, heads)) =
+            (run_reader.index_and_block_bytes(), self.count_and_bytes());
+        let limits = config.cache_budget().limits(CacheParts { indexes, heads, blocks });
+        run_reader.limit_blocks(limits.blocks);
+        limits.heads - self.fork_ref_memory.used().min(limits.heads / 2)
     }
 
     /// Estimates the number of each tenant's streams, from a sample of the stripes.

@@ -15,6 +15,9 @@ const BYTES_PER_OP: u64 = 4096;
 /// So many openings count as one operation. An opening writes nothing, and it loads a head that the
 /// append behind it would have had to load.
 const OPENINGS_PER_OP: f64 = 4.0;
+/// A listing counts as so many operations for each block that it fetches. A writer then has its default load
+/// at about half of the GETs that it can make.
+const OPS_PER_LISTED_BLOCK: u64 = 8;
 /// An average may rise as fast as if it were higher by this much, so that it can rise from zero.
 const RISE_BASE_OPS_PER_S: f64 = 1000.0;
 
@@ -71,6 +74,10 @@ impl LoadMeter {
 
     pub fn count_replay(&self, record_bytes: usize) {
         self.ops.fetch_add(record_bytes as u64 / BYTES_PER_OP, Relaxed);
+    }
+
+    pub fn count_listing(&self, fetched_blocks: usize) {
+        self.ops.fetch_add(fetched_blocks as u64 * OPS_PER_LISTED_BLOCK, Relaxed);
     }
 
     /// Continues from the previous owner's average, as if it had been measured here.

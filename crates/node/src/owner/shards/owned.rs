@@ -1,5 +1,6 @@
 //! The current set of owned shards, and what a failed read of their runs means.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_core::NameHash;
@@ -70,6 +71,17 @@ impl OwnedShards {
             })
         };
         self.current().shards.iter().filter_map(load).collect()
+    }
+
+    /// The size of the shards' indexes, in percent of the room for them. The halves of a split share theirs.
+    pub fn index_percent(&self) -> u16 {
+        let set = self.current();
+        let tables = set.shards.iter().flat_map(|shard| shard.manifest.tables());
+        let sizes =
+            BTreeMap::from_iter(tables.map(|it| ((it.object, it.offset), it.index.raw_bytes)));
+        let bytes: u64 = sizes.into_values().map(u64::from).sum();
+        let room = self.context.config.cache_sizes().index_bytes.max(1) as u64;
+        (100 * bytes / room).try_into().unwrap_or(u16::MAX)
     }
 
     pub fn count_shards_and_runs(&self) -> (usize, usize) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use freshet_admission::MemoryPermit;
 use freshet_core::BatchNo;
+use freshet_core::listing::NameRange;
 use freshet_core::stream::Entry;
 use freshet_host::Instant;
 
@@ -23,6 +24,14 @@ impl DurableBatches {
 
     pub fn iter(&self) -> impl Iterator<Item = (BatchNo, impl Iterator<Item = &Entry>)> {
         (self.start.0..).map(BatchNo).zip(self.batches.iter().map(|entries| entries.iter()))
+    }
+
+    /// The entries of the batches from `from` on whose names are among `names`, in order.
+    pub fn entries_of(&self, names: &NameRange, from: BatchNo) -> impl Iterator<Item = &Entry> {
+        let stems = names.stem_hashes();
+        let batches = self.batches.iter().skip(from.0.saturating_sub(self.start.0) as usize);
+        let entries = batches.flat_map(move |batch| batch.with_stems(&stems));
+        entries.filter(|entry| names.contains(entry.name.as_str()))
     }
 }
 

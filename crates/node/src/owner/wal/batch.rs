@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use either::Either;
 use freshet_admission::{MemoryPermit, Tenant};
 use freshet_core::stream::Entry;
 use freshet_core::{BatchNo, HashSeed, NameHash};
 use freshet_storage::lsm::checkpoint::{HeadNotes, LogPart};
 
 use super::answers::HeldAnswers;
+use super::stem_index::StemIndex;
 use crate::owner::lanes::Lane;
 use crate::table_hash::StreamKey;
 
@@ -25,7 +27,7 @@ pub(super) struct WalBatch {
 
 /// The entries of a batch, in the parts of the lanes that have used it.
 #[derive(Default)]
-pub(crate) struct BatchEntries(pub Vec<WalPart>);
+pub(crate) struct BatchEntries(pub Vec<WalPart>, StemIndex);
 
 /// One lane's entries in one batch, in the order of their decisions. It is cheap to clone.
 #[derive(Clone)]
@@ -76,7 +78,7 @@ impl WalBatch {
             charges.extend(part.charges.into_values());
             answers.push(part.answers);
         }
-        let entries = Arc::new(BatchEntries(entries));
+        let entries = Arc::new(BatchEntries(entries, StemIndex::default()));
         Self { number, entries, entry_bytes, largest_entry_bytes, charges, answers }
     }
 
@@ -90,6 +92,21 @@ impl BatchEntries {
     /// The entries in the order in which the WAL stores them. Only each stream's own order has a meaning.
     pub fn iter(&self) -> impl Iterator<Item = &Entry> {
         self.0.iter().flat_map(|part| part.entries.iter())
+    }
+
+    /// In the same order, at least those whose names have the stems of these hashes, shortest first.
+    pub fn with_stems<'a>(
+        &'a self,
+        stems: &[NameHash],
+    ) -> impl Iterator<Item = &'a Entry> + use<'a> {
+        let Some(&deepest) = stems.last() else { return Either::Left(self.iter()) };
+        let (mut parts, mut passed) = (&self.0[..], 0);
+        Either::Right(self.1.positions(self.iter(), stems.len(), deepest).map(move |position| {
+            while position >= passed + parts[0].entries.len() {
+                (parts, passed) = (&parts[1..], passed + parts[0].entries.len());
+            }
+            &parts[0].entries[position - passed]
+        }))
     }
 
     pub fn count(&self) -> usize {

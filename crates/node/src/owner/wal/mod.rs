@@ -17,6 +17,7 @@ mod encoding;
 mod lag_limit;
 mod limits;
 mod rings;
+mod stem_index;
 mod unsent;
 mod writer;
 

@@ -285,6 +285,7 @@ impl<'a> Output<'a> {
     async fn end_table(&mut self) -> Result<(), ReadError> {
         self.await_spills(VecDeque::is_empty).await?;
         let Compaction { run_reader, lease, range, inputs, .. } = self.compaction;
+        self.writer.run_rows = inputs.iter().map(|run| run.rows_in(*range)).sum();
         let writer = std::mem::replace(&mut self.writer, TableWriter::new(self.compaction.sizes));
         let (mut bytes, mut table, index) =
             writer.finish(*range, inputs[inputs.len() - 1].rank(), self.now);

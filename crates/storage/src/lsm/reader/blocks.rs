@@ -10,6 +10,7 @@ use futures::future::BoxFuture;
 
 use super::cache::Fetch;
 use super::{BlockAddress, RunReader};
+use crate::lsm::{BlockRef, Table};
 use crate::store::retrying::Requesters;
 use crate::{ReadError, StorePriority};
 
@@ -21,6 +22,13 @@ const REQUEST_POOL_BYTES: u64 = 128 << 10;
 impl RunReader {
     pub(crate) fn is_cached(&self, address: &BlockAddress) -> bool {
         self.blocks.get(address.place()).is_some()
+    }
+
+    /// Whether this block of a table can be had without another GET.
+    pub(super) fn has_block(&self, table: &Table, block: BlockRef) -> bool {
+        let range = table.locate(block.range());
+        self.blocks.get((table.object, range.start)).is_some()
+            || self.recent_writes(table.object, range).is_some()
     }
 
     pub(super) fn has_arrived(&self, address: &BlockAddress) -> bool {

@@ -73,6 +73,10 @@ impl<T: Clone + Send + Sync + 'static> Cache<T> {
         self.entries.weight()
     }
 
+    pub fn set_limit(&self, bytes: usize) {
+        self.entries.set_capacity(bytes as u64);
+    }
+
     /// What is cached. Before fetching what is not, ask the [`Loader`].
     pub fn get(&self, place: CacheKey) -> Option<Fetch<T>> {
         self.entries.get(&place).map(|(_, fetch)| fetch).filter(has_not_failed)

@@ -7,7 +7,7 @@ use freshet_core::listing::NameRange;
 
 use super::{BlockAddress, RunReader};
 use crate::ReadError;
-use crate::lsm::{BlockRef, RowKey, Run, Table};
+use crate::lsm::{BlockRef, Index, RowKey, Run, Table};
 
 /// How many further tables have their indexes fetched beside that of the table being opened.
 const INDEXES_AHEAD: usize = 2;
@@ -29,7 +29,7 @@ impl<'a> HeadBlocks<'a> {
         run: &'a Run,
         names: &'a NameRange,
     ) -> Self {
-        let unopened = with_heads(run.tables(), names, |table| &table.first_name).collect();
+        let unopened = tables_with_heads(run, names).map(|at| &run.tables()[at]).collect();
         Self { run_reader, tenant, names, unopened, found: VecDeque::new() }
     }
 
@@ -48,21 +48,36 @@ impl<'a> HeadBlocks<'a> {
                 drop(self.run_reader.index(self.tenant, later));
             }
             let index = index.await?;
-            let blocks = with_heads(&index.blocks, self.names, |(first, _)| first);
-            self.found.extend(blocks.map(|&(_, block)| (table, block)));
+            if index.may_have_stems(&self.names.stem_hashes()) {
+                self.found
+                    .extend(blocks_with_heads(&index, self.names).map(|block| (table, block)));
+            }
         }
         let taken = self.found.drain(..count.min(self.found.len()));
         Ok(taken.map(|(table, block)| BlockAddress::in_directory(table, block)).collect())
     }
 }
 
-/// Those of some sorted tables or blocks that may hold the head of any of `names`, going by the
+/// The numbers of the run's tables whose keys span any of `names`.
+pub(super) fn tables_with_heads(run: &Run, names: &NameRange) -> impl Iterator<Item = usize> {
+    with_heads(run.tables(), names, |table| &table.first_name)
+}
+
+/// The same for a table's directory blocks.
+pub(super) fn blocks_with_heads(
+    index: &Index,
+    names: &NameRange,
+) -> impl Iterator<Item = BlockRef> {
+    with_heads(&index.blocks, names, |(first, _)| first).map(|at| index.blocks[at].1)
+}
+
+/// The numbers of those of some sorted tables or blocks that may hold the head of any of `names`, going by the
 /// first key in each. One that lies wholly among a stream's other rows is left out.
 fn with_heads<'a, T>(
     parts: &'a [T],
     names: &NameRange,
     first: fn(&T) -> &str,
-) -> impl Iterator<Item = &'a T> + use<'a, T> {
+) -> impl Iterator<Item = usize> + use<'a, T> {
     let start = parts.partition_point(|part| first(part) <= names.start()).saturating_sub(1);
     let end = parts.partition_point(|part| !names.end_before(RowKey::name_in(first(part))));
     let has_heads = move |&at: &usize| {
@@ -70,5 +85,5 @@ fn with_heads<'a, T>(
         let name = RowKey::name_in(key);
         key == name || parts.get(at + 1).is_none_or(|next| RowKey::name_in(first(next)) != name)
     };
-    (start..end).filter(has_heads).map(|at| &parts[at])
+    (start..end).filter(has_heads)
 }

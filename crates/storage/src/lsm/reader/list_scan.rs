@@ -9,7 +9,7 @@ use freshet_core::stream::{Entry, StreamHead};
 use freshet_core::{HashRange, HashSeed, StreamName};
 use futures::future::try_join_all;
 
-use super::head_blocks::HeadBlocks;
+use super::head_blocks::{HeadBlocks, blocks_with_heads, tables_with_heads};
 use crate::lsm::{DirectoryBlock, Manifest, Part, RowKey, Run, RunReader};
 use crate::{ReadError, StorePriority};
 
@@ -81,14 +81,64 @@ pub struct ListQuery<'a> {
     pub limit: usize,
 }
 
+/// The runs of a shard that a listing has to read, and what that will take.
+#[derive(Default)]
+pub struct ListPlan {
+    /// Oldest first.
+    runs: Vec<Run>,
+    /// About how many directory blocks it reads at once.
+    pub blocks: usize,
+    /// How many of those it is known to need a GET for.
+    pub uncached_blocks: usize,
+}
+
 impl ListQuery<'_> {
+    /// Leaves out the runs that the indexes in memory show to have none of the names. It does no I/O.
+    pub fn plan(&self, run_reader: &RunReader, manifest: &Manifest) -> ListPlan {
+        let stems = self.names.stem_hashes();
+        let deepest = stems.last().copied().unwrap_or_default();
+        let mut plan = ListPlan::default();
+        for run in &manifest.runs {
+            let mut blocks = 0;
+            for at in tables_with_heads(run, self.names) {
+                let (table, link) = (&run.tables()[at], &run.index_links()[at]);
+                let most = self.first_round_blocks(run);
+                match run_reader.index_in_memory(table, link, deepest) {
+                    Some(index) if !index.may_have_stems(&stems) => {}
+                    Some(index) => {
+                        for block in blocks_with_heads(&index, self.names).take(most - blocks) {
+                            blocks += 1;
+                            plan.uncached_blocks +=
+                                usize::from(!run_reader.has_block(table, block));
+                        }
+                    }
+                    None => blocks = most,
+                }
+                if blocks == most {
+                    break;
+                }
+            }
+            plan.runs.extend((blocks > 0).then(|| run.clone()));
+            plan.blocks += blocks;
+        }
+        plan
+    }
+
+    fn quota_of(&self, run: &Run) -> usize {
+        quota(self.limit, run.tables()[0].hashes.share())
+    }
+
+    /// The first block may have no name in the range.
+    fn first_round_blocks(&self, run: &Run) -> usize {
+        1 + self.quota_of(run).div_ceil(HEADS_PER_BLOCK)
+    }
+
     pub async fn take(
         &self,
         run_reader: &RunReader,
-        manifest: &Manifest,
+        plan: &ListPlan,
     ) -> Result<ListScan, ReadError> {
-        let runs =
-            try_join_all(manifest.runs.iter().map(|run| self.of_run(run_reader, run))).await?;
+        let runs = try_join_all(plan.runs.iter().map(|run| self.of_run(run_reader, run))).await?;
         let mut sum = ListScan::default();
         runs.into_iter().for_each(|newer| sum.absorb(newer));
         Ok(sum)
@@ -96,12 +146,11 @@ impl ListQuery<'_> {
 
     /// Tombstones, and the names that a split has left behind, use up the quota like any other row.
     async fn of_run(&self, run_reader: &RunReader, run: &Run) -> Result<ListScan, ReadError> {
-        let mut rows_left = quota(self.limit, run.tables()[0].hashes.share());
+        let mut rows_left = self.quota_of(run);
         let mut blocks = HeadBlocks::new(run_reader, self.tenant, run, self.names);
         let mut heads = BTreeMap::new();
         let mut last = None;
-        // The first block may have no name in the range.
-        let mut count = 1 + rows_left.div_ceil(HEADS_PER_BLOCK);
+        let mut count = self.first_round_blocks(run);
         for round in 0.. {
             // A page must end at a name, or the next would begin where this one did.
             if round >= 2 && last.is_some() && !blocks.has_ended() {

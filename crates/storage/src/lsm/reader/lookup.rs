@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 
 use super::cache::Fetch;
 use super::{BlockAddress, RunReader, back_to};
+use crate::lsm::manifest::IndexLink;
 use crate::lsm::{DirectoryBlock, Index, Manifest, Part, Row, RowKey, Run, StreamRef, Table};
 use crate::store::retrying::Requesters;
 use crate::{ReadError, StorePriority};
@@ -113,17 +114,27 @@ impl RunReader {
         key: &'a str,
         hash: NameHash,
     ) -> impl Iterator<Item = (&'a Table, Option<Arc<Index>>)> {
-        let skips_cache = !hash.0.is_multiple_of(LOOKUPS_PER_CACHE_HIT);
         manifest.runs.iter().rev().filter_map(move |run| {
             let (table, link) = run.linked_table_of(key);
-            let linked = skips_cache.then(|| link.read().upgrade()).flatten();
-            let index = linked.or_else(|| {
-                let cached = self.indexes.get_arrived(table.place())?;
-                *link.write() = Arc::downgrade(&cached);
-                Some(cached)
-            });
+            let index = self.index_in_memory(table, link, hash);
             let may_have_row = index.as_ref().is_none_or(|it| it.filter.may_contain(hash));
             (may_have_row && *table.first_name <= *key).then_some((table, index))
+        })
+    }
+
+    /// The table's index if it is cached, for a look at whether its filter has this `hash`.
+    #[inline]
+    pub(super) fn index_in_memory(
+        &self,
+        table: &Table,
+        link: &IndexLink,
+        hash: NameHash,
+    ) -> Option<Arc<Index>> {
+        let skips_cache = !hash.0.is_multiple_of(LOOKUPS_PER_CACHE_HIT);
+        skips_cache.then(|| link.read().upgrade()).flatten().or_else(|| {
+            let cached = self.indexes.get_arrived(table.place())?;
+            *link.write() = Arc::downgrade(&cached);
+            Some(cached)
         })
     }
 

@@ -33,7 +33,7 @@ pub(super) use self::block_address::BlockAddress;
 use self::cache::Cache;
 pub use self::change_scan::{ChangePage, ChangeQuery};
 pub(super) use self::extents::{ExtentQuery, ExtentTable, FoundExtents};
-pub use self::list_scan::{ListQuery, ListScan};
+pub use self::list_scan::{ListPlan, ListQuery, ListScan};
 pub use self::lookup::HeadRows;
 use self::opened_blocks::OpenedBlocks;
 use self::read_memory::ReadMemory;
@@ -45,6 +45,7 @@ use crate::{ReadError, RetryingStore, StorePriority};
 #[derive(Clone, Copy, Debug)]
 pub struct CacheSizes {
     pub index_bytes: usize,
+    /// The cache of blocks begins with this limit, and read-ahead is sized by it.
     pub block_bytes: usize,
     /// For objects that this node has just written, which compactions and readers want next.
     pub fresh_bytes: usize,
@@ -103,6 +104,15 @@ impl RunReader {
 
     pub fn cached_bytes(&self) -> u64 {
         self.indexes.bytes() + self.blocks.bytes() + self.recent_writes.lock().bytes() as u64
+    }
+
+    pub fn index_and_block_bytes(&self) -> (usize, usize) {
+        (self.indexes.bytes() as usize, self.blocks.bytes() as usize)
+    }
+
+    /// Lets the cache of blocks grow to so many bytes, or shrinks it to them.
+    pub fn limit_blocks(&self, bytes: usize) {
+        self.blocks.set_limit(bytes);
     }
 
     fn note_use(&self) {

@@ -1,4 +1,4 @@
-//! A table's index: all of it that stays in memory, at under three bytes for each stream.
+//! A table's index: all of it that stays in memory, at a few bytes for each stream.
 
 use freshet_core::codec::{self, DecodeError};
 use freshet_core::{NameHash, Timestamp};
@@ -9,6 +9,8 @@ use super::filter::{Filter, StoredFilter};
 
 pub struct Index {
     pub(crate) filter: Filter,
+    /// The filter has every [stem](super::stems) of the table's names down to this depth.
+    pub(super) stem_depth: u8,
     /// Each directory block, with its first key or a separator that stands for it.
     pub(crate) blocks: Vec<(Box<str>, BlockRef)>,
     /// The time of the latest change in each block: a zone map, by which the change feed skips blocks.
@@ -37,25 +39,35 @@ impl Index {
         Some(self.blocks[after.checked_sub(1)?].1)
     }
 
+    /// Whether the table may have the head of a name that begins with the stems of these hashes, shortest first.
+    pub fn may_have_stems(&self, stems: &[NameHash]) -> bool {
+        stems.iter().take(self.stem_depth.into()).rev().all(|&stem| self.filter.may_contain(stem))
+    }
+
     pub(super) fn encode(&self) -> Vec<u8> {
         let stored = StoredIndex {
-            filter: self.filter.to_stored(),
+            filter: self.filter.stored.clone(),
             blocks: self.blocks.iter().map(|(first, block)| (&**first, *block)).collect(),
             changed: self.changed.clone(),
         };
         let mut bytes = Vec::new();
-        codec::encode(&(stored, self.has_whole_heads), &mut bytes);
+        codec::encode(
+            &(stored, self.has_whole_heads, self.filter.bits, self.stem_depth),
+            &mut bytes,
+        );
         bytes
     }
 
     pub fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {
         let StoredIndex { filter, blocks, changed } = codec::take(&mut bytes)?;
         // Up to version 9, an index ends here.
-        let has_whole_heads = !bytes.is_empty() && codec::decode(bytes)?;
+        let (has_whole_heads, bits, stem_depth) =
+            if bytes.is_empty() { (false, Filter::MOST_BITS, 0) } else { codec::decode(bytes)? };
         if changed.len() != blocks.len() {
             return Err(DecodeError::Malformed);
         }
         let blocks = blocks.into_iter().map(|(first, block)| (first.into(), block)).collect();
-        Ok(Self { filter: Filter::from_stored(filter)?, blocks, changed, has_whole_heads })
+        let filter = Filter::from_stored(filter, bits)?;
+        Ok(Self { filter, stem_depth, blocks, changed, has_whole_heads })
     }
 }

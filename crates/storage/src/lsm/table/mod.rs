@@ -14,6 +14,7 @@ mod label;
 mod records;
 mod released_rows;
 mod row_state;
+mod stems;
 mod whole_head;
 mod writer;
 

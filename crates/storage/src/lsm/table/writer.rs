@@ -14,6 +14,7 @@ use super::directory::{DirectoryBlockWriter, NewRow};
 use super::filter::Filter;
 use super::key::separator;
 use super::row_state::RowState;
+use super::stems::add_stems;
 use super::{
     BlockRef, ChangeTimes, Extent, Index, Part, RecordBlocks, RowKey, StreamRef, Table, WholeHead,
 };
@@ -95,6 +96,8 @@ pub(crate) struct TableWriter {
     /// The time that those in the rows count from. It is the first head's.
     time: Option<Timestamp>,
     hashes: Vec<u64>,
+    /// About the number of rows in the whole run, by which the filter is sized. It can stay 0 for a small run.
+    pub run_rows: usize,
     /// The number of head rows with a whole head, less the number that have none and need one.
     whole_head_lead: isize,
     expires: Option<Timestamp>,
@@ -117,9 +120,21 @@ struct OpenRow {
 impl TableWriter {
     pub fn new(sizes: TableSizes) -> Self {
         let records = RecordBlocks::new(sizes.record_block_bytes);
-        let (rows, keys, states, time, hashes, whole_head_lead, expires, tailed) =
+        let (rows, keys, states, time, hashes, run_rows, whole_head_lead, expires, tailed) =
             Default::default();
-        Self { sizes, records, rows, keys, states, time, hashes, whole_head_lead, expires, tailed }
+        Self {
+            sizes,
+            records,
+            rows,
+            keys,
+            states,
+            time,
+            hashes,
+            run_rows,
+            whole_head_lead,
+            expires,
+            tailed,
+        }
     }
 
     /// Makes room for about so many streams, and so many bytes of compressed blocks. All at once, since
@@ -231,7 +246,7 @@ impl TableWriter {
 
     /// The table's bytes, and its description as if it were alone in an object yet to be named.
     pub fn finish(
-        self,
+        mut self,
         hashes: HashRange,
         rank: LogicalTime,
         now: Timestamp,
@@ -267,7 +282,11 @@ impl TableWriter {
                 previous = page;
             }
         }
-        let index = packer.finish(Filter::new(self.hashes), self.whole_head_lead > 0);
+        let names = self.rows.iter().map(|row| &self.keys[at(&row.key)]);
+        let names = names.filter(|key| !key.contains('\0'));
+        let stem_depth = add_stems(names, self.run_rows, &mut self.hashes);
+        let filter = Filter::new(self.hashes, Filter::bits_for(self.run_rows));
+        let index = packer.finish(filter, stem_depth, self.whole_head_lead > 0);
         let first_name =
             index.blocks.first().map(|(first, _)| Box::clone(first)).unwrap_or_default();
         let latest = index.changed.iter().copied().max().unwrap_or_default();
@@ -326,11 +345,11 @@ impl<'a> DirectoryPacker<'a> {
         }
     }
 
-    fn finish(mut self, filter: Filter, has_whole_heads: bool) -> Index {
+    fn finish(mut self, filter: Filter, stem_depth: u8, has_whole_heads: bool) -> Index {
         if !self.open.is_empty() {
             self.close_block();
         }
-        Index { filter, blocks: self.blocks, changed: self.changed, has_whole_heads }
+        Index { filter, stem_depth, blocks: self.blocks, changed: self.changed, has_whole_heads }
     }
 
     fn close_block(&mut self) {
