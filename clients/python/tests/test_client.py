@@ -38,6 +38,13 @@ class Plain(TestCase):
         self.network = FaultyTransport()
         self.client = self.enterContext(Freshet(URL, token=mint, transport=self.network))
 
+    def test_an_error_names_its_request_whether_an_item_or_the_whole_call_has_failed(self):
+        for client in [self.client, self.enterContext(Freshet(URL, token=mint))]:
+            for name in ["absent", "_freshet/x"]:
+                with self.assertRaisesRegex(FreshetError, r"\(request \w{16}\)$") as raised:
+                    client.append(name, [1])
+                self.assertIn(raised.exception.request_id, str(raised.exception))
+
     def test_a_read_keeps_its_range_and_its_limit_over_many_pages_in_both_directions(self):
         padded = [[seq, "x" * 300_000] for seq in range(20)]
         self.client.producer(create=True).append_all("paged", padded)

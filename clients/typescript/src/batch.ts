@@ -123,11 +123,12 @@ async function attempt<Reply>(
   backoff: Backoff,
   count: number,
 ): Promise<(Reply | FreshetError)[]> {
+  let headers: Pick<Headers, "get"> | undefined;
   try {
-    const results = await cluster.call(request, backoff);
+    const results = await cluster.call({ ...request, onResponse: (it) => (headers = it) }, backoff);
     if (!Array.isArray(results) || results.length !== count) throw foreignAnswer();
     return results.map((it) => {
-      if (it?.error?.code) return new FreshetError(it.error as ErrorFields);
+      if (it?.error?.code) return new FreshetError(it.error as ErrorFields, { headers });
       const change = it?.appended ?? it?.created ?? it?.deleted ?? it?.claimed;
       return change ?? it?.looked_up ?? it?.read ?? it?.found ?? foreignAnswer();
     });

@@ -333,13 +333,14 @@ function checkToken(text: string | undefined): string | undefined {
 function rejection({ status, headers }: HttpResponse, text: string): FreshetError {
   const message = `status ${status}: ${text.trim()}`;
   const last_deletion = headers.get(LAST_DELETION_HEADER);
-  if (last_deletion) return new FreshetError({ code: "deleted_since", message, last_deletion });
+  if (last_deletion)
+    return new FreshetError({ code: "deleted_since", message, last_deletion }, { headers });
   if (headers.get("freshet-refusal-reason") === "gone")
-    return new FreshetError({ code: "gone", message });
+    return new FreshetError({ code: "gone", message }, { headers });
   const refusal =
     headers.get("freshet-outcome") === "refused" ? REFUSALS_BY_STATUS[status] : undefined;
   const code = refusal ?? CODES_BY_STATUS[status] ?? (status >= 500 ? "unknown" : "invalid");
-  return new FreshetError({ code, message });
+  return new FreshetError({ code, message }, { headers });
 }
 
 function noAnswer(url: string, cause: unknown): FreshetError {

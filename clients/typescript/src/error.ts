@@ -51,12 +51,17 @@ export class FreshetError extends Error {
   readonly epoch: number | undefined;
   /** For `deleted_since`, which the client deals with by itself. */
   readonly lastDeletion: string | undefined;
+  /** The ID of the last attempt, if a node has answered that. The node's log and traces know it. */
+  readonly requestId: string | undefined;
 
   constructor(
     { code, message, first, next, epoch, last_deletion }: ErrorFields,
-    options?: ErrorOptions,
+    options?: ErrorOptions & { headers?: Pick<Headers, "get"> },
   ) {
-    super(message, options);
+    const requestId = options?.headers?.get("freshet-request-id");
+    super(requestId ? `${message} (request ${requestId})` : message, options);
+    const cause = options?.cause;
+    this.requestId = requestId ?? (cause instanceof FreshetError ? cause.requestId : undefined);
     this.code = code;
     this.first = first;
     this.next = next;

@@ -34,6 +34,12 @@ const isLookUp = ({ body }) =>
   body?.includes("look_up") && JSON.parse(body).every((it) => it.look_up);
 
 const cases = {
+  async "an error names its request, whether an item or the whole call has failed"({ client }) {
+    for (const fail of [() => client.append("absent", [1]), () => client.create("_freshet/x")]) {
+      await assert.rejects(fail, { requestId: /^[\da-f]{16}$/, message: /\(request \w{16}\)$/ });
+    }
+  },
+
   async "a stream goes from its creation to its deletion"({ client }) {
     const name = "life/a b%?é#+";
     const created = await client.create(name, { ttlSeconds: 3600, retentionSeconds: 7200 });

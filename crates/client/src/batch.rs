@@ -166,13 +166,21 @@ async fn exchange(
 ) -> Result<Vec<Outcome>, RequestFailure> {
     let mut request = Vec::with_capacity(items.iter().map(|it| 96 + it.item.op.bytes()).sum());
     batch::encode_items(items, &mut request);
-    let response = node.call(Method::POST, "/v1/batch", request.into(), Some(backoff)).await?;
+    let headers = [("content-type", batch::MEDIA_TYPE)];
+    let (headers, body) =
+        node.send(Method::POST, "/v1/batch", &headers, request.into(), Some(backoff)).await?;
+    let response = node.read_to_end(body).await?;
     let outcomes: Vec<Outcome> =
         batch::decode(&response).map_err(|error| node.mark_unreachable(error))?;
     if outcomes.len() != items.len() {
         return Err(node.mark_unreachable("results are missing"));
     }
     let is_transient = |refusal: &Refusal| Error::from(refusal.clone()).is_transient();
+    let is_the_clusters =
+        |it: &Refusal| is_transient(it) || matches!(it, Refusal::StoreFull | Refusal::Damaged(_));
+    if outcomes.iter().any(|outcome| outcome.as_ref().is_err_and(is_the_clusters)) {
+        node.last_refusal.note(&headers);
+    }
     if outcomes.iter().all(|outcome| outcome.as_ref().is_err_and(is_transient)) {
         node.note_refusal();
     } else {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Token, Trust, timing};
+use crate::{LastRefusal, Token, Trust, timing};
 
 /// How a [`crate::Client`] reaches a cluster, and how long it keeps trying.
 #[derive(Clone, Debug)]
@@ -16,6 +16,8 @@ pub struct Config {
     pub token: Option<Token>,
     /// Whose certificates are believed at `https://` URLs.
     pub trust: Trust,
+    /// Keep a clone, to learn the ID of a request that an overloaded or failing cluster has refused.
+    pub last_refusal: LastRefusal,
 }
 
 impl Default for Config {
@@ -25,6 +27,7 @@ impl Default for Config {
             direct: true,
             token: None,
             trust: Trust::default(),
+            last_refusal: LastRefusal::default(),
         }
     }
 }

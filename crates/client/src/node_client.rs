@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::connection::{Http2Connection, NodeEndpoint, StreamSlot};
 use crate::http1::{self, Http1Pool};
+use crate::last_refusal::{LastRefusal, request_id};
 use crate::retry::CallBackoff;
 use crate::{Config, Error, Token, timing};
 
@@ -32,6 +33,7 @@ const MAX_UNANSWERED: usize = 1024;
 pub struct NodeClient {
     endpoint: NodeEndpoint,
     token: Option<Token>,
+    pub last_refusal: LastRefusal,
     /// The cluster whose map gave this node's URL. The node is asked to refuse if it is of another.
     cluster: Option<HeaderValue>,
     /// The open connections. There is more than one only if tails have filled the first.
@@ -79,6 +81,7 @@ impl NodeClient {
         Some(Self {
             endpoint: NodeEndpoint { address: uri.authority?, tls },
             token: config.token.clone(),
+            last_refusal: config.last_refusal.clone(),
             cluster: None,
             connections: Arc::default(),
             http1: OnceLock::new(),
@@ -99,6 +102,7 @@ impl NodeClient {
         Self {
             endpoint: self.endpoint.clone(),
             token: self.token.clone(),
+            last_refusal: self.last_refusal.clone(),
             cluster: self.cluster.clone(),
             connections: Arc::default(),
             http1: self.http1.get().map(|_| Http1Pool::default().into()).unwrap_or_default(),
@@ -187,6 +191,9 @@ impl NodeClient {
         if matches!(head.status, StatusCode::OK | StatusCode::CREATED) {
             return Ok((head.headers, body));
         }
+        if head.status.is_server_error() || head.status == StatusCode::TOO_MANY_REQUESTS {
+            self.last_refusal.note(&head.headers);
+        }
         let refused = head.headers.get("freshet-outcome").is_some_and(|is| is == "refused");
         let in_doubt = !(refused || head.status.is_client_error());
         let last_deletion = (head.headers.get("freshet-last-deletion"))
@@ -209,7 +216,11 @@ impl NodeClient {
             500.. => Refusal::Unavailable.into(),
             status => {
                 let message = self.read_to_end(body).await.unwrap_or_default();
-                Error::Rejected { status, message: String::from_utf8_lossy(&message).into() }
+                let mut message = String::from_utf8_lossy(&message).into_owned();
+                if let Some(id) = request_id(&head.headers) {
+                    message = format!("{} (request {id})", message.trim_end());
+                }
+                Error::Rejected { status, message }
             }
         };
         if error.is_transient() {
@@ -245,7 +256,7 @@ impl NodeClient {
         Ok(piece.map(|piece| bytes.extend_from_slice(&piece)).is_some())
     }
 
-    async fn read_to_end(&self, mut body: IncomingBody) -> Result<Vec<u8>, RequestFailure> {
+    pub async fn read_to_end(&self, mut body: IncomingBody) -> Result<Vec<u8>, RequestFailure> {
         let mut bytes = Vec::new();
         while self.receive(&mut body, &mut bytes).await? {}
         Ok(bytes)

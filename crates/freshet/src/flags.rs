@@ -133,6 +133,10 @@ pub struct ServeFlags {
     /// How the log is written. FRESHET_LOG sets how much, as in `debug` or `freshet_node=warn`
     #[arg(long, env = "FRESHET_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
     pub log_format: LogFormat,
+    /// Log a request that takes this long, with where its time went
+    #[arg(long, env = "FRESHET_SLOW_REQUEST", value_name = "TIME", default_value = "1s")]
+    #[arg(value_parser = period)]
+    slow_request: Duration,
 
     /// Threads that serve requests [default: the available cores]
     #[arg(long, env = "FRESHET_THREADS", value_name = "N")]
@@ -258,6 +262,7 @@ impl ServeFlags {
             crowded_log_puts_per_s: self.log_puts_per_s.is_none().then_some(100),
             log_single_copy: self.log_single_copy,
             warm_next_owners: self.warm_next_owners,
+            slow_request: self.slow_request,
             checkpoint_every: self.checkpoint_every,
             stream_object_bytes: self.stream_object_size.0.try_into()?,
             reclaim_within: self.reclaim_within,

@@ -21,6 +21,7 @@ mod store;
 mod text;
 mod timing;
 mod tokens;
+mod traces;
 mod verify;
 
 use std::process::ExitCode;

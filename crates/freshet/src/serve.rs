@@ -18,9 +18,11 @@ use crate::log_store;
 use crate::runtime::run_until_exit;
 use crate::security::PortKind;
 use crate::store::{self, StoreUser};
+use crate::traces::TraceExport;
 
 pub fn run(flags: ServeFlags, release: &'static str) -> anyhow::Result<()> {
     use_all_allowed_files();
+    let _traces = TraceExport::from_environment()?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(flags.threads())
         .thread_name("live")

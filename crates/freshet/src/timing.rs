@@ -47,3 +47,5 @@ pub const LOG_PROGRESS_EVERY: Duration = Duration::from_secs(10);
 pub const COUNT_CHANGED_STREAMS_FOR: Duration = Duration::from_secs(3);
 /// The pause before an export repeats a request that its bucket has failed.
 pub const EXPORT_RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How long a node that has stopped waits for the collector to take its last traces.
+pub const TRACE_FLUSH_TIMEOUT: Duration = Duration::from_millis(500);

@@ -116,8 +116,8 @@ impl From<ApiError> for ResponseBuilder {
                 (response, format!("the token's subject is at its limit on {unit}"))
             }
             ApiError::Refused(refusal, tag) => {
-                freshet_metrics::count_refusal(&refusal);
-                (response_for(&refusal, tag), refusal.to_string())
+                let reason = freshet_metrics::count_refusal(&refusal);
+                (response_for(&refusal, tag).refused_for(reason), refusal.to_string())
             }
         };
         response

@@ -7,6 +7,7 @@
 //! 3. `router` picks the module for the path, and `inputs` refuses what that module would ignore.
 //! 4. `streams` (the Durable Streams protocol) or `batch` (the batch calls) calls the node. For an
 //!    append, start at `streams/append.rs`.
+//! 5. `explain` gives the response its ID and timing, and counts, logs and traces the request.
 //!
 //! `admin` is the other port, over the same `transport` and `auth`. `tenancy` keeps each subject's
 //! limits, revocations and usage. `subscriptions` wakes workers when streams have new records.
@@ -17,6 +18,7 @@ mod batch;
 mod cluster_id;
 mod compression;
 mod error;
+mod explain;
 mod header;
 mod inputs;
 mod json_text;
@@ -38,6 +40,7 @@ pub use auth::{
     AllowedHosts, AllowedOrigins, BadGrantRule, BadHost, BadKeys, BadOrigin, BadScope, Grant,
     GrantRule, IdentityProvider, Keyring, Scope, TokenClaims,
 };
+pub use explain::export_spans_to;
 pub use json_text::JsonText;
 pub use port::Port;
 pub use router::{serve, serve_one};

@@ -14,7 +14,7 @@ use crate::vectored::VectoredBytes;
 /// allocates the map only once.
 const USUAL_HEADERS: usize = 12;
 /// The initial capacity of the header map of a response to a read.
-const READ_HEADERS: usize = 16;
+const READ_HEADERS: usize = 24;
 
 pub enum ResponseBody {
     Full(Bytes),
@@ -30,6 +30,10 @@ impl Default for ResponseBody {
         Self::Full(Bytes::new())
     }
 }
+
+/// An extension of a response, for the log: why the cluster could not serve the request, or one of its items.
+#[derive(Clone, Copy)]
+pub struct RefusalReason(pub &'static str);
 
 #[must_use]
 pub struct ResponseBuilder(Response<ResponseBody>);
@@ -51,8 +55,11 @@ impl ResponseBuilder {
         Self(response).static_header(X_CONTENT_TYPE_OPTIONS, "nosniff")
     }
 
-    pub fn status(&self) -> StatusCode {
-        self.0.status()
+    pub fn refused_for(mut self, reason: Option<&'static str>) -> Self {
+        if let Some(reason) = reason {
+            self.0.extensions_mut().insert(RefusalReason(reason));
+        }
+        self
     }
 
     pub fn header(mut self, name: HeaderName, value: HeaderValue) -> Self {

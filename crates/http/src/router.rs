@@ -4,8 +4,7 @@
 use std::sync::Arc;
 
 use freshet_host::{Duplex, Event};
-use freshet_metrics::{RequestKind, Stopwatch};
-use freshet_node::Node;
+use freshet_node::{Node, Timeline};
 use http::header::{
     ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_MAX_AGE,
 };
@@ -16,6 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::auth::{Access, AuthResult, Authentication, Authenticator, ConnectionAuthCache};
 use crate::error::ApiError;
+use crate::explain::RequestOutline;
 use crate::inputs::RouteInputs;
 use crate::response::{ResponseBody, ResponseBuilder, forbid_buffering};
 use crate::subscriptions::{
@@ -197,22 +197,6 @@ fn preflight() -> ResponseBuilder {
         .static_header(ACCESS_CONTROL_MAX_AGE, PREFLIGHT_MAX_AGE_S)
 }
 
-/// The label under which a request is counted in the metrics, even if it is refused before it is
-/// parsed.
-fn call_kind(head: &Parts) -> RequestKind {
-    let is_live = || head.uri.query().is_some_and(|query| query.contains("live="));
-    match (&head.method, head.uri.path()) {
-        (&Method::POST, "/v1/batch") => RequestKind::Batch,
-        (&Method::POST, "/v1/tail" | "/v1/feed") => RequestKind::Live,
-        (_, path) if streams::name_in(path).is_none() => RequestKind::Other,
-        (&Method::POST, _) => RequestKind::Append,
-        (&Method::PUT, _) => RequestKind::Create,
-        (&Method::GET, _) if is_live() => RequestKind::Live,
-        (&Method::GET, _) => RequestKind::Read,
-        _ => RequestKind::Other,
-    }
-}
-
 impl RequestHandler for ClientRouter {
     fn auth_cache(&self) -> &ConnectionAuthCache {
         &self.auth_cache
@@ -235,7 +219,7 @@ impl RequestHandler for ClientRouter {
         if response.status() == StatusCode::TOO_MANY_REQUESTS {
             self.node.host().note(Event::Overloaded);
         }
-        freshet_metrics::count_response(call_kind(head), response.status().as_u16());
+        RequestOutline::of(head).explain_unadmitted(&mut response);
         self.origins.cors(head).write_headers(response.headers_mut());
         response
     }
@@ -249,7 +233,7 @@ impl RequestHandler for ClientRouter {
         head: Parts,
         upload: Upload,
     ) -> impl Future<Output = Response<ResponseBody>> + Send + 'static {
-        let stopwatch = Stopwatch::start(call_kind(&head));
+        let outline = RequestOutline::of(&head);
         let (mut route, access) = match router.get().admit(&head, auth) {
             Ok((route, access)) => (route.check_inputs(&head).map(|()| route), access),
             Err(error) => (Err(error), Access::EVERYTHING),
@@ -257,8 +241,9 @@ impl RequestHandler for ClientRouter {
         let cors = router.get().origins.cors(&head);
         let is_read = head.method.is_safe();
         let is_head = head.method == Method::HEAD;
-        async move {
+        Timeline::record(async move {
             let node = &router.get().node;
+            let observer = outline.observe(node, &context);
             if let Some(account) = access.account() {
                 let is_get = is_read && !is_head;
                 let paying = router.get().pay(account, &context, upload.declared_bytes(), is_get);
@@ -292,7 +277,6 @@ impl RequestHandler for ClientRouter {
             // A read may have waited for an owner, and found records that are newer than its token's end.
             let response = if is_read { access.check_unexpired().and(response) } else { response };
             let response = response.unwrap_or_else(ResponseBuilder::from);
-            stopwatch.stop(response.status().as_u16());
             // Over HTTP/2, hyper would send an error's body even for a HEAD, which clients take for
             // a protocol error.
             let response =
@@ -300,7 +284,8 @@ impl RequestHandler for ClientRouter {
             let mut response = access.restrict_caching(response.into(), is_read);
             forbid_buffering(&mut response);
             cors.write_headers(response.headers_mut());
+            observer.explain(&mut response);
             response
-        }
+        })
     }
 }

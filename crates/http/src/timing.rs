@@ -238,6 +238,15 @@ pub const HANDOFF_SCAN_INTERVAL: Duration = Duration::from_millis(100);
 /// stalled. Under load some write is always in flight, but not for this long.
 pub const WAL_STALLED_AFTER: Duration = Duration::from_secs(1);
 
+/// How often a node renews the latencies in its heartbeat. The console asks for them as often.
+pub const LATENCY_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The least average time between two log lines about slow, or refused, requests of one kind.
+pub const REQUEST_LOG_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The least average time between two traces of usual requests, and between two of slow or refused ones.
+pub const TRACE_INTERVAL: Duration = Duration::from_millis(10);
+
 /// The least time for which a connection must be unused before it is closed.
 const IDLE_TIMEOUT_MS: u128 = IDLE_CHECKS as u128 * IDLE_CHECK_INTERVAL.as_millis();
 const PATIENT_MAX_WAIT_MS: u128 = Patience::Waits.longest_wait().as_millis();

@@ -5,7 +5,9 @@
 //! The metrics belong to the process, as a scrape does. The `node` crate does not depend on them.
 
 mod common;
+mod kind;
 mod listener;
+mod recent;
 mod requests;
 mod state;
 mod store;
@@ -15,9 +17,12 @@ use prometheus::TextEncoder;
 
 use crate::common::VALID_METRIC;
 
+pub use common::LATENCY_BUCKETS;
+pub use kind::RequestKind;
 pub use listener::{count_eviction, count_token_cache_miss};
 pub use prometheus::TEXT_FORMAT as MEDIA_TYPE;
-pub use requests::{RequestKind, Stopwatch, count_batch, count_refusal, count_response};
+pub use recent::LatencyWindow;
+pub use requests::{count_batch, count_refusal, count_response};
 pub use store::Metered;
 
 /// Every metric, as text. There are fewer until the node has joined.

@@ -2,88 +2,67 @@
 //!
 //! Each thread counts its own requests, under a lock that only a scrape competes for.
 
-use std::array::from_fn;
 use std::sync::LazyLock;
-use std::time::Instant;
+use std::time::Duration;
 
 use freshet_core::stream::{Outcome, Refusal, Shortage};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus::local::{LocalHistogram, LocalIntCounter};
 use prometheus::{
-    HistogramVec, IntCounter, IntCounterVec, register_histogram_vec, register_int_counter,
-    register_int_counter_vec,
+    Histogram, HistogramVec, IntCounter, IntCounterVec, register_histogram_vec,
+    register_int_counter, register_int_counter_vec,
 };
 use thread_local::ThreadLocal;
 
 use crate::common::{LATENCY_BUCKETS, VALID_METRIC};
+use crate::kind::RequestKind;
 
-/// The value of the `call` label.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RequestKind {
-    Append,
-    Create,
-    Read,
-    Batch,
-    Other,
-    /// A long-poll or a tail. It lasts as long as its stream is quiet, so it is not timed.
-    Live,
-}
-
-const KIND_LABELS: [&str; 6] = ["append", "create", "read", "batch", "other", "live"];
-const TIMED_KINDS: usize = RequestKind::Live as usize;
 const REASONS: [&str; 7] = {
     let [cpu, memory, log, link] = Shortage::ALL;
     ["unavailable", "unknown", "damaged", cpu.name(), memory.name(), log.name(), link.name()]
 };
 
-/// Times one request, from the arrival of its headers to the sending of the response's.
-pub struct Stopwatch {
-    kind: RequestKind,
-    started: Option<Instant>,
-}
-
-impl Stopwatch {
-    pub fn start(kind: RequestKind) -> Self {
-        Self { kind, started: (kind != RequestKind::Live).then(Instant::now) }
-    }
-
-    pub fn stop(self, status: u16) {
-        let mut metrics = TOTALS.for_this_thread();
-        metrics.responses(self.kind, status).inc();
-        if let Some(started) = self.started {
-            metrics.seconds[self.kind as usize].observe(started.elapsed().as_secs_f64());
-        }
+/// Counts a response, and the time that its request `took` if that was admitted.
+pub fn count_response(kind: RequestKind, status: u16, took: Option<Duration>) {
+    let mut metrics = TOTALS.for_this_thread();
+    metrics.responses(kind, status).inc();
+    if let Some(took) = took.filter(|_| !kind.is_live()) {
+        let histogram = || latencies_of(kind).local();
+        metrics.seconds[kind as usize].get_or_insert_with(histogram).observe(took.as_secs_f64());
     }
 }
 
-/// Counts a request that was answered without being timed.
-pub fn count_response(kind: RequestKind, status: u16) {
-    TOTALS.for_this_thread().responses(kind, status).inc();
+/// The histogram of one kind's latencies, as of the last [`flush`].
+pub fn latencies_of(kind: RequestKind) -> Histogram {
+    TOTALS.seconds.with_label_values(&[kind.label()])
 }
 
 /// Counts a refusal if the cluster is its cause. One that the stream's state calls for, such as
-/// `NotFound`, is not counted.
-pub fn count_refusal(refusal: &Refusal) {
+/// `NotFound`, is not counted. Returns the `reason` label.
+pub fn count_refusal(refusal: &Refusal) -> Option<&'static str> {
     let reason = match refusal {
         Refusal::Unavailable | Refusal::StoreFull => 0,
         Refusal::Unknown => 1,
         Refusal::Damaged(_) => 2,
         Refusal::Overloaded(shortage) => 3 + *shortage as usize,
-        _ => return,
+        _ => return None,
     };
     TOTALS.for_this_thread().refusals[reason].inc();
+    Some(REASONS[reason])
 }
 
-pub fn count_batch(outcomes: &[Outcome]) {
+/// Counts a batch call's items and their refusals. Returns the reason of the last that counted.
+pub fn count_batch(outcomes: &[Outcome]) -> Option<&'static str> {
     TOTALS.for_this_thread().batch_items.inc_by(outcomes.len() as u64);
-    outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).for_each(count_refusal);
+    let refusals = outcomes.iter().filter_map(|outcome| outcome.as_ref().err());
+    refusals.fold(None, |last, refusal| count_refusal(refusal).or(last))
 }
 
 /// Adds every thread's counts to the totals.
 pub fn flush() {
     for Padded(metrics) in &TOTALS.per_thread {
         let metrics = metrics.lock();
-        metrics.seconds.iter().for_each(LocalHistogram::flush);
+        metrics.seconds.iter().flatten().for_each(LocalHistogram::flush);
         metrics.responses.iter().for_each(|(_, counter)| counter.flush());
         metrics.refusals.iter().for_each(LocalIntCounter::flush);
         metrics.batch_items.flush();
@@ -105,7 +84,8 @@ struct Totals {
 struct Padded(Mutex<ThreadMetrics>);
 
 struct ThreadMetrics {
-    seconds: [LocalHistogram; TIMED_KINDS],
+    /// A kind has none until its first request, since each histogram is some twenty series.
+    seconds: [Option<LocalHistogram>; RequestKind::COUNT],
     /// In the order of first sight. There are a few dozen at most.
     responses: Vec<((RequestKind, u16), LocalIntCounter)>,
     refusals: [LocalIntCounter; REASONS.len()],
@@ -145,7 +125,7 @@ impl Totals {
 
     fn for_this_thread(&self) -> MutexGuard<'_, ThreadMetrics> {
         let fresh = || ThreadMetrics {
-            seconds: from_fn(|kind| self.seconds.with_label_values(&[KIND_LABELS[kind]]).local()),
+            seconds: Default::default(),
             responses: Vec::new(),
             refusals: REASONS.map(|reason| self.refusals.with_label_values(&[reason]).local()),
             batch_items: self.batch_items.local(),
@@ -158,7 +138,7 @@ impl ThreadMetrics {
     fn responses(&mut self, kind: RequestKind, status: u16) -> &LocalIntCounter {
         let known = self.responses.iter().position(|(key, _)| *key == (kind, status));
         let at = known.unwrap_or_else(|| {
-            let labels = [KIND_LABELS[kind as usize], &status.to_string()];
+            let labels = [kind.label(), &status.to_string()];
             let counter = TOTALS.responses.with_label_values(&labels).local();
             self.responses.push(((kind, status), counter));
             self.responses.len() - 1
@@ -173,7 +153,9 @@ mod tests {
 
     #[test]
     fn no_request_is_lost_or_counted_twice_while_scrapes_go_on() {
-        let serve = || (0..50_000).for_each(|_| Stopwatch::start(RequestKind::Append).stop(204));
+        let serve = || {
+            (0..50_000).for_each(|_| count_response(RequestKind::Append, 204, Some(Duration::ZERO)))
+        };
         let threads: Vec<_> = (0..4).map(|_| std::thread::spawn(serve)).collect();
         while !threads.iter().all(|thread| thread.is_finished()) {
             flush();

@@ -8,7 +8,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::Timestamp;
 use freshet_storage::{ListedObject, Put, Space, Store, StoreError, Tag, Tagged, keys};
-use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_int_counter_vec};
+use prometheus::{
+    Histogram, HistogramVec, IntCounterVec, register_histogram_vec, register_int_counter_vec,
+};
 
 use crate::common::{LATENCY_BUCKETS, VALID_METRIC};
 
@@ -113,6 +115,10 @@ impl Drop for AttemptCounter {
     fn drop(&mut self) {
         METERS.requests.with_label_values(&[self.method, self.folder, self.outcome]).inc();
     }
+}
+
+pub fn wal_put_latencies() -> Histogram {
+    METERS.seconds.with_label_values(&["put", folder_of(keys::LOG)])
 }
 
 fn count_bytes(method: &str, key: &str, bytes: usize) {

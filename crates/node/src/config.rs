@@ -14,7 +14,7 @@ use freshet_storage::wal::WalShape;
 use crate::memory::{self, CacheBudget};
 use crate::timing::control::{
     DEFAULT_CHECKPOINT_INTERVAL, DEFAULT_FEED_RETENTION, DEFAULT_IDLE_AFTER,
-    DEFAULT_RECLAIM_WITHIN, DEFAULT_SWEEP_INTERVAL,
+    DEFAULT_RECLAIM_WITHIN, DEFAULT_SLOW_REQUEST, DEFAULT_SWEEP_INTERVAL,
 };
 use crate::timing::owner::WAL_KEYS_AHEAD;
 
@@ -61,6 +61,8 @@ pub struct NodeConfig {
     /// the WAL is being fenced, and it takes as much cache again. Turn it on for tens of millions of streams a node,
     /// whose filters take longer to load. See `journal/next-owners.md`.
     pub warm_next_owners: bool,
+    /// A request that takes this long is logged.
+    pub slow_request: Duration,
     /// The interval between checkpoints.
     pub checkpoint_every: Duration,
     /// The size at which a compaction moves a stream's records into an object of their own. Records
@@ -132,6 +134,7 @@ impl Default for NodeConfig {
             crowded_log_puts_per_s: None,
             log_single_copy: false,
             warm_next_owners: false,
+            slow_request: DEFAULT_SLOW_REQUEST,
             checkpoint_every: DEFAULT_CHECKPOINT_INTERVAL,
             stream_object_bytes: 256 << 10,
             reclaim_within: DEFAULT_RECLAIM_WITHIN,

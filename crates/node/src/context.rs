@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use freshet_admission::Admission;
-use freshet_core::cluster::{ClusterMap, Command, WalGap};
+use freshet_core::cluster::{ClusterMap, Command, RecentLatencies, WalGap};
 use freshet_core::{NameHash, NodeEpoch, StreamName};
 use freshet_host::{Host, Task, ThreadPool};
 use freshet_meta::{Database, Pairing};
@@ -53,6 +53,8 @@ pub(crate) struct NodeContext {
     /// The bytes sent and received on the links that this node has dialled to other zones. Only the
     /// dialling end counts, so the sum over all nodes has each byte once.
     pub cross_zone_bytes: AtomicU64,
+    /// What the next heartbeat says of this node's latencies.
+    pub latencies: Mutex<RecentLatencies>,
 }
 
 impl NodeContext {
@@ -135,6 +137,7 @@ impl NodeContext {
             claims,
             bucket_check,
             cross_zone_bytes: AtomicU64::new(0),
+            latencies: Mutex::default(),
         }))
     }
 

@@ -38,9 +38,11 @@ mod supervisor;
 mod sweep_schedule;
 mod table_hash;
 mod third_bucket;
+mod timeline;
 mod timing;
 mod verify;
 mod wait;
+mod waits;
 
 pub use admission::Requester;
 pub use adopt::{Adoption, CopyConsent, adopt};
@@ -59,4 +61,5 @@ pub use restore_streams::{
     StreamSurvey, finish_spooled,
 };
 pub use streams::Streams;
+pub use timeline::Timeline;
 pub use verify::{Verification, verify};

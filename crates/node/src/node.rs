@@ -5,7 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_admission::{Admission, Tenant, TenantKey};
-use freshet_core::cluster::{ClusterMap, Command, Heartbeats, JobEvent, Moment, placement};
+use freshet_core::cluster::{
+    ClusterMap, Command, Heartbeats, JobEvent, Moment, RecentLatencies, placement,
+};
 use freshet_core::listing::ListPage;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Outcome, Refusal, Start};
@@ -178,6 +180,11 @@ impl Node {
     /// Every node's heartbeat, as this node last read them.
     pub fn heartbeats(&self) -> Arc<Heartbeats> {
         self.supervisor.controller().map(|controller| controller.heartbeats()).unwrap_or_default()
+    }
+
+    /// Sets the latencies that this node's heartbeats report. They are measured outside the node.
+    pub fn report_latencies(&self, latencies: RecentLatencies) {
+        *self.supervisor.context.latencies.lock() = latencies;
     }
 
     pub fn config(&self) -> &NodeConfig {

@@ -50,7 +50,7 @@ fn find_answer(mut packets: Bytes) -> Option<()> {
 fn use_response(response: PeerResponse) {
     assert_travels(&response);
     match response {
-        PeerResponse::Answer(_, outcome, _) => use_outcome(&outcome),
+        PeerResponse::Answer(_, outcome, ..) => use_outcome(&outcome),
         PeerResponse::Update(_, Update::Written { span, .. }) => {
             drop(span.clone().starting_at(span.first + 1))
         }

@@ -36,6 +36,7 @@ pub struct Recipe {
     pub server: PathBuf,
     pub store: StoreChoice,
     pub flags: Vec<String>,
+    pub env: Vec<(&'static str, String)>,
     pub nice: bool,
 }
 
@@ -119,6 +120,7 @@ impl Node {
             .envs(recipe.store.client_env(self.store))
             // Not a flag, so that a `--zone` in the recipe overrides it, and older servers still start.
             .envs([("FRESHET_ZONE", format!("zone-{}", self.zone))])
+            .envs(recipe.env.clone())
             .spawn(dir.path(), &self.log)?;
         self.pid = process.pid();
         self.life = Some(Life { process, paused: false, peer_proxy, _dir: dir });

@@ -1,7 +1,7 @@
 """`POST /v1/batch`: sends items, and retries those that are safe to retry."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from json.encoder import encode_basestring_ascii as quote
 from typing import Any
@@ -100,20 +100,22 @@ async def _send_with_retries(cluster: Cluster, items: Sequence[Item], owner: str
 async def _attempt(
     cluster: Cluster, request: Request, backoff: Backoff, count: int
 ) -> list[Result]:
+    headers: list[Mapping[str, str]] = []
+    request.on_response = headers.append
     try:
         results = await cluster.call(request, backoff)
     except FreshetError as error:
         return [error] * count
     if not isinstance(results, list) or len(results) != count:
         return [foreign_answer()] * count
-    return [_parse_result(result) for result in results]
+    return [_parse_result(result, headers[-1]) for result in results]
 
 
-def _parse_result(result: Any) -> Result:
+def _parse_result(result: Any, headers: Mapping[str, str]) -> Result:
     if isinstance(result, dict) and len(result) == 1:
         kind, fields = result.popitem()
         if isinstance(fields, dict) and kind in _REPLY_KINDS:
             return fields
         if isinstance(fields, dict) and kind == "error" and fields.keys() >= {"code", "message"}:
-            return parse_error(fields)
+            return parse_error(fields)._in_response(headers)
     return foreign_answer()

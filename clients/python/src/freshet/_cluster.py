@@ -58,7 +58,7 @@ class Request:
     path: str
     json: str | None = None
     headers: dict[str, str] = field(default_factory=dict)
-    on_response: Callable[[httpx.Headers], None] | None = None
+    on_response: Callable[[Mapping[str, str]], None] | None = None
     """Takes the headers of a successful response."""
     urgent_timeout: float | None = None
     """The timeout of a call that must be quick. It does not wait its turn behind others."""
@@ -232,6 +232,8 @@ class Cluster:
             if request.has_small_answer and request.json and connections.can_post_to(url):
                 answer = await connections.post(url, request.path, headers, request.json.encode())
                 if 200 <= answer[0] < 300:
+                    if request.on_response:
+                        request.on_response(answer[1])
                     yield answer[2]
                     return
                 raise _rejection(*answer)
@@ -278,4 +280,5 @@ def _rejection(status: int, headers: Mapping[str, str], body: bytes) -> FreshetE
         code = _REFUSALS_BY_STATUS.get(status, code)
     if headers.get("freshet-refusal-reason") == "gone":
         code = "gone"
-    return FreshetError(code, f"status {status}: {body.decode(errors='replace').strip()}")
+    message = f"status {status}: {body.decode(errors='replace').strip()}"
+    return FreshetError(code, message)._in_response(headers)

@@ -1,6 +1,7 @@
 """Why a call failed, once the client has stopped trying."""
 
-from typing import Any
+from collections.abc import Mapping
+from typing import Any, Self
 
 
 class FreshetError(Exception):
@@ -11,6 +12,9 @@ class FreshetError(Exception):
     numbers that come with `trimmed`, `lost`, `closed`, `not_next` and `beyond_tail`. With
     `stale_producer`, `epoch` is that of the claim which has taken over.
     """
+
+    request_id: str | None = None
+    """The ID of the last attempt, if a node has answered that. The node's log and traces know it."""
 
     def __init__(
         self,
@@ -28,7 +32,16 @@ class FreshetError(Exception):
         self.epoch = epoch
 
     def __str__(self) -> str:
-        return f"{self.code}: {self.message}"
+        request = f" (request {self.request_id})" if self.request_id else ""
+        return f"{self.code}: {self.message}{request}"
+
+    def _in_response(self, headers: Mapping[str, str]) -> Self:
+        self.request_id = headers.get("freshet-request-id")
+        return self
+
+    def _in_place_of(self, error: "FreshetError") -> Self:
+        self.request_id = error.request_id
+        return self
 
     @property
     def is_transient(self) -> bool:
@@ -60,7 +73,8 @@ def after_doubt(error: FreshetError) -> FreshetError:
     """
     if error.code == "unknown":
         return error
-    return FreshetError("unknown", f"the change may be stored; its last retry failed: {error}")
+    message = f"the change may be stored; its last retry failed: {error.code}: {error.message}"
+    return FreshetError("unknown", message)._in_place_of(error)
 
 
 def foreign_answer() -> FreshetError:

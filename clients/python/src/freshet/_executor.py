@@ -90,7 +90,7 @@ class Executor:
                 step.last_deletion = item.last["last_deletion"]
             elif item.last.code == "unknown":
                 # A look-up changes nothing, so its lost answer leaves no doubt.
-                step.error = FreshetError("unavailable", item.last.message)
+                step.error = FreshetError("unavailable", item.last.message)._in_place_of(item.last)
             else:
                 step.error = item.last
 

@@ -39,7 +39,9 @@ pub use member::{FinishedLog, LogBucket, LogBuckets, Member};
 pub use purge::{Purge, PurgeRequest, PurgeStage, Purges};
 pub use quarantine::{Job, JobEvent, JobStatus, RETRIES_BEFORE_QUARANTINE, WalGap};
 pub use ref_repair::RefRepair;
-pub use report::{BilledRequests, FailingRequest, Heartbeat, Heartbeats, NodeReport, ShardLoad};
+pub use report::{
+    BilledRequests, FailingRequest, Heartbeat, Heartbeats, NodeReport, RecentLatencies, ShardLoad,
+};
 pub use rings::{MOST_WAL_BUCKETS, RingKey, Rings};
 pub use shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, PlanChange, Shard, deferred_logs};
 pub use time::{Moment, TimeSetting};

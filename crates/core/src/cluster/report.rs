@@ -52,6 +52,16 @@ pub struct NodeReport {
     /// The size of the indexes of the node's shards, in percent of what it can keep in memory. Beyond 100, creates
     /// need GETs.
     pub index_percent: u16,
+    pub latencies: RecentLatencies,
+}
+
+/// Histograms of the last few seconds, which are only shown to operators. Each has a count for each bucket of the
+/// metrics, up to the last that is not empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecentLatencies {
+    /// Clients' appends and batch calls.
+    pub writes: Vec<u64>,
+    pub wal_puts: Vec<u64>,
 }
 
 /// How many requests a process has sent to a store, by their price. Deletions are free.

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use freshet_client::{Client, Config, Token, Trust};
 
-use super::failure::CommandFailure;
+use super::failure::{CommandFailure, LAST_REFUSAL};
 
 #[derive(Args)]
 #[command(next_help_heading = "Connection")]
@@ -55,6 +55,7 @@ impl ConnectionFlags {
             patience: self.common.patience,
             token: self.common.token()?,
             trust: self.common.authority(|pem| Ok(Trust::only(pem)?))?.unwrap_or_default(),
+            last_refusal: LAST_REFUSAL.clone(),
             ..Config::default()
         };
         Ok(Client::connect_with(&self.server, config).await.map_err(CommandFailure::from)?)

@@ -2,8 +2,12 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
-use freshet_client::{Error, Refusal};
+use freshet_client::{Error, LastRefusal, Refusal};
+
+/// All clients of this process share it.
+pub static LAST_REFUSAL: LazyLock<LastRefusal> = LazyLock::new(LastRefusal::default);
 
 /// The exit codes besides 0 for success and 2 for a mistake in the command line.
 #[derive(Clone, Copy, Debug)]
@@ -137,6 +141,9 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     _ = writeln!(io::stderr(), "freshet: {error:#}");
+    if let Some(id) = LAST_REFUSAL.request_id() {
+        _ = writeln!(io::stderr(), "freshet: the last request that the cluster refused was {id}");
+    }
     let code =
         error.downcast_ref().map_or(FailureCode::Other, |failure: &CommandFailure| failure.code);
     ExitCode::from(code as u8)

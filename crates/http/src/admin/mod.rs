@@ -66,6 +66,7 @@ impl AdminServer {
     /// Provides the node once it has joined. Until then most routes answer 503.
     pub fn joined(&self, node: Node) {
         tokio::spawn(self.0.handoffs.clone().watch(node.clone()));
+        tokio::spawn(console::report_latencies_forever(node.clone()));
         self.0.node.get_or_init(|| node);
     }
 

@@ -9,7 +9,7 @@ use http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 
 use super::hosts::{authority, is_loopback};
 use crate::error::ApiError;
-use crate::header::CROSS_ORIGIN_RESOURCE_POLICY;
+use crate::header::{CROSS_ORIGIN_RESOURCE_POLICY, TIMING_ALLOW_ORIGIN};
 
 /// The value of `--allow-origins`: `*`, `loopback`, `none`, or origins with commas between them.
 #[derive(Clone, Debug)]
@@ -120,6 +120,7 @@ impl CorsPolicy {
                 *origin
             }
         };
+        headers.insert(TIMING_ALLOW_ORIGIN, origin.clone());
         headers.insert(ACCESS_CONTROL_ALLOW_ORIGIN, origin);
         headers.insert(ACCESS_CONTROL_EXPOSE_HEADERS, value("*"));
         headers.insert(CROSS_ORIGIN_RESOURCE_POLICY, value("cross-origin"));

@@ -13,7 +13,7 @@ use freshet_admission::cost;
 use freshet_core::batch::{self, Routes};
 use freshet_core::cluster::Moment;
 use freshet_core::stream::{Op, Refusal};
-use freshet_node::Node;
+use freshet_node::{Node, Timeline};
 use futures::StreamExt;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use http::request::Parts;
@@ -93,8 +93,13 @@ impl BatchCall {
         let node = node.clone();
         let context = context.clone();
         // A batch is enough work for a task of its own, so that one connection can use many cores.
-        let respond = async move { self.respond_to(body, &access, &node, &context).await };
-        AbortOnDropHandle::new(tokio::spawn(respond)).await.unwrap_or(Err(Refusal::Unknown.into()))
+        let respond = Timeline::record(async move {
+            (self.respond_to(body, &access, &node, &context).await, Timeline::take())
+        });
+        let (response, timeline) =
+            AbortOnDropHandle::new(tokio::spawn(respond)).await.or(Err(Refusal::Unknown))?;
+        timeline.resume();
+        response
     }
 
     /// Decodes the body, checks every item, and carries out the call. `memory` accounts for the
@@ -136,12 +141,11 @@ impl BatchCall {
                 }
                 // The token ended before the last items were submitted.
                 outcomes.resize(count, Err(Refusal::Unavailable));
-                freshet_metrics::count_batch(&outcomes);
+                let refusal = freshet_metrics::count_batch(&outcomes);
                 let results = encoding.results(&outcomes, &tags).into();
                 drop(outcomes);
-                coding
-                    .fill(response(encoding.media_type(json::MEDIA_TYPE)), results, node.host())
-                    .await
+                let response = response(encoding.media_type(json::MEDIA_TYPE)).refused_for(refusal);
+                coding.fill(response, results, node.host()).await
             }
             Self::Tail(encoding, as_of) => {
                 let follows = encoding.follows(&body)?;

@@ -242,7 +242,8 @@ impl Operation {
     }
 
     fn answers(mut self, status: u16, meaning: &str, headers: &[&str]) -> Self {
-        let headers = Value::from_iter(words(headers).map(|it| (it, reference("headers", it))));
+        let names = words(headers).chain(["Freshet-Request-Id", "Server-Timing"]);
+        let headers = Value::from_iter(names.map(|it| (it, reference("headers", it))));
         self.0["responses"][status.to_string()] =
             json!({"description": meaning, "headers": headers});
         self

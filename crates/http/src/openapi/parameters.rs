@@ -118,6 +118,8 @@ const RESPONSE_HEADERS: &[Definition] = &[
         OneOf(&["cpu", "memory", "log", "link", "limit", "gone"]),
         "What the node is short of. With a 409: the stream or its source is deleted, and has forks.",
     ),
+    ("Freshet-Request-Id", Text, "What the node's log and traces call this request."),
+    ("Server-Timing", Text, "Where the request's time has gone, in milliseconds."),
     ("ETag", Text, "Weak if the response may be compressed."),
     ("Location", Text, "The stream's URL."),
     ("Retry-After", Number, "In seconds."),

@@ -209,7 +209,7 @@ impl RequestContext {
     }
 
     /// When the request reached the node, which may be long before it was parsed.
-    pub(super) fn received_at(&self) -> freshet_host::Instant {
+    pub fn received_at(&self) -> freshet_host::Instant {
         let parsed = self.requester.arrived.unwrap_or_else(|| self.connection().now());
         freshet_host::Instant(parsed.0.saturating_sub(self.open.unread_for))
     }

@@ -107,6 +107,7 @@ impl Heartbeater {
             last_step,
             rings: self.owner.wal.rings.current(),
             requests: self.context.log_stores.billed_requests(),
+            latencies: self.context.latencies.lock().clone(),
             next_owners: self.next_owners.lock().clone(),
             index_percent: *self.index_percent.lock(),
         }

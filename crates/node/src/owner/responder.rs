@@ -11,6 +11,7 @@ use freshet_host::{Event, Host};
 use crate::admission::TrafficClass;
 use crate::peer::Caller;
 use crate::peer::wire::{CallKey, PeerResponse};
+use crate::waits::CallWaits;
 
 /// Sends the one answer to a call.
 pub(crate) struct Responder {
@@ -25,6 +26,8 @@ pub(crate) struct Responder {
     pub is_change: bool,
     /// The memory that the call holds while it waits, or that its answer holds if that is a large one.
     pub memory: Option<MemoryPermit>,
+    /// Whoever ends a wait counts it, before the answer is sent.
+    pub waits: CallWaits,
 }
 
 impl Responder {
@@ -50,16 +53,16 @@ impl Responder {
     /// Sends the answer. If the link has become congested, a tenant that holds much memory gets a
     /// refusal in place of its records.
     pub fn send(self, outcome: Outcome) {
-        let Self { caller, key, tag, is_tail, memory, .. } = self;
+        let Self { caller, key, tag, is_tail, memory, waits, .. } = self;
         if !Self::is_large(&outcome) {
-            return caller.send(PeerResponse::Answer(key, outcome, tag));
+            return caller.send(PeerResponse::Answer(key, outcome, tag, waits));
         }
         let memory = memory.expect("a large answer is sent only with its memory reserved");
         if outcome.as_ref().is_ok_and(|it| it.chunk().is_some()) && !caller.has_room_for(&memory) {
             let refusal = Refusal::Overloaded(Shortage::Memory);
-            return caller.send(PeerResponse::Answer(key, Err(refusal), tag));
+            return caller.send(PeerResponse::Answer(key, Err(refusal), tag, waits));
         }
-        let answer = PeerResponse::Answer(key, outcome, tag);
+        let answer = PeerResponse::Answer(key, outcome, tag, waits);
         let unsent = if is_tail { caller.try_send(answer, memory.bytes()) } else { Some(answer) };
         if let Some(answer) = unsent {
             caller.send_bulk(answer, memory);

@@ -82,7 +82,7 @@ impl Caller {
 
     /// Sends many small answers at once, in their order. No lock of the owner may be held.
     pub fn send_answers(&self, answers: Vec<CallAnswer>) {
-        let response = |(key, outcome, tag)| PeerResponse::Answer(key, outcome, tag);
+        let response = |(key, outcome, tag, waits)| PeerResponse::Answer(key, outcome, tag, waits);
         match self {
             Self::Own(relay) if relay.queued_refusals.load(SeqCst) == 0 => {
                 (relay.on_answers)(answers)
@@ -168,7 +168,8 @@ mod tests {
         let ((channel, queued), (direct, posted)) = (unbounded_channel(), unbounded_channel());
         let relay = OwnRelay::new(channel, Vec::new(), move |answers| drop(direct.send(answers)));
         let caller = Caller::Own(relay.clone());
-        let answers = || vec![(CallKey::default(), Ok(Answer::Deleted), StreamTag::ANY)];
+        let answers =
+            || vec![(CallKey::default(), Ok(Answer::Deleted), StreamTag::ANY, Default::default())];
 
         caller.send(PeerResponse::NotOwner(CallKey::default()));
         caller.send_answers(answers());

@@ -15,6 +15,7 @@ pub use super::cut_schedule::CutForecast;
 pub use super::deadline::OwnerTime;
 pub use super::feed_cursor::{FeedPoll, FeedResponse};
 use crate::admission::TrafficClass;
+pub use crate::waits::CallWaits;
 
 /// A message from a relay to an owner. The relay keeps its calls, so it sends a reference as `C`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -97,6 +98,7 @@ pub struct ListResponse {
     pub page: ListPage,
     /// The streams in the page that seem to have expired, or whose oldest records do.
     pub expired: Vec<StreamName>,
+    pub waits: CallWaits,
 }
 
 /// One operation on one stream, which a relay asks of the stream's owner.
@@ -211,13 +213,13 @@ pub struct CallKey {
 }
 
 /// The contents of a [`PeerResponse::Answer`].
-pub(crate) type CallAnswer = (CallKey, Outcome, StreamTag);
+pub(crate) type CallAnswer = (CallKey, Outcome, StreamTag, CallWaits);
 
 /// A message from an owner to a relay.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PeerResponse {
-    /// A call's outcome, and the tag of the stream whose numbers are in it.
-    Answer(CallKey, Outcome, StreamTag),
+    /// A call's outcome, the tag of the stream whose numbers are in it, and the call's waits at the owner.
+    Answer(CallKey, Outcome, StreamTag, CallWaits),
     /// The call has had no effect, because the shard's epoch that it named is over or ending.
     NotOwner(CallKey),
     Update(StreamName, Update),
@@ -245,7 +247,7 @@ pub enum PeerResponse {
 impl PeerResponse {
     /// Whether the relay may send the call again that this is the response to.
     pub(crate) fn turns_call_away(&self) -> bool {
-        matches!(self, Self::NotOwner(_) | Self::Answer(_, Err(Refusal::Overloaded(_)), _))
+        matches!(self, Self::NotOwner(_) | Self::Answer(_, Err(Refusal::Overloaded(_)), ..))
     }
 
     /// The stream, if this is an update.

@@ -21,6 +21,7 @@ use super::calls::CallTable;
 use crate::admission::{NORMAL, Requester};
 use crate::context::NodeContext;
 use crate::peer::wire::{CallKind, ListRequest, ListResponse};
+use crate::timeline::{StepEnd, TimedStep};
 use crate::timing::relay::{LIST_LINK_CHECK_INTERVAL, LIST_RETRY_PAUSE};
 
 /// How many owners one listing asks at a time.
@@ -192,11 +193,17 @@ impl ListClient {
         let (sender, mut response) = oneshot::channel();
         self.in_flight.lock().insert(request.serial, sender);
         let _guard = ListRequestGuard { client: self, serial: request.serial };
+        let submitted = self.context.host.now();
         link.send_list(request);
         while !link.is_closed() {
             let received = self.context.host.timeout(LIST_LINK_CHECK_INTERVAL, &mut response);
-            if let Some(outcome) = received.await {
-                return outcome.unwrap_or(Err(Refusal::Unavailable));
+            let outcome = received.await.map(|it| it.unwrap_or(Err(Refusal::Unavailable)));
+            // It is noted in each turn, since the listing may time out before the owner responds.
+            let waits = outcome.iter().flatten().next().map(|it| it.waits).unwrap_or_default();
+            let end = StepEnd { at: self.context.host.now(), waits, owner, stream: None };
+            TimedStep { submitted, end }.note();
+            if let Some(outcome) = outcome {
+                return outcome;
             }
         }
         Err(Refusal::Unavailable)

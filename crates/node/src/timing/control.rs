@@ -281,3 +281,5 @@ pub const DEFAULT_FEED_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
 pub const DEFAULT_SWEEP_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// The default time after which an unused stream is evicted from memory.
 pub const DEFAULT_IDLE_AFTER: Duration = Duration::from_secs(3600);
+/// The default time from which a request is logged. It is about five times a healthy append's p99.
+pub const DEFAULT_SLOW_REQUEST: Duration = Duration::from_secs(1);

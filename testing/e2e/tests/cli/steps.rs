@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use freshet_client::Op;
 use freshet_core::batch::{self, Routes};
+use freshet_core::stream::{Outcome, Refusal};
 use futures::TryStreamExt;
 use futures::stream::poll_fn;
 use http::{Method, Request, Response, StatusCode};
@@ -35,7 +36,11 @@ async fn run_against(
                 "/v1/map" => (StatusCode::OK, json!(Routes::default()).to_string().into()),
                 _ => answer(Request::from_parts(head, pieces.unwrap().concat().into())).await,
             };
-            let response = Response::builder().status(status).body(()).unwrap();
+            let response = Response::builder()
+                .status(status)
+                .header("freshet-request-id", "c0ffee")
+                .body(())
+                .unwrap();
             reply.send_response(response, false).unwrap().send_data(body, true).unwrap();
         }
     };
@@ -78,5 +83,19 @@ async fn an_erasure_that_has_deleted_some_streams_does_not_exit_as_if_nothing_ha
         };
         let output = run_against("erase --prefix users/ --patience 1s", fail_at_the_second_page);
         failed(output.await, code, "is unfinished; run this again");
+    }
+}
+
+#[tokio::test]
+async fn a_failure_names_its_request() {
+    let mut refused_item = Vec::new();
+    batch::encode(&vec![Outcome::Err(Refusal::Unavailable)], &mut refused_item);
+    for (status, body, code, words) in [
+        (StatusCode::FORBIDDEN, Bytes::from("no\n"), 5, "no (request c0ffee)"),
+        (StatusCode::TOO_MANY_REQUESTS, Bytes::new(), 6, "refused was c0ffee"),
+        (StatusCode::OK, refused_item.into(), 6, "refused was c0ffee"),
+    ] {
+        let output = run_against("info s --patience 0s", async |_| (status, body.clone())).await;
+        failed(output, code, words);
     }
 }

@@ -2,11 +2,13 @@
 
 mod appends;
 mod bad_input;
+mod collector;
 mod copies;
 mod credentials;
 mod disk;
 #[path = "../expect/mod.rs"]
 mod expect;
+mod explanations;
 mod extensions;
 mod large_bodies;
 mod observation;

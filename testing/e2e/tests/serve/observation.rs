@@ -13,6 +13,7 @@ use crate::solo::Solo;
 use crate::stream::{Stream, Version};
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
+const DASHBOARD: &str = include_str!("../../../../deploy/dashboard.json");
 
 async fn scrape(admin_url: &str) -> String {
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
@@ -87,14 +88,19 @@ async fn relayed_bytes_are_counted_both_ways_but_only_between_zones() {
 }
 
 #[tokio::test]
-async fn every_series_that_an_alert_names_exists() {
+async fn every_series_that_an_alert_or_the_dashboard_names_exists() {
     let node = Solo::start().await;
     node.stream("s", Version::Http1).put("1").expect(201).await;
     let metrics = node.admin("/metrics").await.unwrap().text().await.unwrap();
     let selector = Regex::new(r"\b((?:freshet|process)_\w+)(?:\{(.*?)\})?").unwrap();
     let matcher = Regex::new(r#"(\w+)=~?"(.*?)""#).unwrap();
     assert!(selector.find_iter(ALERTS).count() >= ALERTS.matches("- alert:").count());
-    for selected in selector.captures_iter(ALERTS) {
+    let dashboard: Value = serde_json::from_str(DASHBOARD).unwrap();
+    let targets =
+        dashboard["panels"].as_array().unwrap().iter().filter_map(|it| it["targets"].as_array());
+    let queries = Vec::from_iter(targets.flatten().map(|target| target["expr"].as_str().unwrap()));
+    assert!(!queries.is_empty() && queries.iter().all(|query| selector.is_match(query)));
+    for selected in queries.iter().chain(&[ALERTS]).flat_map(|text| selector.captures_iter(text)) {
         let is_named = |line: &&str| line.split(['{', ' ']).next() == Some(&selected[1]);
         let series: String = metrics.lines().filter(is_named).collect();
         assert!(!series.is_empty(), "there is no {}", &selected[1]);
@@ -107,6 +113,25 @@ async fn every_series_that_an_alert_names_exists() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn every_operation_of_the_api_is_counted_under_a_name() {
+    let node = Solo::start().await;
+    let (client, url) = (reqwest::Client::builder().no_proxy().build().unwrap(), node.address());
+    let api = client.get(format!("http://{url}/openapi.json")).expect(200).await;
+    let api: Value = api.json().await.unwrap();
+    let mut requests = 1.0;
+    for (path, operations) in api["paths"].as_object().unwrap() {
+        for method in operations.as_object().unwrap().keys().filter(|it| *it != "parameters") {
+            let method = method.to_uppercase().parse().unwrap();
+            client.request(method, format!("http://{url}{path}")).send().await.unwrap();
+            requests += 1.0;
+        }
+    }
+    let metrics = scrape(&node.admin_url()).await;
+    assert!(requests > 15.0 && sum(&metrics, "freshet_requests_total") == requests);
+    assert!(!metrics.contains("call=\"other\""), "{metrics}");
 }
 
 #[test]

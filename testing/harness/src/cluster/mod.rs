@@ -35,6 +35,7 @@ pub struct ClusterOptions {
     pub nodes: usize,
     /// Added to every `freshet serve`. A `--sql` among them takes the place of the cluster's database.
     pub node_flags: Vec<String>,
+    pub node_env: Vec<(&'static str, String)>,
     /// The `freshet` program. By default, `$FRESHET_BIN` or the one that was built with the lab.
     pub server: Option<PathBuf>,
     /// Cores for each of the first nodes.
@@ -61,6 +62,7 @@ impl Default for ClusterOptions {
         Self {
             nodes: 3,
             node_flags: Vec::new(),
+            node_env: Vec::new(),
             server: None,
             pinning: None,
             tenants: 0,
@@ -118,6 +120,7 @@ impl Cluster {
                 .chain(options.log_stores.node_flag())
                 .chain(options.node_flags)
                 .collect(),
+            env: options.node_env,
             nice: options.nice_nodes,
         };
         let mut cluster = Self {

@@ -1,12 +1,14 @@
 //! The console: a web page that is built into the binary, and the routes that only that page uses.
 
 mod browse;
+mod latencies;
 mod overview;
 
 use axum::Router;
 use axum::routing::get;
 use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 
+pub use self::latencies::report_latencies_forever;
 use crate::admin::state::AdminState;
 
 /// The page's content security policy. The page shows untrusted records and holds an admin's token,

@@ -1,4 +1,4 @@
-//! `GET /console/overview`: the nodes, shards and handoffs of the whole cluster. It is made from
+//! `GET /console/overview`: the nodes, shards, handoffs and latencies of the whole cluster. It is made from
 //! the map and the heartbeats that this node has already, so it calls no other node.
 
 use std::collections::HashMap;
@@ -7,6 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use serde_json::{Value, json};
 
+use super::latencies;
 use crate::admin::state::AdminState;
 use crate::error::ApiError;
 use crate::timing::WAL_STALLED_AFTER;
@@ -47,6 +48,7 @@ pub async fn overview(State(admin): State<AdminState>) -> Result<Json<Value>, Ap
         "balanced": node.is_balanced(),
         "nodes": Value::from_iter(nodes),
         "shards": Value::from_iter(shards),
+        "latencies": latencies::of_cluster(&map, &heartbeats),
         "handoffs": admin.handoffs.latest(),
     })))
 }

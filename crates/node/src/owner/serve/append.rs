@@ -33,6 +33,7 @@ use crate::owner::responder::Responder;
 use crate::owner::shards::OwnedShard;
 use crate::owner::wal::{CREATE_COST, OpenBatch, WalBuffer};
 use crate::peer::wire::{Call, CallKind};
+use crate::waits::CallWait;
 
 /// A stream's whole head is noted with its first entry in each period of so many batches. That is nearly every
 /// entry of a device and few of a busy stream's, and a checkpoint seldom has fewer batches.
@@ -98,6 +99,7 @@ impl Sequencer {
             stream.unsubscribe(&pending.responder.caller, turn.wall);
             return None;
         }
+        pending.responder.waits.begin(CallWait::Wal, turn.now);
         if let Err(shortage) = Self::admit(turn, shard, stream, &pending) {
             pending.responder.send_overloaded(shortage, &self.context.host);
             return None;
@@ -324,6 +326,7 @@ impl Sequencer {
         let stamp = append.stamp.clone().expect("only a stamp puts an append in order");
         pending.call.kind = CallKind::Do(Op::Append(append));
         pending.reorder_waits_left -= 1;
+        pending.responder.waits.current = CallWait::Order;
         self.wait_for_predecessor(stream, stamp, pending);
     }
 

@@ -22,6 +22,7 @@ use crate::owner::wal::WalBuffer;
 use crate::peer::Caller;
 use crate::peer::wire::{ListRequest, ListResponse, PeerResponse};
 use crate::timing::owner::LIST_TIMEOUT;
+use crate::waits::{CallWait, CallWaits};
 
 /// The number of listings that search the WAL and the filters at once. It is low, to leave the CPUs to streams.
 const PARALLEL_PLANS: u32 = 2;
@@ -79,9 +80,14 @@ impl Lister {
         self.context.host.detach(async move {
             let host = &this.context.host;
             let listing = async {
-                let listing = this.clone().list(request, memory);
-                let result = host.spawn(ThreadPool::Compute, listing).await;
-                this.barrier.wait().await.and(result)
+                let mut waits = CallWaits::starting(host.now());
+                waits.current = CallWait::Store;
+                let result =
+                    host.spawn(ThreadPool::Compute, this.clone().list(request, memory)).await;
+                waits.begin(CallWait::Check, host.now());
+                this.barrier.wait().await?;
+                waits.count_until(host.now());
+                result.map(|(response, memory)| (ListResponse { waits, ..response }, memory))
             };
             match host.timeout(LIST_TIMEOUT, listing).await.unwrap_or(Err(Refusal::Unavailable)) {
                 Ok((response, memory)) => {
@@ -193,7 +199,7 @@ impl Lister {
         }
         let mut page = ListPage::default();
         page.absorb(ListPage { streams, next_after: through }, limit);
-        ListResponse { page, expired }
+        ListResponse { page, expired, waits: CallWaits::default() }
     }
 }
 

@@ -19,6 +19,7 @@ use crate::owner::responder::Responder;
 use crate::owner::shards::{OwnedShard, OwnedShards};
 use crate::owner::wal::WalBuffer;
 use crate::peer::wire::{Call, CallKind};
+use crate::waits::CallWait;
 
 pub(super) struct StreamReader {
     pub context: Arc<NodeContext>,
@@ -56,7 +57,7 @@ impl StreamReader {
         read: &Read,
         mut info: Info,
         retry: CallKind,
-        responder: Responder,
+        mut responder: Responder,
     ) -> Option<RunRead> {
         let (awaits_wal, visible) = self.hide_undurable_records(stream, &responder, &mut info);
         let selection = match Selection::resolve(read, &info) {
@@ -92,6 +93,7 @@ impl StreamReader {
             return None;
         }
 
+        responder.waits.current = CallWait::Store;
         let call = Call::internal(stream.name.clone(), shard.epoch, retry);
         let pending = PendingCall {
             call,
@@ -116,7 +118,7 @@ impl StreamReader {
     /// Reads the runs, and answers. If the manifest was out of date, returns the call to be
     /// retried.
     pub async fn read_runs(&self, read: RunRead) -> Option<PendingCall> {
-        let RunRead { pending, shard, info, selection, max_bytes, recent, awaits_wal } = read;
+        let RunRead { mut pending, shard, info, selection, max_bytes, recent, awaits_wal } = read;
         let reader = RecordReader {
             tenant: pending.tenant(),
             manifest: &shard.manifest,
@@ -139,6 +141,7 @@ impl StreamReader {
                     .await
             }
         };
+        pending.responder.waits.begin(CallWait::Wal, self.context.host.now());
         let stored = match stored {
             Ok(spans) => {
                 shard.meter.count_replay(spans.iter().map(Span::bytes).sum());

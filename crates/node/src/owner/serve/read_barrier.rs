@@ -20,6 +20,7 @@ use crate::owner::responder::Responder;
 use crate::owner::wal::{OpenBatch, WalBuffer};
 use crate::peer::Caller;
 use crate::peer::wire::{CallKey, PeerResponse};
+use crate::waits::{CallWait, CallWaits};
 
 /// An answer of this size is worth a check of its own. A replay would otherwise get only one chunk
 /// in each interval between checks.
@@ -46,7 +47,8 @@ impl ReadBarrier {
     }
 
     /// Sends an answer once the next check has passed.
-    pub fn send_after_check(&self, responder: Responder, outcome: Outcome) {
+    pub fn send_after_check(&self, mut responder: Responder, outcome: Outcome) {
+        responder.waits.current = CallWait::Check;
         // The check for earlier answers may have to pass before this one's can begin.
         self.hurry_if_large(&responder);
         let mut answers = self.answers.lock();
@@ -77,11 +79,12 @@ impl ReadBarrier {
             is_tail: false,
             is_change: false,
             memory: None,
+            waits: CallWaits::default(),
         };
         // The barrier passes answers, so it is sent one that has no content.
         self.send_after_check(responder, Ok(Answer::Deleted));
         match responses.recv().await {
-            Some(PeerResponse::Answer(_, Ok(_), _)) => Ok(()),
+            Some(PeerResponse::Answer(_, Ok(_), ..)) => Ok(()),
             _ => Err(Refusal::Unavailable),
         }
     }
@@ -104,7 +107,11 @@ impl ReadBarrier {
                 Some((_, incarnation))
                     if claims.is_granted_to(incarnation) && claims.lease.holds().await =>
                 {
-                    answers.into_iter().for_each(|(responder, outcome)| responder.send(outcome));
+                    let now = self.context.host.now();
+                    for (mut responder, outcome) in answers {
+                        responder.waits.count_until(now);
+                        responder.send(outcome);
+                    }
                 }
                 // The database is slow, may have forgotten a seal, or may have lost the bucket. A WAL
                 // batch serves as the check.

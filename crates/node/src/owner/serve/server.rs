@@ -34,6 +34,7 @@ use crate::owner::shards::{OwnedShard, OwnedShards, ShardSet};
 use crate::owner::wal::WalBuffer;
 use crate::peer::Caller;
 use crate::peer::wire::{Call, CallKey, CallKind, OwnerTime, PeerResponse};
+use crate::waits::{CallWait, CallWaits};
 
 /// The number of a stream's waiting calls that are decided in one round, with their producers
 /// loaded in parallel. It bounds both the stream's GETs in flight and how long its stripe is
@@ -102,7 +103,8 @@ impl StreamServer {
         calls: impl IntoIterator<Item = (Call, Option<OwnerTime>)>,
         caller: &Caller,
     ) {
-        let receive = |(call, deadline)| Some(self.receive(call, deadline, caller));
+        let waits = CallWaits::starting(self.context.host.now());
+        let receive = |(call, deadline)| Some(self.receive(call, deadline, caller, waits));
         let mut calls = SmallVec::<[_; 1]>::from_iter(calls.into_iter().map(receive));
         let keys = SmallVec::<[_; 8]>::from_iter(calls.iter().flatten().map(|it| it.key));
         self.streams.visit_lanes(keys.iter().map(|key| key.hash), |lane, indexes| {
@@ -127,12 +129,19 @@ impl StreamServer {
         caller: &Caller,
         memory: MemoryPermit,
     ) {
-        let mut pending = self.receive(call, None, caller);
+        let waits = CallWaits::starting(self.context.host.now());
+        let mut pending = self.receive(call, None, caller, waits);
         pending.responder.memory = Some(memory);
         self.dispatch_alone(&mut self.streams.lock(pending.hash()), pending);
     }
 
-    fn receive(&self, call: Call, deadline: Option<OwnerTime>, caller: &Caller) -> PendingCall {
+    fn receive(
+        &self,
+        call: Call,
+        deadline: Option<OwnerTime>,
+        caller: &Caller,
+        waits: CallWaits,
+    ) -> PendingCall {
         let hash = self.context.hash(&call.name);
         let responder = Responder {
             caller: caller.clone(),
@@ -142,6 +151,7 @@ impl StreamServer {
             is_tail: matches!(call.kind, CallKind::Subscribe(..)),
             is_change: call.kind.is_change(),
             memory: None,
+            waits,
         };
         PendingCall {
             key: self.context.hasher.key(&call.name, hash),
@@ -162,7 +172,7 @@ impl StreamServer {
         self.context.host.note(Event::Overloaded);
         let key = CallKey { hash: self.context.hash(name), serial };
         let refusal = Refusal::Overloaded(Shortage::Memory);
-        caller.send(PeerResponse::Answer(key, Err(refusal), StreamTag::ANY));
+        caller.send(PeerResponse::Answer(key, Err(refusal), StreamTag::ANY, CallWaits::default()));
     }
 
     /// Deletes or trims the stream if its TTL or its retention says so. Any call does that first,
@@ -253,7 +263,7 @@ impl StreamServer {
             }
             Vacant(entry) => {
                 // Only the memory that their first calls reserve bounds the number of loads.
-                let Some(pending) = self.reserve_or_refuse(pending) else { return };
+                let Some(pending) = self.begin_wait_for_load(turn, pending) else { return };
                 let mut stream = ResidentStream::new(pending.call.name.clone(), key);
                 let (name, shard) = (stream.name.clone(), shard.clone());
                 turn.cold_streams.push(ColdStream { name, key, tenant, shard });
@@ -266,7 +276,7 @@ impl StreamServer {
         let StripeEntry { last_used, stream, .. } = entry.get_mut();
         *last_used = now;
         if let Some(waiting) = &mut stream.awaiting_load {
-            return waiting.extend(self.reserve_or_refuse(pending));
+            return waiting.extend(self.begin_wait_for_load(turn, pending));
         }
         *bytes -= stream.bytes();
         self.decide_in_order(turn, shard, stream, pending);
@@ -289,6 +299,12 @@ impl StreamServer {
 
     fn reserve_or_refuse(&self, pending: PendingCall) -> Option<PendingCall> {
         pending.reserve_or_refuse(0, &self.waiting_memory, &self.context.host)
+    }
+
+    /// Returns the call, unless it has been refused for lack of memory to wait with.
+    fn begin_wait_for_load(&self, turn: &Turn, mut pending: PendingCall) -> Option<PendingCall> {
+        pending.responder.waits.begin(CallWait::Load, turn.now);
+        self.reserve_or_refuse(pending)
     }
 
     /// Decides a call, and then the appends in the reorder buffer that were waiting for it. If one
@@ -315,7 +331,7 @@ impl StreamServer {
                 if let Some(read) = self.sequencer.decide(turn, shard, stream, pending) {
                     self.start_run_read(read);
                 }
-            } else if let Some(pending) = self.reserve_or_refuse(pending) {
+            } else if let Some(pending) = self.begin_wait_for_load(turn, pending) {
                 stream.awaiting_load = Some(Box::new([pending].into()));
                 return;
             }
@@ -436,7 +452,8 @@ impl StreamServer {
             }
             Loaded::UnreadableHead(refusal) => {
                 entry.remove();
-                for pending in *waiting {
+                for mut pending in *waiting {
+                    pending.responder.waits.count_until(turn.now);
                     self.barrier.send_after_check(pending.responder, Err(refusal.clone()));
                 }
                 return;

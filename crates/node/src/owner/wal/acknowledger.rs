@@ -51,10 +51,10 @@ impl Acknowledger {
             let mut parts = Vec::from_iter(batch.entries.0.iter().cloned().zip(answers));
             // The part with a busy stream begins first, so that the threads end together.
             parts.sort_by_key(|(part, _)| Reverse(part.entries.len()));
-            let on_durable = on_durable.clone();
+            let (on_durable, now) = (on_durable.clone(), host.now());
             map_in_parallel(host, threads, parts, move |(part, answers)| {
                 on_durable(&part);
-                answers.send();
+                answers.send(now);
             });
             self.wal.push_to_backlog(batch);
         }

@@ -1,11 +1,11 @@
 //! The answers that wait for a batch to become durable.
 
-use freshet_core::StreamTag;
 use freshet_core::stream::Outcome;
+use freshet_host::Instant;
 
 use crate::owner::responder::Responder;
 use crate::peer::Caller;
-use crate::peer::wire::CallKey;
+use crate::peer::wire::CallAnswer;
 
 /// The most memory that a held answer takes, without what its responder has reserved.
 pub(super) const ANSWER_BYTES: usize = size_of::<(Responder, Outcome)>();
@@ -19,7 +19,7 @@ pub(super) struct HeldAnswers {
 
 enum AnswerGroup {
     /// Consecutive small answers for one caller, which are sent as one message.
-    Small(Caller, Vec<(CallKey, Outcome, StreamTag)>),
+    Small(Caller, Vec<CallAnswer>),
     /// An answer that holds memory of its own.
     Large(Box<(Responder, Outcome)>),
 }
@@ -35,7 +35,7 @@ impl HeldAnswers {
         if Responder::is_large(&outcome) {
             return self.groups.push(AnswerGroup::Large(Box::new((responder, outcome))));
         }
-        let answer = (responder.key, outcome, responder.tag);
+        let answer = (responder.key, outcome, responder.tag, responder.waits);
         match self.groups.last_mut() {
             Some(AnswerGroup::Small(caller, answers)) if *caller == responder.caller => {
                 answers.push(answer);
@@ -48,11 +48,17 @@ impl HeldAnswers {
         }
     }
 
-    pub fn send(self) {
+    pub fn send(self, now: Instant) {
         for group in self.groups {
             match group {
-                AnswerGroup::Small(caller, answers) => caller.send_answers(answers),
-                AnswerGroup::Large(answer) => answer.0.send(answer.1),
+                AnswerGroup::Small(caller, mut answers) => {
+                    answers.iter_mut().for_each(|(.., waits)| waits.count_until(now));
+                    caller.send_answers(answers)
+                }
+                AnswerGroup::Large(mut answer) => {
+                    answer.0.waits.count_until(now);
+                    answer.0.send(answer.1)
+                }
             }
         }
     }

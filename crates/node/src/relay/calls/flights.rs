@@ -15,7 +15,7 @@ use std::vec;
 
 use freshet_admission::{MemoryPermit, Patience};
 use freshet_core::stream::{Answer, Outcome, Refusal};
-use freshet_core::{BatchNo, LogicalTime, NameHash, StreamTag};
+use freshet_core::{BatchNo, LogicalTime, NameHash, NodeEpoch, StreamTag};
 use freshet_host::Instant;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -24,6 +24,7 @@ use super::outcomes::{OutcomeBoard, OutcomeSender};
 use super::pending::{CallOrigin, RelayedCall};
 use crate::peer::wire::{Call, CallAnswer, CallKind};
 use crate::relay::peers::PeerLink;
+use crate::timeline::StepEnd;
 use crate::timing::relay::CHANGE_LEASE;
 
 /// Calls that were submitted together, and sent over one link.
@@ -36,7 +37,6 @@ pub(super) struct CallFlight {
     first_serial: u64,
     /// It has a lock of its own, since the local owner answers on many threads at once.
     awaited: Mutex<AwaitedCalls>,
-    sent_at: Instant,
     /// The owner's durable prefix before the calls were sent.
     durable_prefix: BatchNo,
     memory: MemoryPermit,
@@ -64,7 +64,6 @@ pub(super) struct Submission<'a> {
     pub board: &'a Arc<OutcomeBoard>,
     pub first_serial: u64,
     pub places: usize,
-    pub now: Instant,
 }
 
 /// The flights to one owner.
@@ -98,7 +97,7 @@ impl CallFlight {
         calls: Vec<(NameHash, Call)>,
         memory: MemoryPermit,
     ) -> Arc<Self> {
-        let &Submission { origin, board, first_serial, places, now } = submission;
+        let &Submission { origin, board, first_serial, places } = submission;
         let mut places = SmallVec::from_elem(false, places);
         for (_, call) in &calls {
             places[(call.id.serial - first_serial) as usize] = true;
@@ -109,7 +108,6 @@ impl CallFlight {
             first_serial,
             awaited: Mutex::new(AwaitedCalls { places, count: calls.len() }),
             calls,
-            sent_at: now,
             durable_prefix: link.durable_prefix(),
             memory,
         })
@@ -134,31 +132,39 @@ impl CallFlight {
     }
 
     /// Posts the answers at the front that end calls of this flight. Returns the submitter if it is due.
-    fn post_answers(&self, answers: &mut vec::IntoIter<CallAnswer>) -> Option<Waker> {
+    fn post_answers(
+        &self,
+        answers: &mut vec::IntoIter<CallAnswer>,
+        owner: Option<NodeEpoch>,
+        now: Instant,
+    ) -> Option<Waker> {
         let mut awaited = self.awaited.lock();
         let mut board = self.board.lock();
         let mut answered = self.origin.group.as_ref().map(|group| group.answered());
-        while let Some((key, outcome, _)) = answers.as_slice().first()
+        while let Some((key, outcome, ..)) = answers.as_slice().first()
             && self.is_ended_by(outcome)
             && awaited.remove(self.place_of(key.serial))
-            && let Some((key, outcome, tag)) = answers.next()
+            && let Some((key, outcome, tag, waits)) = answers.next()
         {
             answered.iter_mut().for_each(|answered| answered.note(key));
             board.fill(self.place_of(key.serial), (outcome, tag));
+            board.step.end = StepEnd { at: now, waits, owner, stream: Some(key.hash) };
         }
         board.take_due_waker()
     }
 
     /// Takes one of its calls out of the flight, unless that has left already.
-    fn recall(&self, call: &Call, link: &Arc<PeerLink>) -> Option<RelayedCall> {
+    fn recall(&self, hash: NameHash, call: &Call, link: &Arc<PeerLink>) -> Option<RelayedCall> {
         let place = self.place_of(call.id.serial);
         self.awaited.lock().remove(place).then_some(())?;
         let outcome = OutcomeSender::new(&self.board, place);
-        let mut pending = RelayedCall::new(call.clone(), &self.origin, outcome, self.memory.pool());
+        let mut pending =
+            RelayedCall::new(hash, call.clone(), &self.origin, outcome, self.memory.pool());
         let sent = LogicalTime { epoch: call.epoch, batch: self.durable_prefix };
         pending.sent = Some((link.clone(), sent));
         pending.first_epoch = Some(call.epoch);
-        pending.leased_until = self.sent_at + CHANGE_LEASE;
+        pending.leased_until = self.origin.submitted + CHANGE_LEASE;
+        pending.last_owner = Some(link.peer);
         Some(pending)
     }
 }
@@ -167,7 +173,7 @@ impl Drop for CallFlight {
     fn drop(&mut self) {
         let AwaitedCalls { places, count } = self.awaited.get_mut();
         for place in (0..places.len()).filter(|&place| places[place]).take(*count) {
-            self.board.post(place, (Err(Refusal::Unknown), StreamTag::ANY));
+            self.board.post(place, (Err(Refusal::Unknown), StreamTag::ANY), None);
         }
     }
 }
@@ -191,10 +197,16 @@ impl LinkFlights {
     }
 
     /// Ends the calls that `answers` are for, and stops at the first answer that does not end a call in flight.
-    pub fn post_answers(&self, answers: &mut vec::IntoIter<CallAnswer>, arrivals: &mut Arrivals) {
+    pub fn post_answers(
+        &self,
+        answers: &mut vec::IntoIter<CallAnswer>,
+        arrivals: &mut Arrivals,
+        now: Instant,
+    ) {
+        let owner = self.link.get().map(|link| link.peer);
         while let Some(flight) = answers.as_slice().first().and_then(|it| self.find(it.0.serial)) {
             let before = answers.len();
-            arrivals.submitters.extend(flight.post_answers(answers));
+            arrivals.submitters.extend(flight.post_answers(answers, owner, now));
             if answers.len() == before {
                 return;
             }
@@ -207,7 +219,7 @@ impl LinkFlights {
         let flight = self.find(serial)?;
         let index = flight.calls.binary_search_by_key(&serial, |(_, call)| call.id.serial).ok()?;
         let (hash, call) = &flight.calls[index];
-        let pending = flight.recall(call, self.link.get()?)?;
+        let pending = flight.recall(*hash, call, self.link.get()?)?;
         self.remove_if_ended(&flight);
         Some((*hash, pending))
     }
@@ -221,7 +233,7 @@ impl LinkFlights {
         let Some(link) = self.link.get() else { return };
         self.flights.get_mut().retain(|_, flight| {
             for (hash, call) in flight.calls.iter().filter(|(hash, call)| test(*hash, call)) {
-                flight.recall(call, link).into_iter().for_each(|it| on_recalled(*hash, it));
+                flight.recall(*hash, call, link).into_iter().for_each(|it| on_recalled(*hash, it));
             }
             !flight.has_ended()
         });

@@ -9,8 +9,11 @@ use std::task::{Context, Poll, Waker, ready};
 
 use freshet_core::StreamTag;
 use freshet_core::stream::{Outcome, Refusal};
+use freshet_host::Instant;
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
+
+use crate::timeline::{StepEnd, TimedStep};
 
 /// An outcome, and the tag that makes offsets of its numbers. An acknowledgement or a refusal does not
 /// name its stream.
@@ -26,16 +29,19 @@ pub(super) struct BoardState {
     unseen_reads: SmallVec<[usize; 2]>,
     submitter: Option<Waker>,
     is_abandoned: bool,
+    /// Its end is that of the latest call to have got its outcome.
+    pub step: TimedStep,
 }
 
 impl OutcomeBoard {
-    pub fn new(calls: usize) -> (Arc<Self>, OutcomesFuture) {
+    pub fn new(calls: usize, now: Instant) -> (Arc<Self>, OutcomesFuture) {
         let board = Arc::new(Self(Mutex::new(BoardState {
             places: std::iter::repeat_with(|| None).take(calls).collect(),
             empty_places: calls,
             unseen_reads: SmallVec::new(),
             submitter: None,
             is_abandoned: false,
+            step: TimedStep { submitted: now, end: StepEnd { at: now, ..StepEnd::default() } },
         })));
         (board.clone(), OutcomesFuture(board))
     }
@@ -45,8 +51,9 @@ impl OutcomeBoard {
     }
 
     /// Fills one place, and wakes the submitter if it has anything to do.
-    pub fn post(&self, place: usize, outcome: TaggedOutcome) {
+    pub fn post(&self, place: usize, outcome: TaggedOutcome, end: Option<StepEnd>) {
         let mut state = self.lock();
+        state.step.end = end.unwrap_or(state.step.end);
         state.fill(place, outcome);
         let submitter = state.take_due_waker();
         drop(state);
@@ -74,6 +81,7 @@ impl BoardState {
 
     fn poll_full(&mut self, context: &Context<'_>) -> Poll<()> {
         if self.empty_places == 0 {
+            self.step.note();
             return Poll::Ready(());
         }
         self.submitter = Some(context.waker().clone());
@@ -92,8 +100,8 @@ impl OutcomeSender {
         Self { board: Some(board.clone()), place }
     }
 
-    pub fn send(mut self, outcome: TaggedOutcome) {
-        self.board.take().expect("only this takes it").post(self.place, outcome);
+    pub fn send(mut self, outcome: TaggedOutcome, end: StepEnd) {
+        self.board.take().expect("only this takes it").post(self.place, outcome, Some(end));
     }
 
     /// Whether the submitter has stopped waiting.
@@ -105,7 +113,7 @@ impl OutcomeSender {
 impl Drop for OutcomeSender {
     fn drop(&mut self) {
         if let Some(board) = &self.board {
-            board.post(self.place, (Err(Refusal::Unknown), StreamTag::ANY));
+            board.post(self.place, (Err(Refusal::Unknown), StreamTag::ANY), None);
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, MemoryPool, Patience};
 use freshet_core::stream::{Outcome, Refusal, Shortage};
-use freshet_core::{LogicalTime, StreamEpoch, StreamTag};
+use freshet_core::{LogicalTime, NameHash, NodeEpoch, StreamEpoch, StreamTag};
 use freshet_host::{Event, Host, Instant};
 
 use super::group::{OrderGroup, OrderGroupId};
@@ -12,7 +12,9 @@ use super::outcomes::OutcomeSender;
 use super::route::CallRoute;
 use crate::peer::wire::{Call, CallKind};
 use crate::relay::peers::{PeerLink, PeerPool};
+use crate::timeline::StepEnd;
 use crate::timing::relay::CHANGE_LEASE;
+use crate::waits::{CallWait, CallWaits};
 
 /// The time from which the owner must not decide a change that is sent `now`. A [large](Call::is_large)
 /// change gets its lease from the link instead, with its last bytes.
@@ -26,6 +28,7 @@ pub(super) struct CallOrigin {
     pub patience: Patience,
     /// When the client's request arrived. `None` if the node makes the calls for itself.
     pub arrived: Option<Instant>,
+    pub submitted: Instant,
     pub deadline: Instant,
     /// The group of those calls whose class [is ordered](crate::admission::TrafficClass::is_ordered).
     pub group: Option<OrderGroup>,
@@ -34,6 +37,7 @@ pub(super) struct CallOrigin {
 pub(crate) struct RelayedCall {
     /// What is sent. Its `epoch` is the earliest that the call may still be sent to.
     pub call: Call,
+    hash: NameHash,
     /// While the call is in flight: its link, and a logical time no later than its sending.
     pub(super) sent: Option<(Arc<PeerLink>, LogicalTime)>,
     pub(super) group: Option<OrderGroup>,
@@ -50,6 +54,9 @@ pub(crate) struct RelayedCall {
     pub(super) leased_until: Instant,
     /// The tag that came with the owner's answer.
     pub(super) tag: StreamTag,
+    /// All time until the last sending counts as held.
+    waits: CallWaits,
+    pub(super) last_owner: Option<NodeEpoch>,
     pub(super) outcome: OutcomeSender,
     pub(super) _memory: MemoryPermit,
 }
@@ -76,6 +83,7 @@ pub(super) struct Deferral {
 impl RelayedCall {
     /// A call that has not been sent. It is charged to `memory`.
     pub(super) fn new(
+        hash: NameHash,
         call: Call,
         origin: &CallOrigin,
         outcome: OutcomeSender,
@@ -93,8 +101,11 @@ impl RelayedCall {
             deadline: origin.deadline,
             leased_until: Instant::default(),
             tag: StreamTag::ANY,
+            waits: CallWaits::starting(origin.submitted),
+            last_owner: None,
             outcome,
             call,
+            hash,
         }
     }
 
@@ -109,6 +120,8 @@ impl RelayedCall {
             self.first_epoch.get_or_insert(epoch);
             self.sent = Some((link.clone(), LogicalTime { epoch, batch: link.durable_prefix() }));
             self.leased_until = now + CHANGE_LEASE;
+            self.waits.count_until(now);
+            self.last_owner = Some(link.peer);
             let deadline =
                 self.is_change().then(|| deadline_at_owner(&self.call, now, self.deadline));
             link.send_calls([(&self.call, deadline)]);
@@ -124,8 +137,16 @@ impl RelayedCall {
         end.max(self.leased_until).min(self.deadline)
     }
 
+    /// Adds the waits in the owner's answer. Only a read of a fork's ancestors goes on after that.
+    pub(super) fn note_answer(&mut self, at_owner: &CallWaits, now: Instant) {
+        let held = std::mem::replace(&mut self.waits, CallWaits::starting(now));
+        self.waits.add(&held);
+        self.waits.add(at_owner);
+        self.waits.current = CallWait::Store;
+    }
+
     /// Gives the client its outcome.
-    pub fn complete(self, host: &Host, outcome: Outcome) {
+    pub fn complete(mut self, host: &Host, outcome: Outcome) {
         use Refusal::{Damaged, Overloaded, StaleProducer, StoreFull, Unavailable, Unknown};
         // These refusals, unlike the others, do not show that no earlier attempt took effect.
         let is_inconclusive = matches!(
@@ -137,7 +158,13 @@ impl RelayedCall {
         if outcome == Err(Unknown) {
             host.note(Event::OutcomeUnknown);
         }
-        self.outcome.send((outcome, self.tag));
+        let at = host.now();
+        if self.sent.is_none() {
+            self.waits.count_until(at);
+        }
+        let end =
+            StepEnd { at, waits: self.waits, owner: self.last_owner, stream: Some(self.hash) };
+        self.outcome.send((outcome, self.tag), end);
     }
 
     pub(super) fn is_change(&self) -> bool {

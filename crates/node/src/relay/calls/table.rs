@@ -108,10 +108,11 @@ impl CallTable {
         let (now, node, places) =
             (self.context.host.now(), self.pool.table.own_epoch(), calls.len());
         let deadline = requester.deadline(now);
-        let origin = CallOrigin { patience, arrived, deadline, group: group.cloned() };
-        let (board, outcomes) = OutcomeBoard::new(places);
+        let origin =
+            CallOrigin { patience, arrived, submitted: now, deadline, group: group.cloned() };
+        let (board, outcomes) = OutcomeBoard::new(places, now);
         let first_serial = self.next_serial.fetch_add(places as u64, Relaxed);
-        let submission = Submission { origin: &origin, board: &board, first_serial, places, now };
+        let submission = Submission { origin: &origin, board: &board, first_serial, places };
 
         let routes = self.routes();
         let mut parts = SmallVec::<[OwnerPart; 4]>::new();
@@ -172,7 +173,11 @@ impl CallTable {
             link.send_calls(flight.calls.iter().map(|(_, call)| (call, lease(call))));
         }
         for (hash, call, outcome) in waiting {
-            self.enqueue(hash, RelayedCall::new(call, &origin, outcome, self.memory()), &origin);
+            self.enqueue(
+                hash,
+                RelayedCall::new(hash, call, &origin, outcome, self.memory()),
+                &origin,
+            );
         }
         outcomes
     }
@@ -314,22 +319,23 @@ impl CallTable {
         answers: Vec<CallAnswer>,
         on_referral: impl Fn(RelayedCall, ForkReply),
     ) {
-        let mut answers = answers.into_iter();
+        let (mut answers, now) = (answers.into_iter(), self.context.host.now());
         loop {
             let mut arrivals = Arrivals::default();
             if let Some(flights) = self.routes.read().flights_on(link) {
-                flights.post_answers(&mut answers, &mut arrivals);
+                flights.post_answers(&mut answers, &mut arrivals, now);
             }
             drop(arrivals);
             let Some(answer) = answers.next() else { return };
-            self.receive_in_queue(link, answer, &on_referral);
+            self.receive_in_queue(link, answer, now, &on_referral);
         }
     }
 
     fn receive_in_queue(
         &self,
         link: &Arc<PeerLink>,
-        (key, outcome, tag): CallAnswer,
+        (key, outcome, tag, waits): CallAnswer,
+        now: Instant,
         on_referral: impl FnOnce(RelayedCall, ForkReply),
     ) {
         let is_turned_away = matches!(outcome, Err(Refusal::Overloaded(_)));
@@ -345,6 +351,7 @@ impl CallTable {
             }
             let mut pending = queue.remove_answered(index);
             pending.tag = tag;
+            pending.note_answer(&waits, now);
             let is_read =
                 matches!(pending.call.kind, CallKind::Do(Op::Read(_)) | CallKind::Subscribe(..));
             match outcome {

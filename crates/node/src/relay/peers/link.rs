@@ -59,7 +59,9 @@ impl<'a> ResponseRelay<'a> {
 
     pub fn pass(&mut self, response: PeerResponse) {
         match response {
-            PeerResponse::Answer(key, outcome, tag) => self.answers.push((key, outcome, tag)),
+            PeerResponse::Answer(key, outcome, tag, waits) => {
+                self.answers.push((key, outcome, tag, waits))
+            }
             PeerResponse::Update(name, update) => self.updates.push((name, update)),
             response => {
                 self.flush();

@@ -1,6 +1,7 @@
 // What is charted: requests, latency and cost.
 
 import { Chart } from "./chart.js";
+import { quantile } from "./metrics.js";
 import { byId, dollars, duration, rate } from "./view.js";
 
 const MONTH_S = 30 * 24 * 3600;
@@ -11,8 +12,8 @@ const EXPRESS_PRICES = { put: 1.13e-6, list: 1.13e-6, get: 0.03e-6 };
 
 const line = (label, color, read) => ({ label, color: `var(--${color})`, read });
 const calls = (...call) => (it) => it.rate("freshet_requests_total", { call });
-const writes = (fraction) => (it) =>
-  it.quantile(fraction, "freshet_request_duration_seconds", { call: ["append", "batch"] });
+const latency = (of, fraction) => (it) =>
+  quantile(fraction, it.last.latencies.bounds, it.last.latencies[of]);
 const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
 
 const logBuckets = (interval) => interval.last.metrics.sum("freshet_log_buckets");
@@ -44,14 +45,9 @@ export const charts = [
     line("Refused", "red", (it) => it.rate("freshet_refusals_total")),
   ]),
   new Chart(byId("latency"), duration, 0.01, [
-    line("p99", "blue", writes(0.99)),
-    line("p50", "green", writes(0.5)),
-    line("WAL PUT p99", "amber", (it) =>
-      it.quantile(0.99, "freshet_store_request_duration_seconds", {
-        method: ["put"],
-        folder: ["log"],
-      }),
-    ),
+    line("p99", "blue", latency("writes", 0.99)),
+    line("p50", "green", latency("writes", 0.5)),
+    line("WAL PUT p99", "amber", latency("wal_puts", 0.99)),
   ]),
   new Chart(byId("cost"), dollars, 10, [
     line("The cluster", "blue", clusterCost),

@@ -23,7 +23,8 @@ async function refresh() {
   const nodes = new Map(overview.nodes.map((node) => [node.epoch, node]));
   // A new epoch may be a new process, whose counters have started again.
   samples = samples.filter(({ epoch }) => epoch === overview.node_epoch).slice(1 - SMOOTHING);
-  samples.push({ at: performance.now(), epoch: overview.node_epoch, metrics, nodes });
+  const { node_epoch: epoch, latencies } = overview;
+  samples.push({ at: performance.now(), epoch, metrics, nodes, latencies });
 
   const interval = new Interval(samples[0], samples.at(-1));
   if (samples.length > 1) charts.forEach((chart) => chart.add(interval));

@@ -1,4 +1,4 @@
-// Parses /metrics, and computes rates and quantiles from two samples of it.
+// Parses /metrics, and computes rates from two samples of it, and quantiles from a histogram.
 
 export class Metrics {
   #series = new Map();
@@ -36,21 +36,6 @@ export class Interval {
     return this.rise(name, wanted) / this.seconds;
   }
 
-  // Interpolated within its bucket, as Prometheus does. NaN if nothing was observed.
-  quantile(fraction, histogram, wanted) {
-    const name = `${histogram}_bucket`;
-    const rank = fraction * this.rise(`${histogram}_count`, wanted);
-    const bounds = new Set(this.last.metrics.select(name, wanted).map((it) => it.labels.le));
-    let [floor, below] = [0, 0];
-    for (const le of rank > 0 ? bounds : []) {
-      const within = this.rise(name, { ...wanted, le: [le] });
-      if (le === "+Inf") return floor;
-      if (within >= rank) return floor + ((le - floor) * (rank - below)) / (within - below);
-      [floor, below] = [Number(le), within];
-    }
-    return NaN;
-  }
-
   // A node writes one object for each WAL batch, and its heartbeat says how many it has written.
   walPutsPerS(epoch) {
     return this.#growthPerS(epoch, (node) => node?.batches);
@@ -65,4 +50,16 @@ export class Interval {
     const [first, last] = [this.first, this.last].map((it) => read(it.nodes.get(epoch)) ?? NaN);
     return Math.max(0, (last - first) / this.seconds || 0);
   }
+}
+
+// Interpolated within its bucket, as Prometheus does. NaN if nothing was observed.
+export function quantile(fraction, bounds, counts) {
+  let rank = fraction * counts.reduce((a, b) => a + b, 0);
+  if (rank === 0) return NaN;
+  for (const [index, bound] of bounds.entries()) {
+    const floor = bounds[index - 1] ?? 0;
+    if (counts[index] >= rank) return floor + ((bound - floor) * rank) / counts[index];
+    rank -= counts[index];
+  }
+  return bounds.at(-1);
 }

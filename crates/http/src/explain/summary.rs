@@ -1,0 +1,95 @@
+//! What is told of a request that has ended. It has nothing that the client wrote: no name, token or record.
+
+use std::fmt::{self, Display};
+use std::time::Duration;
+
+use freshet_host::Instant;
+use freshet_metrics::RequestKind;
+use freshet_node::Timeline;
+use http::{HeaderValue, StatusCode};
+use smallvec::SmallVec;
+
+/// It is random, since a counter would tell each tenant of the others' traffic.
+#[derive(Clone, Copy)]
+pub struct RequestId(u64);
+
+impl RequestId {
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+
+    pub fn to_header(self) -> HeaderValue {
+        let mut digits = [0; 16];
+        hex::encode_to_slice(self.0.to_be_bytes(), &mut digits).expect("a byte has two digits");
+        unindexed(&digits)
+    }
+}
+
+impl Display for RequestId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+/// A value that HPACK keeps out of its table, where it would only push out values that do recur.
+fn unindexed(text: &[u8]) -> HeaderValue {
+    let mut value = HeaderValue::from_bytes(text).expect("the text is printable");
+    value.set_sensitive(true);
+    value
+}
+
+/// Why an operator should hear of a request.
+#[derive(Clone, Copy)]
+pub enum Mishap {
+    Slow,
+    /// The cluster could not serve it. A client's own mistake does not count.
+    Refused,
+}
+
+pub struct RequestSummary<'a> {
+    pub id: RequestId,
+    pub kind: RequestKind,
+    /// `None` if the client has given up.
+    pub status: Option<StatusCode>,
+    /// Why the cluster could not serve the request, or one of its items.
+    pub refusal: Option<&'a str>,
+    pub arrived: Instant,
+    pub ended: Instant,
+    pub timeline: Timeline,
+}
+
+impl RequestSummary<'_> {
+    pub fn total(&self) -> Duration {
+        self.ended - self.arrived
+    }
+
+    /// The phases that took a millisecond or more. A request that was given up has none, since it is the owner's
+    /// answer that says what a call has waited for.
+    pub fn phases(&self) -> impl Iterator<Item = (&'static str, Duration)> {
+        let phases = self.timeline.phases(self.arrived, self.ended);
+        phases.filter(|(_, took)| self.status.is_some() && took.as_millis() > 0)
+    }
+
+    pub fn mishap(&self, slow_from: Duration) -> Option<Mishap> {
+        if self.refusal.is_some() || self.status.is_some_and(|it| it.is_server_error()) {
+            return Some(Mishap::Refused);
+        }
+        let waited = match self.kind.is_live() {
+            true => self.phases().map(|(_, took)| took).sum(),
+            false => self.total(),
+        };
+        (waited >= slow_from).then_some(Mishap::Slow)
+    }
+
+    /// The value of `Server-Timing`, such as `relay;dur=3,wal;dur=61,total;dur=64`.
+    pub fn server_timing(&self) -> HeaderValue {
+        let mut text = SmallVec::<[u8; 128]>::new();
+        self.phases().chain([("total", self.total())]).for_each(|(name, took)| {
+            text.extend_from_slice(name.as_bytes());
+            text.extend_from_slice(b";dur=");
+            text.extend_from_slice(itoa::Buffer::new().format(took.as_millis() as u64).as_bytes());
+            text.push(b',');
+        });
+        unindexed(&text[..text.len() - 1])
+    }
+}
