@@ -24,7 +24,7 @@ const VERSION: u8 = 2;
 const CONDITIONAL_VERSION: u8 = 3;
 /// The version of that list if any item has [`offsets`](ConditionalItem::offsets). A list of those follows it.
 const OFFSETS_VERSION: u8 = 4;
-/// The version of a [`CommitRequest`]. One without its last field, the counter, has [`VERSION`].
+/// The version of a [`CommitRequest`].
 const COMMIT_VERSION: u8 = 3;
 
 /// The most items in one batch, and the most streams in one tail.
@@ -117,8 +117,12 @@ pub fn encode<T: Serialize + ?Sized>(message: &T, bytes: &mut Vec<u8>) {
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    decode_in(VERSION, bytes)
+}
+
+fn decode_in<'a, T: Deserialize<'a>>(expected: u8, bytes: &'a [u8]) -> Result<T, DecodeError> {
     match bytes.split_first() {
-        Some((&VERSION, message)) => codec::decode(message),
+        Some((&version, message)) if version == expected => codec::decode(message),
         Some((&version, _)) => Err(DecodeError::Version(version)),
         None => Err(DecodeError::Malformed),
     }
@@ -157,14 +161,8 @@ pub fn encode_commit(commit: &CommitRequest, bytes: &mut Vec<u8>) {
     codec::encode(&(COMMIT_VERSION, commit), bytes);
 }
 
-/// Decodes the request of a worker's commit, also as clients send it that have no counter.
 pub fn decode_commit(bytes: &[u8]) -> Result<CommitRequest, DecodeError> {
-    if let Some((&COMMIT_VERSION, commit)) = bytes.split_first() {
-        return codec::decode(commit);
-    }
-    let mut completed = bytes.to_vec();
-    codec::encode(&None::<u64>, &mut completed);
-    decode(&completed)
+    decode_in(COMMIT_VERSION, bytes)
 }
 
 /// Decodes the request for a feed. Its last field, the limit, is left out if there is none.
@@ -230,14 +228,6 @@ mod tests {
         assert_eq!(encoded(&items), sent);
         assert_eq!(decode::<Bounded<Item>>(sent).unwrap().0, items);
         assert_eq!(decode_items(sent), Ok(items.into_iter().map(Into::into).collect()));
-    }
-
-    #[test]
-    fn a_released_clients_commit_is_read_as_one_without_a_counter() {
-        let join = CommitRequest::join(StreamName::new("g").unwrap(), "p".into(), "w".into());
-        let none = None::<u64>;
-        let sent = encoded(&("g", "p", "w", none, none, &join.from, none, false, false));
-        assert_eq!(decode_commit(&sent), Ok(join));
     }
 
     #[test]

@@ -18,7 +18,7 @@ use freshet_host::{Connection, Network};
 use freshet_meta::{BucketClaim, Pairing};
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 
 use crate::context::NodeContext;
 
@@ -123,13 +123,15 @@ pub(crate) async fn accept(
     mut connection: Connection,
     own: NodeEpoch,
 ) -> io::Result<(GreetedConnection, Purpose, u64)> {
-    let hello @ [magic, _, wanted, process, newest, ..]: Hello =
-        read_words(&mut connection).await?;
+    let [magic] = read_words(&mut connection).await?;
     let purpose = [Purpose::Link, Purpose::TailLink, Purpose::Probe, Purpose::Witness]
         .into_iter()
         .find(|it| it.magic() == magic);
     let purpose =
         purpose.ok_or_else(|| io::Error::other("the caller does not speak the peer protocol"))?;
+    let magic = magic.to_be_bytes();
+    let hello @ [_, _, wanted, process, newest, ..]: Hello =
+        read_words(&mut magic.as_slice().chain(&mut connection)).await?;
     let pairing = context.claims.pairing();
     let [generation, nonce] = claim_words(pairing.claim);
     let welcome =
@@ -184,7 +186,9 @@ fn encode_words(words: &[u64]) -> Vec<u8> {
     words.iter().flat_map(|word| word.to_be_bytes()).collect()
 }
 
-async fn read_words<const N: usize>(connection: &mut Connection) -> io::Result<[u64; N]> {
+async fn read_words<const N: usize>(
+    connection: &mut (impl AsyncRead + Unpin),
+) -> io::Result<[u64; N]> {
     let mut words = [[0; 8]; N];
     connection.read_exact(words.as_flattened_mut()).await?;
     Ok(words.map(u64::from_be_bytes))

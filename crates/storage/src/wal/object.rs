@@ -220,7 +220,9 @@ pub enum Contents {
 impl Contents {
     pub fn parse(node: NodeEpoch, slot: BatchNo, object: &Bytes) -> Self {
         match version_and_length(object) {
-            Some((version, _)) if version != VERSION => Self::Foreign(version),
+            Some((version, _)) if !(VERSION..=NEWEST_VERSION).contains(&version) => {
+                Self::Foreign(version)
+            }
             _ if object.len() < PREAMBLE_BYTES => Self::Torn,
             _ => Self::parse_sound(node, slot, object).unwrap_or(Self::Unreadable),
         }

@@ -1,13 +1,12 @@
 //! Upgrades to a [mock of the next release](freshet_core::mock_release), whose formats this one cannot read.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::process::Output;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use freshet_harness::programs;
-use freshet_storage::frame;
-use freshet_storage::wal::{Preamble, WalObjectKind};
+use freshet_storage::wal::WalObjectKind;
 
 use super::nodes::restart;
 use crate::chaos::story::SECOND;
@@ -16,6 +15,9 @@ use crate::chaos::trial::{Harm, Trial};
 const TOO_OLD: &str = "this release is too old";
 /// For so long the clients write to a node before it is killed, so that its WAL has records to recover.
 const WRITING: Duration = Duration::from_secs(1);
+/// Where a WAL's object has its version and its kind. This build's own parser refuses the next release's.
+const VERSION_AT: usize = 11;
+const KIND_AT: usize = 28;
 
 #[derive(Clone, Copy)]
 enum Release {
@@ -44,11 +46,11 @@ pub async fn roll(trial: &mut Trial) -> Result<()> {
     // Shards now move between WALs of both formats, in tables of the new one.
     restart(trial, 0).await?;
     trial.endure(WRITING).await?;
-    let formats = wal_formats(trial).await?;
-    let of = |epoch| formats.get(&epoch).context("a node has no WAL");
-    let (restarted, other) = (trial.epoch_of(0).await?, trial.epoch_of(1).await?);
-    ensure!(of(restarted)? > of(other)?, "no WAL has the new format: {formats:?}");
-    ensure!(formats.values().all(|it| it.len() == 1), "a WAL has changed its format: {formats:?}");
+    let (restarted, other) = (wal_formats(trial, 0).await?, wal_formats(trial, 1).await?);
+    ensure!(
+        restarted.len() == 1 && other.len() == 1 && restarted > other,
+        "each WAL must keep the format that it began with, but they have {restarted:?} and {other:?}"
+    );
     Ok(())
 }
 
@@ -70,7 +72,6 @@ pub async fn kill(trial: &mut Trial) -> Result<()> {
     succeeded(trial.cluster.back_up(&backups).await?)?;
     choose(trial, Release::This)?;
     succeeded(trial.cluster.run(&verify_backup).await?)?;
-    succeeded(trial.cluster.back_up(&backups).await?)?;
 
     trial.phase("finalise");
     choose(trial, Release::Next)?;
@@ -122,15 +123,15 @@ async fn finalise(trial: &Trial) -> Result<Output> {
     trial.cluster.run(&["cluster", "finalise-upgrade", "--admin", admin]).await
 }
 
-/// The version bytes in the objects of each node epoch's WAL.
-async fn wal_formats(trial: &Trial) -> Result<BTreeMap<u64, BTreeSet<u8>>> {
-    let mut formats = BTreeMap::<_, BTreeSet<_>>::new();
+/// The version bytes of the objects with batches in a node's present WAL.
+async fn wal_formats(trial: &Trial, node: usize) -> Result<BTreeSet<u8>> {
+    let folder = format!("log/{}-", trial.epoch_of(node).await?);
+    let mut formats = BTreeSet::new();
     for bucket in [trial.store(), trial.store().log_bucket(0)] {
-        for (_, front) in bucket.fronts().await? {
-            if let Some(Preamble { kind: WalObjectKind::Batches, node, .. }) =
-                Preamble::parse(&front.clone().into())
+        for (key, front) in bucket.fronts().await? {
+            if key.contains(&folder) && front.get(KIND_AT) == Some(&(WalObjectKind::Batches as u8))
             {
-                formats.entry(node.0).or_default().insert(front[frame::HEADER_BYTES + "FWL".len()]);
+                formats.insert(front[VERSION_AT]);
             }
         }
     }
