@@ -73,6 +73,9 @@ events! {
     StreamObjectWritten,
     /// A compaction combined several small stream objects.
     StreamObjectsJoined,
+    PackWritten,
+    /// A compaction copied the live blocks out of a pack.
+    PackRewritten,
     ShardAdopted,
     ShardReleased,
     ShardSplit,

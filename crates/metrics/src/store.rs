@@ -14,12 +14,13 @@ use prometheus::{
 
 use crate::common::{LATENCY_BUCKETS, VALID_METRIC};
 
-const FOLDERS: [&str; 9] = [
+const FOLDERS: [&str; 10] = [
     keys::LOG,
     keys::WAL_RECEIPTS,
     keys::COOKIES,
     keys::RUNS,
     keys::STREAMS,
+    keys::PACKS,
     keys::MARKERS,
     keys::RECEIPTS,
     keys::CLAIMS,

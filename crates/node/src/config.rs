@@ -7,7 +7,7 @@ use freshet_admission::ClientMemory;
 use freshet_core::Bodies;
 use freshet_core::cluster::writers::FEWEST_WRITERS;
 use freshet_storage::gc::STREAM_OBJECTS_PER_PAGE;
-use freshet_storage::lsm::compaction::{SpillPolicy, Tiers};
+use freshet_storage::lsm::compaction::{PackPolicy, SpillPolicy, Tiers};
 use freshet_storage::lsm::{CacheSizes, TableSizes};
 use freshet_storage::wal::WalShape;
 
@@ -106,6 +106,8 @@ pub struct Tuning {
     /// The size below which a stream's objects are joined. A read fetches 64 blocks at most, so
     /// objects of a 64th of a chunk are large enough.
     pub small_object_bytes: usize,
+    /// Whether short streams share packs. `freshet-lab bench aged-chats --no-packs` shows what they cost otherwise.
+    pub packs_short_streams: bool,
     /// The number of commands between snapshots of the cluster map.
     pub snapshot_every: u64,
     /// The most run objects that a sweep lists, and asks the database about, at once.
@@ -160,6 +162,7 @@ impl Default for Tuning {
             compaction_fan_in: 20,
             lowest_tier_bytes: 256 << 10,
             small_object_bytes: 64 << 10,
+            packs_short_streams: true,
             snapshot_every: 500,
             runs_per_sweep_page: 5_000,
             stream_objects_per_sweep_page: STREAM_OBJECTS_PER_PAGE,
@@ -201,6 +204,12 @@ impl NodeConfig {
             // What is joined must fit in one object, or it would be joined again and again.
             small_object_bytes: self.tuning.small_object_bytes.min(self.sizes().object_bytes / 16),
             rewrite_interval: self.tiers().rewrite_interval(),
+            packs: PackPolicy {
+                lasting_pack_bytes: self.stream_object_bytes
+                    * usize::from(self.tuning.packs_short_streams),
+                reclaim_within: self.reclaim_within,
+                may_wait: true,
+            },
         }
     }
 

@@ -6,7 +6,7 @@ use std::io::Cursor;
 
 use freshet_core::mock_release;
 use zstd::bulk::{Compressor, Decompressor};
-use zstd::zstd_safe::compress_bound;
+use zstd::zstd_safe::{compress_bound, find_frame_compressed_size};
 
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> =
@@ -29,6 +29,12 @@ const MOCK_TAG: u8 = 0;
 pub fn compress_as_mock(raw: &[u8], bytes: &mut Vec<u8>) {
     bytes.push(MOCK_TAG);
     compress(&mock_release::scrambled(raw), bytes);
+}
+
+/// The size of the compressed block that `stored` begins with.
+pub fn frame_bytes(stored: &[u8]) -> Option<usize> {
+    let tag_bytes = usize::from(stored.first() == Some(&MOCK_TAG));
+    Some(tag_bytes + find_frame_compressed_size(&stored[tag_bytes..]).ok()?)
 }
 
 /// `None` unless the result has exactly `raw_bytes`.

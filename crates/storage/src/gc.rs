@@ -400,12 +400,21 @@ impl Orphans {
 
 /// Begins a listing of the stream objects of the shard with this range.
 pub fn stream_object_pages(bucket: &RetryingStore, range: HashRange) -> ListingPages {
-    let start = format!("{}{}", keys::STREAMS, range.start);
-    let end = format!("{}{}{}", keys::STREAMS, range.last, keys::END);
-    bucket.with_priority(StorePriority::GarbageCollection).pages(keys::STREAMS, start..end)
+    pages_by_hash(bucket, keys::STREAMS, range)
 }
 
-/// Finds the orphans among some `listed` stream objects of a shard, by a scan of its directories.
+/// Begins a listing of the objects in `folder` whose names begin with a hash in `range`.
+pub(crate) fn pages_by_hash(
+    bucket: &RetryingStore,
+    folder: &'static str,
+    range: HashRange,
+) -> ListingPages {
+    let start = format!("{folder}{}", range.start);
+    let end = format!("{folder}{}{}", range.last, keys::END);
+    bucket.with_priority(StorePriority::GarbageCollection).pages(folder, start..end)
+}
+
+/// Finds the orphans among some `listed` stream objects or packs of a shard, by a scan of its directories.
 ///
 /// `owner` must have held the shard, with this manifest, at some moment after the listing, and
 /// `floor` must be its [floor](crate::ObjectIdAllocator::floor) from before the listing. Then only
@@ -418,14 +427,15 @@ pub async fn orphaned_stream_objects(
     (owner, floor): (NodeEpoch, u64),
 ) -> Result<Vec<String>, ReadError> {
     let settled = |key: &String| {
-        keys::parse_stream_object(key).is_some_and(|o| o.node != owner || o.serial < floor)
+        let object = keys::parse_stream_object(key).or_else(|| Some(keys::parse_pack(key)?.1));
+        object.is_some_and(|o| o.node != owner || o.serial < floor)
     };
     let mut orphans: BTreeSet<_> = listed.into_iter().map(|o| o.key).filter(settled).collect();
     if !orphans.is_empty() {
         let mut scan = Scan::open(run_reader, seed, manifest.range, &manifest.runs, false).await?;
         while scan.next().await?.is_some() {
             while let Some(page) = scan.next_extents().await? {
-                page.object_keys().iter().for_each(|key| _ = orphans.remove(key));
+                page.object_keys().for_each(|key| _ = orphans.remove(&key));
             }
         }
     }

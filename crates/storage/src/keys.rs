@@ -8,6 +8,7 @@
 //! seals/{node epoch}                                  notices of seals
 //! runs/{object}                                       checkpoints and parts of runs
 //! streams/{name hash}-{stream}-{object}               stream objects
+//! packs/{first hash}-{last hash}-{object}             packs, by the shard that they were written for
 //! marks/{generation}-{node epoch}-{serial}-{shards}-{commits}-{position}-{fingerprint}
 //!                                                     progress markers
 //! receipts/{the same}                                 their receipts
@@ -18,7 +19,7 @@
 //!
 //! A log bucket has only `log/`, `acks/`, `cookies/` and `epochs/`, below [a folder](log_bucket_folder) of the cluster's own.
 //!
-//! A place for backups has `runs/` and `streams/` too, and these:
+//! A place for backups has `runs/`, `streams/` and `packs/` too, and these:
 //!
 //! ```text
 //! backups/{time}                                      the list: one object for each backup
@@ -34,7 +35,8 @@ use std::ops::Range;
 
 use freshet_core::cluster::RingKey;
 use freshet_core::{
-    BatchNo, ClusterLife, Generation, HashSeed, NameHash, NodeEpoch, ObjectId, StreamId, Timestamp,
+    BatchNo, ClusterLife, Generation, HashRange, HashSeed, NameHash, NodeEpoch, ObjectId, StreamId,
+    Timestamp,
 };
 use sha2::{Digest, Sha256};
 
@@ -42,6 +44,7 @@ pub const CLAIMS: &str = "claims/";
 pub const COOKIES: &str = "cookies/";
 pub const EPOCHS: &str = "epochs/";
 pub const LOG: &str = "log/";
+pub const PACKS: &str = "packs/";
 pub const PROGRESS: &str = "progress/";
 pub const RUNS: &str = "runs/";
 pub const SEALS: &str = "seals/";
@@ -263,4 +266,20 @@ pub fn parse_stream_hash(key: &str) -> Option<NameHash> {
 
 pub fn parse_stream_object(key: &str) -> Option<ObjectId> {
     ObjectId::parse(key.strip_prefix(STREAMS)?.rsplit_once('-')?.1)
+}
+
+/// What the keys of the packs begin with that were written for the shard with this range.
+pub(crate) fn pack_prefix(shard: HashRange) -> String {
+    format!("{PACKS}{}-{}-", shard.start, shard.last)
+}
+
+pub fn pack(shard: HashRange, object: ObjectId) -> String {
+    format!("{}{object}", pack_prefix(shard))
+}
+
+pub fn parse_pack(key: &str) -> Option<(HashRange, ObjectId)> {
+    let mut parts = key.strip_prefix(PACKS)?.splitn(3, '-');
+    let mut hash = || u64::from_str_radix(parts.next()?, 16).ok().map(NameHash);
+    let shard = HashRange { start: hash()?, last: hash()? };
+    Some((shard, ObjectId::parse(parts.next()?)?)).filter(|_| shard.start <= shard.last)
 }

@@ -16,6 +16,7 @@ pub mod keys;
 pub mod lsm;
 pub mod markers;
 mod object_ids;
+pub mod pack_sweep;
 mod store;
 pub mod time_setting;
 pub mod timing;

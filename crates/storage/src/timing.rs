@@ -156,6 +156,8 @@ pub const REPORT_FAILING_AFTER: Duration = Duration::from_secs(10);
 pub const FORGET_FAILING_AFTER: Duration = Duration::from_secs(30);
 /// A shard whose newest run is older than this has no active streams, so nothing is prefetched.
 pub const SHARD_ACTIVE_WITHIN: Duration = Duration::from_secs(60);
+/// A stream that was written within this time is taken for one that is seldom replayed, such as a model's answer.
+pub const LONGEST_BURST: Duration = Duration::from_secs(120);
 
 /// How long prunes spare the backup of a restore that has not finished, from the start of its last run.
 /// It is long enough to run that again, and ends so that a restore which was given up keeps no data for ever.

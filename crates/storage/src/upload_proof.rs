@@ -1,4 +1,4 @@
-//! Proves that new runs and stream objects are in the cluster's bucket.
+//! Proves that new runs, stream objects and packs are in the cluster's bucket.
 //!
 //! If the store's address leads to two buckets at once, all requests for one key can go to the wrong
 //! bucket, and be answered just as the right one would. Only a listing shows several keys in one answer.
@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_core::{HashRange, HashSeed, NameHash};
+use freshet_core::{HashRange, HashSeed};
 use freshet_host::Backoff;
 use futures::StreamExt;
 use futures::future::join_all;
@@ -53,31 +53,36 @@ impl CommittedObjects {
         if self.manifests.iter().any(|it| it.tables().any(|table| runs.contains(&table.object))) {
             return true;
         }
-        let hashes = listed.difference(uploads).filter_map(|key| keys::parse_stream_hash(key));
-        let with_shard =
-            |hash| Some((self.manifests.iter().find(|it| it.range.contains(hash))?, hash));
-        let owned = BTreeSet::from_iter(hashes).into_iter().filter_map(with_shard);
-        for (manifest, hash) in Vec::from_iter(owned.take(LOOKUPS_PER_PAGE)) {
-            if self.refers_to_any(manifest, hash, listed).await == Ok(true) {
+        let hashes_of = |key: &String| match keys::parse_stream_hash(key) {
+            Some(hash) => Some((hash, hash)),
+            None => keys::parse_pack(key).map(|(shard, _)| (shard.start, shard.last)),
+        };
+        let with_shard = |(start, last)| {
+            let hashes = HashRange { start, last };
+            self.manifests.iter().find_map(|it| Some((it, it.range.overlap(hashes)?)))
+        };
+        let hashes = BTreeSet::from_iter(listed.difference(uploads).filter_map(hashes_of));
+        let owned = hashes.into_iter().filter_map(with_shard);
+        for (manifest, hashes) in Vec::from_iter(owned.take(LOOKUPS_PER_PAGE)) {
+            if self.refers_to_any(manifest, hashes, listed).await == Ok(true) {
                 return true;
             }
         }
         false
     }
 
-    /// Whether the streams whose names have this `hash` refer to any of the `listed` objects.
+    /// Whether the streams whose hashes are in `range` refer to any of the `listed` objects.
     async fn refers_to_any(
         &self,
         manifest: &Manifest,
-        hash: NameHash,
+        range: HashRange,
         listed: &ListedKeys,
     ) -> Result<bool, ReadError> {
-        let range = HashRange { start: hash, last: hash };
         let mut scan =
             Scan::open(&self.run_reader, self.seed, range, &manifest.runs, false).await?;
         while scan.next().await?.is_some() {
             while let Some(extents) = scan.next_extents().await? {
-                if extents.object_keys().iter().any(|key| listed.contains(key)) {
+                if extents.object_keys().any(|key| listed.contains(&key)) {
                     return Ok(true);
                 }
             }
@@ -167,7 +172,8 @@ impl PageSearch<'_> {
         let folder = &key[..=key.find('/').expect("an upload lies in a folder")];
         // A key ends in a serial, so without its last digits it sorts before the writer's last objects.
         let without = |digits: usize| folder.len().max(key.len() - digits);
-        let near = vec![(folder, &key[..without(2)])];
+        // Only a few of those are packs of one shard.
+        let near = vec![(folder, &key[..without(if folder == keys::PACKS { 4 } else { 2 })])];
         let lengths = (folder.len()..folder.len() + 6).chain([without(4)]);
         let lengths = BTreeSet::from_iter(lengths.filter(|&length| length < without(2)));
         let far = lengths.into_iter().map(|length| (folder, &key[..length]));

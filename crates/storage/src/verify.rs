@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::gc::{STREAM_OBJECTS_PER_PAGE, orphaned_stream_objects, stream_object_pages};
 use crate::lsm::{Manifest, RecordSource, RunReader, Scan, ScannedStream, decode_spans, load};
+use crate::pack_sweep::pack_pages;
 use crate::{ReadError, RetryingStore};
 
 const PARALLEL_STREAMS: usize = 32;
@@ -36,7 +37,7 @@ impl Findings {
     }
 }
 
-/// Reads all of a shard's records, and lists its stream objects. Fails with [`ReadError::Gone`] if a
+/// Reads all of a shard's records, and lists its stream objects and packs. Fails with [`ReadError::Gone`] if a
 /// compaction gets in the way.
 pub async fn shard(
     run_reader: &RunReader,
@@ -58,13 +59,16 @@ pub async fn shard(
     while let Some(found) = checks.try_next().await? {
         findings.add(found);
     }
-    let mut pages = stream_object_pages(run_reader.bucket(), manifest.range);
-    while !pages.has_ended() {
-        let listed = pages.next(STREAM_OBJECTS_PER_PAGE).await;
-        findings.stored_bytes += listed.iter().map(|object| object.bytes).sum::<u64>();
-        let no_owner = (NodeEpoch(0), 0);
-        let orphans = orphaned_stream_objects(run_reader, seed, manifest, listed, no_owner).await?;
-        findings.unreferenced.extend(orphans);
+    for list in [stream_object_pages, pack_pages] {
+        let mut pages = list(run_reader.bucket(), manifest.range);
+        while !pages.has_ended() {
+            let listed = pages.next(STREAM_OBJECTS_PER_PAGE).await;
+            findings.stored_bytes += listed.iter().map(|object| object.bytes).sum::<u64>();
+            let no_owner = (NodeEpoch(0), 0);
+            let orphans =
+                orphaned_stream_objects(run_reader, seed, manifest, listed, no_owner).await?;
+            findings.unreferenced.extend(orphans);
+        }
     }
     Ok(findings)
 }

@@ -3,7 +3,7 @@
 use freshet_core::stream::{StreamHead, TailState};
 use freshet_core::{BatchNo, HashRange, LogicalTime, ObjectId, StreamName, Timestamp};
 use freshet_storage::keys;
-use freshet_storage::lsm::{BlockRef, Extent, Manifest, Run, Table};
+use freshet_storage::lsm::{BlockRef, Extent, Manifest, Run, Table, TableSource};
 use serde::{Deserialize, Serialize};
 use xorf::BinaryFuse16;
 
@@ -65,7 +65,7 @@ impl Contents {
             first_name: "".into(),
             hashes: HashRange::ALL,
             written: Timestamp(0),
-            in_checkpoint: false,
+            source: TableSource::Compaction,
             obsoletes: None,
             expires: None,
             forgotten: LogicalTime::default(),

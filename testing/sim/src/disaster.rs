@@ -23,7 +23,11 @@ pub fn damage(cluster: &Cluster) {
     cluster.audit.suspend_all();
     let mut objects = cluster.audit.objects.lock();
     let folder = dice::pick(&[keys::LOG, keys::LOG, keys::RUNS, keys::STREAMS]);
-    let is_in_folder = |key: &str| key.starts_with(folder) || key.contains(&format!("/{folder}"));
+    let is_in_folder = |key: &str| {
+        key.starts_with(folder)
+            || key.contains(&format!("/{folder}"))
+            || folder == keys::STREAMS && key.starts_with(keys::PACKS)
+    };
     let exposed = objects.iter().filter(|(key, body)| {
         is_in_folder(key) && body.len() as u64 != FENCE_BYTES && !body.is_empty()
     });

@@ -293,6 +293,7 @@ fn config() -> NodeConfig {
         sweep_every: dice::millis(500..20_000),
         idle_after: dice::millis(100..10_000),
         tuning: Tuning {
+            packs_short_streams: true,
             window: window(),
             carry_bytes: dice::pick(&[0, 200, 2000, 2 << 20]),
             checkpoint_bytes: dice::pick(&[4 << 10, 32 << 20]),

@@ -31,22 +31,24 @@ async fn delete_a_neighbour(rig: &Rig, node: &Node) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_small_stream_leaves_the_runs_once_its_rewrites_have_cost_as_much_as_an_object() {
+async fn a_long_streams_record_leaves_the_runs_once_its_rewrites_have_cost_as_much_as_an_object() {
     // The shard may be rewritten once a second, so a tenth of an object's worth waits for 9 s.
     let rig = rig_with_objects_of(10_000);
     let node = &rig.start(1).await[0];
-    let record = "x".repeat(1000);
+    let [first, record] = [10_000, 1000].map(|bytes| "x".repeat(bytes));
     create(node, &name(0)).await;
-    append(node, &name(0), 0, &record).await;
+    append(node, &name(0), 0, &first).await;
+    delete_a_neighbour(&rig, node).await;
+    append(node, &name(0), 1, &record).await;
     for _ in 0..2 {
         delete_a_neighbour(&rig, node).await;
     }
-    assert_eq!(rig.keys("streams/").await, [""; 0]);
+    assert_eq!(rig.keys("streams/").await.len(), 1);
     for _ in 0..3 {
         delete_a_neighbour(&rig, node).await;
     }
-    assert_eq!(rig.keys("streams/").await.len(), 1);
-    assert_eq!(read_all(node, &name(0)).await.unwrap(), [record]);
+    assert_eq!(rig.keys("streams/").await.len(), 2);
+    assert_eq!(read_all(node, &name(0)).await.unwrap(), [first, record]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -120,22 +122,24 @@ async fn a_compaction_that_has_uploaded_before_it_meets_a_lost_object_goes_on_ar
 
 #[tokio::test(start_paused = true)]
 async fn a_compaction_whose_uploads_do_not_read_back_is_retried_with_backoff() {
-    let rig = rig_with_objects_of(10_000);
-    let (node, faults) = rig.start_faulty().await;
-    faults.delay_writes(Duration::from_millis(10));
-    faults.fail_reads("streams/", StoreError::NotFound);
-    create(&node, &name(0)).await;
-    append(&node, &name(0), 0, &"x".repeat(1000)).await;
-    for _ in 0..5 {
-        delete_a_neighbour(&rig, &node).await;
-    }
-    rig.host.sleep(Duration::from_secs(30)).await;
-    let abandoned = rig.host.count(Event::CompactionAbandoned);
-    assert!((2..30).contains(&abandoned), "{abandoned}");
+    for (folder, record_bytes) in [("packs/", 1000), ("streams/", 6000)] {
+        let rig = rig_with_objects_of(10_000);
+        let (node, faults) = rig.start_faulty().await;
+        faults.delay_writes(Duration::from_millis(10));
+        faults.fail_reads(folder, StoreError::NotFound);
+        create(&node, &name(0)).await;
+        append(&node, &name(0), 0, &"x".repeat(record_bytes)).await;
+        for _ in 0..5 {
+            delete_a_neighbour(&rig, &node).await;
+        }
+        rig.host.sleep(Duration::from_secs(30)).await;
+        let abandoned = rig.host.count(Event::CompactionAbandoned);
+        assert!((2..30).contains(&abandoned), "{abandoned}");
 
-    faults.mend_reads();
-    let compacted = rig.host.count(Event::Compacted);
-    rig.until("a compaction", async || rig.host.count(Event::Compacted) > compacted).await;
+        faults.mend_reads();
+        let compacted = rig.host.count(Event::Compacted);
+        rig.until("a compaction", async || rig.host.count(Event::Compacted) > compacted).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -25,7 +25,7 @@ pub(super) fn run_objects<'a>(tables: impl IntoIterator<Item = &'a Table>) -> Ru
     tables.into_iter().map(|table| (table.object_key(), table.offset + table.bytes())).collect()
 }
 
-/// A stream object, with the blocks of it that are in use. One of a deleted stream has none.
+/// A stream object or a pack, with the blocks of it that are in use. One of a deleted stream has none.
 pub(super) struct StreamObject {
     pub key: String,
     pub blocks: Vec<BlockRef>,

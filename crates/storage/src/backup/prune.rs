@@ -27,7 +27,7 @@ use super::error::BackupError;
 use super::hold::held_backups;
 use super::shard::{PARALLEL_SHARDS, scan_reader};
 use super::store::{Backup, BackupStore, SourceIdentity};
-use crate::gc::stream_object_pages;
+use crate::gc::{pages_by_hash, stream_object_pages};
 use crate::lsm::{Scan, Table};
 use crate::markers::MarkedShard;
 use crate::{ListedObject, Put, ReadError, keys};
@@ -139,7 +139,7 @@ async fn prune_confirmed(
     let pruner = Arc::new(Pruner { store: store.clone(), listed, kept, expired });
 
     let sweep = |shard: &MarkedShard| {
-        bucket.host().spawn(ThreadPool::Compute, pruner.clone().sweep_stream_objects(shard.range))
+        bucket.host().spawn(ThreadPool::Compute, pruner.clone().sweep_shard(shard.range))
     };
     let sweeps = stream::iter(&latest.shards).map(sweep).buffer_unordered(PARALLEL_SHARDS);
     let swept: Result<Vec<u64>, _> = sweeps.try_collect().await;
@@ -171,10 +171,30 @@ impl Pruner {
         self.delete(objects).await
     }
 
-    /// The same for the stream objects in `range`.
-    async fn sweep_stream_objects(self: Arc<Self>, range: HashRange) -> Result<u64, ReadError> {
+    /// The same for the stream objects in `range`, and for the packs of the shards that began there.
+    async fn sweep_shard(self: Arc<Self>, range: HashRange) -> Result<u64, ReadError> {
         let bucket = &self.store.bucket;
-        let mut objects = by_key(stream_object_pages(bucket, range).next(usize::MAX).await);
+        let mut listed = stream_object_pages(bucket, range).next(usize::MAX).await;
+        listed.extend(pages_by_hash(bucket, keys::PACKS, range).next(usize::MAX).await);
+        // Any shard that has been split from a pack's may refer to the pack.
+        let mut by_last_hash = BTreeMap::<_, ObjectSizes>::new();
+        for ListedObject { key, bytes, .. } in listed {
+            let last = keys::parse_pack(&key).map_or(range.last, |(it, _)| it.last.max(range.last));
+            by_last_hash.entry(last).or_default().insert(key, bytes);
+        }
+        let mut bytes = 0;
+        for (last, objects) in by_last_hash {
+            bytes += self.sweep_objects(HashRange { last, ..range }, objects).await?;
+        }
+        Ok(bytes)
+    }
+
+    /// The same for `objects` that only streams in `range` can refer to.
+    async fn sweep_objects(
+        &self,
+        range: HashRange,
+        mut objects: ObjectSizes,
+    ) -> Result<u64, ReadError> {
         self.remove_objects_of(&self.kept, range, &mut objects).await?;
         if !objects.is_empty() && self.may_have_later_objects().await {
             let mut strays = objects.clone();
@@ -192,7 +212,7 @@ impl Pruner {
             || self.store.keys_in(keys::BACKUPS).await.iter().any(|key| !self.listed.contains(key))
     }
 
-    /// Removes from `objects` the stream objects in `range` that any of the `backups` has.
+    /// Removes from `objects` the stream objects and packs in `range` that any of the `backups` has.
     async fn remove_objects_of(
         &self,
         backups: &[Backup],
@@ -210,7 +230,7 @@ impl Pruner {
                     Scan::open(&run_reader, backup.seed, shard.range, &runs, false).await?;
                 while scan.next().await?.is_some() {
                     while let Some(page) = scan.next_extents().await? {
-                        page.object_keys().iter().for_each(|key| _ = objects.remove(key));
+                        page.object_keys().for_each(|key| _ = objects.remove(&key));
                     }
                 }
             }

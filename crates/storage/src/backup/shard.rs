@@ -1,6 +1,6 @@
 //! Copying one shard, with every checksum checked.
 //!
-//! Runs are checked by reading their copies back, and stream objects on their way. Only a shard's own
+//! Runs are checked by reading their copies back, and stream objects and packs on their way. Only a shard's own
 //! stream objects are listed, so memory follows the size of a shard and not that of the cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,9 +17,10 @@ use super::copier::{ObjectCopier, PARALLEL_OBJECTS, StreamObject, run_objects};
 use super::forks::ForkGraph;
 use super::store::Backup;
 use crate::gc::stream_object_pages;
-use crate::lsm::{CacheSizes, Manifest, Run, RunReader, Scan};
+use crate::lsm::{BlockRef, CacheSizes, Manifest, RecordSource, Run, RunReader, Scan};
 use crate::markers::MarkedShard;
-use crate::{ReadError, RetryingStore, keys};
+use crate::pack_sweep::{ancestors_with_packs, pack_pages};
+use crate::{ReadError, RetryingStore};
 
 /// The most shards that are worked on at once. They are few, so that each gets enough of the bandwidth
 /// to be done before compaction has rewritten it.
@@ -139,19 +140,20 @@ impl ShardCopier {
         Ok(())
     }
 
-    /// Scans the copied runs, and copies the stream objects that they refer to.
+    /// Scans the copied runs, and copies the stream objects and packs that they refer to.
     async fn copy_stream_objects(&self, manifest: &Manifest) -> Result<ShardContents, ReadError> {
         let listed = stream_object_pages(&self.objects.to, manifest.range).next(usize::MAX).await;
         let sizes = BTreeMap::from_iter(listed.into_iter().map(|it| (it.key, it.bytes)));
         let mut contents = ShardContents { bytes: manifest.bytes(), ..ShardContents::default() };
         let mut wanted = Vec::new();
+        let mut packs = self.copied_packs(manifest).await;
         let run_reader = scan_reader(&self.objects.to);
         let runs = &manifest.runs;
         let mut scan = Scan::open(&run_reader, self.seed, manifest.range, runs, false).await?;
         while let Some(stream) = scan.next().await? {
             contents.streams += u64::from(stream.head.settings().is_some());
             contents.forks.add_stream(&stream.name, &stream.head);
-            for object in stream_objects(&mut scan).await? {
+            for object in stream_objects(&mut scan, &mut packs).await? {
                 contents.bytes += object.bytes();
                 // A copy that is too short is a torn upload.
                 let is_there = sizes.get(&object.key).is_some_and(|&size| size >= object.bytes());
@@ -159,6 +161,14 @@ impl ShardCopier {
                     wanted.push((object, is_there));
                 }
             }
+        }
+        for (key, PackCopy { copied_bytes, used_bytes, unchecked, .. }) in packs {
+            contents.bytes += used_bytes;
+            let is_there = copied_bytes > 0;
+            wanted.extend(
+                (!unchecked.is_empty())
+                    .then_some((StreamObject { key, blocks: unchecked }, is_there)),
+            );
         }
         // Small objects first, since compaction joins those and deletes them.
         wanted.sort_by_cached_key(|(object, _)| object.bytes());
@@ -169,18 +179,60 @@ impl ShardCopier {
         let results: Vec<_> = copies.buffer_unordered(PARALLEL_OBJECTS).collect().await;
         results.into_iter().collect::<Result<(), _>>().map(|()| contents)
     }
+
+    /// The packs in the destination that the shard may refer to.
+    async fn copied_packs(&self, manifest: &Manifest) -> BTreeMap<String, PackCopy> {
+        let mut packs = BTreeMap::new();
+        if manifest.runs.iter().all(|run| run.packs().is_none()) {
+            return packs;
+        }
+        let (bucket, own) = (&self.objects.to, manifest.range);
+        for shard in ancestors_with_packs(bucket, own).await.into_iter().chain([own]) {
+            // Whoever has copied a pack from before a split may have checked only the other half's blocks.
+            let is_trusted = shard == own && self.earlier_copies == EarlierCopies::Trust;
+            for listed in pack_pages(bucket, shard).next(usize::MAX).await {
+                let copy =
+                    PackCopy { copied_bytes: listed.bytes, is_trusted, ..PackCopy::default() };
+                packs.insert(listed.key, copy);
+            }
+        }
+        packs
+    }
+}
+
+/// What one shard needs of a pack, and what the destination has.
+#[derive(Default)]
+struct PackCopy {
+    copied_bytes: u64,
+    is_trusted: bool,
+    used_bytes: u64,
+    /// The blocks in use, unless the copy is whole and trusted.
+    unchecked: Vec<BlockRef>,
 }
 
 /// The objects of the scan's last stream, and those of the deleted streams of its name that compaction has yet
-/// to drop.
-async fn stream_objects(scan: &mut Scan<'_>) -> Result<Vec<StreamObject>, ReadError> {
+/// to drop. Its blocks in packs are noted in `packs`.
+async fn stream_objects(
+    scan: &mut Scan<'_>,
+    packs: &mut BTreeMap<String, PackCopy>,
+) -> Result<Vec<StreamObject>, ReadError> {
     let mut blocks_by_key = BTreeMap::new();
     while let Some(page) = scan.next_extents().await? {
-        for source in &page.sources {
-            let Some(object) = source.object() else { continue };
-            let key = keys::stream_object(page.hash, page.stream, object);
-            let blocks = blocks_by_key.entry(key).or_insert_with(Vec::new);
-            blocks.extend((!page.is_superseded).then_some(source.extent.block));
+        for RecordSource { extent, .. } in &page.sources {
+            let Some(key) = extent.object_key(page.hash, page.stream) else { continue };
+            match extent.pack {
+                None => {
+                    let blocks = blocks_by_key.entry(key).or_insert_with(Vec::new);
+                    blocks.extend((!page.is_superseded).then_some(extent.block));
+                }
+                Some(_) if page.is_superseded => {}
+                Some(pack) => {
+                    let copy = packs.entry(key).or_default();
+                    copy.used_bytes += u64::from(extent.block.stored_bytes);
+                    let is_sound = copy.is_trusted && copy.copied_bytes >= pack.bytes.into();
+                    copy.unchecked.extend((!is_sound).then_some(extent.block));
+                }
+            }
         }
     }
     Ok(blocks_by_key.into_iter().map(|(key, blocks)| StreamObject { key, blocks }).collect())

@@ -277,8 +277,12 @@ enum Framed<T> {
 
 /// Whether the bucket holds nothing of a cluster or of backups, except perhaps these markers.
 pub(super) async fn is_empty_but_for(bucket: &RetryingStore, markers: &[ProgressMarker]) -> bool {
-    use keys::{BACKUPS, CLAIMS, LOG, PROGRESS, RECEIPTS, RUNS, SEALS, STREAMS, WAL_RECEIPTS};
-    for folder in [BACKUPS, CLAIMS, LOG, PROGRESS, RECEIPTS, RUNS, SEALS, STREAMS, WAL_RECEIPTS] {
+    use keys::{
+        BACKUPS, CLAIMS, LOG, PACKS, PROGRESS, RECEIPTS, RUNS, SEALS, STREAMS, WAL_RECEIPTS,
+    };
+    for folder in
+        [BACKUPS, CLAIMS, LOG, PACKS, PROGRESS, RECEIPTS, RUNS, SEALS, STREAMS, WAL_RECEIPTS]
+    {
         if !bucket.all_pages(folder).next(1).await.is_empty() {
             return false;
         }

@@ -9,7 +9,7 @@ use freshet_core::{HashRange, LogicalTime, Timestamp};
 use freshet_meta::TableRow;
 use parking_lot::RwLock;
 
-use super::{Index, Table};
+use super::{Index, PackUse, Table};
 use crate::timing;
 
 /// About what each row adds to a table's index, in its filter.
@@ -69,7 +69,15 @@ impl Run {
     /// Whether its objects also hold data of other shards than the one with this range. An object
     /// stays while any shard refers to it, with whatever the others have deleted.
     pub(super) fn is_shared(&self, range: HashRange) -> bool {
-        self.0[0].in_checkpoint || self.0[0].hashes != range
+        self.0[0].is_in_checkpoint() || self.0[0].hashes != range
+    }
+
+    pub fn packs(&self) -> Option<PackUse> {
+        self.0[0].packs()
+    }
+
+    pub(super) fn has_dead_packed_records(&self) -> bool {
+        self.packs().is_some_and(|packs| packs.has_dead_records)
     }
 
     pub(super) fn table_of(&self, key: &str) -> Option<&Table> {

@@ -9,8 +9,8 @@
 //! ```
 //!
 //! The index holds a filter and the first key of each directory block. A stream's first row holds
-//! its head and its *extents*, which say where its records are: in this table's record blocks, or in
-//! stream objects. Extents, fork references and producers beyond a few are in further rows (see
+//! its head and its *extents*, which say where its records are: in this table's record blocks, in
+//! stream objects, or in packs. Extents, fork references and producers beyond a few are in further rows (see
 //! [`RowKey`]). Whatever points to a block also holds its checksum, from SQL downwards.
 
 pub mod checkpoint;
@@ -33,8 +33,8 @@ pub use reader::{
 pub(crate) use scan::{ExtentPage, LostRowEffects, RecordSource, Scan, ScannedStream, load};
 pub(crate) use stream_object::StreamObjectWriter;
 pub use table::{
-    BlockRef, ChangeTimes, DirectoryBlock, EpochStarts, Extent, Index, Part, Row, RowKey, RowValue,
-    RunLabel, StreamRef, Table, TableSizes, WrittenTable,
+    BlockRef, ChangeTimes, DirectoryBlock, EpochStarts, Extent, Index, PackRef, PackUse, Part, Row,
+    RowKey, RowValue, RunLabel, StreamRef, Table, TableSizes, TableSource, WrittenTable,
 };
 pub(crate) use table::{
     Piece, RecordBlocks, TableWriter, WholeHead, decode_spans, upgrade_directory_block,

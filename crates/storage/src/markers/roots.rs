@@ -11,6 +11,7 @@ use futures::future::join_all;
 use super::marker::{MarkedShard, MarkerBody, ProgressMarker};
 use super::receipt::MarkerReceipt;
 use crate::keys::WalKeys;
+use crate::pack_sweep::may_use_packs_of;
 use crate::wal::KnownLog;
 use crate::{ReadError, RetryingStore};
 
@@ -210,6 +211,16 @@ impl Roots {
         !self.damaged.is_empty()
             || self.objects.contains(&object)
             || self.root_of(object.node).is_some_and(|(_, body)| object.serial >= body.floor)
+    }
+
+    /// Whether a rebuild might need the packs of `ancestor`, a shard that has been split.
+    pub fn need_packs_of(&self, ancestor: HashRange) -> bool {
+        // A root from before the split may be followed by one that is on its way to the bucket, and has more packs.
+        let has_let_go = |shard: &MarkedShard| {
+            shard.range.count() < ancestor.count()
+                && !shard.tables.iter().any(|table| may_use_packs_of(table, ancestor))
+        };
+        !self.damaged.is_empty() || !self.cover(ancestor, has_let_go)
     }
 
     /// Whether some root's manifest refers to this run object.

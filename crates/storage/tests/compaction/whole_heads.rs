@@ -3,6 +3,8 @@
 use freshet_core::stream::{ContentType, StreamHead};
 use freshet_storage::lsm::checkpoint::HeadNotes;
 
+use freshet_storage::lsm::TableSource;
+
 use super::*;
 
 const ACTIVE_STREAMS: u64 = 40;
@@ -81,7 +83,10 @@ impl Owner {
         let mut manifest = self.shard.manifest.clone();
         // A checkpoint's filter would bring its directory along.
         for run in &mut manifest.runs {
-            *run = Run::new(vec![Table { in_checkpoint: false, ..run.tables()[0].clone() }]);
+            *run = Run::new(vec![Table {
+                source: TableSource::Compaction,
+                ..run.tables()[0].clone()
+            }]);
         }
         run_reader.load_older_filters(&[manifest.into()]).await;
         let before = self.shard.store.gets.load(Relaxed);

@@ -159,12 +159,14 @@ impl CompactionJob<'_> {
 
     fn plan(&self, runs: Range<usize>) -> Compaction {
         let context = self.context;
+        let mut spill = context.config.spill_policy();
+        spill.packs.may_wait = self.shard.purge_goal.is_none() && !context.bucket.space().is_low;
         Compaction {
             run_reader: context.run_reader.clone(),
             lease: self.committer.object_ids.lease(),
             seed: context.identity.seed,
             sizes: context.table_sizes(),
-            spill: context.config.spill_policy(),
+            spill,
             range: self.shard.range(),
             tombstone_retention: (context.host.wall() < context.map().keeps_tombstones_until)
                 .then_some(context.config.feed_retention),
@@ -199,8 +201,15 @@ impl CompactionJob<'_> {
                 }
             }
         });
-        let CompactionOutput { tables, created, retired, needs_sweep, has_due, damage } =
-            task.await?;
+        let CompactionOutput {
+            tables,
+            created,
+            retired,
+            needs_sweep,
+            frees_packs,
+            has_due,
+            damage,
+        } = task.await?;
         let output = Run::new(tables);
         if let Some(current) = self.shards.current().find_same(&self.shard) {
             let manifest = current.manifest.with(&inputs, output.clone());
@@ -221,6 +230,8 @@ impl CompactionJob<'_> {
         drop(lease);
         if needs_sweep {
             self.gc.sweep(&self.shard).await;
+        } else if frees_packs {
+            self.gc.sweep_packs(&self.shard).await;
         }
         if has_due && let Err(error) = self.queue_due_checks(&output).await {
             tracing::debug!(%shard, %error, "some checks are left for the next compaction");

@@ -239,10 +239,12 @@ impl Compactor {
     }
 
     fn reservation(&self, shard: &OwnedShard, runs: Range<usize>) -> RunReservation {
-        let inputs = &shard.manifest.runs[runs];
-        let compacted = inputs.iter().flat_map(Run::tables).filter(|table| !table.in_checkpoint);
+        let inputs = &shard.manifest.runs[runs.clone()];
+        let may_repack = runs.start == 0 && inputs.iter().any(|run| run.packs().is_some());
+        let compacted =
+            inputs.iter().flat_map(Run::tables).filter(|table| !table.is_in_checkpoint());
         let bytes: u64 = compacted.map(Table::bytes).sum();
-        let is_large = bytes > self.context.config.sizes().object_bytes as u64 / 8;
+        let is_large = may_repack || bytes > self.context.config.sizes().object_bytes as u64 / 8;
         RunReservation {
             range: shard.range(),
             epoch: shard.epoch,

@@ -1,17 +1,20 @@
 //! Garbage collection: deletes the objects that this owner's commits have made obsolete, and sweeps
-//! its shards for stream objects that nothing refers to.
+//! its shards for stream objects and packs that nothing refers to.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use freshet_core::cluster::Shard;
-use freshet_core::{BatchNo, NodeEpoch, ObjectId};
+use freshet_core::cluster::{ClusterMap, Shard};
+use freshet_core::codec::Versioned;
+use freshet_core::{BatchNo, HashRange, LogPosition, NodeEpoch, ObjectId};
 use freshet_host::Event;
-use freshet_meta::{MetadataSnapshot, Wanted};
+use freshet_meta::{MetadataSnapshot, TableRow, Wanted};
 use freshet_storage::gc::{orphaned_stream_objects, stream_object_pages};
-use freshet_storage::keys;
+use freshet_storage::lsm::Table;
 use freshet_storage::markers::Roots;
+use freshet_storage::pack_sweep::{ancestors_with_packs, may_use_packs_of, pack_pages};
+use freshet_storage::{ListingPages, keys};
 use futures::future::join;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -238,12 +241,63 @@ impl GarbageCollector {
         }
     }
 
-    /// Queues the deletion of the shard's orphaned stream objects, such as a crash leaves behind.
+    /// Queues the deletion of the shard's orphaned stream objects and packs, such as a crash leaves behind.
     /// Returns whether it has looked at all of the shard's objects.
     pub(super) async fn sweep(&self, shard: &OwnedShard) -> bool {
-        let NodeContext { host, bucket, run_reader, identity, config, .. } = &*self.context;
+        let stream_objects = stream_object_pages(&self.context.bucket, shard.range());
+        self.sweep_pages(shard, stream_objects).await & self.sweep_packs(shard).await
+    }
+
+    /// The same for the packs alone, including those of the shards that this one has been split from.
+    pub(super) async fn sweep_packs(&self, shard: &OwnedShard) -> bool {
+        let bucket = &self.context.bucket;
+        let ancestors = ancestors_with_packs(bucket, shard.range()).await;
+        let mut is_complete = self.sweep_pages(shard, pack_pages(bucket, shard.range())).await;
+        for ancestor in ancestors {
+            // The last shard to let go of the packs deletes them. Each of the others has saved its marker by then.
+            self.save_marker().await;
+            if self.database_may_use_packs_of(ancestor).await {
+                continue;
+            }
+            if Roots::read(bucket).await.need_packs_of(ancestor) {
+                is_complete = false;
+                continue;
+            }
+            let listed = pack_pages(bucket, ancestor).next(usize::MAX).await;
+            self.add_keys(listed.into_iter().map(|pack| pack.key));
+        }
+        is_complete
+    }
+
+    /// Whether any of the shards that `ancestor` has been split into may still refer to its packs.
+    async fn database_may_use_packs_of(&self, ancestor: HashRange) -> bool {
+        let descendants = |map: &ClusterMap| {
+            Vec::from_iter(map.shards().iter().map(Shard::id).filter(|&id| ancestor.contains(id)))
+        };
+        let uses_them = |row: &TableRow| {
+            Table::from_bytes(&row.table).map_or(true, |table| may_use_packs_of(&table, ancestor))
+        };
+        loop {
+            let (shards, mut end) = (descendants(&self.context.map()), LogPosition(0));
+            for shards in shards.chunks(Wanted::SHARDS_PER_STATEMENT) {
+                let wanted = Wanted::Shards(self.committer.epoch, shards.to_vec());
+                let snapshot = self.committer.checked_snapshot(wanted).await;
+                if snapshot.tables.iter().any(uses_them) {
+                    return true;
+                }
+                end = end.max(snapshot.end);
+            }
+            // Otherwise a split has given some of the tables to a shard that was not asked about.
+            let map = self.context.map_watcher.wait_for(|map| map.position >= end).await;
+            if descendants(&map) == shards {
+                return false;
+            }
+        }
+    }
+
+    async fn sweep_pages(&self, shard: &OwnedShard, mut pages: ListingPages) -> bool {
+        let NodeContext { host, run_reader, identity, config, .. } = &*self.context;
         let epoch = self.committer.epoch;
-        let mut pages = stream_object_pages(bucket, shard.range());
         let mut is_complete = true;
         loop {
             let floor = self.committer.object_ids.floor();

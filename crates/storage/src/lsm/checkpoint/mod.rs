@@ -23,7 +23,7 @@ use futures::future::join_all;
 use self::input::EntryPlace;
 pub use self::input::{HeadNotes, LogPart};
 use self::shard_table::CheckpointTable;
-use crate::lsm::{Index, RunLabel, Table, TableSizes, WrittenTable};
+use crate::lsm::{Index, RunLabel, Table, TableSizes, TableSource, WrittenTable};
 use crate::{ObjectIdLease, RetryingStore, StorePriority, keys};
 
 #[derive(Debug, thiserror::Error)]
@@ -131,7 +131,7 @@ async fn upload_together(
     let object = Bytes::from(object.into_boxed_slice());
     let id = bucket.upload(&lease, keys::run_object, slice::from_ref(&object)).await;
     let written = tables.into_iter().map(|(table, index)| WrittenTable {
-        table: Table { object: id, in_checkpoint: true, ..table },
+        table: Table { object: id, source: TableSource::Checkpoint, ..table },
         index: Arc::new(index),
         object: object.clone(),
     });

@@ -42,6 +42,7 @@ impl Compaction {
         let (mut scan, mut newer) = (open(&self.inputs, true).await?, open(newer, false).await?);
         let mut output = Output::new(self);
         let added = async {
+            output.repack().await?;
             let mut ahead = newer.next().await?;
             while let Some(stream) = scan.next().await? {
                 while ahead.as_ref().is_some_and(|it| it.name < stream.name) {

@@ -1,9 +1,10 @@
-//! Compaction: several runs of a shard become one, and large streams get objects of their own.
+//! Compaction: several runs of a shard become one. Long streams get objects of their own, and short ones share packs.
 
 mod damage;
 mod due;
 mod ordinary;
 mod output;
+mod packs;
 mod portion;
 mod purge;
 mod salvage;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use freshet_core::{HashRange, HashSeed};
 
 pub use self::due::{DuePage, DueScan};
+pub use self::packs::PackPolicy;
 pub use self::purge::{PurgeGoal, may_have_costly_fork_refs};
 pub use self::spill_policy::SpillPolicy;
 pub use self::tiers::{DueCompaction, Tiers};
@@ -47,8 +49,10 @@ pub struct CompactionOutput {
     pub retired: Vec<String>,
     /// Whether there may be more such objects, which a sweep must find.
     pub needs_sweep: bool,
+    /// Whether the inputs had packs that the output may have let go of, for a sweep to find.
+    pub frees_packs: bool,
     /// Whether a [`DueScan`] of the tables would find anything.
     pub has_due: bool,
-    /// Why some stream object that was due to be rewritten was left as it is.
+    /// Why some stream object or pack that was due to be rewritten was left as it is.
     pub damage: Option<ReadError>,
 }

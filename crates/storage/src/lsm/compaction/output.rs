@@ -1,4 +1,4 @@
-//! Writing a compaction's streams into tables, while the large ones go to objects of their own.
+//! Writing a compaction's streams into tables, while their records go to stream objects and packs.
 
 use std::collections::VecDeque;
 use std::slice;
@@ -10,12 +10,14 @@ use freshet_core::{LogicalTime, Seq, Timestamp};
 use freshet_host::{Task, ThreadPool};
 
 use super::due::has_due;
+use super::packs::{PackJudge, PackWriter, Repacking, StreamShape};
 use super::portion::{OpenStream, Portion};
 use super::spill::{self, Spill, Spilled};
+use super::spill_policy::drop_trimmed;
 use super::{Compaction, CompactionOutput};
 use crate::lsm::{
-    ExtentPage, RecordSource, Run, RunLabel, Scan, ScannedStream, StreamRef, Table, TableWriter,
-    WrittenTable,
+    ExtentPage, PackUse, RecordBlocks, RecordSource, Run, RunLabel, Scan, ScannedStream, StreamRef,
+    Table, TableSource, TableWriter, WholeHead, WrittenTable,
 };
 use crate::{ReadError, keys};
 
@@ -30,6 +32,14 @@ pub(super) struct Output<'a> {
     writer: TableWriter,
     /// Oldest first.
     spills: VecDeque<Spilling>,
+    pack_judge: PackJudge,
+    packs: PackWriter,
+    /// The block that is being made for a pack.
+    pack_block: RecordBlocks,
+    /// Set if the inputs' packs have been surveyed.
+    repacking: Option<Repacking>,
+    /// The fewest halvings of the packs that the finished tables refer to.
+    pack_halvings: Option<u8>,
     forgotten: LogicalTime,
     /// The time of the latest deletion whose tombstone has been dropped.
     forgotten_at: Timestamp,
@@ -46,15 +56,38 @@ struct Spilling {
 
 impl<'a> Output<'a> {
     pub fn new(compaction: &'a Compaction) -> Self {
+        let Compaction { run_reader, lease, range, sizes, inputs, .. } = compaction;
+        let now = run_reader.bucket().host().wall();
+        let changes = inputs.iter().flat_map(Run::tables).map(|table| table.changes.latest);
+        let inputs_end = changes.max().unwrap_or_default().min(now);
+        let pack_judge = PackJudge { policy: compaction.spill.packs, now, inputs_end };
+        let bucket = run_reader.bucket_for_compaction();
         Self {
             compaction,
-            now: compaction.run_reader.bucket().host().wall(),
+            now,
+            pack_judge,
+            packs: PackWriter::new(bucket, lease.clone(), *range, *sizes, pack_judge),
+            pack_block: RecordBlocks::new(usize::MAX),
+            repacking: None,
+            pack_halvings: None,
             writer: TableWriter::new(compaction.sizes),
             spills: VecDeque::new(),
             forgotten: compaction.inputs[0].tables()[0].forgotten,
             forgotten_at: compaction.inputs[0].tables()[0].changes.forgotten,
             output: CompactionOutput::default(),
         }
+    }
+
+    /// Rewrites the inputs' packs as far as they have dead records. It must come before any stream is added.
+    pub async fn repack(&mut self) -> Result<(), ReadError> {
+        let Compaction { run_reader, seed, range, sizes, inputs, .. } = self.compaction;
+        if inputs.iter().any(|run| run.packs().is_some()) {
+            let scan = Scan::open(run_reader, *seed, *range, inputs, false).await?;
+            let (bucket, shard) = (run_reader.bucket_for_compaction(), (*range, *sizes));
+            let repacking = Repacking::run(scan, bucket, shard, self.pack_judge, &mut self.packs);
+            self.repacking = Some(Box::pin(repacking).await?);
+        }
+        Ok(())
     }
 
     /// Adds the stream that the scan returned last, with its extents and producers.
@@ -73,11 +106,19 @@ impl<'a> Output<'a> {
     pub async fn add_extents(
         &mut self,
         stream: &mut OpenStream,
-        page: ExtentPage,
+        mut page: ExtentPage,
     ) -> Result<(), ReadError> {
         if page.is_superseded || matches!(stream.scanned.head.origin, Origin::Deleted { .. }) {
-            self.retire(page.object_keys());
+            self.retire(page.stream_object_keys());
             return Ok(());
+        }
+        if let Some(repacking) = &mut self.repacking {
+            let kept = stream.scanned.head.kept();
+            for source in &mut page.sources {
+                if source.extent.pack.is_some() && kept.has_any(&source.extent.records) {
+                    repacking.apply(source).await?;
+                }
+            }
         }
         let size = self.compaction.sizes.extents_per_portion();
         if stream.sources.is_empty() && page.sources.len() <= size {
@@ -139,7 +180,16 @@ impl<'a> Output<'a> {
         mut portion: Portion,
         is_last: bool,
     ) -> Result<(), ReadError> {
-        let plan = self.compaction.spill.plan(&mut portion, self.compaction.from_oldest, self.now);
+        let partly_trimmed = drop_trimmed(&mut portion);
+        let mut shape = StreamShape::default();
+        portion.sources.iter().for_each(|source| shape.add(&source.extent));
+        let is_short = !stream.is_split && self.pack_judge.is_short(&portion.head, &shape);
+        let Compaction { spill, from_oldest, .. } = self.compaction;
+        let plan = if is_short {
+            None
+        } else {
+            spill.plan(&portion, partly_trimmed, *from_oldest, self.now)
+        };
         self.retire_from_portion(std::mem::take(&mut portion.superseded), stream.is_split);
         let is_first = stream.previous.is_none();
         if portion.sources.is_empty() && !(is_first && is_last) {
@@ -148,7 +198,13 @@ impl<'a> Output<'a> {
         if self.writer.is_empty() {
             self.make_room();
         }
-        self.copy(&portion, plan.as_ref().map_or(Seq(0), |plan| plan.until))?;
+        let whole_head = stream.scanned.whole_head.as_ref();
+        if is_short && self.pack_judge.should_pack(&portion.head, whole_head, &shape) {
+            self.pack(&portion, whole_head)?;
+            self.packs.until_there_is_room().await;
+        } else {
+            self.copy(&portion, plan.as_ref().map_or(Seq(0), |plan| plan.until))?;
+        }
         let name = stream.scanned.name.as_str();
         let row = match &stream.previous {
             None => {
@@ -191,7 +247,11 @@ impl<'a> Output<'a> {
     /// Leaves out the stream that the scan returned last, because it has been deleted.
     pub async fn discard_from(&mut self, scan: &mut Scan<'_>) -> Result<(), ReadError> {
         while let Some(page) = scan.next_extents().await? {
-            self.retire(page.object_keys());
+            self.retire(page.stream_object_keys());
+            if let Some(repacking) = &mut self.repacking {
+                repacking.leaves_dead_records |=
+                    page.sources.iter().any(|it| it.extent.pack.is_some());
+            }
         }
         Ok(())
     }
@@ -253,6 +313,30 @@ impl<'a> Output<'a> {
         Ok(())
     }
 
+    /// Moves the portion's records from tables to a pack, and adds all of its extents to the table.
+    fn pack(&mut self, portion: &Portion, whole_head: Option<&WholeHead>) -> Result<(), ReadError> {
+        let (kept, outlook) =
+            (portion.head.kept(), self.pack_judge.outlook(&portion.head, whole_head));
+        let share_a_block = |a: &RecordSource, b: &RecordSource| {
+            a.block.is_some() && b.block.is_some() && a.extent.records.end == b.extent.records.start
+        };
+        for sources in portion.sources.chunk_by(share_a_block) {
+            if sources[0].block.is_none() {
+                self.writer.records.refer(sources[0].extent.clone());
+                continue;
+            }
+            for RecordSource { extent, block } in sources {
+                let raw = block.as_ref().expect("its neighbour has one").raw()?;
+                spill::copy(extent, &extent.records, &raw, &kept, &mut self.pack_block)?;
+            }
+            self.pack_block.take_block(|block, mut extent| {
+                self.packs.add(block, outlook).give_to(&mut extent);
+                self.writer.records.refer(extent);
+            });
+        }
+        Ok(())
+    }
+
     async fn start(&mut self, row: usize, spill: Spill, is_split: bool) -> Result<(), ReadError> {
         let (compaction, bytes) = (self.compaction, spill.bytes());
         self.await_spills(|spills| {
@@ -284,6 +368,12 @@ impl<'a> Output<'a> {
 
     async fn end_table(&mut self) -> Result<(), ReadError> {
         self.await_spills(VecDeque::is_empty).await?;
+        self.packs.flush().await;
+        for extent in self.writer.records.extents_mut() {
+            self.packs.complete(extent);
+            let halvings = extent.pack.map(|pack| pack.halvings);
+            self.pack_halvings = self.pack_halvings.into_iter().chain(halvings).min();
+        }
         let Compaction { run_reader, lease, range, inputs, .. } = self.compaction;
         self.writer.run_rows = inputs.iter().map(|run| run.rows_in(*range)).sum();
         let writer = std::mem::replace(&mut self.writer, TableWriter::new(self.compaction.sizes));
@@ -298,7 +388,7 @@ impl<'a> Output<'a> {
             WrittenTable { table: Table { object: id, ..table }, index: Arc::new(index), object };
         // Only records of the last minutes are worth keeping: their number follows the load, and
         // not the shard's size.
-        if inputs.iter().all(|run| run.tables()[0].in_checkpoint) {
+        if inputs.iter().all(|run| run.tables()[0].is_in_checkpoint()) {
             run_reader.admit(&written);
         } else {
             run_reader.admit_directory(&written);
@@ -317,6 +407,8 @@ impl<'a> Output<'a> {
             Ok(()) => self.end_run().await,
             failed => failed,
         };
+        self.packs.await_uploads().await;
+        self.output.created.extend(self.packs.keys());
         match finished {
             Ok(()) => Ok(self.output),
             Err(error) => {
@@ -326,6 +418,22 @@ impl<'a> Output<'a> {
                 Err(error)
             }
         }
+    }
+
+    /// The output's use of packs. Without a survey it includes the inputs', so that the packs which it has let go
+    /// of are swept after a later one.
+    fn pack_use(&self) -> Option<PackUse> {
+        let own =
+            |has_dead_records| Some(PackUse { halvings: self.pack_halvings?, has_dead_records });
+        if let Some(repacking) = &self.repacking {
+            return own(repacking.leaves_dead_records || repacking.damage.is_some());
+        }
+        let inputs = self.compaction.inputs.iter().filter_map(Run::packs);
+        // Only a salvage begins at the oldest run without a survey. Its output obsoletes nothing.
+        let is_salvage = self.compaction.from_oldest;
+        let inputs =
+            inputs.map(|it| PackUse { has_dead_records: it.has_dead_records || is_salvage, ..it });
+        inputs.chain(own(false)).reduce(PackUse::and)
     }
 
     async fn end_run(&mut self) -> Result<(), ReadError> {
@@ -345,6 +453,13 @@ impl<'a> Output<'a> {
             table.obsoletes = dead_since.filter(|_| !self.compaction.from_oldest);
             table.forgotten = self.forgotten;
             table.changes.forgotten = self.forgotten_at;
+        }
+        if let Some(packs) = self.pack_use() {
+            self.output.tables[0].source = TableSource::CompactionWithPacks(packs);
+        }
+        if let Some(repacking) = self.repacking.take() {
+            self.output.frees_packs = true;
+            self.output.damage = self.output.damage.take().or(repacking.damage);
         }
         for input in &self.compaction.inputs {
             let epoch_starts = &input.tables()[0].changes.epoch_starts;

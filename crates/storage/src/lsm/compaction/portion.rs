@@ -38,13 +38,16 @@ impl OpenStream {
     /// those, so that it shows whether an object has been trimmed in part.
     pub fn split_off_portion(&mut self, size: usize) -> Option<Portion> {
         let max_end = self.sources.len().checked_sub(size).filter(|&end| end >= size)?;
-        let objects =
-            self.sources.iter().zip(1..).filter_map(|(it, end)| Some((it.object()?, end)));
+        let objects = self
+            .sources
+            .iter()
+            .zip(1..)
+            .filter_map(|(it, end)| Some((it.extent.stream_object()?, end)));
         let object_ends = BTreeMap::<_, usize>::from_iter(objects);
         let mut end = size;
         for (at, source) in self.sources.iter().enumerate() {
             if at < end
-                && let Some(object) = source.object()
+                && let Some(object) = source.extent.stream_object()
             {
                 end = end.max(object_ends[&object]);
             }
@@ -82,7 +85,10 @@ mod tests {
         let source = |&serial| {
             let object = Some(ObjectId { node: NodeEpoch(1), serial });
             let (records, latest, block, within) = Default::default();
-            RecordSource { extent: Extent { records, latest, object, block, within }, block: None }
+            RecordSource {
+                extent: Extent { records, latest, object, pack: None, block, within },
+                block: None,
+            }
         };
         let mut stream = OpenStream::new(scanned);
         stream.sources.extend(serials.iter().map(source));

@@ -34,7 +34,9 @@ impl PurgeGoal {
     /// The oldest run that has yet to be rewritten, or `None` if the goal has been reached.
     pub fn first_run_left(self, manifest: &Manifest) -> Option<usize> {
         let mut obsoletes = manifest.tables().filter_map(|table| table.obsoletes);
-        if obsoletes.any(|since| Some(since) <= self.obsoletes) {
+        if obsoletes.any(|since| Some(since) <= self.obsoletes)
+            || manifest.runs.iter().any(Run::has_dead_packed_records)
+        {
             return Some(0);
         }
         let pins_others =

@@ -24,7 +24,7 @@ use crate::{ReadError, keys, timing};
 const PARALLEL_CHECKS: usize = 16;
 
 impl Compaction {
-    /// The inputs must begin with the shard's oldest run. Every stream object is read as well.
+    /// The inputs must begin with the shard's oldest run. Every stream object and pack is read as well.
     /// `report` is told of each loss, in words.
     pub async fn salvage(&self, report: impl Fn(String)) -> Result<CompactionOutput, ReadError> {
         let (mut output, end) = (Output::new(self), self.inputs[self.inputs.len() - 1].rank());
@@ -64,6 +64,7 @@ impl Compaction {
         let is_input = |key: &str| {
             run_objects.contains(key)
                 || keys::parse_stream_hash(key).is_some_and(|hash| self.range.contains(hash))
+                || keys::parse_pack(key).is_some_and(|(shard, _)| shard.contains(self.range.start))
         };
         let bucket = self.run_reader.bucket();
         ReadError::Unavailable(

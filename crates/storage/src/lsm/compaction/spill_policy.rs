@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use freshet_core::{ObjectId, Seq, Timestamp};
 
+use super::packs::PackPolicy;
 use super::portion::Portion;
 use crate::keys;
 use crate::lsm::{Extent, Piece, RecordSource};
@@ -28,6 +29,8 @@ pub struct SpillPolicy {
     pub small_object_bytes: usize,
     /// How often a shard's oldest run is rewritten while streams are being deleted.
     pub rewrite_interval: Duration,
+    /// For the streams that are too short for objects of their own.
+    pub packs: PackPolicy,
 }
 
 /// What goes into a stream's new objects.
@@ -43,20 +46,25 @@ pub(super) struct SpillPlan {
 }
 
 impl SpillPolicy {
-    /// A policy that goes by size alone, and joins nothing.
-    pub const fn by_size(stream_object_bytes: usize) -> Self {
-        Self { stream_object_bytes, small_object_bytes: 0, rewrite_interval: Duration::MAX }
+    /// A policy that goes by size alone, and joins and packs nothing.
+    pub fn by_size(stream_object_bytes: usize) -> Self {
+        Self {
+            stream_object_bytes,
+            small_object_bytes: 0,
+            rewrite_interval: Duration::MAX,
+            packs: PackPolicy::default(),
+        }
     }
 
-    /// Drops the extents that nobody can read, and plans the stream's new objects if it needs any.
+    /// Plans the stream's new objects if it needs any. `rewritten` are its objects that are trimmed in part.
     /// Only a compaction `from_oldest` charges records for their age, since no other sees them all.
     pub(super) fn plan(
         &self,
-        portion: &mut Portion,
+        portion: &Portion,
+        mut rewritten: BTreeSet<ObjectId>,
         from_oldest: bool,
         now: Timestamp,
     ) -> Option<SpillPlan> {
-        let mut rewritten = drop_trimmed(portion);
         let cohorts = portion.head.cohorts.starts_and_deadlines();
         let mut cuts = BTreeSet::from_iter(cohorts.map(|(start, _)| start));
         let joined = self.objects_to_join(&portion.sources, &cuts);
@@ -127,7 +135,7 @@ impl SpillPolicy {
             let first = &same_object[0].extent;
             let Some(object) = first.object else { continue };
             let bytes: usize = same_object.iter().map(|source| source.extent.bytes()).sum();
-            let is_small = bytes < self.small_object_bytes && !first.is_lost();
+            let is_small = bytes < self.small_object_bytes && first.stream_object().is_some();
             if !is_small || cuts.contains(&first.records.start) {
                 end_row(&mut row);
             }
@@ -140,11 +148,11 @@ impl SpillPolicy {
 
 /// Drops the extents that nobody can read, and supersedes the objects that had no others. Returns the
 /// objects that are trimmed only in part.
-fn drop_trimmed(portion: &mut Portion) -> BTreeSet<ObjectId> {
+pub(super) fn drop_trimmed(portion: &mut Portion) -> BTreeSet<ObjectId> {
     let kept = portion.head.kept();
     let extents = portion.sources.iter().map(|source| &source.extent);
-    let trimmed = extents.filter(|extent| !extent.is_lost() && !kept.has_all(&extent.records));
-    let mut emptied = BTreeSet::from_iter(trimmed.filter_map(|extent| extent.object));
+    let trimmed = extents.filter(|extent| !kept.has_all(&extent.records));
+    let mut emptied = BTreeSet::from_iter(trimmed.filter_map(Extent::stream_object));
     portion.sources.retain(|source| kept.has_any(&source.extent.records));
     let left = portion.sources.iter().filter_map(|source| source.extent.object);
     let partly_trimmed = left.filter(|object| emptied.remove(object)).collect();

@@ -96,7 +96,7 @@ impl Tiers {
     /// that its inputs have of one stream, and only in checkpoints can that be most of them.
     fn fan_in_of(&self, manifest: &Manifest, first_idle: usize) -> usize {
         let idle = manifest.runs.iter().skip(first_idle);
-        let checkpoints = idle.filter(|run| run.tables()[0].in_checkpoint);
+        let checkpoints = idle.filter(|run| run.tables()[0].is_in_checkpoint());
         let bytes: u64 = checkpoints.map(|run| run.bytes_in(manifest.range)).sum();
         let lowered = (self.fan_in / 3).max(LEAST_LOWERED_FAN_IN).min(self.fan_in);
         if bytes > self.checkpoint_bytes { lowered } else { self.fan_in }
@@ -111,7 +111,15 @@ fn reclaim_from(manifest: &Manifest, patience: Duration, now: Timestamp) -> Opti
         table.obsoletes.is_some_and(overdue) || expired.is_some_and(overdue)
     });
     let pins_others = |run: &Run| run.is_shared(manifest.range) && overdue(run.tables()[0].written);
-    if hides_data { Some(0) } else { manifest.runs.iter().position(pins_others) }
+    // Such records have used up most of their time already.
+    let has_waited = |run: &Run| {
+        run.has_dead_packed_records() && run.tables()[0].written + patience * 3 / 4 <= now
+    };
+    if hides_data || manifest.runs.iter().any(has_waited) {
+        Some(0)
+    } else {
+        manifest.runs.iter().position(pins_others)
+    }
 }
 
 #[cfg(test)]
@@ -119,7 +127,7 @@ mod tests {
     use freshet_core::{HashRange, LogicalTime};
 
     use super::*;
-    use crate::lsm::{BlockRef, Table, TableSizes, TableWriter};
+    use crate::lsm::{BlockRef, Table, TableSizes, TableSource, TableWriter};
 
     const TIERS: Tiers = Tiers {
         fan_in: 20,
@@ -154,7 +162,10 @@ mod tests {
         let due = |bytes, count| {
             let mut manifest = manifest_of(vec![bytes; count]);
             for run in &mut manifest.runs {
-                *run = Run::new(vec![Table { in_checkpoint: true, ..run.tables()[0].clone() }]);
+                *run = Run::new(vec![Table {
+                    source: TableSource::Checkpoint,
+                    ..run.tables()[0].clone()
+                }]);
             }
             TIERS.full_tier(&manifest, 0)
         };

@@ -37,7 +37,8 @@ impl RunReader {
             self.fetch_recent_directory(table);
             self.index_with(Tenant::DEFAULT, table, StorePriority::Recovery)
         };
-        let recent = tables.filter(|table| table.in_checkpoint && self.has_room_for_index(table));
+        let recent =
+            tables.filter(|table| table.is_in_checkpoint() && self.has_room_for_index(table));
         let (loads, keys): (Vec<_>, BTreeSet<_>) =
             recent.map(|table| (load(table), table.object_key())).unzip();
         let bucket = self.bucket.clone();
@@ -52,7 +53,7 @@ impl RunReader {
     /// Loads the filters of the compacted runs, newest first, as far as they fit.
     pub async fn load_older_filters(&self, manifests: &[Arc<Manifest>]) {
         let tables = manifests.iter().flat_map(|manifest| manifest.tables());
-        let mut older = Vec::from_iter(tables.filter(|table| !table.in_checkpoint));
+        let mut older = Vec::from_iter(tables.filter(|table| !table.is_in_checkpoint()));
         older.sort_by_key(|table| Reverse(table.written));
         let mut loads = FuturesUnordered::new();
         for table in older {

@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use super::read_memory::BlockReservation;
 use super::{BlockAddress, ExtentQuery, ExtentTable, FoundExtents, back_to};
 use crate::lsm::{Extent, Manifest, RunReader, StreamRef, Table, decode_spans};
-use crate::{ReadError, StorePriority, keys, timing};
+use crate::{ReadError, StorePriority, timing};
 
 /// Enough in flight to keep 600 MB/s coming from a store whose slower GETs take 200 ms.
 const READ_AHEAD_BYTES: usize = 128 << 20;
@@ -267,10 +267,13 @@ impl<'a> RecordReader<'a> {
     }
 
     fn addresses(&self, extents: &[Located]) -> Vec<BlockAddress> {
-        let address = |(table, extent): &Located| match extent.object {
+        let address = |(table, extent): &Located| match extent
+            .object
+            .zip(extent.object_key(self.hash, self.stream))
+        {
             None => BlockAddress::in_table(table, extent.block),
-            Some(object) => {
-                let key = keys::stream_object(self.hash, self.stream, object).into();
+            Some((object, key)) => {
+                let key = key.into();
                 BlockAddress { key, object, base: 0, block: extent.block, is_directory: false }
             }
         };

@@ -41,8 +41,15 @@ pub(crate) struct ExtentPage {
 }
 
 impl ExtentPage {
-    pub fn object_keys(&self) -> Vec<String> {
-        let objects = BTreeSet::from_iter(self.sources.iter().filter_map(RecordSource::object));
+    /// The keys of the extents' stream objects and packs. Some may come twice.
+    pub fn object_keys(&self) -> impl Iterator<Item = String> {
+        let objects = self.sources.chunk_by(|a, b| a.extent.object == b.extent.object);
+        objects.filter_map(|sources| sources[0].extent.object_key(self.hash, self.stream))
+    }
+
+    pub fn stream_object_keys(&self) -> Vec<String> {
+        let objects = self.sources.iter().filter_map(|source| source.extent.stream_object());
+        let objects = BTreeSet::from_iter(objects);
         let key = |object| keys::stream_object(self.hash, self.stream, object);
         objects.into_iter().map(key).collect()
     }

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::codec::DecodeError;
-use freshet_core::{NameHash, ObjectId, StreamId};
+use freshet_core::{NameHash, StreamId};
 use freshet_host::ThreadPool;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
 use crate::compression::decompress;
 use crate::lsm::{BlockRef, Extent, decode_spans};
-use crate::{ReadError, RetryingStore, keys};
+use crate::{ReadError, RetryingStore};
 
 const BLOCKS_PER_READ: usize = 4;
 const PARALLEL_READS: usize = 8;
@@ -65,9 +65,17 @@ impl Block {
 }
 
 impl RecordSource {
-    /// The stream object with the records, unless they are in a table or are lost.
-    pub fn object(&self) -> Option<ObjectId> {
-        self.extent.object.filter(|_| !self.extent.is_lost())
+    /// Fetches the block of a packed extent, so that it is like one in a table. `hash` is any of its shard's.
+    pub async fn unpack(
+        bucket: &RetryingStore,
+        hash: NameHash,
+        extent: Extent,
+    ) -> Result<Self, ReadError> {
+        let key = extent.object_key(hash, StreamId::default()).ok_or(DecodeError::Malformed)?;
+        let (at, range) = (extent.block, extent.block.range());
+        let sound = |bytes: Bytes| at.stored(&bytes, range.start).map(Bytes::copy_from_slice);
+        let block = Block::new(Ok(bucket.read(&key, range.clone(), sound).await?), at);
+        Ok(Self { extent: Extent { object: None, pack: None, ..extent }, block: Some(block) })
     }
 
     /// Reads and decodes the records, to find out whether that can be done.
@@ -94,10 +102,10 @@ pub(crate) fn load(
     sources: Vec<RecordSource>,
 ) -> BoxStream<'_, Result<(Extent, Bytes), ReadError>> {
     let fetch = move |group: Vec<RecordSource>| async move {
-        let blocks = match (&group[0].block, group[0].extent.object) {
+        let blocks = match (&group[0].block, group[0].extent.object_key(hash, stream)) {
             (Some(block), _) => vec![block.clone()],
             (None, None) => unreachable!("the scan was opened without records"),
-            (None, Some(object)) => {
+            (None, Some(key)) => {
                 let start = group[0].extent.block.range().start;
                 let end = group[group.len() - 1].extent.block.range().end;
                 let places = Vec::from_iter(group.iter().map(|source| source.extent.block));
@@ -107,7 +115,7 @@ pub(crate) fn load(
                     };
                     places.iter().copied().map(block).collect()
                 };
-                let (reader, key) = (bucket.clone(), keys::stream_object(hash, stream, object));
+                let reader = bucket.clone();
                 // A task of its own, so that it is retried and checked while the caller uploads.
                 let read = async move { reader.read(&key, start..end, check).await };
                 bucket.host().spawn(ThreadPool::Compute, read).await?
@@ -119,11 +127,11 @@ pub(crate) fn load(
     stream::iter(neighbours(sources)).map(fetch).buffered(PARALLEL_READS).try_flatten().boxed()
 }
 
-/// Groups the extents that one GET can fetch. Those in tables need none, and stay alone.
+/// Groups the extents that one GET can fetch. Those in tables need none, and stay alone, as do those in packs.
 fn neighbours(sources: Vec<RecordSource>) -> Vec<Vec<RecordSource>> {
     let mut groups: Vec<Vec<RecordSource>> = Vec::new();
     for source in sources.into_iter().filter(|source| !source.extent.is_lost()) {
-        let object = source.extent.object;
+        let object = source.extent.stream_object();
         let joins = |group: &&mut Vec<RecordSource>| {
             object.is_some() && group[0].extent.object == object && group.len() < BLOCKS_PER_READ
         };
@@ -140,7 +148,7 @@ mod tests {
     use std::ops::Range;
     use std::time::Duration;
 
-    use freshet_core::NodeEpoch;
+    use freshet_core::{NodeEpoch, ObjectId};
     use freshet_host::{Host, RealMachine};
     use futures::FutureExt;
 
@@ -190,6 +198,7 @@ mod tests {
             records: Default::default(),
             latest: Default::default(),
             object: Some(ObjectId { node: NodeEpoch(1), serial: 1 }),
+            pack: None,
             block: BlockRef { stored_bytes: 1, ..BlockRef::default() },
             within: 0..1,
         };

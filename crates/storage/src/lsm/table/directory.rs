@@ -16,7 +16,7 @@ use freshet_core::{NodeEpoch, ObjectId, Seq, StreamId, Timestamp};
 
 use super::fields::{Fields, put_bytes, put_near, put_number, put_with};
 use super::row_state::RowState;
-use super::{BlockRef, Extent, WholeHead};
+use super::{BlockRef, Extent, PackRef, WholeHead};
 
 /// A released block begins with the length of a key, which is never 0.
 pub(super) const FIRST_BYTE: u8 = 0;
@@ -173,11 +173,14 @@ impl<'a> RowValue<'a> {
             let start = fields.near(end)?;
             end = fields.near(start)?;
             latest = fields.near(latest)?;
-            let (object, block) = codec::decode(self.take_pooled(&mut fields)?)?;
+            let (object, block, pack): ExtentPlace = codec::decode(self.take_pooled(&mut fields)?)?;
+            if pack.is_some_and(|pack| !pack.can_hold(block) || object.is_none()) {
+                return Err(DecodeError::Malformed);
+            }
             let from = fields.number()?;
             let within = from as u32..fields.near(from)? as u32;
             let (records, latest) = (Seq(start)..Seq(end), Timestamp(latest));
-            take(Extent { records, latest, object, block, within });
+            take(Extent { records, latest, object, pack, block, within });
         }
         Ok(())
     }
@@ -278,7 +281,7 @@ impl DirectoryBlockWriter {
                 put_near(extent.records.start.0, end, out);
                 put_near(extent.records.end.0, extent.records.start.0, out);
                 put_near(extent.latest.0, latest, out);
-                put_number(pool.offset_of_place((extent.object, extent.block)), out);
+                put_number(pool.offset_of_place((extent.object, extent.block, extent.pack)), out);
                 put_number(extent.within.start.into(), out);
                 put_near(extent.within.end.into(), extent.within.start.into(), out);
                 (end, latest) = (extent.records.end.0, extent.latest.0);
@@ -305,7 +308,7 @@ impl DirectoryBlockWriter {
 }
 
 /// The object and the block of an extent.
-type ExtentPlace = (Option<ObjectId>, BlockRef);
+type ExtentPlace = (Option<ObjectId>, BlockRef, Option<PackRef>);
 
 /// Values with their lengths. The first is empty.
 struct Pool {
@@ -388,6 +391,7 @@ mod tests {
             records: Seq(at * 9)..Seq(at * 9 + 4),
             latest: Timestamp(number % (at + 2)),
             object: has(1).then_some(ObjectId { node: NodeEpoch(1), serial: at }),
+            pack: None,
             block: BlockRef { offset: number as u32 / 4, ..BlockRef::default() },
             within: 200 * at as u32..u32::MAX,
         };

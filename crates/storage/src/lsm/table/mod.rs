@@ -11,6 +11,7 @@ mod filter;
 mod index;
 mod key;
 mod label;
+mod pack_ref;
 mod records;
 mod released_rows;
 mod row_state;
@@ -33,6 +34,7 @@ pub use self::extent::Extent;
 pub use self::index::Index;
 pub use self::key::{Part, RowKey, StreamRef};
 pub use self::label::RunLabel;
+pub use self::pack_ref::{PackRef, PackUse};
 pub(crate) use self::records::{Piece, RecordBlocks, decode_spans};
 pub(crate) use self::released_rows::upgrade_directory_block;
 pub(crate) use self::whole_head::WholeHead;
@@ -56,8 +58,7 @@ pub struct Table {
     /// The shard that it was written for, which may since have split.
     pub hashes: HashRange,
     pub written: Timestamp,
-    /// It lies in a checkpoint, beside other shards' tables.
-    pub in_checkpoint: bool,
+    pub source: TableSource,
     /// Since when its run has deleted, trimmed or expired records that may still be stored.
     pub obsoletes: Option<Timestamp>,
     /// No stream that was created in it expires before this, and no cohort that began in it, and
@@ -71,6 +72,16 @@ pub struct Table {
     /// had those readers, it is the time until which they are waited for.
     pub tailed: TailState,
     pub changes: ChangeTimes,
+}
+
+/// What has written a table. Releases had a `bool` here, which is encoded like the first two cases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TableSource {
+    Compaction,
+    /// The table lies beside other shards' tables.
+    Checkpoint,
+    /// A compaction whose output uses packs. Only the run's first table says so.
+    CompactionWithPacks(PackUse),
 }
 
 impl Versioned for Table {
@@ -90,6 +101,18 @@ impl Versioned for Table {
 impl Table {
     pub fn bytes(&self) -> u64 {
         self.index.range().end
+    }
+
+    pub fn is_in_checkpoint(&self) -> bool {
+        self.source == TableSource::Checkpoint
+    }
+
+    /// Its run's use of packs, if it is that run's first table.
+    pub fn packs(&self) -> Option<PackUse> {
+        match self.source {
+            TableSource::CompactionWithPacks(packs) => Some(packs),
+            TableSource::Compaction | TableSource::Checkpoint => None,
+        }
     }
 
     pub fn key(&self, shard: NameHash) -> TableKey {

@@ -104,17 +104,33 @@ impl RecordBlocks {
                 records,
                 latest,
                 object: None,
+                pack: None,
                 block: BlockRef::default(),
                 within: start..end,
             }),
         }
     }
 
-    /// Lists records that stay where they are, in a stream object.
+    /// Lists records that stay where they are, in a stream object or a pack.
     pub fn refer(&mut self, extent: Extent) {
         assert!(extent.object.is_some());
         self.reference_bytes += size_of::<Extent>();
         self.extents.push(extent);
+    }
+
+    pub fn extents_mut(&mut self) -> &mut [Extent] {
+        &mut self.extents
+    }
+
+    /// Makes one block of all that has been added, which must be consecutive records that fit in one. Gives the
+    /// block and its extent to `take`, and forgets them.
+    pub fn take_block<T>(&mut self, take: impl FnOnce(&[u8], Extent) -> T) -> T {
+        self.close_block();
+        let extent = self.extents.pop().filter(|_| self.extents.is_empty());
+        let taken = take(&self.stored, extent.expect("the records are consecutive"));
+        self.stored.clear();
+        self.first_open = 0;
+        taken
     }
 
     /// Ends the current stream, and says which of the finished extents are its own.

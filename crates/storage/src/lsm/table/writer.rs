@@ -16,7 +16,8 @@ use super::key::separator;
 use super::row_state::RowState;
 use super::stems::add_stems;
 use super::{
-    BlockRef, ChangeTimes, Extent, Index, Part, RecordBlocks, RowKey, StreamRef, Table, WholeHead,
+    BlockRef, ChangeTimes, Extent, Index, Part, RecordBlocks, RowKey, StreamRef, Table,
+    TableSource, WholeHead,
 };
 
 const USUAL_KEY_BYTES: usize = 48;
@@ -299,7 +300,7 @@ impl TableWriter {
             first_name,
             hashes,
             written: now,
-            in_checkpoint: false,
+            source: TableSource::Compaction,
             obsoletes: None,
             expires: self.expires,
             forgotten: LogicalTime::default(),
@@ -369,7 +370,14 @@ mod tests {
         let row = writer.end_stream("long", NameHash(1), &StreamHead::default());
         assert!(!writer.is_full());
         let (records, latest, block, within) = Default::default();
-        let extent = Extent { records, latest, object: Some(ObjectId::default()), block, within };
+        let extent = Extent {
+            records,
+            latest,
+            object: Some(ObjectId::default()),
+            pack: None,
+            block,
+            within,
+        };
         writer.place(row, vec![extent; 1000]);
         assert!(writer.is_full());
     }

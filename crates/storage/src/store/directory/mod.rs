@@ -205,7 +205,7 @@ impl Store for DirectoryStore {
     }
 
     async fn sync_deletions(&self) -> Result<(), StoreError> {
-        let folders = [keys::LOG, keys::RUNS, keys::STREAMS];
+        let folders = [keys::LOG, keys::RUNS, keys::STREAMS, keys::PACKS];
         self.run(move |files| folders.iter().try_for_each(|it| sync_tree(&files.root.join(it))))
             .await
     }

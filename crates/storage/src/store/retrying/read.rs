@@ -156,7 +156,7 @@ impl RetryingStore {
 
     /// [`Store::find_old_version`] in every folder that holds records, retrying for ever.
     pub(crate) async fn find_old_version(&self) -> Option<String> {
-        for folder in [keys::LOG, keys::RUNS, keys::STREAMS] {
+        for folder in [keys::LOG, keys::RUNS, keys::STREAMS, keys::PACKS] {
             let call = |store: Arc<dyn Store>| async move { store.find_old_version(folder).await };
             if let Some(key) = self.retry_forever(folder, StoreRequest::Bulk, call).await {
                 return Some(key);
