@@ -76,6 +76,8 @@ events! {
     PackWritten,
     /// A compaction copied the live blocks out of a pack.
     PackRewritten,
+    /// A read found its records in the cached history of its stream.
+    HistoryRead,
     ShardAdopted,
     ShardReleased,
     ShardSplit,

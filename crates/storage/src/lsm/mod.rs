@@ -27,8 +27,8 @@ pub use head_page::HeadPage;
 pub use lost_wal::LostWalEnd;
 pub use manifest::{Manifest, Run};
 pub use reader::{
-    CacheSizes, ChangePage, ChangeQuery, HeadRows, ListPlan, ListQuery, ListScan, RecordReader,
-    RunReader,
+    CacheSizes, ChangePage, ChangeQuery, HeadRows, HistoryKey, ListPlan, ListQuery, ListScan,
+    RecordReader, RunReader,
 };
 pub(crate) use scan::{ExtentPage, LostRowEffects, RecordSource, Scan, ScannedStream, load};
 pub(crate) use stream_object::StreamObjectWriter;

@@ -4,11 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_admission::MemoryPool;
-use freshet_core::Span;
 use freshet_core::stream::fork::{ForkReply, ForkStep, SourceRange};
 use freshet_core::stream::{Answer, Info, Outcome, Read, Refusal, Selection, Shortage};
+use freshet_core::{Seq, Span};
 use freshet_storage::ReadError;
-use freshet_storage::lsm::RecordReader;
+use freshet_storage::lsm::{HistoryKey, RecordReader};
 
 use super::pending_call::PendingCall;
 use super::read_barrier::ReadBarrier;
@@ -93,6 +93,9 @@ impl StreamReader {
             return None;
         }
 
+        if !responder.is_tail {
+            stream.may_have_history.set(true);
+        }
         responder.waits.current = CallWait::Store;
         let call = Call::internal(stream.name.clone(), shard.epoch, retry);
         let pending = PendingCall {
@@ -130,20 +133,29 @@ impl StreamReader {
             bytes: max_bytes,
         };
         let run_reader = &self.context.run_reader;
-        let stored = match recent.paging_for_runs {
-            None => {
+        let history = HistoryKey::new(info.id, pending.hash(), shard.epoch);
+        let in_runs = Selection {
+            records: recent.in_runs.clone(),
+            since: selection.since,
+            paging: recent.paging_for_runs,
+        };
+        let cached = run_reader.read_history(history, &in_runs, max_bytes);
+        let may_become_history = cached.is_none() && !pending.responder.is_tail;
+        let stored = match cached {
+            Some(spans) => Ok(spans),
+            None if in_runs.paging.is_none() => {
                 shard.recent_reads.note(&reader, self.context.host.now());
                 reader.read(run_reader).await
             }
             // Boxed, so that the many reads of replays carry no room for it.
-            paging => {
-                Box::pin(reader.read_page(run_reader, &Selection { paging, ..selection.clone() }))
-                    .await
-            }
+            None => Box::pin(reader.read_page(run_reader, &in_runs)).await,
         };
         pending.responder.waits.begin(CallWait::Wal, self.context.host.now());
         let stored = match stored {
             Ok(spans) => {
+                if may_become_history && is_replay(&spans, info.first..in_runs.records.end) {
+                    run_reader.keep_history(history, &spans);
+                }
                 shard.meter.count_replay(spans.iter().map(Span::bytes).sum());
                 Ok(spans)
             }
@@ -228,6 +240,14 @@ impl StreamReader {
             self.barrier.send_after_check(responder, outcome);
         }
     }
+}
+
+/// Whether the spans are all of a stream's `stored` records, or many of the last. Those of a reader that is only
+/// catching up will not be read again.
+fn is_replay(spans: &[Span], stored: Range<Seq>) -> bool {
+    const MANY_RECORDS: u64 = 16;
+    spans.last().is_some_and(|last| last.end() == stored.end)
+        && (spans[0].first == stored.start || stored.end - spans[0].first >= MANY_RECORDS)
 }
 
 /// The most bytes that a read may return, even if that leaves it no record. Only a prefetch has such a limit.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use freshet_admission::Tenant;
 use freshet_core::{BatchNo, NameHash, StreamName};
 use freshet_host::{Event, Instant, map_in_parallel};
+use freshet_storage::lsm::{HistoryKey, RunReader};
 use hashbrown::HashTable;
 use parking_lot::{MappedMutexGuard, MutexGuard};
 
@@ -87,12 +88,18 @@ impl ResidentStreams {
 
     fn free_part(&self, part: WalPart, end: BatchNo) {
         let cached_producers = self.context.config.tuning.cached_producers;
-        let mut evicted = Vec::new();
+        let (run_reader, mut evicted) = (&*self.context.run_reader, Vec::new());
         for keys in part.keys.chunks(KEYS_PER_LOCK) {
             let mut lane = self.lock_lane(part.lane);
             lane.prefetch(keys.iter().copied());
             for &key in keys {
-                lane.stripe(key.hash).free_checkpointed(key, end, cached_producers, &mut evicted);
+                lane.stripe(key.hash).free_checkpointed(
+                    key,
+                    end,
+                    run_reader,
+                    cached_producers,
+                    &mut evicted,
+                );
             }
         }
         evicted.into_iter().for_each(|_| self.context.host.note(Event::ProducersEvicted));
@@ -235,24 +242,30 @@ impl StreamStripe {
         (&self.shard_set, entry.map(|entry| &mut *entry.stream))
     }
 
-    /// The streams with this key, found without comparing names. There is hardly ever more than
-    /// one.
-    fn with_key(&mut self, key: StreamKey) -> impl Iterator<Item = &mut ResidentStream> {
-        let candidates = self.table.iter_hash_mut(key.table_hash);
-        candidates.filter(move |entry| entry.key == key).map(|entry| &mut *entry.stream)
-    }
-
     /// Frees the records before `end` of the streams with this key, and moves all but
     /// `cached_producers` of their checkpointed producer rows to `evicted`, to be freed outside the lock.
     fn free_checkpointed(
         &mut self,
         key: StreamKey,
         end: BatchNo,
+        run_reader: &RunReader,
         cached_producers: usize,
         evicted: &mut Vec<RowGeneration>,
     ) {
         let mut bytes = self.bytes;
-        for stream in self.with_key(key) {
+        let Self { table, shard_set, .. } = self;
+        for entry in table.iter_hash_mut(key.table_hash).filter(|entry| entry.key == key) {
+            let stream = &mut entry.stream;
+            if stream.may_have_history.get()
+                && stream.recent.front().is_some_and(|(batch, _)| *batch < end)
+                && let Some(shard) = shard_set.find(key.hash)
+            {
+                let history = HistoryKey::new(stream.head.id, key.hash, shard.epoch);
+                let spans = stream.recent.iter().take_while(|(batch, _)| *batch < end);
+                stream
+                    .may_have_history
+                    .set(run_reader.extend_history(history, spans.map(|(_, it)| it)));
+            }
             stream.free_records_before(end);
             if let Some(cache) = &mut stream.producers {
                 bytes -= cache.bytes();

@@ -1,5 +1,6 @@
 //! One stream in memory. Any other stream is wholly in its shard's runs, and costs nothing here.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -33,6 +34,9 @@ pub(super) struct ResidentStream {
     pub recent: VecDeque<(BatchNo, Span)>,
     /// The time of the last change before those records, while there are any.
     changed_before_recent: Timestamp,
+    /// Whether a read may have left a [history](freshet_storage::lsm::HistoryKey) in the cache, which those
+    /// records are to join once they are in the runs.
+    pub may_have_history: Cell<bool>,
     /// The number of the batch after the one with the stream's last entry.
     pub entries_end: BatchNo,
     /// The same, for the last entry that did more than add records.
@@ -79,6 +83,7 @@ impl ResidentStream {
             head: StreamHead::default(),
             recent: VecDeque::new(),
             changed_before_recent: Timestamp(0),
+            may_have_history: Cell::new(false),
             entries_end: BatchNo(0),
             state_changes_end: BatchNo(0),
             writes_end: BatchNo(0),

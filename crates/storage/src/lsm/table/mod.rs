@@ -36,6 +36,7 @@ pub use self::key::{Part, RowKey, StreamRef};
 pub use self::label::RunLabel;
 pub use self::pack_ref::{PackRef, PackUse};
 pub(crate) use self::records::{Piece, RecordBlocks, decode_spans};
+pub(super) use self::records::{put_span, take_spans};
 pub(crate) use self::released_rows::upgrade_directory_block;
 pub(crate) use self::whole_head::WholeHead;
 pub(crate) use self::writer::TableWriter;

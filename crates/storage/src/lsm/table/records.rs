@@ -31,15 +31,28 @@ impl<'a> Piece<'a> {
 
 /// The spans of an extent. They share the memory of `block`.
 pub(crate) fn decode_spans(extent: &Extent, block: &Bytes) -> Result<Vec<Span>, DecodeError> {
-    let mut rest = Piece::of_extent(extent, block)?.bytes;
-    let (mut spans, mut first) = (Vec::new(), extent.records.start);
+    take_spans(Piece::of_extent(extent, block)?.bytes, block, &extent.records)
+}
+
+pub(in crate::lsm) fn put_span(span: &Span, out: &mut Vec<u8>) {
+    put_number(span.timestamp.0, out);
+    put_bytes(span.bodies.packed(), out);
+}
+
+/// The spans with these `records`, which fill the part `rest` of `block`.
+pub(in crate::lsm) fn take_spans(
+    mut rest: &[u8],
+    block: &Bytes,
+    records: &Range<Seq>,
+) -> Result<Vec<Span>, DecodeError> {
+    let (mut spans, mut first) = (Vec::new(), records.start);
     while !rest.is_empty() {
         let (timestamp, packed) = codec::take(&mut rest)?;
         let span = Span { first, timestamp, bodies: block.slice_ref(packed).try_into()? };
         first = span.end();
         spans.push(span);
     }
-    if first == extent.records.end { Ok(spans) } else { Err(DecodeError::Malformed) }
+    if first == records.end { Ok(spans) } else { Err(DecodeError::Malformed) }
 }
 
 /// Packs pieces into blocks, for a table or for a stream object.
@@ -79,8 +92,7 @@ impl RecordBlocks {
 
     pub fn add_span(&mut self, span: &Span) {
         let start = self.make_room(span.bytes());
-        put_number(span.timestamp.0, &mut self.open);
-        put_bytes(span.bodies.packed(), &mut self.open);
+        put_span(span, &mut self.open);
         self.add_extent(span.first..span.end(), span.timestamp, start);
     }
 
