@@ -79,6 +79,8 @@ pub enum Bench {
     Aged(aged::AgedOptions),
     /// Months of the same life on real processes, to check that reduction
     AgedCluster(aged::real::AgedClusterOptions),
+    /// What storage writes and costs in a month of two billion streams, on a simulated clock
+    AgedChats(aged::chat_month::ChatMonthOptions),
     /// How fast one node takes large records, and replays them straight afterwards
     Large(LargeOptions),
     /// What large records do to small appends on their node, and to its failover
@@ -214,6 +216,7 @@ impl Bench {
             Self::Producers(options) => producers::run(options).await,
             Self::Soak(options) => soak::run(options).await,
             Self::Aged(options) => aged::run(options),
+            Self::AgedChats(options) => aged::chat_month::run(options),
             Self::AgedCluster(options) => aged::real::run(options).await,
             Self::Large(options) => large::run_ingest(options).await,
             Self::LargeFailover(options) => large::run_failover(options).await,

@@ -5,6 +5,8 @@
 //! lives through one day twice, with a checkpoint every 5 s and with one every hour, and the
 //! difference is added to each month.
 
+pub mod chat_month;
+mod chats;
 mod life;
 mod month;
 mod population;
@@ -17,9 +19,9 @@ mod simulated;
 mod store;
 mod stream;
 
+use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
-use std::{fs, thread};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
@@ -32,7 +34,7 @@ use self::month::{FirstHour, Month};
 use self::population::Population;
 use self::projection::Bill;
 use self::reduction::Reduction;
-use self::simulated::SimulatedCluster;
+use self::simulated::{SimulatedCluster, simulate};
 use super::storage::progress::progress;
 
 /// Long enough that the store's latency is a small part of an hour.
@@ -111,15 +113,6 @@ pub fn run(options: AgedOptions) -> Result<()> {
     publish(&options, &Year { months, first_hour })
 }
 
-/// Starts a simulation on a thread of its own, and returns the function that waits for it.
-fn simulate<T: Send + 'static>(
-    seed: u64,
-    main: impl Future<Output = Result<T>> + Send + 'static,
-) -> impl FnOnce() -> Result<T> {
-    let thread = thread::spawn(move || sandbox::run(seed, main));
-    || thread.join().ok().context("the simulation panicked")?
-}
-
 async fn live_months(
     config: NodeConfig,
     reduction: Reduction,
@@ -170,9 +163,11 @@ fn publish(options: &AgedOptions, year: &Year) -> Result<()> {
         [("In the last month", last), ("Of that, by the close-up", &year.first_hour.bill)]
     {
         println!(
-            "{what}: amplification {amplification:.2?} for records in runs, directories, stream objects and markers;"
+            "{what}: amplification {amplification:.2?} for records in runs, directories, stream objects and packs, and markers;"
         );
-        println!("    dollars {dollars:.0?} for stream objects, runs, cold streams and the rest.");
+        println!(
+            "    dollars {dollars:.0?} for stream objects and packs, runs, cold streams and the rest."
+        );
     }
     if let Some(file) = &options.plot {
         let baseline = match &options.baseline {

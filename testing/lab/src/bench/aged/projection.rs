@@ -11,7 +11,7 @@ use super::reduction::{DAYS_PER_MONTH, Reduction, TARGET_WRITERS};
 use crate::bench::store_meter::{Requests, SECONDS_PER_MONTH};
 
 /// What a compaction fetches in one GET: 8 MiB, shared by 20 inputs.
-const WINDOW_BYTES: f64 = (8 << 20) as f64 / 20.0;
+pub const WINDOW_BYTES: f64 = (8 << 20) as f64 / 20.0;
 /// The GETs that the load of a cold stream's head is taken to need: one for each run that knows the
 /// stream. They cannot be counted here, where a shard's few directory blocks are all in the cache.
 const GETS_PER_LOAD: f64 = 4.0;
@@ -35,6 +35,9 @@ pub struct Usage {
     pub stream_object_bytes: f64,
     /// The requests for stream objects.
     pub streams: Requests,
+    pub pack_bytes: f64,
+    pub packs: Requests,
+    pub run_puts: f64,
     pub run_gets: f64,
     /// The requests for markers and claims, and the listings of runs.
     pub others: Requests,
@@ -47,9 +50,9 @@ pub struct Usage {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Bill {
     /// Bytes written over compressed bytes appended: for records in runs, for the runs' directories,
-    /// for stream objects, and for markers.
+    /// for stream objects and packs, and for markers.
     pub amplification: [f64; 4],
-    /// For stream objects, for runs, for loads of cold streams, and for the rest.
+    /// For stream objects and packs, for runs, for loads of cold streams, and for the rest.
     pub dollars: [f64; 4],
     pub million_puts: f64,
     pub million_gets: f64,
@@ -70,18 +73,27 @@ impl Usage {
             get: self.run_gets * shards + run_bytes / WINDOW_BYTES,
             ..Requests::default()
         };
+        // At full size, packs and their listings are full.
+        let pack_bytes =
+            NodeConfig::default().stream_object_bytes as f64 / f64::from(reduction.shrink);
+        let objects = Requests {
+            put: self.streams.put + self.pack_bytes / pack_bytes,
+            get: self.streams.get + self.packs.get,
+            ..self.streams
+        };
         let loads = Requests { get: self.cold_loads * GETS_PER_LOAD, ..Requests::default() };
-        let requests = [
-            self.streams.times(streams),
-            runs,
-            loads.times(streams),
-            self.others.times(TARGET_WRITERS),
-        ];
+        let requests =
+            [objects.times(streams), runs, loads.times(streams), self.others.times(TARGET_WRITERS)];
         let requests = requests.map(|it| it.times(f64::from(DAYS_PER_MONTH) / f64::from(days)));
         let directory_bytes = self.directory_bytes / f64::from(reduction.shrink);
         Bill {
-            amplification: [self.run_record_bytes, directory_bytes, self.stream_object_bytes, 0.0]
-                .map(|bytes| bytes / compressed),
+            amplification: [
+                self.run_record_bytes,
+                directory_bytes,
+                self.stream_object_bytes + self.pack_bytes,
+                0.0,
+            ]
+            .map(|bytes| bytes / compressed),
             dollars: requests.map(Requests::dollars),
             million_puts: requests.iter().map(|it| it.put + it.list).sum::<f64>() / 1e6,
             million_gets: requests.iter().map(|it| it.get).sum::<f64>() / 1e6,

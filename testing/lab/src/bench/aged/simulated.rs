@@ -1,6 +1,7 @@
 //! A cluster of real nodes on the simulated clock. It has one writer, and a standby for each failover.
 
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -15,7 +16,7 @@ use freshet_host::Event;
 use freshet_meta::{Database, MemoryDatabase, Wanted};
 use freshet_node::{Node, NodeConfig};
 use freshet_sim::sandbox::{self, Machines, NodeProcess};
-use freshet_storage::lsm::Table;
+use freshet_storage::lsm::{Manifest, Table};
 use futures::future::join_all;
 
 use super::population::Servers;
@@ -27,6 +28,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(60);
 /// The events that [`Usage`] counts.
 const COUNTED: [Event; 3] = [Event::Checkpointed, Event::Compacted, Event::StreamLoaded];
+
+/// Starts a simulation on a thread of its own, and returns the function that waits for it.
+pub fn simulate<T: Send + 'static>(
+    seed: u64,
+    main: impl Future<Output = Result<T>> + Send + 'static,
+) -> impl FnOnce() -> Result<T> {
+    let thread = thread::spawn(move || sandbox::run(seed, main));
+    || thread.join().ok().context("the simulation panicked")?
+}
 
 pub struct SimulatedCluster {
     machines: Machines,
@@ -41,8 +51,10 @@ pub struct SimulatedCluster {
 
 impl SimulatedCluster {
     pub async fn start(full_size: &NodeConfig, reduction: Reduction) -> Result<Self> {
-        let config = reduction.scale(full_size);
-        let shards_in_use = reduction.shards as usize;
+        Self::start_with(reduction.scale(full_size), reduction.shards as usize).await
+    }
+
+    pub async fn start_with(config: NodeConfig, shards_in_use: usize) -> Result<Self> {
         let mut machines = Machines::default();
         let store = Arc::<CountingStore>::default();
         let database = Arc::new(MemoryDatabase::new(sandbox::true_time));
@@ -110,6 +122,12 @@ impl SimulatedCluster {
         let [checkpoints, compactions, cold_loads] = [0, 1, 2].map(|at| since(at) as f64);
         let appended_bytes = appended_bytes as f64;
         Usage { appended_bytes, checkpoints, compactions, cold_loads, ..*self.store.usage.lock() }
+    }
+
+    /// The committed manifest of the first shard.
+    pub async fn first_manifest(&self) -> Result<Manifest> {
+        let rows = self.database.metadata_snapshot(&Wanted::Everything).await?.tables;
+        Ok(Manifest::from_rows(self.node().map().shards()[0].range, &rows)?)
     }
 
     /// The rows of all manifests.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -20,12 +21,22 @@ const KEYS_PER_LIST: f64 = 1000.0;
 
 #[derive(Default)]
 pub struct CountingStore {
-    pub objects: Mutex<BTreeMap<String, Bytes>>,
+    pub objects: Arc<Mutex<BTreeMap<String, Bytes>>>,
     pub usage: Mutex<Usage>,
+    answers_at_once: bool,
 }
 
-async fn round_trip() {
-    sandbox::sleep(Duration::from_millis(sandbox::random_within(LATENCY_MS))).await;
+impl CountingStore {
+    /// A store with the same objects and its own counts, which answers at once.
+    pub fn without_latency(&self) -> Self {
+        Self { objects: self.objects.clone(), usage: Mutex::default(), answers_at_once: true }
+    }
+
+    async fn round_trip(&self) {
+        if !self.answers_at_once {
+            sandbox::sleep(Duration::from_millis(sandbox::random_within(LATENCY_MS))).await;
+        }
+    }
 }
 
 /// No write comes late here, so an object's address tells it from the one that it has replaced.
@@ -36,13 +47,17 @@ fn tag_of(object: &Bytes) -> Tag {
 #[async_trait]
 impl Store for CountingStore {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
-        round_trip().await;
+        self.round_trip().await;
         let body = Bytes::from(body.concat());
         let mut usage = self.usage.lock();
         if key.starts_with(keys::STREAMS) {
             usage.streams.put += 1.0;
             usage.stream_object_bytes += body.len() as f64;
+        } else if key.starts_with(keys::PACKS) {
+            usage.packs.put += 1.0;
+            usage.pack_bytes += body.len() as f64;
         } else if key.starts_with(keys::RUNS) {
+            usage.run_puts += 1.0;
             let records = record_bytes(&body);
             usage.run_record_bytes += records as f64;
             usage.directory_bytes += (body.len() - records) as f64;
@@ -58,10 +73,12 @@ impl Store for CountingStore {
     }
 
     async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
-        round_trip().await;
+        self.round_trip().await;
         let mut usage = self.usage.lock();
         if key.starts_with(keys::STREAMS) {
             usage.streams.get += 1.0;
+        } else if key.starts_with(keys::PACKS) {
+            usage.packs.get += 1.0;
         } else if key.starts_with(keys::RUNS) {
             usage.run_gets += 1.0;
         } else if !key.starts_with(keys::LOG) {
@@ -75,7 +92,7 @@ impl Store for CountingStore {
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
-        round_trip().await;
+        self.round_trip().await;
         let objects = self.objects.lock();
         let found = objects.range::<str, _>((Bound::Excluded(keys.start), Bound::Unbounded));
         let found = found.take_while(|(key, _)| key.as_str() < keys.end && key.starts_with(folder));
@@ -89,6 +106,8 @@ impl Store for CountingStore {
         if folder == keys::STREAMS {
             // At full size the pages are full.
             usage.streams.list += listed.len() as f64 / KEYS_PER_LIST;
+        } else if folder == keys::PACKS {
+            usage.packs.list += 1.0;
         } else {
             usage.others.list += 1.0;
         }
@@ -96,7 +115,7 @@ impl Store for CountingStore {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        round_trip().await;
+        self.round_trip().await;
         let mut objects = self.objects.lock();
         keys.iter().for_each(|key| drop(objects.remove(key)));
         Ok(())
