@@ -21,6 +21,7 @@ mod timing;
 use std::sync::Arc;
 
 use freshet_host::Host;
+use tokio::sync::Notify;
 
 pub use client_pool::{ClientPool, Registration};
 pub use eviction::Holder;
@@ -56,6 +57,8 @@ pub struct Admission {
     pub requests: ClientPool,
     /// Memory for responses, which is freed when the client reads them.
     pub responses: ClientPool,
+    /// Tells the port to send some of its clients to other nodes.
+    pub dismissals: Notify,
 }
 
 /// The size of each of the pools in [`Admission`], in bytes.
@@ -79,6 +82,7 @@ impl Admission {
             uploads: ClientPool::new(host, memory.uploads),
             requests: ClientPool::new(host, memory.requests),
             responses: ClientPool::new(host, memory.responses),
+            dismissals: Notify::new(),
         })
     }
 }

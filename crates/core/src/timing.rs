@@ -135,6 +135,21 @@ pub const REMOVE_WRITERS_AFTER: Duration = Duration::from_secs(120);
 /// so that is tried rarely.
 pub const KEEP_WRITERS_AFTER_LAG: Duration = Duration::from_secs(3600);
 
+// Relief.
+
+/// How long a node must have been much busier than its peers before it gives up work. A checkpoint, or a stall of its
+/// host, is over by then.
+pub const RELIEF_AFTER: Duration = Duration::from_secs(3);
+
+/// The pause between the first groups of clients that a node dismisses, in which the effect of the last one shows.
+pub const DISMISS_CLIENTS_EVERY: Duration = Duration::from_millis(1500);
+
+/// The longest such pause, while dismissing clients does not help. After a calm of this length, the pauses are short again.
+pub const LONGEST_DISMISSAL_PAUSE: Duration = Duration::from_secs(120);
+
+/// How long a node must have had room before it takes back one more part of its weight.
+pub const REGAIN_WEIGHT_EVERY: Duration = Duration::from_secs(20);
+
 // Streams with a TTL or a retention.
 
 /// The time within which a call is answered, or fails. So a write that is found in a WAL is acknowledged within

@@ -176,11 +176,6 @@ pub struct ServeFlags {
     /// store that forgets a write then loses records without a report
     #[arg(long, env = "FRESHET_LOG_SINGLE_COPY")]
     log_single_copy: bool,
-    // `NodeConfig::warm_next_owners` says what it gains, and why it is off.
-    /// Name a next owner for each shard, which keeps that shard's filters and heads in its caches. It shortens a
-    /// failover of tens of millions of streams, and takes as much cache again. Give it to every node
-    #[arg(long, env = "FRESHET_WARM_NEXT_OWNERS")]
-    warm_next_owners: bool,
     /// The time between checkpoints, which bounds the work of a failover
     #[arg(long, env = "FRESHET_CHECKPOINT_EVERY", value_name = "TIME", default_value = "5s")]
     #[arg(value_parser = period)]
@@ -261,7 +256,6 @@ impl ServeFlags {
             log_puts_per_s: self.log_puts_per_s.map_or(default_log_puts_per_s, NonZeroU32::get),
             crowded_log_puts_per_s: self.log_puts_per_s.is_none().then_some(100),
             log_single_copy: self.log_single_copy,
-            warm_next_owners: self.warm_next_owners,
             slow_request: self.slow_request,
             checkpoint_every: self.checkpoint_every,
             stream_object_bytes: self.stream_object_size.0.try_into()?,

@@ -51,6 +51,11 @@ impl Host {
         self.machine.uptime()
     }
 
+    /// See [`Machine::busy_time`].
+    pub fn busy_time(&self) -> Duration {
+        self.machine.busy_time()
+    }
+
     /// See [`Machine::boot_id`].
     pub fn boot_id(&self) -> Option<u128> {
         self.machine.boot_id()

@@ -17,6 +17,11 @@ pub trait Machine: Send + Sync + 'static {
     fn boot_id(&self) -> Option<u128> {
         None
     }
+    /// For how long a thread of [`ThreadPool::Requests`] has had work in all, on average. Time in which it was kept
+    /// from running counts, so this grows faster on a slow or crowded machine. It stays zero if it is not measured.
+    fn busy_time(&self) -> Duration {
+        Duration::ZERO
+    }
     /// The time of day by this machine's own clock. It may be wrong, and may jump either way.
     fn wall(&self) -> Timestamp;
     /// The wait begins with this call, not with the first poll.

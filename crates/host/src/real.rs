@@ -128,6 +128,16 @@ impl Machine for RealMachine {
         u128::from_str_radix(&uuid.trim().replace('-', ""), 16).ok()
     }
 
+    fn busy_time(&self) -> Duration {
+        if self.wall_start.is_some() {
+            return Duration::ZERO;
+        }
+        let metrics = self.requests.metrics();
+        let threads = metrics.num_workers();
+        let total: Duration = (0..threads).map(|it| metrics.worker_total_busy_duration(it)).sum();
+        total / threads as u32
+    }
+
     fn wall(&self) -> Timestamp {
         self.wall_start.map_or_else(time_of_day, |start| start + self.started.elapsed())
     }

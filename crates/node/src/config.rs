@@ -56,11 +56,6 @@ pub struct NodeConfig {
     /// interval between batches. It is off because a store that forgets one write then loses records
     /// without a report. Turn it on only where the store is trusted never to: see `journal/wal-rings.md`.
     pub log_single_copy: bool,
-    /// Whether the node names a next owner for each of its shards, and keeps filters and heads in its caches when it
-    /// is named. A new owner then loads only the last checkpoint's. It is off because those loads usually end while
-    /// the WAL is being fenced, and it takes as much cache again. Turn it on for tens of millions of streams a node,
-    /// whose filters take longer to load. See `journal/next-owners.md`.
-    pub warm_next_owners: bool,
     /// A request that takes this long is logged.
     pub slow_request: Duration,
     /// The interval between checkpoints.
@@ -135,7 +130,6 @@ impl Default for NodeConfig {
             log_puts_per_s: 50,
             crowded_log_puts_per_s: None,
             log_single_copy: false,
-            warm_next_owners: false,
             slow_request: DEFAULT_SLOW_REQUEST,
             checkpoint_every: DEFAULT_CHECKPOINT_INTERVAL,
             stream_object_bytes: 256 << 10,

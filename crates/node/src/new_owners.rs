@@ -2,7 +2,7 @@
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::{
-    Command, Heartbeats, Job, NewOwner, Plan, failover, failure_detector, next_owners, writers,
+    Command, Heartbeats, Job, NewOwner, Plan, failover, failure_detector, placement, writers,
 };
 
 use crate::context::NodeContext;
@@ -14,26 +14,8 @@ pub(crate) fn choose(
     node: NodeEpoch,
     heartbeats: &Heartbeats,
 ) -> Vec<NewOwner> {
-    let is_failed = !context.map_watcher.peek(|map| map.is_live(node));
-    choose_as_if(context, node, heartbeats, is_failed)
-}
-
-/// The choice that would be made if the live `node` failed now.
-pub(crate) fn choose_in_advance(
-    context: &NodeContext,
-    node: NodeEpoch,
-    heartbeats: &Heartbeats,
-) -> Vec<NewOwner> {
-    choose_as_if(context, node, heartbeats, true)
-}
-
-fn choose_as_if(
-    context: &NodeContext,
-    node: NodeEpoch,
-    heartbeats: &Heartbeats,
-    is_failed: bool,
-) -> Vec<NewOwner> {
     let map = &context.map();
+    let is_failed = !map.is_live(node);
     let mut fit = failure_detector::fit_nodes(map, heartbeats);
     fit.remove(&node);
     // The new owners must read the WAL. So avoid the nodes that have already hung while reading it.
@@ -46,11 +28,8 @@ fn choose_as_if(
     let shards = map.shards_of(node).filter(|shard| may_choose || shard.is_moving_to_one_of(&fit));
     let spread = if is_failed { writers::FAILOVER_SPREAD } else { 1 };
     let count = context.config.writers(map.owners().len() * spread);
-    let writers = writers::spread_over_zones(map, &fit, count);
-    let named = heartbeats.get(&node).map_or(&[][..], |heartbeat| &heartbeat.report.next_owners);
-    let in_advance = map.members.get(&node).filter(|member| is_failed && !member.sealed);
-    let avoided_zone = in_advance.map(|member| member.zone.as_str());
-    next_owners::choose(map, heartbeats, &writers, &Vec::from_iter(shards), named, avoided_zone)
+    let writers = writers::spread_over_zones(map, heartbeats, &fit, count);
+    placement::choose_owners(map, heartbeats, &writers, 1, shards)
 }
 
 /// Records the [choice](choose) in the map as planned moves, so that the new owners can warm their

@@ -54,7 +54,7 @@ fn plan(map: &mut ClusterMap, survey: &Heartbeats) {
         map,
         survey,
         &fit,
-        &writers::choose(map, &fit, 2),
+        &writers::choose(map, survey, &fit, 2),
     )));
 }
 

@@ -4,6 +4,7 @@
 //! cut, which fails everything that was waiting on it.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -46,6 +47,8 @@ pub enum Route {
 /// The nodes that requests may go to.
 pub struct Nodes {
     all: RefCell<Vec<Rc<Node>>>,
+    /// Where the clients of some nodes have gone instead, if they [follow `GOAWAY`](Plan::follows_goaway).
+    moved: Option<RefCell<BTreeMap<usize, usize>>>,
     http: Http,
     client_kind: ClientKind,
     authorization: Option<HeaderValue>,
@@ -56,7 +59,15 @@ pub struct Nodes {
 impl Nodes {
     pub fn new(plan: &Plan, client_kind: ClientKind, token: Option<&Token>) -> Self {
         let (authorization, http1_pool) = (token.map(Token::header), HTTP1_POOL / plan.workers);
-        Self { all: RefCell::default(), http: plan.http, client_kind, authorization, http1_pool }
+        let moved = plan.follows_goaway.then(RefCell::default);
+        Self {
+            all: RefCell::default(),
+            moved,
+            http: plan.http,
+            client_kind,
+            authorization,
+            http1_pool,
+        }
     }
 
     /// Sends later requests to these nodes. Requests under way carry on where they are.
@@ -79,6 +90,7 @@ impl Nodes {
     /// The `preferred` node if it is in service, or else another. If every node fails its health
     /// check, they are used regardless, as load balancers do.
     pub fn pick(&self, preferred: usize) -> Option<Rc<Node>> {
+        let preferred = self.after_moves(preferred);
         self.pick_among(preferred, Node::is_in_service)
             .or_else(|| self.pick_among(preferred, |node| node.answering.get()))
     }
@@ -101,6 +113,23 @@ impl Nodes {
         }
         let mut eligible = from.iter().chain(before).filter(|node| is_eligible(node));
         eligible.nth(self.client_kind.substitute(preferred, eligible.clone().count())).cloned()
+    }
+
+    /// The node that the clients of `preferred` are connected to. A balancer gives each new connection to a node at
+    /// random, which may be the node that has closed the last one.
+    fn after_moves(&self, preferred: usize) -> usize {
+        let Some(moved) = &self.moved else { return preferred };
+        let (nodes, mut moved) = (self.all.borrow(), moved.borrow_mut());
+        for (closer, _) in
+            nodes.iter().enumerate().filter(|(_, it)| it.pool(Route::Usual).was_closed.take())
+        {
+            for first in 0..nodes.len() {
+                if *moved.get(&first).unwrap_or(&first) == closer {
+                    moved.insert(first, rand::random_range(0..nodes.len()));
+                }
+            }
+        }
+        *moved.get(&(preferred % nodes.len())).unwrap_or(&preferred)
     }
 
     /// Whether `node` is out of service, while some other node is not.
@@ -130,11 +159,19 @@ struct Pool {
     leases: Cell<usize>,
     /// Held while connecting, so that a burst opens only the connections that it needs.
     connecting: Mutex<()>,
+    /// Whether a request has had to connect again, because the node had closed a connection.
+    was_closed: Cell<bool>,
 }
 
 impl Pool {
     fn new(http: Http) -> Self {
-        Self { http, idle: RefCell::default(), leases: Cell::new(0), connecting: Mutex::new(()) }
+        Self {
+            http,
+            idle: RefCell::default(),
+            leases: Cell::new(0),
+            connecting: Mutex::new(()),
+            was_closed: Cell::new(false),
+        }
     }
 
     async fn idle_channel(&self) -> Option<Channel> {
@@ -143,6 +180,7 @@ impl Pool {
             if channel.usable().await {
                 return Some(channel);
             }
+            self.was_closed.update(|was_closed| was_closed || self.idle.borrow().is_empty());
         }
     }
 }

@@ -31,6 +31,9 @@ pub struct Plan {
     /// For each stream, the node that gets its appends. Otherwise the streams take turns.
     pub entry_nodes: Option<Arc<[usize]>>,
     pub http: Http,
+    /// Whether clients whose connection is closed get any node for the next, as behind a balancer of TCP connections.
+    /// Otherwise they return to the same node.
+    pub follows_goaway: bool,
     /// The kinds of client, which each write an equal part of every worker's streams.
     pub clients: Vec<ClientKind>,
     /// The workers take one each, in turn. None, for a cluster that asks for no tokens.
@@ -57,6 +60,7 @@ impl Plan {
             pipeline: 512,
             crowd: None,
             entry_nodes: None,
+            follows_goaway: false,
             http: Http::V2,
             clients: vec![ClientKind::Patient],
             tokens: Vec::new(),

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::rendezvous::rendezvous_score;
-use super::{ClusterMap, Heartbeats, Shard, ShardLoad};
+use super::{ClusterMap, Heartbeats, Shard, ShardLoad, relief};
 use crate::{NameHash, NodeEpoch};
 
 /// The base load of one node's fair share of the hashes. Traffic far below this moves no shard,
@@ -21,13 +21,13 @@ pub(super) struct LoadModel<'a> {
     pub nodes: BTreeMap<NodeEpoch, NodeLoad>,
     /// The candidate nodes of each weight, ordered by load. Only the first of each weight can be
     /// the lightest.
-    by_weight: BTreeMap<u16, BTreeSet<(i64, NodeEpoch)>>,
+    by_weight: BTreeMap<u32, BTreeSet<(i64, NodeEpoch)>>,
 }
 
-/// A node's weight, and the total load of its shards.
+/// A node's weight without what it has [waived](relief), and the total load of its shards.
 #[derive(Clone, Copy)]
 pub(super) struct NodeLoad {
-    pub weight: u16,
+    pub weight: u32,
     pub load: i64,
 }
 
@@ -42,10 +42,14 @@ impl<'a> LoadModel<'a> {
     pub fn new(map: &'a ClusterMap, heartbeats: &Heartbeats, fit: &BTreeSet<NodeEpoch>) -> Self {
         let reported = heartbeats.values().flat_map(|heartbeat| &heartbeat.report.loads);
         let nodes = map.live().filter(|(node, member)| member.weight > 0 && fit.contains(node));
+        let unloaded = |node, weight: u16| {
+            let weight = u32::from(weight) * u32::from(relief::kept_parts(heartbeats, node));
+            (node, NodeLoad { weight, load: 0 })
+        };
         let mut load_model = Self {
             map,
             reported: reported.map(|load| (load.shard, *load)).collect(),
-            nodes: nodes.map(|(node, m)| (node, NodeLoad { weight: m.weight, load: 0 })).collect(),
+            nodes: nodes.map(|(node, member)| unloaded(node, member.weight)).collect(),
             by_weight: BTreeMap::new(),
         };
         for shard in map.shards() {

@@ -8,7 +8,7 @@
 //! - [`failover`] decides which node recovers a sealed node's WAL;
 //! - [`writers`] decides how many nodes own shards, and which;
 //! - [`placement`] decides where shards go, and which are split;
-//! - [`next_owners`] decides where they go when their owner fails or leaves.
+//! - [`relief`] decides what a node gives up when it is much busier than its peers.
 
 mod command;
 pub mod failover;
@@ -17,11 +17,11 @@ mod fingerprint;
 mod load_model;
 mod map;
 mod member;
-pub mod next_owners;
 pub mod placement;
 mod purge;
 mod quarantine;
 mod ref_repair;
+pub mod relief;
 mod rendezvous;
 mod report;
 mod rings;

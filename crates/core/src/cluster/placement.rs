@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::num::NonZero;
 
 use super::load_model::{LoadModel, NodeLoad};
-use super::{ClusterMap, Heartbeat, Heartbeats, NewOwner, Plan, PlanChange, Shard};
+use super::{ClusterMap, Heartbeats, NewOwner, Plan, PlanChange, Shard};
 use crate::NodeEpoch;
 
 /// A shard is split when its load passes this fraction of a node's fair load, which leaves each
@@ -139,7 +139,7 @@ pub fn plan_changes(
 
 /// Whether `change` should be put off, because it is only for balance and a failover is under way
 /// or one of its nodes has a backlog. A move costs both nodes a checkpoint or cold loads, and a
-/// backlog makes every shard look hot.
+/// backlog makes every shard look hot. But an owner that has waived weight will not catch up by itself.
 pub fn can_wait(
     map: &ClusterMap,
     heartbeats: &Heartbeats,
@@ -150,8 +150,10 @@ pub fn can_wait(
     let (Some(plan), Some(owner)) = (change.plan, shard.owner()) else { return false };
     let is_behind = |node| heartbeats.get(&node).is_some_and(|heartbeat| heartbeat.report.behind);
     let is_asked_for = shard.pin.is_some() || !map.takes_shards(owner);
+    let is_catching_up =
+        heartbeats.get(&owner).is_some_and(|it| it.report.behind && it.report.waived_parts == 0);
     !is_asked_for
-        && (is_failing_over || is_behind(owner) || matches!(plan, Plan::Move(to) if is_behind(to)))
+        && (is_failing_over || is_catching_up || matches!(plan, Plan::Move(to) if is_behind(to)))
 }
 
 /// Takes out the changes to the shards of overloaded writers, which must be neither put off nor paced:
@@ -168,7 +170,7 @@ pub fn take_urgent(
         return Vec::new();
     }
     let weight_of = |node: &NodeEpoch| map.members.get(node).map_or(0, |it| u64::from(it.weight));
-    let total = heartbeats.values().map(traffic_of).sum::<u64>();
+    let total = heartbeats.values().map(|it| it.report.ops_per_s()).sum::<u64>();
     let weights = writers.iter().map(weight_of).sum::<u64>().max(1);
     let is_urgent = |change: &mut PlanChange| {
         let weight = map.shard_of(change.range.start).owner().as_ref().map_or(0, weight_of);
@@ -181,11 +183,7 @@ pub fn take_urgent(
 /// The requests a second of the node whose shard is to change.
 fn owners_traffic(map: &ClusterMap, heartbeats: &Heartbeats, change: &PlanChange) -> u64 {
     let owner = map.shard_of(change.range.start).owner();
-    owner.and_then(|owner| heartbeats.get(&owner)).map_or(0, traffic_of)
-}
-
-fn traffic_of(heartbeat: &Heartbeat) -> u64 {
-    heartbeat.report.loads.iter().map(|load| u64::from(load.ops_per_s)).sum()
+    owner.and_then(|owner| heartbeats.get(&owner)).map_or(0, |it| it.report.ops_per_s())
 }
 
 /// Removes the moves that would put too much traffic in transit, so that a node that joins takes on

@@ -6,7 +6,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::rings::Rings;
-use super::shard::NewOwner;
 use crate::codec::{self, DecodeError, Versioned};
 use crate::timing::{STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT};
 use crate::{BatchNo, NameHash, NodeEpoch, Timestamp};
@@ -47,8 +46,10 @@ pub struct NodeReport {
     pub rings: Rings,
     /// The node's requests to the main store, and to all log buckets. They are only shown to operators.
     pub requests: [BilledRequests; 2],
-    /// The nodes that are to keep their caches warm for the node's shards, and to get those if it fails.
-    pub next_owners: Vec<NewOwner>,
+    /// For how much of the last seconds the node's request threads had work. That includes their waits for a core.
+    pub busy_percent: u8,
+    /// How many [parts](super::relief::WEIGHT_PARTS) of its weight the node asks the balancer to leave out.
+    pub waived_parts: u8,
     /// The size of the indexes of the node's shards, in percent of what it can keep in memory. Beyond 100, creates
     /// need GETs.
     pub index_percent: u16,
@@ -72,6 +73,11 @@ pub struct BilledRequests {
 }
 
 impl NodeReport {
+    /// The requests a second of all the node's shards.
+    pub fn ops_per_s(&self) -> u64 {
+        self.loads.iter().map(|load| u64::from(load.ops_per_s)).sum()
+    }
+
     /// Whether the node's WAL is slower than on a healthy store.
     pub fn is_lagging(&self) -> bool {
         self.log_lag >= STORE_STALL_TIMEOUT

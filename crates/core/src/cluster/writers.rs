@@ -10,7 +10,7 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use super::rendezvous::rendezvous_score;
-use super::{ClusterMap, Heartbeats, Shard, ShardLoad};
+use super::{ClusterMap, Heartbeats, Shard, ShardLoad, relief};
 use crate::NodeEpoch;
 use crate::timing::{
     ADD_WRITERS_AFTER, ADD_WRITERS_AFTER_LAG, KEEP_WRITERS_AFTER_LAG, REMOVE_WRITERS_AFTER,
@@ -34,9 +34,11 @@ pub struct Demand {
     pub latest: f64,
     /// The same, averaged over some seconds.
     pub average: f64,
-    /// Over a third of them have a backlog, and no failover explains it. So they cannot take what
-    /// they should: the requests are costly, or the machines are slow.
+    /// Over a third of them have a backlog, or most are nearly full while the standbys have room, and no failover
+    /// explains it. So they cannot take what they should: the requests are costly, or the machines are slow.
     pub is_lagging: bool,
+    /// Most of them are too busy to take on the shards of a writer that is removed.
+    pub is_busy: bool,
 }
 
 impl Demand {
@@ -60,12 +62,18 @@ impl Demand {
         let latest =
             in_writers(&|it| if is_live(it.shard) { it.latest_ops_per_s } else { it.ops_per_s });
         let average = in_writers(&|it| it.ops_per_s);
+        let busy = relief::median(reports.clone().map(|report| report.busy_percent)).unwrap_or(0);
+        let standbys =
+            heartbeats.iter().filter(|(it, _)| map.takes_shards(**it) && !owners.contains(it));
+        let standbys = relief::median(standbys.map(|(_, it)| it.report.busy_percent));
         let behind = reports.filter(|report| report.behind).count();
         let owned = map.shards().iter().filter_map(Shard::owner).filter(|it| owners.contains(it));
         (loads.count() == owned.count()).then(|| Self {
             latest,
             average,
-            is_lagging: behind * 3 > owners.len() && !map.is_failing_over(),
+            is_lagging: (behind * 3 > owners.len() || relief::is_far_busier(busy, standbys))
+                && !map.is_failing_over(),
+            is_busy: busy > relief::EASY_PERCENT,
         })
     }
 }
@@ -104,7 +112,9 @@ impl WriterCount {
             (writers_for(latest, nodes) > self.wanted).then_some((since, lowest.min(latest)));
         // Single samples scatter by more than the headroom, and one would keep a writer for ever.
         let (since, highest) = self.below.unwrap_or((now, average));
-        let has_spare = writers_for(average * HEADROOM, nodes) < self.wanted && !demand.is_lagging;
+        let has_spare = writers_for(average * HEADROOM, nodes) < self.wanted
+            && !demand.is_lagging
+            && !demand.is_busy;
         self.below = has_spare.then_some((since, highest.max(average)));
         self.lagging_since = demand.is_lagging.then(|| self.lagging_since.unwrap_or(now));
 
@@ -144,21 +154,29 @@ pub fn count(map: &ClusterMap) -> usize {
 ///
 /// A writer that is unfit keeps its place until it is sealed and recovered. Otherwise one late
 /// heartbeat would move shards to a standby, and the next would move them back.
-pub fn choose(map: &ClusterMap, fit: &BTreeSet<NodeEpoch>, count: usize) -> BTreeSet<NodeEpoch> {
-    &spread_over_zones(map, &(fit | &map.owners()), count) & fit
+pub fn choose(
+    map: &ClusterMap,
+    heartbeats: &Heartbeats,
+    fit: &BTreeSet<NodeEpoch>,
+    count: usize,
+) -> BTreeSet<NodeEpoch> {
+    &spread_over_zones(map, heartbeats, &(fit | &map.owners()), count) & fit
 }
 
 /// Takes `count` of the `candidates`, from each zone in turn, and within a zone those with the most
-/// shards first. So the choice stays the same while shards move to carry it out.
+/// shards first. So the choice stays the same while shards move to carry it out. Slow nodes come last.
 pub fn spread_over_zones(
     map: &ClusterMap,
+    heartbeats: &Heartbeats,
     candidates: &BTreeSet<NodeEpoch>,
     count: usize,
 ) -> BTreeSet<NodeEpoch> {
     let held = hashes_held(map);
     let has_weight = |node: &&NodeEpoch| map.members.get(node).is_some_and(|it| it.weight > 0);
     let mut ranked = Vec::from_iter(candidates.iter().filter(has_weight).copied());
-    ranked.sort_by_cached_key(|&node| (Reverse(held.get(&node)), rendezvous_score(node, 0)));
+    ranked.sort_by_cached_key(|&node| {
+        (relief::is_slow(heartbeats, node), Reverse(held.get(&node)), rendezvous_score(node, 0))
+    });
     let mut taken_from = BTreeMap::<&str, usize>::new();
     let mut by_round = Vec::from_iter(ranked.into_iter().map(|node| {
         let round = taken_from.entry(&map.members[&node].zone).or_default();

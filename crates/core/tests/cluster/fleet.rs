@@ -19,6 +19,7 @@ pub struct Fleet {
     pub hot: Vec<(NameHash, u32)>,
     /// How many nodes should own shards, if not all.
     pub writers: Option<usize>,
+    pub waived_parts: BTreeMap<NodeEpoch, u8>,
 }
 
 pub fn member(weight: u16) -> Member {
@@ -66,6 +67,9 @@ impl Fleet {
                 });
             }
         }
+        for (node, heartbeat) in &mut heartbeats {
+            heartbeat.report.waived_parts = self.waived_parts.get(node).copied().unwrap_or(0);
+        }
         heartbeats
     }
 
@@ -74,7 +78,12 @@ impl Fleet {
     }
 
     pub fn plan_changes(&self) -> Vec<PlanChange> {
-        let writers = writers::choose(&self.map, &self.fit(), self.writers.unwrap_or(usize::MAX));
+        let writers = writers::choose(
+            &self.map,
+            &self.heartbeats(),
+            &self.fit(),
+            self.writers.unwrap_or(usize::MAX),
+        );
         plan_changes(&self.map, &self.heartbeats(), &self.fit(), &writers)
     }
 

@@ -5,5 +5,6 @@ mod failure_detector;
 mod fleet;
 mod placement;
 mod quarantine;
+mod relief;
 mod versions;
 mod writers;

@@ -5,13 +5,13 @@ use std::num::NonZero;
 
 use freshet_core::cluster::placement::{choose_owners, pace, plan_changes, take_urgent};
 use freshet_core::cluster::{
-    Command, Member, NewOwner, Plan, PlanChange, RecoveryOutcome, next_owners, writers,
+    Command, NewOwner, Plan, PlanChange, RecoveryOutcome, writers,
 };
 use freshet_core::{NameHash, NodeEpoch};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::fleet::{Fleet, member};
+use crate::fleet::Fleet;
 
 #[test]
 fn a_cluster_grows_to_a_thousand_nodes_and_moves_only_the_newcomers_share() {
@@ -261,7 +261,7 @@ fn only_a_writer_far_above_both_its_share_and_its_load_is_relieved_at_once() {
     fleet.settle_until(|orders| orders.iter().any(|it| matches!(it.plan, Some(Plan::Move(_)))));
     let is_urgent = |writers, writer_load| {
         let (load, mut orders) = (NonZero::new(writer_load).unwrap(), fleet.plan_changes());
-        let writers = writers::choose(&fleet.map, &fleet.fit(), writers);
+        let writers = writers::choose(&fleet.map, &fleet.heartbeats(), &fleet.fit(), writers);
         !take_urgent(&fleet.map, &fleet.heartbeats(), &writers, load, &mut orders).is_empty()
     };
     assert_eq!([is_urgent(8, 400), is_urgent(8, 1000), is_urgent(3, 400)], [true, false, false]);
@@ -303,27 +303,4 @@ fn a_node_that_joins_a_busy_cluster_takes_its_load_a_little_at_a_time() {
     assert!(share(&fleet.plan_changes()) > 0.08 && (0.03..0.042).contains(&share(&first)));
     fleet.map.apply(Command::ChangePlans(first));
     assert_eq!(share(&paced(&fleet)), 0.0, "more moved before the first had arrived");
-}
-
-#[test]
-fn next_owners_are_in_other_zones_and_stay_as_named_unless_that_would_overload_one() {
-    let mut fleet = Fleet::default();
-    for zone in ["a", "b", "c"].repeat(3) {
-        fleet.map.apply(Command::Join(Member { zone: zone.to_owned(), ..member(1) }));
-    }
-    fleet.settle();
-    let (map, heartbeats, owner) = (&fleet.map, fleet.heartbeats(), NodeEpoch(1));
-    let shards = Vec::from_iter(map.shards_of(owner));
-    let others = map.live().map(|(node, _)| node).filter(|&node| node != owner).collect();
-    let choose = |named: &[NewOwner], zone| {
-        next_owners::choose(map, &heartbeats, &others, &shards, named, zone)
-    };
-
-    let named = choose(&[], Some("a"));
-    assert_eq!(named.len(), shards.len());
-    assert!(named.iter().all(|it| map.members[&it.node].zone != "a"), "{named:?}");
-    assert_eq!(choose(&named, None), named);
-    let on_one = Vec::from_iter(named.iter().map(|it| NewOwner { node: NodeEpoch(2), ..*it }));
-    assert_eq!(choose(&on_one, None), choose(&[], None));
-    assert_eq!(choose(&named[1..], None), choose(&[], None));
 }

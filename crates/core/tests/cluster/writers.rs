@@ -27,7 +27,7 @@ impl Scaler {
             self.now += Duration::from_secs(1);
             self.count.update(
                 self.now,
-                Demand { latest: writers, average: writers, is_lagging },
+                Demand { latest: writers, average: writers, is_lagging, is_busy: false },
                 80,
             );
         }
@@ -68,7 +68,7 @@ fn noise_in_single_samples_keeps_no_writer() {
         let latest = if second % 5 == 0 { 12.0 } else { 7.0 };
         count.update(
             Duration::from_secs(second),
-            Demand { latest, average: 8.0, is_lagging: false },
+            Demand { latest, average: 8.0, ..Demand::default() },
             80,
         );
     }
@@ -122,7 +122,7 @@ fn a_writer_that_is_unfit_for_a_moment_is_not_replaced() {
     let mut others = fleet.map.owners();
     let mut fit = fleet.fit();
     fit.remove(&others.pop_first().unwrap());
-    assert_eq!(writers::choose(&fleet.map, &fit, 3), others);
+    assert_eq!(writers::choose(&fleet.map, &fleet.heartbeats(), &fit, 3), others);
 }
 
 #[test]
@@ -160,4 +160,27 @@ fn a_writer_that_drains_is_replaced_from_its_zone() {
     let moved = fleet.settle();
     assert!(!fleet.map.owners().contains(&node) && moved < 0.45);
     assert_eq!(zones(&fleet, &fleet.map.owners()), "abc");
+}
+
+#[test]
+fn writers_are_added_while_they_are_nearly_full_and_kept_while_they_are_busy() {
+    let writers_after_minutes = |writers_percent, standbys_percent| {
+        let mut fleet = Fleet { writers: Some(6), ..Fleet::default() };
+        fleet.join([1; 9]);
+        fleet.settle();
+        let mut heartbeats = fleet.heartbeats();
+        for heartbeat in heartbeats.values_mut() {
+            let is_standby = heartbeat.report.loads.is_empty();
+            heartbeat.report.busy_percent =
+                if is_standby { standbys_percent } else { writers_percent };
+        }
+        let demand = Demand::measure(&fleet.map, &heartbeats, NonZero::new(100).unwrap()).unwrap();
+        let mut count = WriterCount::new(6);
+        (0..200).for_each(|second| count.update(Duration::from_secs(second), demand, 9));
+        count.wanted()
+    };
+    assert_eq!(writers_after_minutes(85, 40), 9);
+    assert_eq!(writers_after_minutes(85, 80), 6);
+    assert_eq!(writers_after_minutes(65, 40), 6);
+    assert_eq!(writers_after_minutes(30, 20), 3);
 }

@@ -115,7 +115,7 @@ impl FeedFrames {
         while frame.is_empty() && !self.is_position_due() {
             let page = tokio::select! {
                 biased;
-                () = self.context.closing() => return Err(Refusal::Unavailable),
+                () = self.context.shutdown() => return Err(Refusal::Unavailable),
                 page = self.feed.next() => page?,
                 () = sleep_until(self.position_due) => break,
             };

@@ -113,6 +113,13 @@ impl Frame {
 }
 
 impl TailResponse {
+    /// Ends the response, and keeps its streams from expiring until the client has read that end.
+    fn end(self) -> Option<(Bytes, Self)> {
+        let stand_ins = self.names.iter().filter_map(|it| self.group.node.stand_in_for_reader(it));
+        self.group.context.keep_until_read(stand_ins);
+        None
+    }
+
     /// The next frame, or `None` to end the response. Ending early is safe, since the client
     /// reconnects with its positions.
     async fn next_frame(mut self) -> Option<(Bytes, Self)> {
@@ -122,7 +129,7 @@ impl TailResponse {
         let mut frame = Frame { bytes: Vec::new(), released_bytes: 0, encoding: self.encoding };
         let is_filled = tokio::select! {
             biased;
-            () = context.closing() => return None,
+            () = context.closing() => return self.end(),
             filled = self.fill(&mut frame) => filled.map(|()| true)?,
             () = sleep(patience) => false,
         };
@@ -131,13 +138,7 @@ impl TailResponse {
             self.group.as_of.get_or_init(|| self.began);
             self.tailers.extend(std::mem::take(&mut self.starts));
             let keep_alive = Bytes::from_static(self.encoding.keep_alive());
-            let node = &self.group.node;
-            if node.is_ready() {
-                return Some((keep_alive, self));
-            }
-            context
-                .keep_until_read(self.names.iter().filter_map(|it| node.stand_in_for_reader(it)));
-            return None;
+            return if self.group.node.is_ready() { Some((keep_alive, self)) } else { self.end() };
         }
         // A chunk that was read has freed permits, for which the next reads wait.
         if frame.bytes.len() < FRAME_BYTES && frame.released_bytes == 0 {

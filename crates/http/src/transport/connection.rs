@@ -32,13 +32,20 @@ pub(super) async fn serve<H: RequestHandler>(
         match version.await {
             Some(true) => {
                 is_http2.store(true, Relaxed);
+                // It may have been dismissed before its version was known.
+                if connection.signals.closing.is_cancelled() {
+                    connection.begin_draining();
+                }
                 http2::serve(&mut socket, &handler, &connection).boxed().await;
             }
             Some(false) => http1::serve(&mut socket, &handler, &connection).await,
             None => {}
         }
         if connection.awaits_clients_close() {
-            Box::pin(connection.closing.run_until_cancelled(close_gracefully(&mut socket))).await;
+            Box::pin(
+                connection.signals.shutdown.run_until_cancelled(close_gracefully(&mut socket)),
+            )
+            .await;
         }
     });
     let mut timeouts = pin!(drain_and_time_out(&connection, &is_http2));
@@ -65,9 +72,11 @@ async fn close_gracefully(socket: &mut (impl AsyncRead + AsyncWrite + Unpin)) {
 /// unused instead of ending.
 async fn drain_and_time_out(connection: &ConnectionState, is_http2: &AtomicBool) {
     let shutdown = async {
-        connection.closing.cancelled().await;
+        connection.signals.closing.cancelled().await;
         // HTTP/1.1 has no GOAWAY: a request that crosses the closing of its connection is lost.
+        // So a connection that is only dismissed stays open until a response has announced its end.
         if !is_http2.load(Relaxed) {
+            connection.signals.shutdown.cancelled().await;
             sleep(HTTP1_SHUTDOWN_GRACE).await;
         }
     };

@@ -121,7 +121,7 @@ fn has_close_option(headers: &HeaderMap) -> bool {
 }
 
 /// Whether to close the connection after the response to an admitted request: because the node is
-/// shutting down, or to make room for a client that it could serve.
+/// shutting down or has dismissed it, or to make room for a client that it could serve.
 fn should_close(response: &Response<MeteredBody>, connection: &ConnectionState) -> bool {
     if !response.body().was_admitted() {
         return false;
@@ -131,7 +131,7 @@ fn should_close(response: &Response<MeteredBody>, connection: &ConnectionState) 
     if makes_room {
         freshet_metrics::count_eviction();
     }
-    makes_room || connection.closing.is_cancelled()
+    makes_room || connection.signals.closing.is_cancelled()
 }
 
 /// Writes the body in the chunked transfer coding (RFC 9112, section 7.1). Fails if the client

@@ -13,8 +13,9 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
+use super::dismissal::ClientGroups;
 use super::state::ConnectionState;
 use super::{RequestHandler, connection};
 use crate::timing::{
@@ -30,6 +31,9 @@ pub async fn serve(
     closing: CancellationToken,
 ) {
     let connections = TaskTracker::new();
+    let groups = Arc::new(ClientGroups::new(closing.clone()));
+    let dismissals = groups.clone().dismiss_on_request(admission.clone());
+    let _dismissals = AbortOnDropHandle::new(tokio::spawn(dismissals));
     let open = async |socket: TcpStream, was_backlogged: bool| {
         // This fails only if the client is gone already, which the first read will find.
         let _ = socket.set_nodelay(true);
@@ -37,8 +41,7 @@ pub async fn serve(
         let handler = handler.clone();
         let tenant = handler.auth_cache().first_tenant();
         let connection =
-            ConnectionState::open(admission.clone(), tenant, closing.child_token(), hang_up)
-                .await?;
+            ConnectionState::open(admission.clone(), tenant, groups.join(), hang_up).await?;
         if was_backlogged {
             connection.note_accept_backlog();
         }

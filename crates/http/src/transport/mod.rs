@@ -9,6 +9,7 @@
 mod body;
 mod connection;
 mod context;
+mod dismissal;
 mod evictable;
 mod executor;
 mod frame_counter;

@@ -9,8 +9,8 @@ use freshet_admission::{Admission, Holder, MemoryPermit, Patience, Registration,
 use freshet_host::{Instant, Task};
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
-use tokio_util::sync::CancellationToken;
 
+use super::dismissal::CloseSignals;
 use super::priority;
 use crate::timing::ACCEPT_BACKLOG_LASTS;
 
@@ -37,9 +37,7 @@ const SLOTS_AT_ONCE: usize = 16;
 
 pub(super) struct ConnectionState {
     pub admission: Arc<Admission>,
-    /// Cancelled at shutdown. It is a child of the node's token, since waiting on that one would
-    /// share one lock among all readers.
-    pub closing: CancellationToken,
+    pub signals: CloseSignals,
     /// Closes the connection at once.
     hang_up: AbortHandle,
     state: Mutex<ConnectionInner>,
@@ -97,7 +95,7 @@ impl ConnectionState {
     pub async fn open(
         admission: Arc<Admission>,
         tenant: Tenant,
-        closing: CancellationToken,
+        signals: impl Into<CloseSignals>,
         hang_up: AbortHandle,
     ) -> Option<Arc<Self>> {
         let state = ConnectionInner {
@@ -124,7 +122,7 @@ impl ConnectionState {
         Some(Arc::new_cyclic(|this: &Weak<Self>| Self {
             _registration: admission.connections.register(this.clone()),
             admission,
-            closing,
+            signals: signals.into(),
             hang_up,
             state: state.into(),
             cpu_debt: 0.into(),

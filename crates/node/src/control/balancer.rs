@@ -31,7 +31,7 @@ pub(super) fn place_after_mass_failure(
         return None;
     }
     let fit = fit_nodes(map, heartbeats);
-    let writers = writers::spread_over_zones(map, &fit, writers);
+    let writers = writers::spread_over_zones(map, heartbeats, &fit, writers);
     if map.free_shards().next().is_some() {
         let new_owners = placement::choose_owners(
             map,
@@ -77,7 +77,12 @@ pub(super) fn rebalance(
     if owned.any(|(node, shard)| fit.contains(&node) && !measured.contains(&(node, shard))) {
         return None;
     }
-    Some(placement::plan_changes(map, heartbeats, &fit, &writers::choose(map, &fit, writers)))
+    Some(placement::plan_changes(
+        map,
+        heartbeats,
+        &fit,
+        &writers::choose(map, heartbeats, &fit, writers),
+    ))
 }
 
 pub(super) fn is_balanced(map: &ClusterMap, heartbeats: &Heartbeats, writers: usize) -> bool {
@@ -173,6 +178,6 @@ impl BalancePause {
     ) -> bool {
         let owners = map.owners().len();
         owners * 3 < self.former_writers * 2
-            && owners < writers::choose(map, &fit_nodes(map, heartbeats), writers).len()
+            && owners < writers::choose(map, heartbeats, &fit_nodes(map, heartbeats), writers).len()
     }
 }

@@ -103,7 +103,7 @@ impl Coordinator {
         let writers = self.context.config.writers(wanted);
         let mut changes = balancer::rebalance(map, &heartbeats, writers)?;
         let urgent = self.context.config.writer_load.map_or_else(Vec::new, |load| {
-            let writers = writers::choose(map, &fit_nodes(map, &heartbeats), writers);
+            let writers = writers::choose(map, &heartbeats, &fit_nodes(map, &heartbeats), writers);
             placement::take_urgent(map, &heartbeats, &writers, load, &mut changes)
         });
         pause.apply(map, &heartbeats, writers, now, &mut changes);

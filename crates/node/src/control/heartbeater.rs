@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::failure_detector::heartbeat_interval;
-use freshet_core::cluster::{ClusterMap, Heartbeats, Moment, NewOwner, NodeReport, ShardLoad};
+use freshet_core::cluster::{ClusterMap, Heartbeats, Moment, NodeReport, ShardLoad};
 use freshet_core::timing::WAL_STUCK_TIMEOUT;
 use freshet_host::{Instant, ThreadPool};
 use parking_lot::Mutex;
@@ -28,7 +28,8 @@ pub(crate) struct Heartbeater {
     index_percent: Mutex<u16>,
     /// When the owner was last seen to be working off a backlog.
     last_behind: Mutex<Option<Instant>>,
-    next_owners: Mutex<Vec<NewOwner>>,
+    /// The report's `busy_percent` and `waived_parts`.
+    strain: Mutex<(u8, u8)>,
 }
 
 /// A period in which this node's heartbeats have reached the database without a break.
@@ -49,12 +50,12 @@ impl Heartbeater {
             loads: Mutex::default(),
             index_percent: Mutex::default(),
             last_behind: Mutex::default(),
-            next_owners: Mutex::default(),
+            strain: Mutex::default(),
         }
     }
 
-    pub(super) fn name_next_owners(&self, next_owners: Vec<NewOwner>) {
-        *self.next_owners.lock() = next_owners;
+    pub(super) fn set_strain(&self, busy_percent: u8, waived_parts: u8) {
+        *self.strain.lock() = (busy_percent, waived_parts);
     }
 
     /// Sends heartbeats. During `probation` they ask for no shards, unless no other node takes them.
@@ -91,6 +92,7 @@ impl Heartbeater {
         let Moment { time, last_step } = self.context.clock.moment();
         let durable = self.owner.wal.durable();
         let [earlier_round_trip, round_trip] = *self.round_trips.lock();
+        let (busy_percent, waived_parts) = *self.strain.lock();
         NodeReport {
             settled: settled && !self.owner.refuser.is_refusing(),
             unreachable: self.relay.peers.unreachable(map),
@@ -107,8 +109,9 @@ impl Heartbeater {
             last_step,
             rings: self.owner.wal.rings.current(),
             requests: self.context.log_stores.billed_requests(),
+            busy_percent,
+            waived_parts,
             latencies: self.context.latencies.lock().clone(),
-            next_owners: self.next_owners.lock().clone(),
             index_percent: *self.index_percent.lock(),
         }
     }

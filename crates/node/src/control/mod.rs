@@ -6,20 +6,20 @@
 //! | [`StoreProbe`] | every node | tests whether this node can reach the store |
 //! | [`FailureDetector`] | every node | reads all heartbeats, and seals the nodes that have failed |
 //! | [`Failover`] | every node | starts this node's share of the [recoveries](recover) of sealed nodes |
-//! | [`CacheWarmer`] | every node, on request | names next owners for its shards, and warms its caches as one |
+//! | [`Reliever`] | every node | gives up clients and shards while the node is much busier than its peers |
 //! | [`Coordinator`] | the oldest node | chooses the writers, places shards, and truncates the command log |
 //! | [`WalAuditor`] | the oldest node | checks that recovered WALs had no gap |
 //! | [`BucketSweeper`] | the oldest node | deletes the objects that crashes have left behind, and ends purges |
 
 mod auditor;
 mod balancer;
-mod cache_warmer;
 mod coordinator;
 mod expected_nodes;
 mod failover;
 mod failure_detector;
 mod heartbeater;
 mod recovery;
+mod reliever;
 mod store_probe;
 mod sweeper;
 
@@ -32,13 +32,13 @@ use freshet_host::{Instant, ThreadPool};
 use futures::future::join;
 
 use self::auditor::WalAuditor;
-use self::cache_warmer::CacheWarmer;
 use self::coordinator::Coordinator;
 use self::expected_nodes::ExpectedNodes;
 use self::failover::Failover;
 use self::failure_detector::FailureDetector;
 pub(crate) use self::heartbeater::Heartbeater;
 pub(crate) use self::recovery::recover;
+use self::reliever::Reliever;
 use self::store_probe::StoreProbe;
 use self::sweeper::BucketSweeper;
 use crate::context::NodeContext;
@@ -92,6 +92,12 @@ impl Controller {
             failure_detector: self.failure_detector.clone(),
             expected_nodes: self.expected_nodes.clone(),
         };
+        let reliever = Reliever {
+            context: context(),
+            own,
+            heartbeater: self.heartbeater.clone(),
+            failure_detector: self.failure_detector.clone(),
+        };
         let auditor = WalAuditor { context: context(), own };
         let sweeper = BucketSweeper { context: context(), owner: self.owner.clone() };
         let failover = Failover::new(context(), own, self.expected_nodes.clone());
@@ -103,14 +109,7 @@ impl Controller {
         let _log_buckets =
             host.spawn(ThreadPool::Background, sweeper.clone().sweep_log_buckets_forever());
         let _sweeper = host.spawn(ThreadPool::Background, sweeper.run_forever());
-        let _cache_warmer = self.context.config.warm_next_owners.then(|| {
-            let cache_warmer = CacheWarmer::new(
-                self.owner.clone(),
-                self.heartbeater.clone(),
-                self.failure_detector.clone(),
-            );
-            host.spawn(ThreadPool::Background, cache_warmer.run_forever())
-        });
+        let _reliever = host.spawn(ThreadPool::Control, reliever.run_forever());
         let _failure_detector = host.spawn(ThreadPool::Control, failure_detector);
         let store_probe = host.spawn(ThreadPool::Control, self.store_probe.clone().run_forever());
         join(store_probe, self.watch_for_cut_off_relays_forever()).await.0

@@ -179,10 +179,12 @@ pub const fn longest_detector_sleep(heartbeat_interval: Duration) -> Duration {
 /// longer may be stuck for good, as on a WAL that this release cannot read.
 pub const RECOVERY_COUNTS_FOR: Duration = Duration::from_secs(3);
 
-/// For how long a writer names no next owners after one of them has died. The count of deaths is forgotten once the
-/// longest pause has passed without another.
-pub const NEXT_OWNER_DEATH_PAUSE: DoublingWait =
-    DoublingWait { first: Duration::from_secs(30), longest: Duration::from_secs(3600) };
+// Relief.
+
+/// How often a node measures how busy it is, and compares that with its peers.
+pub const BUSY_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// The time constant of the moving average of those measurements.
+pub const BUSY_AVERAGE_WINDOW: Duration = Duration::from_secs(1);
 
 // The store probe.
 

@@ -14,7 +14,7 @@ use crate::backups::Vault;
 use crate::erasure::purge;
 use crate::faults::Faults;
 use crate::rebuild::{lose_and_rebuild, try_rebuild};
-use crate::rig::{Rig, SKIPPED, append, create, history, name, name_at, read_all, stamped};
+use crate::rig::{Rig, SKIPPED, append, create, history, name, name_at, read_all};
 use crate::wal::{Harm, holders_of_change};
 
 /// Starts a node that dies with a stream of one record, which is in no checkpoint.
@@ -213,32 +213,5 @@ async fn a_purge_removes_what_was_deleted_in_a_wal_whose_checkpoint_is_late() {
     for key in rig.keys("").await {
         let object = rig.store.get(&key, None).await.unwrap_or_default();
         assert!(!object.windows(SECRET.len()).any(|it| it == SECRET.as_bytes()), "{key}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_named_next_owner_gets_the_shard_and_has_its_heads_at_hand() {
-    for is_warm in [true, false] {
-        let mut rig = Rig::new();
-        rig.config.warm_next_owners = is_warm;
-        let doomed = rig.start(1).await.remove(0);
-        let others = [rig.start_faulty().await, rig.start_faulty().await];
-        rig.until("balance", async || doomed.is_balanced()).await;
-        let name = name_at(&doomed);
-        create(&doomed, &name).await;
-        append(&doomed, &name, 0, "first").await;
-        rig.until_trimmed().await;
-        rig.host.sleep(rig.config.checkpoint_every * 4).await;
-        let named = doomed.heartbeats()[&doomed.epoch().unwrap()].report.next_owners.clone();
-
-        let _reads = others.each_ref().map(|(_, faults)| faults.hold("get runs/"));
-        drop(doomed);
-        let appended = rig
-            .host
-            .timeout(Duration::from_secs(2), others[0].0.call(name, stamped(1, "second")))
-            .await;
-        assert_eq!(appended.is_some_and(|it| it.is_ok()), is_warm);
-        let map = others[0].0.map();
-        assert!(named.iter().all(|it| map.shard_of(it.shard).owner() == Some(it.node)));
     }
 }

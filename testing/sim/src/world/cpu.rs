@@ -53,11 +53,16 @@ pub fn charge(cost: Duration) {
 pub struct Core {
     slowdown: AtomicU32,
     busy: Mutex<Duration>,
+    requests_busy: Mutex<Duration>,
 }
 
 impl Core {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { slowdown: 1.into(), busy: Mutex::default() })
+        Arc::new(Self {
+            slowdown: 1.into(),
+            busy: Mutex::default(),
+            requests_busy: Mutex::default(),
+        })
     }
 
     /// Makes all work take `factor` times as long as usual. With 0, it takes no time.
@@ -68,6 +73,11 @@ impl Core {
     /// For how long it has worked in all.
     pub fn busy(&self) -> Duration {
         *self.busy.lock()
+    }
+
+    /// For how long the lane of requests has had work in all, whether or not it had the core.
+    pub fn requests_busy(&self) -> Duration {
+        *self.requests_busy.lock()
     }
 }
 
@@ -121,6 +131,12 @@ struct Thread {
     virtual_time: Duration,
 }
 
+impl Thread {
+    fn has_work(&self) -> bool {
+        !self.debt.is_zero() || !self.run_queue.is_empty()
+    }
+}
+
 struct Lanes {
     scheduler: Scheduler,
     tasks: BTreeMap<TaskId, Task>,
@@ -143,8 +159,9 @@ impl Lanes {
             }
             // A thread that has been idle gets no credit for that.
             let start = |thread: &Thread| thread.virtual_time.max(virtual_now);
-            let runnable = self.threads.iter_mut();
-            let runnable = runnable.filter(|(_, t)| !t.debt.is_zero() || !t.run_queue.is_empty());
+            let has_requests =
+                self.threads.get(&(ThreadPool::Requests as u8)).is_some_and(Thread::has_work);
+            let runnable = self.threads.iter_mut().filter(|(_, thread)| thread.has_work());
             let Some((&pool, thread)) = runnable.min_by_key(|(_, thread)| start(thread)) else {
                 self.enqueue(inbox.recv().await.expect("the lanes hold a sender"));
                 continue;
@@ -160,6 +177,7 @@ impl Lanes {
             thread.virtual_time = virtual_now + elapsed * handicap;
             thread.debt -= slice;
             *core.busy.lock() += slice;
+            *core.requests_busy.lock() += slice * u32::from(has_requests);
             process.sleep(elapsed).await;
         }
     }

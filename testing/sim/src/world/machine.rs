@@ -20,6 +20,7 @@ pub struct Machine {
     pub clock: Clock,
     /// Without this, work takes no time.
     scheduler: Option<Scheduler>,
+    core: Option<Arc<Core>>,
 }
 
 impl Machine {
@@ -32,12 +33,19 @@ impl Machine {
     }
 
     pub fn new(name: String, sloth: u64) -> Self {
-        Self { process: Process::new(name), sloth, clock: Clock::default(), scheduler: None }
+        Self {
+            process: Process::new(name),
+            sloth,
+            clock: Clock::default(),
+            scheduler: None,
+            core: None,
+        }
     }
 
     /// Makes all lanes but the vital one share `core`.
     pub fn run_on(&mut self, core: Arc<Core>) {
-        self.scheduler = Some(Scheduler::start(self.process, core));
+        self.scheduler = Some(Scheduler::start(self.process, core.clone()));
+        self.core = Some(core);
     }
 }
 
@@ -48,6 +56,10 @@ impl freshet_host::Machine for Machine {
 
     fn uptime(&self) -> Duration {
         executor::now()
+    }
+
+    fn busy_time(&self) -> Duration {
+        self.core.as_ref().map_or(Duration::ZERO, |core| core.requests_busy())
     }
 
     fn wall(&self) -> Timestamp {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use freshet_admission::{Admission, ClientMemory, Tenant};
+use freshet_core::cluster::relief::CLIENT_GROUPS;
 use freshet_host::{Host, RealMachine};
 use futures::future::{AbortHandle, AbortRegistration, Abortable, join_all};
 use http::request::Parts;
@@ -19,6 +20,7 @@ use super::*;
 use crate::auth::{AuthResult, ConnectionAuthCache};
 use crate::error::ApiError;
 use crate::response::{ResponseBody, ResponseBuilder};
+use crate::transport::dismissal::ClientGroups;
 use crate::transport::{RequestContext, Upload};
 
 pub const PLENTY: ClientMemory =
@@ -235,4 +237,56 @@ async fn a_backlog_of_cancelled_requests_is_not_parsed_and_its_connections_open_
     assert!(error.is_go_away() && error.reason() == Some(h2::Reason::NO_ERROR), "{error}");
     earlier_body.send_data(b"rest", true).unwrap();
     assert_eq!(earlier.await.unwrap().status(), StatusCode::OK);
+}
+
+/// Connections that are all in different groups.
+async fn connect_in_groups(admission: &Arc<Admission>) -> Vec<DuplexStream> {
+    let groups = Arc::new(ClientGroups::new(CancellationToken::new()));
+    tokio::spawn(groups.clone().dismiss_on_request(admission.clone()));
+    let connect = async |_| {
+        let ((client, server), (hang_up, _)) = (duplex(4096), AbortHandle::new_pair());
+        let state =
+            ConnectionState::open(admission.clone(), Tenant::DEFAULT, groups.join(), hang_up);
+        tokio::spawn(serve(server, Bulky(ConnectionAuthCache::new(None)), state.await.unwrap()));
+        client
+    };
+    join_all((0..CLIENT_GROUPS).map(connect)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dismissal_closes_one_group_of_connections_once_their_requests_are_answered() {
+    let admission = admission(PLENTY);
+    let mut senders = Vec::new();
+    for client in connect_in_groups(&admission).await {
+        let handshake =
+            hyper::client::conn::http2::handshake(TokioExecutor::new(), TokioIo::new(client));
+        let (sender, driver) = handshake.await.unwrap();
+        tokio::spawn(driver);
+        senders.push(sender);
+    }
+    let responses =
+        join_all(senders.iter_mut().map(|it| it.send_request(request("POST", "/slow"))));
+    sleep(SLOW / 2).await;
+    admission.dismissals.notify_one();
+    assert!(responses.await.into_iter().all(|it| it.unwrap().status() == StatusCode::OK));
+    sleep(SLOW).await;
+    assert_eq!(senders.iter().filter(|sender| sender.is_closed()).count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dismissed_http1_connection_stays_open_until_a_response_has_announced_its_end() {
+    let admission = admission(PLENTY);
+    let clients = connect_in_groups(&admission).await;
+    admission.dismissals.notify_one();
+    sleep(HTTP1_SHUTDOWN_GRACE * 3).await;
+    let mut closed = 0;
+    for mut client in clients {
+        client.write_all(b"POST / HTTP/1.1\r\ncontent-length: 0\r\n\r\n").await.unwrap();
+        let mut head = Vec::with_capacity(1024);
+        client.read_buf(&mut head).await.unwrap();
+        let head = String::from_utf8(head).unwrap();
+        assert!(head.starts_with("HTTP/1.1 200"), "{head}");
+        closed += usize::from(head.contains("connection: close"));
+    }
+    assert_eq!(closed, 1);
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use freshet_load::Clients;
+use tokio::time::interval;
 
 use crate::chaos::Size;
 use crate::chaos::peak::calibration::calibrate;
@@ -18,6 +19,11 @@ const UNAVAILABLE_LIMIT_S: f64 = 4.0;
 /// load falls to this part of the nodes' CPU, the overload must at least end by itself in time.
 const EASED_CPU: f64 = 0.6;
 const EASED_RECOVERY_LIMIT: Duration = Duration::from_secs(30);
+/// The phase in which a node has been slow for 30 s, and the most that the p99 may then be over the quiet one.
+const STILL_SLOW: &str = "still slow";
+const SLOW_P99_RATIO: f64 = 1.5;
+/// A slow node is stopped and runs in turn, for this long each.
+const SLOW_TIME_SLICE: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum FailureVariant {
@@ -27,16 +33,19 @@ pub enum FailureVariant {
     ThirdLost,
     /// The faults of `busy` at 85%, where the survivors fall behind.
     NearlyFull,
+    /// At 65%: one writer gets only half of its CPU for 50 s.
+    SlowNode,
 }
 
 impl FailureVariant {
-    pub const ALL: [Self; 3] = [Self::Busy, Self::ThirdLost, Self::NearlyFull];
+    pub const ALL: [Self; 4] = [Self::Busy, Self::ThirdLost, Self::NearlyFull, Self::SlowNode];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Busy => "failure-at-peak-busy",
             Self::ThirdLost => "failure-at-peak-third-lost",
             Self::NearlyFull => "failure-at-peak-nearly-full",
+            Self::SlowNode => "failure-at-peak-slow-node",
         }
     }
 
@@ -47,19 +56,23 @@ impl FailureVariant {
 
     fn cpu(self) -> f64 {
         match self {
-            Self::Busy => 0.65,
+            Self::Busy | Self::SlowNode => 0.65,
             Self::ThirdLost => 0.5,
             Self::NearlyFull => 0.85,
         }
     }
 
     pub(super) async fn run(self, mut stage: Stage) -> Result<PeakReport> {
-        stage.cluster.cuttable = self != Self::ThirdLost;
+        stage.cluster.cuttable = matches!(self, Self::Busy | Self::NearlyFull);
+        stage.load.follows_goaway = self == Self::SlowNode;
         let is_retry_storm = self == Self::NearlyFull && stage.clients == Clients::Impatient;
         let mut trial = Trial::start(stage).await?;
         let outcome = self.play(&mut trial, is_retry_storm).await;
         let judge = async |report: &mut PeakReport| {
-            if self != Self::NearlyFull {
+            if self == Self::SlowNode {
+                let ratio = report.phase(STILL_SLOW).and_then(|phase| phase.p99_over_quiet);
+                report.target("p99 after 30 s, over quiet", ratio, Limit::AtMost(SLOW_P99_RATIO));
+            } else if self != Self::NearlyFull {
                 let limit = Limit::AtMost(UNAVAILABLE_LIMIT_S);
                 report.target("longest unavailable, s", report.longest_unavailable_s, limit);
             }
@@ -73,6 +86,7 @@ impl FailureVariant {
         trial.be_quiet().await?;
         let size = trial.size;
         let faults = match self {
+            Self::SlowNode => return slow_down_a_writer(trial).await,
             Self::ThirdLost => vec![("kill a third", Harm::Kill, size.seconds(4, 15))],
             Self::Busy | Self::NearlyFull => vec![
                 ("kill -9", Harm::Kill, size.seconds(3, 15)),
@@ -84,7 +98,7 @@ impl FailureVariant {
             trial.phase(name).await;
             let victims = match self {
                 Self::ThirdLost => trial.cluster.nodes_in_zone(0),
-                Self::Busy | Self::NearlyFull => vec![trial.cluster.writer_from(turn).await?],
+                _ => vec![trial.cluster.writer_from(turn).await?],
             };
             trial.hurt(&victims, harm).await?;
             trial.run_phase_for(time).await?;
@@ -100,4 +114,21 @@ impl FailureVariant {
         }
         Ok(())
     }
+}
+
+async fn slow_down_a_writer(trial: &mut Trial) -> Result<()> {
+    let (size, victim) = (trial.size, trial.cluster.writer_from(0).await?);
+    for (name, time) in [("half of a CPU", size.seconds(3, 30)), (STILL_SLOW, size.seconds(3, 20))]
+    {
+        trial.phase(name).await;
+        let mut slices = interval(SLOW_TIME_SLICE);
+        // The last rounds are left out, so that the next phase begins at the very next second.
+        for _ in 2..time.div_duration_f64(2 * SLOW_TIME_SLICE) as u32 {
+            slices.tick().await;
+            trial.cluster.pause(victim)?;
+            slices.tick().await;
+            trial.cluster.resume(victim)?;
+        }
+    }
+    trial.recover(async |_| Ok(())).await
 }
