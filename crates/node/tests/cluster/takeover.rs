@@ -215,3 +215,18 @@ async fn a_purge_removes_what_was_deleted_in_a_wal_whose_checkpoint_is_late() {
         assert!(!object.windows(SECRET.len()).any(|it| it == SECRET.as_bytes()), "{key}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_writer_uses_its_next_keys_while_the_blanks_of_later_ones_still_queue() {
+    let mut rig = Rig::new();
+    rig.config.log_puts_per_s = 200;
+    rig.config.tuning.window = 4;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let second_hundred = faults.hold("put log/1-4/r000000000000-001");
+    let node = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    create(&node, &name(0)).await;
+    second_hundred.caught(32).await;
+    for counter in 0..20 {
+        append(&node, &name(0), counter, "record").await;
+    }
+}

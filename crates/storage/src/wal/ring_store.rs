@@ -102,7 +102,8 @@ impl RingStore {
     /// and then each key.
     pub async fn confirm_keys(&self, bucket: usize, keys: &[RingKey]) -> Option<Vec<RingKey>> {
         let (tags, bucket) = (&self.tags[bucket], self.bucket(bucket));
-        let store = bucket.store.with_priority(StorePriority::Blank);
+        // In the class of the blanks, these reads would queue behind hundreds of blanks for later keys.
+        let store = bucket.store.with_priority(StorePriority::Recovery);
         if !self.is_own(bucket).await {
             return None;
         }

@@ -192,6 +192,8 @@ impl WalRings {
         let mut confirmation = FuturesUnordered::new();
         let mut is_starting = true;
         let mut group_due_at = None;
+        // The most spare keys that the writer has ever had, and since when.
+        let mut largest_stock = (0, self.host.now());
         loop {
             let spare_keys = self.read(|protocol| {
                 is_starting &= !protocol.has_keys();
@@ -228,7 +230,12 @@ impl WalRings {
                         .push(async move { (self.store.confirm_keys(bucket, &keys).await, keys) });
                 }
             }
-            self.making_since.lock()[bucket] = begun.values().flatten().min().copied();
+            // A new writer asks for all of its spare keys at once. Their queue is no shortage while the stock grows.
+            if spare_keys > largest_stock.0 {
+                largest_stock = (spare_keys, self.host.now());
+            }
+            let oldest = begun.values().flatten().min();
+            self.making_since.lock()[bucket] = oldest.map(|&at| at.max(largest_stock.1));
             let timer =
                 OptionFuture::from(group_due_at.map(|at| self.host.sleep(at - self.host.now())));
             tokio::select! {
