@@ -16,9 +16,9 @@ use freshet_meta::{MetadataSnapshot, Wanted};
 use freshet_storage::StorePriority;
 use freshet_storage::lsm::Manifest;
 use freshet_storage::markers::{DeferredShard, MarkedShard};
-use futures::StreamExt;
 use futures::future::{join, join_all, join3};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
 use super::early_replay::EarlyReplays;
@@ -337,8 +337,13 @@ impl Adopter {
         });
         let marker =
             self.markers.save_and_then(&snapshot, || context.claims.is_still_held(&snapshot));
-        let marked = self.refuser.refuse_if_hung(shards, marker, self.replay(shards));
-        let (is_claim_current, (runs, outcome)) = join(marked, filters).await.0?;
+        let began = context.host.now();
+        let took = || context.host.now() - began;
+        let (marker, replay) =
+            (marker.map(|it| (it, took())), self.replay(shards).map(|it| (it, took())));
+        let marked = self.refuser.refuse_if_hung(shards, marker, replay);
+        let (marked, filters) = join(marked, filters.map(|_| took())).await;
+        let ((is_claim_current, marker), ((runs, outcome), replay)) = marked?;
         // The marker covers the current map, which must descend from the one that assigned the
         // shards. If the map has jumped too far ahead to tell, the adoption is tried again.
         let fingerprint = context.map().fingerprint_at(assigned_by.position);
@@ -348,6 +353,7 @@ impl Adopter {
             if is_covered && outcome == ReplayOutcome::Whole {
                 let manifests = manifests.iter().map(|manifest| runs.added_to(manifest));
                 self.open_shards(set, shards, manifests.collect(), generation);
+                tracing::info!(shards = shards.len(), ?marker, ?replay, ?filters, "adopted shards");
             }
         });
         is_covered.then_some((runs, outcome))
@@ -377,7 +383,6 @@ impl Adopter {
             set.shards.push(owned);
         }
         set.shards.sort_by_key(OwnedShard::id);
-        tracing::info!(shards = shards.len(), "adopted shards");
     }
 
     /// The manifests of these shards, and the first snapshot that they were read from.
