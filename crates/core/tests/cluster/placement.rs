@@ -4,9 +4,7 @@ use std::iter::repeat_n;
 use std::num::NonZero;
 
 use freshet_core::cluster::placement::{choose_owners, pace, plan_changes, take_urgent};
-use freshet_core::cluster::{
-    Command, NewOwner, Plan, PlanChange, RecoveryOutcome, writers,
-};
+use freshet_core::cluster::{Command, NewOwner, Plan, PlanChange, RecoveryOutcome, writers};
 use freshet_core::{NameHash, NodeEpoch};
 use proptest::collection::vec;
 use proptest::prelude::*;

@@ -1,11 +1,12 @@
 //! The owner's end of a link.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 use freshet_admission::MemoryPermit;
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::deadline::OwnerTime;
 use super::send_buffer::SendBuffer;
 use super::wire::{CallAnswer, PeerResponse, Update};
 use crate::table_hash::StreamKey;
@@ -36,6 +37,8 @@ pub(crate) struct OwnRelay {
     /// How many responses in the channel turn a call away. No answer may overtake those, or the relay would
     /// send such a call again behind a later one that has been applied.
     queued_refusals: AtomicUsize,
+    /// The [`OwnerTime`] up to which the relay has [revoked](Caller::revoke_leases) its changes' deadlines.
+    revoked_until: AtomicU64,
 }
 
 impl OwnRelay {
@@ -45,7 +48,13 @@ impl OwnRelay {
         on_answers: impl Fn(Vec<CallAnswer>) + Send + Sync + 'static,
     ) -> Arc<Self> {
         let on_answers = Box::new(on_answers);
-        Arc::new(Self { on_answers, channel, update_channels, queued_refusals: 0.into() })
+        Arc::new(Self {
+            on_answers,
+            channel,
+            update_channels,
+            queued_refusals: 0.into(),
+            revoked_until: 0.into(),
+        })
     }
 
     /// Sends the updates of streams in one of the owner's lanes, behind that lane's earlier ones.
@@ -136,6 +145,22 @@ impl Caller {
     pub fn has_room_for(&self, memory: &MemoryPermit) -> bool {
         let is_congested = matches!(self, Self::Remote(buffer) if buffer.is_congested());
         !is_congested || !memory.pool().is_heavy_user(memory.tenant())
+    }
+
+    /// Keeps the owner from deciding any more of its own relay's changes whose deadlines are `until` or earlier.
+    /// Returns `false` for any other caller.
+    pub fn revoke_leases(&self, until: OwnerTime) -> bool {
+        let Self::Own(relay) = self else { return false };
+        relay.revoked_until.fetch_max(until.0, SeqCst);
+        true
+    }
+
+    /// Whether the relay may have answered the client of a change before its `deadline`.
+    pub fn has_given_up(&self, deadline: OwnerTime) -> bool {
+        match self {
+            Self::Own(relay) => deadline.0 <= relay.revoked_until.load(SeqCst),
+            _ => self.is_gone(),
+        }
     }
 
     /// Whether the link has closed.

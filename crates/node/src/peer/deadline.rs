@@ -16,7 +16,7 @@ const CLOCK_DRIFT_PARTS: u32 = 10;
 
 /// A reading of an owner's uptime, in milliseconds. It counts the time for which its machine was suspended.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct OwnerTime(u64);
+pub struct OwnerTime(pub(super) u64);
 
 impl OwnerTime {
     pub(crate) fn now(host: &Host) -> Self {
@@ -28,7 +28,7 @@ impl OwnerTime {
         Self::now(host).plus(deadline - host.now())
     }
 
-    fn plus(self, duration: Duration) -> Self {
+    pub(crate) fn plus(self, duration: Duration) -> Self {
         Self(self.0.saturating_add(duration.as_millis() as u64))
     }
 }

@@ -10,6 +10,7 @@ use freshet_host::{Event, Host, Instant, Machine, Network, ThreadPool, watch};
 use freshet_node::Node;
 use freshet_storage::Store;
 use futures::future::{BoxFuture, join_all, try_join_all};
+use futures::{StreamExt, stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::faults::Faults;
@@ -406,6 +407,46 @@ async fn a_node_that_is_cut_off_from_everything_sends_its_clients_elsewhere() {
     let ended = rig.host.timeout(Duration::from_secs(3), tail.next()).await;
     assert_eq!(ended.map(Result::err), Some(Some(Refusal::Unavailable)));
     assert!(!relay.is_ready());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cut_off_owner_ends_its_own_clients_changes_at_once_and_decides_none_afterwards() {
+    let mut rig = Rig::new();
+    let first = rig.start(1).await.remove(0);
+    let name = name_at(&first);
+    create(&first, &name).await;
+    first.drain().await;
+    first.leave().await;
+    rig.config.weight = 0;
+    let peer_faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let peer = rig.try_start_with(peer_faults.clone(), peer_faults.clone()).await.unwrap();
+    let wire = rig.intercept(&peer, "peer");
+    let forward =
+        stream::repeat(()).then(|()| wire.accept()).for_each_concurrent(None, async |near| {
+            let mut far = wire.connect("peer").await.unwrap();
+            _ = tokio::io::copy_bidirectional(&mut near.unwrap(), &mut far).await;
+        });
+    rig.config.weight = 1;
+    // The deletion waits at the owner, whose shards do not open without their marker.
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let start = async {
+        let owner = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+        let puts = faults.hold("put");
+        rig.until("the shard's move", async || owns(&owner, &name)).await;
+        (owner, puts)
+    };
+    let (owner, puts) = tokio::select! {
+        biased;
+        started = start => started,
+        () = forward => unreachable!(),
+    };
+
+    // Without the database the peer seals nobody, so the owner goes on afterwards.
+    let cut = [puts, faults.hold(""), peer_faults.hold("sql")];
+    let deletion = rig.host.timeout(Duration::from_secs(4), owner.call(name.clone(), Op::Delete));
+    assert_eq!(deletion.await, Some(Err(Refusal::Unknown)));
+    drop(cut);
+    append(&peer, &name, 0, "the stream is still there").await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -51,9 +51,10 @@ impl PendingCall {
     }
 
     /// Whether this is a change whose client may have been answered, because its deadline has come or its
-    /// link has closed. It must not be decided: the client may have gone on to change the stream.
+    /// relay has given up. It must not be decided: the client may have gone on to change the stream.
     pub fn is_abandoned(&self, now: OwnerTime) -> bool {
-        self.deadline.is_some_and(|deadline| now >= deadline || self.responder.caller.is_gone())
+        self.deadline
+            .is_some_and(|deadline| now >= deadline || self.responder.caller.has_given_up(deadline))
     }
 
     /// Reserves the memory that the call holds while it waits, and `extra_bytes` for what waits with it.

@@ -62,8 +62,10 @@ impl HeldCalls {
     fn is_overdue(&self, pending: &RelayedCall, now: Instant) -> bool {
         now >= pending.deadline
             || self.isolation.is_isolated()
-                && (!pending.may_have_applied() || now >= pending.lease_end())
                 && (pending.is_tail() || self.calls.pool.table.refused().is_empty())
+                && (!pending.may_have_applied()
+                    || now >= pending.lease_end()
+                    || revoke_lease(pending))
     }
 
     fn scan_queue(
@@ -188,4 +190,11 @@ impl HeldCalls {
         pending.sent = None;
         None
     }
+}
+
+/// Ends a change's lease at once, if only this node's own owner can still decide it. Returns whether it did.
+fn revoke_lease(pending: &RelayedCall) -> bool {
+    pending.call.first_sent.is_none()
+        && !pending.call.is_large()
+        && pending.sent.as_ref().is_some_and(|(link, _)| link.revoke_leases())
 }

@@ -318,6 +318,13 @@ impl PeerLink {
         leases.are_final.then_some(leases.latest_end)
     }
 
+    /// Ends the leases of all changes that have been sent so far, but for large ones. Returns whether it could,
+    /// which it can only if the owner is this node's own.
+    pub fn revoke_leases(&self) -> bool {
+        let LinkTransport::Local(owner, caller) = &self.transport else { return false };
+        caller.revoke_leases(OwnerTime::now(&owner.context.host).plus(CHANGE_LEASE))
+    }
+
     pub(super) fn close(&self) {
         if let Some(remote) = self.as_remote() {
             remote.leases.lock().are_final = true;
