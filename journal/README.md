@@ -15,7 +15,8 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Holes in the starting design](holes-in-the-design.md): each upload attempt has its own key, each commit states a floor for garbage collection, and other safeguards that the design lacked.
 - [Failover time](failover-time.md): a failover overlaps its round trips to the store, and sends each fence twice.
 - [No LIST in a failover](marks-off-the-failover.md): progress markers are listed only when the database may have been restored.
-- [Next owners](next-owners.md): naming them in advance, what they keep warm, and why they do not follow the WAL.
+- [Next owners](next-owners.md): why no node keeps warm for another, or follows its WAL.
+- [Slow nodes](slow-nodes.md): a node that is much busier than its peers dismisses clients and waives weight.
 - [Serving before the checkpoint](serving-before-the-checkpoint.md): a recovery commits only a WAL's end, and new owners serve from runs in memory.
 - [Recovering a long log](recovery-memory.md): recoveries share one memory budget, and replay a range of batches at a time.
 - [Liveness](liveness.md): silence only starts a probe, on a thread that serves no client, so a busy node is not sealed.
@@ -265,6 +266,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 112](bug-112-long-call-closed-its-link.md): an owner reports the progress of a long call, so that the relay keeps the link, and new tails take another.
 - [Bug 115](bug-115-change-ran-after-its-answer.md): a change has a deadline in its owner's own time, so it cannot run after its answer.
 - [Bug 210](bug-210-cut-off-relay-answered-late.md): a change has a lease of 7 s, so that a node that is cut off answers in time for a retry. A large change's lease begins with its last bytes.
+- [Bug 291](bug-291-blanks-rationed-a-new-writer.md): a new writer cut one batch a second while it made its keys.
 - [Bug 260](bug-260-waiting-clients.md), partly open: producers that passed themselves in a node's queue kept it busy with 409s for good.
 - [Bug 255](bug-255-keep-alive-closed-unannounced.md): a node with memory to spare closed keep-alive connections unannounced.
 - [Bug 256](bug-256-buffered-live-reads.md): live reads delivered nothing through a default nginx or Express.

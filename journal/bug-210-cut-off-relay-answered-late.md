@@ -35,3 +35,12 @@ The test is `a_cut_off_relay_ends_a_large_append_in_time_for_a_retry_elsewhere`,
 
 **Attempts to break the first fix.** A tester sent 157,000 appends, with deletions, forks and erasures, through 105 cuts, held or slow links, pauses and slow loads. None took effect late, twice or out of order.
 By reading, an append of just under 1 MiB now fails every time on a link of 125 to 165 kB/s. In `freshet-lab chaos failure-at-peak --variant busy` on eight cores, the cut cost 10.2 to 10.5 s before the fix, and 8.0 to 9.6 s after it.
+
+## Changes to the node's own streams
+
+Freshet's clients go to a stream's owner. So in `failure-at-peak --variant busy` at `db75a769`, the Rust client's streams were away for 7.5 s after a cut, although their shards were served again after 2 s.
+
+An owner in the same process needs no lease to run out. An isolated relay now *revokes* the leases of its own owner, by raising one number that the owner compares where it compares the deadline, and answers at once.
+`a_cut_off_owner_ends_its_own_clients_changes_at_once_and_decides_none_afterwards` fails without the early answer, and loses its stream without the revocation.
+
+A change that was on its way to another node still waits for its lease, and so does one of over 1 MiB.

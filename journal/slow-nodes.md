@@ -1,0 +1,30 @@
+# Slow nodes
+
+**The problem.** The balancer takes nodes of one weight to be equally fast, and a load balancer leaves a connection where it is. Of nine nodes on separate machines, two on slower hosts fell behind, kept all of their clients and shards, and set the cluster's p99.
+It was worse than that: a node that is *behind* was spared moves for 20 s, just when it needed them.
+
+**The design** is in [`relief.rs`](../crates/core/src/cluster/relief.rs), and [the manual](../docs/operating.md#slow-nodes) has its numbers.
+
+## The signal
+
+Only the last was built.
+
+| Signal | Verdict |
+|---|---|
+| The process's CPU time | A node with half of a core shows 50% when it is full. |
+| `behind`, or the delay of a timer | It tells who has a queue, but not who has room. So a node could find out that it is well again only by taking shards back until it hurts. |
+| **The time for which the request threads have work** | Tokio measures it by the wall clock, so time that a hypervisor, a quota or a neighbour takes counts as busy. It has a value below saturation too, which gives a band in which nothing moves. |
+
+## Who decides
+
+Each node decides for itself, from one reading of all heartbeats, and states the result in its own. A command in the map would outlive the trouble, and would have to be merged with an operator's weight.
+The comparison is with the upper median, so nothing moves while half of the peers are full.
+
+A node that is full because of one hot stream waives nothing. Otherwise a standby would replace it, become as full, and be replaced in turn.
+
+## Connections
+
+Connections join eight groups in turn, and a group is dismissed by cancelling one token. The alternative was to fail `/ready`. That sends all clients away at once and brings them back at once, and it takes capacity from a cluster that may need it.
+An idle HTTP/1.1 connection is not closed, since a request could cross the close ([bug 255](bug-255-keep-alive-closed-unannounced.md)). Its next response announces it. A change feed goes on until it ends by itself, since its end would be an error.
+
+Dismissal does nothing for a client that knows one address of one node, or behind a balancer that spreads single requests in turn. So its pace is halved after each lap.
