@@ -38,6 +38,11 @@ Beside a second node, `systemctl stop` handed 16 shards over in 0.5 s, and no no
 Without a container engine, the chart was installed once into the real API server, scheduler and controllers of Kubernetes 1.34, with six machines that existed only
 as objects, and a script that marked pods ready.
 
+## Git URLs
+
+The tests first gave pip the checkout's own URL. In a shallow clone, as hosted CI makes, pip's partial clone had git 2.47 start one fetch within another
+without end, and they outlived the test's timeout. The tests now commit the clients to a new repository, and a timeout ends a command's children too.
+
 ## Lints
 
 Ruff and mypy saw only the Python client, and TypeScript had no linter. `scripts/lint` takes every file but a fixed list of older ones, so a new folder cannot be forgotten.

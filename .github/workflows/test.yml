@@ -24,6 +24,8 @@ jobs:
       options: --init --privileged
     steps:
       - uses: actions/checkout@v4
+      # The checkout belongs to another user than the container's, and the build asks git for its commit.
+      - run: git config --global --add safe.directory "*"
       - uses: azure/setup-helm@v4
       - run: rustup component add rustfmt clippy
       - run: cargo install --locked cargo-nextest@0.9.143

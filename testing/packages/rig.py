@@ -17,14 +17,17 @@ VERSION = tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]["package
 PATIENCE_S = 180
 # What a package needs, it has to bring along.
 CLEAN_ENV = {k: v for k, v in os.environ.items() if not k.startswith(("FRESHET_", "PYTHONPATH"))}
+GIT = ["git", "-c", "user.name=a", "-c", "user.email=a@b.invalid", "-c", "commit.gpgsign=false"]
 
 needs_git = unittest.skipUnless((ROOT / ".git").exists(), "this is no git checkout")
 
 
 def run(*command, env=None, **options):
     """Returns what the command prints. Its failure is an error with what it has complained of."""
-    options |= {"capture_output": True, "text": True, "timeout": PATIENCE_S}
-    done = subprocess.run(command, env=CLEAN_ENV | (env or {}), check=False, **options)
+    options = {"input": "", "capture_output": True, "text": True} | options
+    # Unlike Python's own timeout, this ends the command's children too.
+    limited = ["timeout", "--verbose", str(PATIENCE_S), *command]
+    done = subprocess.run(limited, env=CLEAN_ENV | (env or {}), check=False, **options)
     if done.returncode != 0:
         raise ChildProcessError(f"{command[0]}: {done.stdout}{done.stderr}")
     return done.stdout

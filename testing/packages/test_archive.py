@@ -1,6 +1,6 @@
 """The archive of the binary, and the checksums."""
 
-from rig import RELEASE, ROOT, VERSION, PackageTest, needs_git, run
+from rig import GIT, RELEASE, ROOT, VERSION, PackageTest, needs_git, run
 
 
 class Archive(PackageTest):
@@ -31,13 +31,12 @@ class Archive(PackageTest):
         run("rustc", "--edition=2024", "-o", script, "crates/freshet/build.rs", cwd=ROOT)
         run("git", "archive", "--prefix=copy/", "-o", sources, "HEAD", "crates/freshet", cwd=ROOT)
         run("tar", "-xf", sources, cwd=self.folder)
-        git = ["git", "-C", self.folder, "-c", "user.name=a", "-c", "user.email=a@b.invalid"]
-        run(*git, "init")
-        run(*git, "commit", "--allow-empty", "--no-gpg-sign", "--message=Unrelated")
+        run("git", "init", cwd=self.folder)
+        run(*GIT, "commit", "--allow-empty", "--message=Unrelated", cwd=self.folder)
 
         told = f"BUILT_FROM_COMMIT={run('git', 'rev-parse', 'HEAD', cwd=ROOT)[:8]}\n"
         checkout, copy = ROOT / "crates/freshet", self.folder / "copy/crates/freshet"
         self.assertIn(told, run(script, cwd=checkout))
-        self.assertIn(told, run(script, cwd=copy, env={"PATH": ""}))
+        self.assertIn(told, run("env", "PATH=", script, cwd=copy))
         run("cp", checkout / "archived-commit", copy)
         self.assertIn("BUILT_FROM_COMMIT=unknown commit\n", run(script, cwd=copy))

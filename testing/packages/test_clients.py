@@ -3,14 +3,19 @@
 import re
 import sys
 
-from rig import ROOT, PackageTest, needs_git, released, run
-
-
-def git_url():
-    return f"git+{ROOT.as_uri()}", run("git", "rev-parse", "HEAD", cwd=ROOT).strip()
+from rig import GIT, ROOT, PackageTest, released, run
 
 
 class Clients(PackageTest):
+    def git_url(self):
+        """A new repository of the clients. The checkout may be shallow, which pip cannot clone."""
+        repository = self.folder / "freshet.git"
+        run("git", "init", "--bare", "--initial-branch=main", repository)
+        git = [*GIT, f"--git-dir={repository}", "--work-tree=."]
+        run(*git, "add", "clients", cwd=ROOT)
+        run(*git, "commit", "--message=Clients", cwd=ROOT)
+        return f"git+{repository.as_uri()}"
+
     def check_installation(self, licence, readme, interpreter):
         self.assertEqual(licence.read_text(), (ROOT / "LICENSE").read_text())
         env = self.addresses()
@@ -43,12 +48,10 @@ class Clients(PackageTest):
     def test_the_wheel_appends_tails_and_replays(self):
         self.check_pip(released("*.whl"))
 
-    @needs_git
     def test_npm_installs_the_client_from_a_git_url(self):
         if [int(part) for part in run("npm", "--version").split(".")[:2]] < [11, 19]:
             self.skipTest("this npm may ignore the folder in a git URL")
-        self.check_npm("{}#{}::path:clients/typescript".format(*git_url()))
+        self.check_npm(f"{self.git_url()}#main::path:clients/typescript")
 
-    @needs_git
     def test_pip_installs_the_client_from_a_git_url(self):
-        self.check_pip("{}@{}#subdirectory=clients/python".format(*git_url()))
+        self.check_pip(f"{self.git_url()}#subdirectory=clients/python")
