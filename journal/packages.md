@@ -3,6 +3,14 @@
 **Problem.** There was nothing to install. `cargo install` took 35 minutes of CPU and gave 272 MB, and every build called itself 0.1.0.
 The Kubernetes manifests had to be edited by hand, and no test read them.
 
+## Size and time
+
+Line tables were four fifths of the binary, so the `release` profile has none now ([the figures](../docs/installing.md)). A profile of its own would not have helped,
+since `cargo install` takes `release`. Stripping the functions' names too would save 10 MB more, but backtraces and `perf` need them.
+
+The time fell only by about a fifth, and the two builds were not made alternately. `--timings` shows 413 units, and none with a tenth of the time. Four of the five longest are C libraries:
+AWS-LC, zstd, SQLite and jemalloc. Nothing there is cheap to drop. The quick way is a release's binary.
+
 ## The commit in `--version`
 
 | Option | A new commit rebuilds |
@@ -42,6 +50,8 @@ as objects, and a script that marked pods ready.
 
 The tests first gave pip the checkout's own URL. In a shallow clone, as hosted CI makes, pip's partial clone had git 2.47 start one fetch within another
 without end, and they outlived the test's timeout. The tests now commit the clients to a new repository, and a timeout ends a command's children too.
+
+npm forgets the folder in a git URL when it resolves a branch, so it needs a commit's hash. A `package.json` at the root would spare that, but would repeat the client's manifest.
 
 ## Lints
 

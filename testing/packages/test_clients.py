@@ -7,14 +7,14 @@ from rig import GIT, ROOT, PackageTest, released, run
 
 
 class Clients(PackageTest):
-    def git_url(self):
+    def git_url_and_commit(self):
         """A new repository of the clients. The checkout may be shallow, which pip cannot clone."""
         repository = self.folder / "freshet.git"
         run("git", "init", "--bare", "--initial-branch=main", repository)
         git = [*GIT, f"--git-dir={repository}", "--work-tree=."]
         run(*git, "add", "clients", cwd=ROOT)
         run(*git, "commit", "--message=Clients", cwd=ROOT)
-        return f"git+{repository.as_uri()}"
+        return f"git+{repository.as_uri()}", run(*git, "rev-parse", "HEAD").strip()
 
     def check_installation(self, licence, readme, interpreter):
         self.assertEqual(licence.read_text(), (ROOT / "LICENSE").read_text())
@@ -51,7 +51,9 @@ class Clients(PackageTest):
     def test_npm_installs_the_client_from_a_git_url(self):
         if [int(part) for part in run("npm", "--version").split(".")[:2]] < [11, 19]:
             self.skipTest("this npm may ignore the folder in a git URL")
-        self.check_npm(f"{self.git_url()}#main::path:clients/typescript")
+        url, commit = self.git_url_and_commit()
+        self.check_npm(f"{url}#{commit}::path:clients/typescript")
 
     def test_pip_installs_the_client_from_a_git_url(self):
-        self.check_pip(f"{self.git_url()}#subdirectory=clients/python")
+        url, _ = self.git_url_and_commit()
+        self.check_pip(f"{url}#subdirectory=clients/python")
