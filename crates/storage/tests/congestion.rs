@@ -12,11 +12,11 @@ use freshet_core::{BatchNo, HashRange, HashSeed, NodeEpoch, StreamEpoch, StreamI
 use freshet_host::{Host, Instant, RealMachine};
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::compaction::{Compaction, SpillPolicy};
-use freshet_storage::lsm::{CacheSizes, Run, RunReader, TableSizes};
+use freshet_storage::lsm::{BlockRef, CacheSizes, Manifest, Run, RunReader, Table, TableSizes};
 use freshet_storage::markers::ProgressMarker;
 use freshet_storage::{
     ListedObject, ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, StoreError,
-    Tag, Tagged,
+    StorePriority, Tag, Tagged,
 };
 use parking_lot::Mutex;
 
@@ -68,6 +68,25 @@ impl Store for Slow {
     }
 }
 
+/// A checkpoint of one row, by the first object IDs of node 2.
+async fn write_table(bucket: &RetryingStore) -> Table {
+    let (seed, sizes) = (HashSeed(1), TableSizes::default());
+    let shards = &[Shard::new(HashRange::ALL, StreamEpoch(1), Ownership::Free)];
+    let name = StreamName::new("s").unwrap();
+    let change = Change::Trim { before: Default::default(), at: Default::default() };
+    let batch = vec![Entry::new(name, StreamId::default(), change)];
+    let lease = ObjectIdAllocator::new(NodeEpoch(2), 0).lease();
+    let checkpoint =
+        Checkpoint { seed, sizes, stream_object_bytes: usize::MAX, shards, end: BatchNo(1) };
+    checkpoint.write(bucket, &lease, vec![batch]).await.unwrap().remove(0).table
+}
+
+fn run_reader(bucket: &RetryingStore, bytes: usize) -> Arc<RunReader> {
+    let [index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes] = [bytes; 5];
+    let sizes = CacheSizes { index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes };
+    Arc::new(RunReader::new(bucket.clone(), sizes))
+}
+
 fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
@@ -104,30 +123,43 @@ async fn a_store_that_is_down_gets_few_attempts_and_is_used_again_at_once() {
 async fn a_compaction_outlasts_a_store_that_fails_for_half_a_minute() {
     let (store, bucket) = Slow::open(Duration::from_millis(10));
     let (seed, sizes, range) = (HashSeed(1), TableSizes::default(), HashRange::ALL);
-    let shards = &[Shard::new(range, StreamEpoch(1), Ownership::Free)];
-    let name = StreamName::new("s").unwrap();
-    let change = Change::Trim { before: Default::default(), at: Default::default() };
-    let batch = vec![Entry::new(name, StreamId::default(), change)];
+    let table = write_table(&bucket).await;
     let lease = ObjectIdAllocator::new(NodeEpoch(1), 0).lease();
-    let checkpoint =
-        Checkpoint { seed, sizes, stream_object_bytes: usize::MAX, shards, end: BatchNo(1) };
-    let written = checkpoint.write(&bucket, &lease, vec![batch]).await.unwrap();
 
     *store.down_until.lock() = store.host.now() + seconds(30);
-    let [index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes] = [1 << 20; 5];
-    let cache = CacheSizes { index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes };
     let compaction = Compaction {
-        run_reader: Arc::new(RunReader::new(bucket, cache)),
+        run_reader: run_reader(&bucket, 1 << 20),
         lease,
         seed,
         sizes,
         spill: SpillPolicy::by_size(usize::MAX),
         range,
-        inputs: vec![Run::new(written.into_iter().map(|written| written.table).collect())],
+        inputs: vec![Run::new(vec![table])],
         tombstone_retention: None,
         from_oldest: false,
     };
     assert_eq!(compaction.run().await.map(|output| output.tables.len()), Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_recovery_nor_a_cold_stream_queues_behind_a_new_owners_large_indexes() {
+    let (store, bucket) = Slow::open(Duration::from_millis(100));
+    let table = write_table(&bucket).await;
+    let large = |offset| {
+        let index = BlockRef { stored_bytes: 1 << 20, ..table.index };
+        Run::new(vec![Table { offset, index, in_checkpoint: false, ..table.clone() }])
+    };
+    let manifests =
+        [Manifest { range: HashRange::ALL, runs: (0..200).map(large).collect() }.into()];
+    let run_reader = run_reader(&bucket, 1 << 30);
+    let read_beside = async |priority| {
+        store.host.sleep(Duration::from_millis(10)).await;
+        let bucket = bucket.with_priority(priority);
+        let read = bucket.try_get("absent", 1, None);
+        assert_eq!(store.host.timeout(Duration::from_millis(150), read).await, Some(Ok(None)));
+    };
+    let (recovery, load) = (read_beside(StorePriority::Recovery), read_beside(StorePriority::Load));
+    futures::join!(run_reader.load_older_filters(&manifests), recovery, load);
 }
 
 #[tokio::test(start_paused = true)]

@@ -26,11 +26,14 @@ pub const FAILOVER_SPREAD: usize = 4;
 /// A new number of writers leaves room for the load to grow by this factor. It is also the
 /// hysteresis between adding a writer and removing it again.
 const HEADROOM: f64 = 1.1;
+/// How much of its room for indexes a writer should fill. Two of three can then take the third's shards.
+const INDEX_PERCENT_OF_WRITER: f64 = 60.0;
 
 /// What the writers report of their load, at one moment.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Demand {
-    /// The requests that all of them take just now, in units of what one should.
+    /// The requests that all of them take just now, in units of what one should. If their indexes need
+    /// more writers than their requests do, it is that number.
     pub latest: f64,
     /// The same, averaged over some seconds.
     pub average: f64,
@@ -54,8 +57,10 @@ impl Demand {
         owners.retain(|node| map.is_live(*node) || recovering.contains(node));
         let reports = owners.iter().filter_map(|node| Some(&heartbeats.get(node)?.report));
         let loads = reports.clone().flat_map(|report| &report.loads);
+        let index_percent: f64 = reports.clone().map(|it| f64::from(it.index_percent)).sum();
         let in_writers = |ops_per_s: &dyn Fn(&ShardLoad) -> u32| {
-            loads.clone().map(ops_per_s).map(f64::from).sum::<f64>() / f64::from(writer_load.get())
+            let ops_per_s: f64 = loads.clone().map(ops_per_s).map(f64::from).sum();
+            (ops_per_s / f64::from(writer_load.get())).max(index_percent / INDEX_PERCENT_OF_WRITER)
         };
         // A sealed node's last sample never changes, so a burst in it would pass for a lasting load.
         let is_live = |shard| map.shard_of(shard).owner().is_some_and(|node| map.is_live(node));

@@ -25,6 +25,7 @@ mod histories;
 mod http;
 mod http_reads;
 mod in_doubt_writes;
+mod index_memory;
 mod lanes;
 mod large_records;
 mod links;

@@ -26,9 +26,12 @@ use crate::waits::{CallWait, CallWaits};
 
 /// The number of listings that search the WAL and the filters at once. It is low, to leave the CPUs to streams.
 const PARALLEL_PLANS: u32 = 2;
-/// About how many directory blocks all listings read at once. That is twice the GETs that the store is sent at
-/// once, since a listing keeps its part until its slowest block has come. More would only hold more memory.
-const PARALLEL_BLOCKS: u32 = 512;
+/// All listings together read one directory block at once for each so many bytes of the node's memory.
+const MEMORY_PER_BLOCK: usize = 512 << 10;
+/// The most is twice the GETs that the store is sent at once, since a listing keeps its part until its slowest
+/// block has come.
+const MOST_PARALLEL_BLOCKS: usize = 2048;
+const FEWEST_PARALLEL_BLOCKS: usize = 256;
 /// A listing of more blocks is a wide one. Narrow ones do not queue behind those.
 const NARROW_BLOCKS: usize = 32;
 /// A guess at what each block that is read adds to the response.
@@ -46,6 +49,7 @@ pub(crate) struct Lister {
     waiting_memory: Arc<MemoryPool>,
     planning: FairQueue,
     reading: FairQueue,
+    parallel_blocks: usize,
 }
 
 impl Lister {
@@ -56,6 +60,8 @@ impl Lister {
         barrier: &Arc<ReadBarrier>,
         waiting_memory: &Arc<MemoryPool>,
     ) -> Arc<Self> {
+        let blocks = context.config.memory_bytes / MEMORY_PER_BLOCK;
+        let parallel_blocks = blocks.clamp(FEWEST_PARALLEL_BLOCKS, MOST_PARALLEL_BLOCKS);
         Arc::new(Self {
             context: context.clone(),
             wal: wal.clone(),
@@ -63,7 +69,8 @@ impl Lister {
             barrier: barrier.clone(),
             waiting_memory: waiting_memory.clone(),
             planning: FairQueue::new(PARALLEL_PLANS),
-            reading: FairQueue::new(PARALLEL_BLOCKS),
+            reading: FairQueue::new(parallel_blocks as u32),
+            parallel_blocks,
         })
     }
 
@@ -136,7 +143,9 @@ impl Lister {
         self.grow(&mut memory, from_wal.heads.len() * ListRequest::BYTES_PER_STREAM)?;
 
         let flow = Flow { class: (blocks > NARROW_BLOCKS).into(), ..tenant.into() };
-        let _reading = self.reading.acquire(flow, (blocks as u32).min(PARALLEL_BLOCKS / 2)).await;
+        let turns =
+            self.turns_for(blocks, plans.iter().map(|(plan, ..)| plan.uncached_blocks).sum());
+        let _reading = self.reading.acquire(flow, turns).await;
         let mut scan = ListScan::default();
         for plans in plans.chunks(PARALLEL_SHARDS) {
             let scans = plans.iter().map(|(plan, query, shard)| self.scan_runs(query, plan, shard));
@@ -147,6 +156,13 @@ impl Lister {
         let response = self.response(scan, max_streams.min(limit), with_soft_deleted);
         self.grow(&mut memory, response.page.streams.len() * ListRequest::BYTES_PER_STREAM)?;
         Ok((response, memory))
+    }
+
+    /// The part of `reading` that a listing of so many blocks takes. A cached block takes only CPU, so however large
+    /// the node is, only [`FEWEST_PARALLEL_BLOCKS`] of those are read at once. No listing takes over half of the turns.
+    fn turns_for(&self, blocks: usize, uncached_blocks: usize) -> u32 {
+        let cached = (blocks - uncached_blocks) * self.parallel_blocks / FEWEST_PARALLEL_BLOCKS;
+        (uncached_blocks + cached).min(self.parallel_blocks / 2) as u32
     }
 
     /// Raises a listing's `memory` to `bytes`, or to what a whole page takes.

@@ -15,9 +15,8 @@ const BYTES_PER_OP: u64 = 4096;
 /// So many openings count as one operation. An opening writes nothing, and it loads a head that the
 /// append behind it would have had to load.
 const OPENINGS_PER_OP: f64 = 4.0;
-/// A listing counts as so many operations for each block that it fetches. A writer then has its default load
-/// at about half of the GETs that it can make.
-const OPS_PER_LISTED_BLOCK: u64 = 8;
+/// A listing counts as so many operations for each block that it fetches, since it takes about as much CPU.
+const OPS_PER_LISTED_BLOCK: u64 = 32;
 /// An average may rise as fast as if it were higher by this much, so that it can rise from zero.
 const RISE_BASE_OPS_PER_S: f64 = 1000.0;
 

@@ -1,6 +1,5 @@
 //! The current set of owned shards, and what a failed read of their runs means.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_core::NameHash;
@@ -73,15 +72,19 @@ impl OwnedShards {
         self.current().shards.iter().filter_map(load).collect()
     }
 
-    /// The size of the shards' indexes, in percent of the room for them. The halves of a split share theirs.
+    /// The size of the shards' indexes, in percent of the room for them.
+    ///
+    /// A table from before a split counts only by the shard's part of it. Otherwise the splits that come with more
+    /// writers would raise the sum over all writers, and call for more still.
     pub fn index_percent(&self) -> u16 {
-        let set = self.current();
-        let tables = set.shards.iter().flat_map(|shard| shard.manifest.tables());
-        let sizes =
-            BTreeMap::from_iter(tables.map(|it| ((it.object, it.offset), it.index.raw_bytes)));
-        let bytes: u64 = sizes.into_values().map(u64::from).sum();
-        let room = self.context.config.cache_sizes().index_bytes.max(1) as u64;
-        (100 * bytes / room).try_into().unwrap_or(u16::MAX)
+        let bytes_of = |shard: &OwnedShard| -> f64 {
+            let tables = shard.manifest.tables();
+            let whole: f64 =
+                tables.map(|it| f64::from(it.index.raw_bytes) / it.hashes.share()).sum();
+            whole * shard.range().share()
+        };
+        let bytes: f64 = self.current().shards.iter().map(bytes_of).sum();
+        (100.0 * bytes / self.context.config.cache_sizes().index_bytes as f64) as u16
     }
 
     pub fn count_shards_and_runs(&self) -> (usize, usize) {

@@ -2,6 +2,7 @@
 
 use freshet_admission::Tenant;
 use freshet_core::Timestamp;
+use freshet_core::listing::Stem;
 use futures::future::try_join_all;
 
 use super::BlockAddress;
@@ -49,9 +50,11 @@ impl ChangedBlocks<'_> {
             .filter(|table| table.changes.latest >= self.since);
         let Some(table) = tables.next() else { return Ok(RunBlocks::default()) };
         let index = run_reader.index(self.tenant, table).await?;
+        let stems = Vec::from_iter(Stem::all_of(self.prefix).map(Stem::hash));
+        let has_prefix = index.may_have_stems(&stems);
         let mut blocks = self
             .overlap(&index.blocks, |(first, _)| first)
-            .filter(|&at| index.changed[at] >= self.since)
+            .filter(|&at| has_prefix && index.changed[at] >= self.since)
             .map(|at| &index.blocks[at]);
         let taken = blocks.by_ref().take(MAX_BLOCKS + 1);
         let taken =

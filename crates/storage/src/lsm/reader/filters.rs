@@ -21,7 +21,7 @@ use crate::timing;
 /// A directory up to this size takes no longer to fetch than its index alone.
 const SMALL_DIRECTORY_BYTES: u64 = 256 << 10;
 /// The most older filters of one adoption that are on their way at once. The rest are not queued for
-/// the store, so a call that needs one of them fetches it at once, and no recovery waits behind them.
+/// the store, so a call that needs one of them fetches it at once.
 const PARALLEL_FILTERS: usize = 128;
 
 impl RunReader {
@@ -61,7 +61,7 @@ impl RunReader {
                 loads.next().await;
             }
             if self.has_room_for_index(table) {
-                loads.push(self.index_with(Tenant::DEFAULT, table, StorePriority::Recovery));
+                loads.push(self.index_with(Tenant::DEFAULT, table, StorePriority::Warming));
             }
         }
         loads.count().await;

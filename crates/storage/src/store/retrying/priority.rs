@@ -13,6 +13,9 @@ pub enum StorePriority {
     Blank,
     /// The head of a cold stream, for which a request is waiting.
     Load,
+    /// The indexes that a new owner loads ahead of use. They can be hundreds of megabytes, behind which
+    /// neither a recovery nor a cold stream should queue.
+    Warming,
     Checkpoint,
     /// Records that a reader has asked for.
     Replay,
@@ -21,11 +24,12 @@ pub enum StorePriority {
 }
 
 impl StorePriority {
-    pub(super) const ALL: [Self; 8] = [
+    pub(super) const ALL: [Self; 9] = [
         Self::Log,
         Self::Recovery,
         Self::Blank,
         Self::Load,
+        Self::Warming,
         Self::Checkpoint,
         Self::Replay,
         Self::Compaction,
@@ -38,6 +42,6 @@ impl StorePriority {
     }
 
     pub(super) fn holds_up_appends(self) -> bool {
-        self <= Self::Load
+        self <= Self::Warming
     }
 }

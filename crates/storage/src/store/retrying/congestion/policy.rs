@@ -42,12 +42,13 @@ impl ClassPolicy {
             Recovery => (16 * MIB, 128, 512, 50.0),
             Blank => (MIB, 4, 64, 20.0),
             Load => (8 * MIB, 128, 256, 50.0),
+            Warming => (32 * MIB, 128, 256, 50.0),
             Checkpoint => (64 * MIB, 1, 256, 5.0),
-            Replay => (32 * MIB, 16, 256, 20.0),
+            Replay => (32 * MIB, 16, 1024, 20.0),
             Compaction => (MIB, 4, 256, 5.0),
             GarbageCollection => (MIB, 4, 64, 5.0),
         };
-        let is_awaited = matches!(priority, Recovery | Load | Replay);
+        let is_awaited = matches!(priority, Recovery | Load | Warming | Replay);
         Self {
             initial_window,
             least_window: least_requests * REQUEST_BYTES,
