@@ -50,6 +50,8 @@ impl GaugeRegistry {
         );
         count("warm_streams", "Streams whose heads are in memory.", now.warm_streams);
         count("readers", "Live reads that this node serves.", now.readers);
+        let help = "The size of the shards' indexes, over the memory for them.";
+        self.gauge("index_ratio", help, f64::from(now.index_percent) / 100.0);
         let help = "The age of the oldest WAL batch that is not durable.";
         self.gauge("log_lag_seconds", help, now.log_lag_s);
         let help = "The age of the oldest durable WAL batch that is in no checkpoint.";

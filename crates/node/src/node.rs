@@ -56,6 +56,8 @@ pub struct Gauges {
     pub shards: usize,
     /// The sorted runs of all the shards.
     pub runs: usize,
+    /// The size of their indexes, in percent of the memory for those.
+    pub index_percent: u16,
     /// The compactions that are running or waiting to run.
     #[serde(rename = "merges_due")]
     pub compactions_due: usize,
@@ -277,6 +279,7 @@ impl Node {
         if let Some(owner) = self.supervisor.owner() {
             (gauges.shards, gauges.runs) = owner.shards.count_shards_and_runs();
             (gauges.warm_streams, gauges.head_bytes) = owner.server.streams.count_and_bytes();
+            gauges.index_percent = owner.shards.index_percent();
             gauges.compactions_due = owner.compactor.compactions_due();
             gauges.uncheckpointed_bytes = owner.wal.uncheckpointed_bytes();
             gauges.log_buckets = self.config().log_stores.len();

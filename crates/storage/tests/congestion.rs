@@ -12,7 +12,9 @@ use freshet_core::{BatchNo, HashRange, HashSeed, NodeEpoch, StreamEpoch, StreamI
 use freshet_host::{Host, Instant, RealMachine};
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::compaction::{Compaction, SpillPolicy};
-use freshet_storage::lsm::{BlockRef, CacheSizes, Manifest, Run, RunReader, Table, TableSizes};
+use freshet_storage::lsm::{
+    BlockRef, CacheSizes, Manifest, Run, RunReader, Table, TableSizes, TableSource,
+};
 use freshet_storage::markers::ProgressMarker;
 use freshet_storage::{
     ListedObject, ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, StoreError,
@@ -147,7 +149,7 @@ async fn neither_a_recovery_nor_a_cold_stream_queues_behind_a_new_owners_large_i
     let table = write_table(&bucket).await;
     let large = |offset| {
         let index = BlockRef { stored_bytes: 1 << 20, ..table.index };
-        Run::new(vec![Table { offset, index, in_checkpoint: false, ..table.clone() }])
+        Run::new(vec![Table { offset, index, source: TableSource::Compaction, ..table.clone() }])
     };
     let manifests =
         [Manifest { range: HashRange::ALL, runs: (0..200).map(large).collect() }.into()];

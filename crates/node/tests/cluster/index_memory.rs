@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use freshet_core::StreamName;
 use freshet_node::Node;
-use freshet_storage::StorePriority;
 use futures::future::join_all;
 
 use crate::rig::{Rig, create};
@@ -36,17 +35,19 @@ async fn create_all(rig: &Rig, node: &Node, numbers: Range<usize>) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn creates_need_hardly_a_get_although_the_indexes_take_a_twelfth_of_the_memory() {
+async fn creates_need_no_get_although_the_indexes_take_a_twelfth_of_the_memory() {
     let (rig, streams) = (rig(), 8 * STREAMS_PER_PERCENT);
     let first = rig.start(1).await.remove(0);
     create_all(&rig, &first, 0..streams).await;
     first.leave().await;
-    let node = rig.start(1).await.remove(0);
+    let (node, faults) = rig.start_faulty().await;
     rig.host.sleep(Duration::from_secs(5)).await;
+    let percent = node.gauges().index_percent;
+    assert!((60..90).contains(&percent), "{percent}% of the room");
 
-    create_all(&rig, &node, streams..streams + 200).await;
-    let loads = node.gauges().store_gets[&StorePriority::Load];
-    assert!(loads < 10, "{loads} GETs");
+    let _store_down = faults.hold("get runs/");
+    let creates = create_all(&rig, &node, streams..streams + 20);
+    assert!(rig.host.timeout(Duration::from_secs(2), creates).await.is_some());
 }
 
 #[tokio::test(start_paused = true)]

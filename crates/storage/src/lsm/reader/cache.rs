@@ -55,9 +55,10 @@ impl<K, T> quick_cache::Weighter<K, (u32, T)> for Weigher {
 }
 
 impl<T: Clone + Send + Sync + 'static> Cache<T> {
-    pub fn new(bytes: usize) -> Self {
+    /// Each of the `stripes` has a lock, and an equal part of the `bytes`.
+    pub fn new(bytes: usize, stripes: usize) -> Self {
         let options = quick_cache::OptionsBuilder::new()
-            .shards(4)
+            .shards(stripes)
             .weight_capacity(bytes as u64)
             .estimated_items_capacity((bytes >> 16).max(128))
             // What is read ahead has had no hit yet, and must last until it gets one.
@@ -185,7 +186,7 @@ mod tests {
 
     #[test]
     fn a_failure_that_nobody_waited_for_is_not_kept_for_a_later_reader() {
-        let (cache, place) = (Cache::<()>::new(1 << 20), CacheKey::default());
+        let (cache, place) = (Cache::<()>::new(1 << 20, 1), CacheKey::default());
         let failure = future::err(ReadError::Unavailable("long ago".to_owned()));
         drop(cache.loader().expect(place, 1, Requesters::new(Tenant::DEFAULT), failure));
         assert!(cache.get(place).is_none());

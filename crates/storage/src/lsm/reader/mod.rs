@@ -73,8 +73,9 @@ pub struct RunReader {
 
 impl RunReader {
     pub fn new(bucket: RetryingStore, sizes: CacheSizes) -> Self {
+        // With several stripes, one would evict indexes while the others had room.
         let (indexes, blocks) =
-            (Cache::new(sizes.index_bytes), Cache::new(sizes.block_bytes).into());
+            (Cache::new(sizes.index_bytes, 1), Cache::new(sizes.block_bytes, 4).into());
         let read_memory = ReadMemory::new(sizes.reading_bytes);
         let (recent_writes, in_use) = Default::default();
         Self {
