@@ -118,16 +118,17 @@ impl StreamRequest {
         node: &Node,
         context: &Arc<RequestContext>,
     ) -> Result<ResponseBuilder, ApiError> {
+        // The larger futures are boxed, so that an append carries no room for them.
         let (op, terms) = match self.operation {
             StreamOperation::Create(create) => {
-                return create.respond(self.name, upload, access, node, context).await;
+                return Box::pin(create.respond(self.name, upload, access, node, context)).await;
             }
             StreamOperation::Append(append) => {
                 return append.respond(self.name, upload, access, node, context).await;
             }
             StreamOperation::Read(read) => {
                 upload.ignore(cost::REQUEST, context).await;
-                return read.respond(self.name, access, node, context).await;
+                return Box::pin(read.respond(self.name, access, node, context)).await;
             }
             StreamOperation::Bare(call) => *call,
         };

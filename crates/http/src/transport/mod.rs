@@ -38,4 +38,4 @@ pub use priority::SMALL_BODY_BYTES;
 pub use request::{ConnectionHandler, RequestHandler};
 pub use shedding::serve_shedding_forever;
 pub use upload::{ReceivedBody, Upload};
-pub use wakeups::coalesce_wakeups;
+pub use wakeups::{coalesce_wakeups, only_when_woken};

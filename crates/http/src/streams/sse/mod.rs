@@ -24,7 +24,7 @@ use crate::error::ApiError;
 use crate::header::STREAM_SSE_DATA_ENCODING;
 use crate::response::{ResponseBody, ResponseBuilder};
 use crate::timing::{SSE_COMMENT_INTERVAL, SSE_LIFETIME_JITTER_MS, SSE_MIN_LIFETIME};
-use crate::transport::RequestContext;
+use crate::transport::{RequestContext, only_when_woken};
 
 /// Responds with the events of `tail`, until the stream ends, the token expires or the response's
 /// lifetime is over.
@@ -74,7 +74,15 @@ pub async fn respond(
     let deadline = Instant::now()
         + SSE_MIN_LIFETIME
         + Duration::from_millis(host.random() % SSE_LIFETIME_JITTER_MS);
-    let reader = SseReader { tail, context: context.clone(), format, cursor, ended };
+    // Boxed, since it is moved for each event.
+    let reader = Box::new(SseReader {
+        tail,
+        access: access.clone(),
+        context: context.clone(),
+        format,
+        cursor,
+        ended,
+    });
     // There is one timer for the whole response. A timer for each event took a fifth of the CPU of
     // a fan-out.
     let context = context.clone();
@@ -87,8 +95,8 @@ pub async fn respond(
         context.keep_until_read(stream.and_then(|(node, name)| node.stand_in_for_reader(&name)));
         None
     });
-    let rest = stream::unfold(reader, SseReader::next).take_until(access.invalidated());
-    let frames = interleave(opening, Box::pin(rest), Box::pin(ticks));
+    let ticks = only_when_woken(Box::pin(ticks.take_until(access.invalidated())));
+    let frames = interleave(opening, Box::pin(stream::unfold(reader, SseReader::next)), ticks);
     Ok(response.content(ResponseBody::Streaming(frames.boxed())))
 }
 
@@ -121,6 +129,7 @@ fn interleave(
 /// Reads the chunks after the first, and turns each into frames.
 struct SseReader {
     tail: Tail,
+    access: Access,
     context: Arc<RequestContext>,
     format: ReadFormat,
     cursor: u64,
@@ -131,11 +140,13 @@ struct SseReader {
 impl SseReader {
     /// The frames of the next chunk. A refusal just ends the response: the client reconnects, and
     /// then gets the refusal's status.
-    async fn next(mut self) -> Option<(EventFrames, Self)> {
+    async fn next(mut self: Box<Self>) -> Option<(EventFrames, Box<Self>)> {
         if self.ended {
             return None;
         }
         let next = self.tail.next().await;
+        // The clock may have jumped past the token's expiry, which no timer notices.
+        self.access.check_unexpired().ok()?;
         if next == Err(Refusal::Unavailable) {
             self.context.keep_until_read(self.tail.stand_in());
         }

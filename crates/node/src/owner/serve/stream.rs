@@ -200,7 +200,11 @@ impl ResidentStream {
             let cache = self.producers.get_or_insert_with(|| ProducerCache::new(hasher));
             cache.update(id, newer, batch);
         }
-        self.recent.extend(entry.change.records().map(|span| (batch, span.clone())));
+        if let Some(span) = entry.change.records() {
+            // Most streams get one append between two checkpoints.
+            self.recent.reserve_exact(usize::from(self.recent.is_empty()));
+            self.recent.push_back((batch, span.clone()));
+        }
         if let Change::Skip { numbers, at } = &entry.change {
             let marker = Span { first: numbers.start, timestamp: *at, bodies: Bodies::default() };
             self.recent.push_back((batch, marker));
