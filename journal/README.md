@@ -121,6 +121,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [The cost of a record](cost-per-record.md): a record in a batch call mostly waits for memory, and its cost could not be halved.
 - [Fuller packets](fuller-packets.md): a relay gathers appends until just before the owner's next cut, which the owner announces.
 - [The cost of the port](cost-of-the-port.md): small changes save about 5% over HTTP/2 and nothing over HTTP/1.1, which misses the target of 25%.
+- [Guided by a profile](guided-by-a-profile.md): the compiler saves a third of a stock append, where tuning by hand saves 3%.
 - [A waiting reader](waiting-readers.md): SSE over HTTP/1.1 is written without hyper, which brings a reader from 17 KB to 6, or 14 with TLS.
 - [Fan-out](fan-out.md): SSE reaches 10,000 readers within 50 ms; long-polls missed that on a busy machine.
 - [Metrics](metrics.md): each thread counts its own requests, and a scrape adds them up.

@@ -1,0 +1,35 @@
+# The release is built with a profile's guidance
+
+## The problem
+
+A stock append over HTTP/2 with its delivery takes 60 to 100 µs, and no function has more than 3% of that but `memmove`. It passes through a dozen crates once, and then waits for a tenth of a second.
+So its code is as cold as its data, and tuning any one function gains a percent. The virtual machine has no counters with which to show the misses.
+
+## The options
+
+All five ran side by side, three times, on a machine at a load of 20. The rings were in their first lap, which costs every build but `67822936` twice the PUTs.
+
+    freshet-lab bench steady --rate 15000 --streams 30000 --tailers 30000 --sse-percent 100 --zipf 0.6 --tenants 1 --duration 12s -- --threads 2
+
+| | µs for an append and its delivery | Over `db75a769` |
+|---|---|---|
+| `67822936` | 85.9, 91.7, 91.3 | 0.88 |
+| `db75a769` | 97.5, 105.2, 102.6 | 1 |
+| That, tuned by hand (below) | 95.4, 100.9, 100.1 | 0.97 |
+| That, with fat LTO alone | 85.0, 89.3, 88.5 | 0.86 |
+| **That, with fat LTO and a profile** | 67.5, 70.0, 68.8 | 0.68 |
+
+The profile came from other rates, sizes and numbers of streams than the measurement, but from the same generator.
+
+## Tuning by hand
+
+Four changes were timed together, since each is below the noise. The shares are those of the profile before.
+
+| Change | Share of the profile that it addresses |
+|---|---|
+| An event no longer polls its reader's two timers and three wait lists | 3% over HTTP/2 |
+| An append's future has no room for a read or a create | 2% over HTTP/2 |
+| The WAL's encoder prefetches entries | 1.5% in batch calls |
+| A stream's first recent span gets room for one, and not for four | 0.7% in batch calls |
+
+Larger thread caches in jemalloc gained nothing: 61.4 µs against 62.1 in the one round that was not overloaded. Huge pages gave 59.4, for a quarter more memory.
