@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use freshet_core::StreamName;
-use freshet_core::codec::Versioned;
+use freshet_core::codec::{self, DecodeError, Versioned};
 use freshet_core::stream::{Op, ProducerId};
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +40,12 @@ pub struct SpooledOp {
 }
 
 impl Versioned for SpooledOp {
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
+
+    /// Version 1 has fewer kinds of op, and no retention that keeps the last records.
+    fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
+        if version == 1 { codec::decode(bytes) } else { Err(DecodeError::Version(version)) }
+    }
 }
 
 impl Spool {

@@ -4,8 +4,8 @@ use std::env;
 
 use anyhow::{Context, Result, ensure};
 use freshet_client::{Client, ContentType, ProducerConfig, Start, StreamName};
-use freshet_fake_s3 as fake_s3;
-use freshet_harness::{Cluster, ClusterOptions, programs};
+use freshet_fake_s3::{self as fake_s3, Conditions, Latency};
+use freshet_harness::{Cluster, ClusterOptions, StoreChoice, programs};
 use futures::TryStreamExt;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -39,7 +39,8 @@ async fn check_all(client: &Client, prefix: &str, expected: [&str; 2]) -> Result
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_lost_region_is_replaced_and_gives_its_last_records_when_it_returns() -> Result<()> {
-    let with_nodes = |nodes| Cluster::start(ClusterOptions { nodes, ..Default::default() });
+    let store = StoreChoice::Lab(Conditions { latency: Latency::Zero, ..Conditions::default() });
+    let with_nodes = |nodes| Cluster::start(ClusterOptions { nodes, store, ..Default::default() });
     let (mut old, mut new, vault) = tokio::try_join!(with_nodes(2), with_nodes(0), with_nodes(0))?;
     let (folder, bucket) = (TempDir::new()?, format!("s3://{}", fake_s3::BUCKET));
     let (backups_env, new_sql) = (store_env(&vault)?, new.state().sql_url);

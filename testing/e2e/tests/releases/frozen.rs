@@ -16,6 +16,8 @@ use crate::node::{Node, http_client};
 
 pub struct Frozen {
     pub expected: Expected,
+    /// The `freshet` that runs.
+    pub program: PathBuf,
     folder: TempDir,
     env: BTreeMap<&'static str, String>,
     _ports: [Port; 3],
@@ -77,7 +79,7 @@ impl Frozen {
             ("FRESHET_ADMIN", admin.url()),
             ("FRESHET_TOKEN", expected.token().to_owned()),
         ]);
-        Self { expected, folder, env, _ports: ports }
+        Self { expected, program: programs::freshet().unwrap(), folder, env, _ports: ports }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -113,7 +115,7 @@ impl Frozen {
     }
 
     fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(programs::freshet().unwrap());
+        let mut command = Command::new(&self.program);
         command.args(line.split(' ')).env_clear().envs(&self.env);
         command.current_dir(&self.folder).kill_on_drop(true);
         command

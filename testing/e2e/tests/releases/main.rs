@@ -4,6 +4,7 @@ mod expected;
 mod frozen;
 mod node;
 
+use freshet_harness::programs;
 use frozen::Frozen;
 use serde_json::json;
 
@@ -41,6 +42,19 @@ macro_rules! release {
 
 release!(release_070fa5e, "070fa5e");
 release!(release_67822936, "67822936");
+
+/// A restore ends with a rebuild, so this covers both.
+#[tokio::test]
+async fn the_next_release_backs_up_and_restores_a_cluster_without_upgrading_it() {
+    let mut frozen = Frozen::on_sqlite("67822936").await;
+    frozen.start().await.kill().await;
+    frozen.program = programs::next_release().unwrap();
+    frozen.run("backup --backups=new-backups").await;
+    std::fs::remove_dir_all(frozen.path("freshet-data")).unwrap();
+    frozen.run("restore --backups=new-backups").await;
+    frozen.program = programs::freshet().unwrap();
+    frozen.expected.check(&frozen.start().await).await;
+}
 
 async fn open_folder(release: &str) {
     let frozen = Frozen::on_sqlite(release).await;

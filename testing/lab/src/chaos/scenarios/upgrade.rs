@@ -73,29 +73,43 @@ pub async fn kill(trial: &mut Trial) -> Result<()> {
     choose(trial, Release::This)?;
     succeeded(trial.cluster.run(&verify_backup).await?)?;
 
-    trial.phase("finalise");
-    choose(trial, Release::Next)?;
+    restart(trial, last).await?;
+    trial.phase("finalise while an old node is paused");
+    trial.hurt(last, Harm::Pause).await?;
+    trial.cluster.wait_balanced().await?;
     succeeded(finalise(trial).await?)?;
-    restart(trial, 0).await?;
-    fail_over(trial, "kill a node whose WAL has the new format", 0).await?;
-    succeeded(trial.cluster.back_up(&backups).await?)?;
-    succeeded(trial.cluster.run(&verify_backup).await?)?;
-
-    trial.phase("the old release is refused");
-    trial.clients.avoid(last, true);
-    trial.cluster.terminate(last).await?;
-    choose(trial, Release::This)?;
+    trial.endure(WRITING).await?;
+    trial.cluster.resume(last)?;
+    exits_as_too_old(trial, last).await?;
+    let said = trial.times_said(last, TOO_OLD)?;
     trial.cluster.spawn(last).await?;
-    ensure!(!trial.cluster.wait_exit(last).await?.success(), "the old node has not failed");
-    ensure!(trial.times_said(last, TOO_OLD)? > 0, "the old node has not said why it fails");
+    exits_as_too_old(trial, last).await?;
+    ensure!(trial.times_said(last, TOO_OLD)? > said, "a starting node has not said why it fails");
+    choose(trial, Release::Next)?;
+    trial.count_as_hurt(last, Harm::Kill);
+    trial.mend().await?;
+
+    fail_over(trial, "kill a node whose WAL has the new format", last).await?;
+    trial.phase("the old commands are refused");
+    succeeded(trial.cluster.back_up(&backups).await?)?;
+    choose(trial, Release::This)?;
     refused(trial.cluster.run(&verify_backup).await?, TOO_OLD)?;
+    refused(
+        trial.cluster.run(&["backup", "prune", "--keep=1", "--backups", &backups]).await?,
+        TOO_OLD,
+    )?;
     refused(trial.cluster.back_up(&backups).await?, TOO_OLD)?;
     for command in [&["verify"][..], &["adopt-database"], &["rebuild", "--replace"]] {
         refused(trial.cluster.run_command(command).await?, TOO_OLD)?;
     }
     choose(trial, Release::Next)?;
-    trial.cluster.restart(last).await?;
-    trial.cluster.wait_balanced().await
+    succeeded(trial.cluster.run(&verify_backup).await?)
+}
+
+async fn exits_as_too_old(trial: &mut Trial, node: usize) -> Result<()> {
+    ensure!(!trial.cluster.wait_exit(node).await?.success(), "the old node has not failed");
+    ensure!(trial.times_said(node, TOO_OLD)? > 0, "the old node has not said why it fails");
+    Ok(())
 }
 
 /// Makes the nodes and commands that are started from now on those of `release`.
