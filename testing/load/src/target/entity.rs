@@ -8,6 +8,7 @@ use freshet_core::StreamName;
 use freshet_core::stream::Chunk;
 use tokio::time::Instant;
 
+use super::observed::Timed;
 use crate::Content;
 use crate::check::{self, Known, Position, Wrong};
 
@@ -20,6 +21,34 @@ pub enum Via {
     Stock(usize),
 }
 
+/// A record that has become due.
+#[derive(Clone, Copy)]
+pub struct Due {
+    pub number: u64,
+    pub closes: bool,
+    pub timed: Timed,
+    pub at: Instant,
+}
+
+/// A stream's appends that are not acknowledged.
+#[derive(Default)]
+pub struct Pipeline {
+    pub unsent: VecDeque<Due>,
+    pub in_flight: usize,
+    /// Those in flight that have failed before. They hold back the unsent ones, which would only find a gap.
+    pub failed: usize,
+}
+
+impl Pipeline {
+    /// Takes the next record that may be sent.
+    pub fn next(&mut self, via: Via) -> Option<Due> {
+        // As in the Rust producer, and in npm's.
+        let window = if via == Via::Batch { 32 } else { 5 };
+        let may_send = self.failed == 0 && self.in_flight < window;
+        self.unsent.pop_front_if(|_| may_send).inspect(|_| self.in_flight += 1)
+    }
+}
+
 pub struct Entity {
     pub name: StreamName,
     pub content: Content,
@@ -27,6 +56,7 @@ pub struct Entity {
     /// The number of the first record that this load appends, whose producer's counter is 0.
     pub first: u64,
     pub known: Cell<Known>,
+    pub pipeline: RefCell<Pipeline>,
     /// If the stream is tailed, when each record was due that its tailer has not had yet.
     pub undelivered: RefCell<Option<VecDeque<Instant>>>,
 }
@@ -34,7 +64,8 @@ pub struct Entity {
 impl Entity {
     pub fn new(name: StreamName, content: Content, via: Via, records: u64) -> Rc<Self> {
         let known = Known { sent: records, acknowledged: records, ..Known::default() }.into();
-        Rc::new(Self { name, content, via, first: records, known, undelivered: None.into() })
+        let (pipeline, undelivered) = Default::default();
+        Rc::new(Self { name, content, via, first: records, known, pipeline, undelivered })
     }
 
     /// The number of the record that the tailer is to get next.

@@ -206,7 +206,7 @@ impl Schedule {
         let mut unread = self.share.of(self.population.histories);
         self.at_rate(self.context.traffic().rates.cold_replays, |users, due| {
             let user = unread.next().ok_or_else(|| used_up("histories"))?;
-            Ok((self.history_name(user), async move { users.replay(user, due).await.map(drop) }))
+            Ok((self.history_name(user), async move { users.replay(user, due).await }))
         })
         .await
     }

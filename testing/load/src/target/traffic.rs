@@ -56,6 +56,8 @@ pub struct Traffic {
     /// The part of the streams and requests that use the protocol's own calls and SSE, at any node.
     /// The rest use batch calls and `/v1/tail`, at the owner.
     pub stock_fraction: f64,
+    /// The part of the turns that replay their history.
+    pub replay_fraction: f64,
     /// The TTL of nine answers in ten.
     pub ttl: Duration,
     /// The TTL of the others, which are seen to expire.

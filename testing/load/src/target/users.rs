@@ -55,25 +55,28 @@ impl Users {
 
     /// Replays a history, and adds the user's message.
     pub async fn ask(&self, user: u64, due: Instant) -> Result<(), Wrong> {
-        let history = self.replay(user, due).await?;
-        self.writer.append(&history, Timed::Append, Instant::now(), false);
+        if rand::random_bool(self.context.traffic().replay_fraction) {
+            self.replay(user, due).await?;
+        }
+        self.cold_writer.append(&self.history(user).await?, Timed::Append, Instant::now(), false);
         Ok(())
     }
 
     /// Reads as many of a history's latest messages as it was seeded with.
-    pub async fn replay(&self, user: u64, due: Instant) -> Result<Rc<Entity>, Wrong> {
-        let (stream, messages) = self.context.traffic().population.history_of(user);
-        let used = self.histories.borrow().get(&user).cloned();
-        let history = match used {
-            Some(history) => history,
-            None => {
-                let found = self.find_history(stream, messages).await?;
-                self.histories.borrow_mut().entry(user).or_insert(found).clone()
-            }
-        };
-        reads::replay(&self.context, &history, messages).await?;
+    pub async fn replay(&self, user: u64, due: Instant) -> Result<(), Wrong> {
+        let (_, messages) = self.context.traffic().population.history_of(user);
+        reads::replay(&self.context, &*self.history(user).await?, messages).await?;
         self.context.time(Timed::Replay, due.elapsed());
-        Ok(history)
+        Ok(())
+    }
+
+    async fn history(&self, user: u64) -> Result<Rc<Entity>, Wrong> {
+        if let Some(used) = self.histories.borrow().get(&user) {
+            return Ok(used.clone());
+        }
+        let (stream, messages) = self.context.traffic().population.history_of(user);
+        let found = self.find_history(stream, messages).await?;
+        Ok(self.histories.borrow_mut().entry(user).or_insert(found).clone())
     }
 
     async fn find_history(&self, stream: u64, seeded: u64) -> Result<Rc<Entity>, Wrong> {

@@ -5,15 +5,17 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_core::batch::Item;
 use freshet_core::stream::{Answer, Append, ContentType, Expiry, Op, Outcome, ProducerId, Stamp};
 use freshet_core::{Bodies, StreamName};
+use http::Request;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::calls::{self, is_passing, unexpected};
 use super::context::{Caller, Context};
-use super::entity::{Entity, Via};
+use super::entity::{Due, Entity, Via};
 use super::observed::Timed;
 use crate::Setback;
 use crate::check::{Ack, Known, Wrong};
@@ -26,42 +28,28 @@ pub const ITEMS_PER_CALL: usize = 1024;
 /// Beyond this many calls to one owner, items wait and go in fuller calls.
 const CALLS_IN_FLIGHT: usize = 128;
 
-/// An append of one record.
+/// An append of one record that is in flight.
 struct Record {
     entity: Rc<Entity>,
-    number: u64,
-    closes: bool,
-    timed: Timed,
-    due: Instant,
+    due: Due,
     /// What was known before it was sent.
     before: Known,
+    has_failed: bool,
 }
 
 impl Record {
-    fn acknowledge(&self, context: &Context, ack: Ack, now: Instant) -> Result<(), Wrong> {
-        let mut known = self.entity.known.get();
-        ack.check(self.number..self.number + 1, self.before, known)?;
-        known.acknowledged = known.acknowledged.max(self.number + 1);
-        known.stream_epoch = known.stream_epoch.max(ack.stream_epoch.unwrap_or(0));
-        known.close_acknowledged |= self.closes;
-        self.entity.known.set(known);
-        context.time(self.timed, now - self.due);
-        context.outstanding.update(|count| count - 1);
-        Ok(())
+    fn note_failure(&mut self) {
+        self.entity.pipeline.borrow_mut().failed += usize::from(!self.has_failed);
+        self.has_failed = true;
     }
 
-    async fn send_alone(&self, context: &Context, node: usize) -> Result<(), Wrong> {
-        let Self { entity, number, .. } = self;
-        let attempt = |earlier| {
-            let uri = protocol::stream_uri(entity.name.as_str());
-            let body = Framing::Json.body(entity.content, *number..number + 1);
-            let request = protocol::append(uri, number - entity.first, Framing::Json, body);
-            let request = protocol::in_producer_epoch(request, context.traffic().round.index);
-            let request = if self.closes { protocol::closing(request) } else { request };
-            context.send(Caller::Stock, node + earlier, request)
-        };
-        let reply = context.retry(attempt).await?;
-        self.acknowledge(context, protocol::ack(&reply), Instant::now())
+    fn stock_request(&self, epoch: u64) -> Request<Bytes> {
+        let Self { entity, due: Due { number, closes, .. }, .. } = self;
+        let uri = protocol::stream_uri(entity.name.as_str());
+        let body = Framing::Json.body(entity.content, *number..number + 1);
+        let request = protocol::append(uri, number - entity.first, Framing::Json, body);
+        let request = protocol::in_producer_epoch(request, epoch);
+        if *closes { protocol::closing(request) } else { request }
     }
 }
 
@@ -73,13 +61,13 @@ enum Queued {
 impl Queued {
     fn name_and_due(&self) -> (&StreamName, Instant) {
         match self {
-            Self::Record(record) => (&record.entity.name, record.due),
+            Self::Record(record) => (&record.entity.name, record.due.at),
             Self::Other { item, due, .. } => (&item.name, *due),
         }
     }
 
     fn item(&self, producer: &ProducerId, epoch: u64, scratch: &mut Vec<u8>) -> Item {
-        let Record { entity, number, closes, .. } = match self {
+        let Record { entity, due: Due { number, closes, .. }, .. } = match self {
             Self::Record(record) => record,
             Self::Other { item, .. } => return Item::clone(item),
         };
@@ -98,32 +86,14 @@ impl Queued {
         };
         Item { name: entity.name.clone(), op: Op::Append(append) }
     }
-
-    fn settle(self, context: &Context, outcome: Outcome, now: Instant) {
-        match (self, outcome) {
-            (Self::Other { outcome: waiter, .. }, outcome) => drop(waiter.send(outcome)),
-            (Self::Record(record), Ok(Answer::Appended(ack))) => {
-                let records = ack.records.as_ref();
-                let ack = Ack {
-                    duplicate: ack.duplicate,
-                    first: records.map(|it| it.start.0),
-                    count: records.map(|it| it.end.0 - it.start.0),
-                    next: records.map(|it| it.end.0),
-                    stream_epoch: Some(ack.epoch.0),
-                };
-                context.judge(&record.entity.name, record.acknowledge(context, ack, now));
-            }
-            (Self::Record(record), other) => {
-                context.judge(&record.entity.name, Err(unexpected("an append", other)));
-            }
-        }
-    }
 }
 
 /// What is on its way to one owner.
 #[derive(Default)]
 struct Lane {
     queue: RefCell<VecDeque<Queued>>,
+    /// What is to be sent again, in no order.
+    failed: RefCell<Vec<Queued>>,
     calls: Cell<usize>,
 }
 
@@ -141,21 +111,81 @@ impl Writer {
     }
 
     /// Sends a stream's next record, without waiting for the earlier ones.
-    pub fn append(&self, entity: &Rc<Entity>, timed: Timed, due: Instant, closes: bool) {
+    pub fn append(self: &Rc<Self>, entity: &Rc<Entity>, timed: Timed, due: Instant, closes: bool) {
         let before = entity.known.get();
         entity.known.set(Known { sent: before.sent + 1, close_sent: closes, ..before });
         let is_tailed = entity.undelivered.borrow_mut().as_mut().map(|it| it.push_back(due));
         self.context.outstanding.update(|count| count + 1 + u64::from(is_tailed.is_some()));
-        let record =
-            Record { entity: entity.clone(), number: before.sent, closes, timed, due, before };
-        match entity.via {
-            Via::Batch => self.enqueue(Queued::Record(record)),
-            Via::Stock(node) => {
-                let context = self.context.clone();
-                let sending = async move { record.send_alone(&context, node).await };
-                self.context.spawn(entity.name.clone(), sending);
+        let due = Due { number: before.sent, closes, timed, at: due };
+        entity.pipeline.borrow_mut().unsent.push_back(due);
+        self.send_unsent(entity);
+    }
+
+    fn send_unsent(self: &Rc<Self>, entity: &Rc<Entity>) {
+        while let Some(due) = entity.pipeline.borrow_mut().next(entity.via) {
+            let before = entity.known.get();
+            let record = Record { entity: entity.clone(), due, before, has_failed: false };
+            match entity.via {
+                Via::Batch => {
+                    self.lane_of(&entity.name).queue.borrow_mut().push_back(Queued::Record(record))
+                }
+                Via::Stock(node) => {
+                    self.context.spawn(entity.name.clone(), self.clone().send_alone(record, node));
+                }
             }
         }
+    }
+
+    async fn send_alone(self: Rc<Self>, mut record: Record, mut node: usize) -> Result<(), Wrong> {
+        loop {
+            let request = record.stock_request(self.context.traffic().round.index);
+            let failure = match self.context.send(Caller::Stock, node, request).await {
+                Ok(reply) => {
+                    return self.acknowledge(&record, protocol::ack(&reply), Instant::now());
+                }
+                Err(failure) => failure,
+            };
+            record.note_failure();
+            self.context.pause_after(failure, record.due.at).await?;
+            node += 1;
+        }
+    }
+
+    fn acknowledge(self: &Rc<Self>, record: &Record, ack: Ack, now: Instant) -> Result<(), Wrong> {
+        let Record { entity, due, before, has_failed } = record;
+        let mut known = entity.known.get();
+        ack.check(due.number..due.number + 1, *before, known)?;
+        known.acknowledged = known.acknowledged.max(due.number + 1);
+        known.stream_epoch = known.stream_epoch.max(ack.stream_epoch.unwrap_or(0));
+        known.close_acknowledged |= due.closes;
+        entity.known.set(known);
+        self.context.time(due.timed, now - due.at);
+        self.context.outstanding.update(|count| count - 1);
+        let mut pipeline = entity.pipeline.borrow_mut();
+        pipeline.in_flight -= 1;
+        pipeline.failed -= usize::from(*has_failed);
+        drop(pipeline);
+        self.send_unsent(entity);
+        Ok(())
+    }
+
+    fn settle(self: &Rc<Self>, queued: Queued, outcome: Outcome, now: Instant) {
+        let record = match queued {
+            Queued::Other { outcome: waiter, .. } => return drop(waiter.send(outcome)),
+            Queued::Record(record) => record,
+        };
+        let ack = match outcome {
+            Ok(Answer::Appended(ack)) => Ok(Ack {
+                duplicate: ack.duplicate,
+                first: ack.records.as_ref().map(|it| it.start.0),
+                count: ack.records.as_ref().map(|it| it.end.0 - it.start.0),
+                next: ack.records.map(|it| it.end.0),
+                stream_epoch: Some(ack.epoch.0),
+            }),
+            other => Err(unexpected("an append", other)),
+        };
+        let verdict = ack.and_then(|ack| self.acknowledge(&record, ack, now));
+        self.context.judge(&record.entity.name, verdict);
     }
 
     pub async fn create(&self, entity: &Entity, ttl: Option<Duration>) -> Result<(), Wrong> {
@@ -180,25 +210,24 @@ impl Writer {
     pub async fn call(&self, name: &StreamName, op: Op) -> Outcome {
         let (outcome, answered) = oneshot::channel();
         let item = Box::new(Item { name: name.clone(), op });
-        self.enqueue(Queued::Other { item, due: Instant::now(), outcome });
+        let queued = Queued::Other { item, due: Instant::now(), outcome };
+        self.lane_of(name).queue.borrow_mut().push_back(queued);
         match answered.await {
             Ok(outcome) => outcome,
             Err(_load_has_failed) => std::future::pending().await,
         }
     }
 
-    fn lane_of(&self, queued: &Queued) -> &Lane {
-        &self.lanes[self.context.owner_of(queued.name_and_due().0)]
-    }
-
-    fn enqueue(&self, queued: Queued) {
-        self.lane_of(&queued).queue.borrow_mut().push_back(queued);
+    fn lane_of(&self, name: &StreamName) -> &Lane {
+        &self.lanes[self.context.owner_of(name)]
     }
 
     /// Starts calls with what has been gathered.
     pub fn flush(self: &Rc<Self>) {
-        for (owner, Lane { queue, calls }) in self.lanes.iter().enumerate() {
-            let mut queue = queue.borrow_mut();
+        for (owner, Lane { queue, failed, calls }) in self.lanes.iter().enumerate() {
+            let (mut queue, mut failed) = (queue.borrow_mut(), failed.take());
+            failed.sort_by_key(|queued| queued.name_and_due().1);
+            failed.into_iter().rev().for_each(|queued| queue.push_front(queued));
             while !queue.is_empty() && calls.get() < CALLS_IN_FLIGHT {
                 calls.update(|count| count + 1);
                 let count = queue.len().min(ITEMS_PER_CALL);
@@ -220,18 +249,23 @@ impl Writer {
                 for (queued, outcome) in std::mem::take(&mut sent).into_iter().zip(outcomes) {
                     match outcome {
                         Err(refusal) if is_passing(&refusal) => sent.push(queued),
-                        outcome => queued.settle(context, outcome, now),
+                        outcome => self.settle(queued, outcome, now),
                     }
                 }
                 Setback::Unavailable.into()
             }
             Err(failure) => failure,
         };
+        for queued in &mut sent {
+            if let Queued::Record(record) = queued {
+                record.note_failure();
+            }
+        }
         if let Some(oldest) = sent.first() {
             context.pause_after(failure, oldest.name_and_due().1).await?;
         }
-        for queued in sent.into_iter().rev() {
-            self.lane_of(&queued).queue.borrow_mut().push_front(queued);
+        for queued in sent {
+            self.lane_of(queued.name_and_due().0).failed.borrow_mut().push(queued);
         }
         self.lanes[owner].calls.update(|count| count - 1);
         Ok(())

@@ -46,6 +46,9 @@ pub struct TargetLoadOptions {
     /// Percentage of the streams that stock clients write and read, by HTTP/2 and SSE at any node
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u8).range(..=100))]
     stock_percent: u8,
+    /// Percentage of the turns that replay their history
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u8).range(..=100))]
+    replay_percent: u8,
     /// The TTL of nine answers in ten
     #[arg(long, default_value = "1day", value_parser = humantime::parse_duration)]
     ttl: Duration,
@@ -126,6 +129,7 @@ impl TargetLoadOptions {
             },
             online_devices: scaled(Traffic::TARGET_ONLINE_DEVICES),
             stock_fraction: f64::from(self.stock_percent) / 100.0,
+            replay_fraction: f64::from(self.replay_percent) / 100.0,
             ttl: self.ttl,
             short_ttl: self.short_ttl,
             round: self.round,
