@@ -5,7 +5,9 @@ use std::ops::Bound;
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
+use crate::body::Body;
 use crate::stats::{Stats, top_prefix};
 
 #[derive(Default)]
@@ -20,7 +22,7 @@ pub struct Bucket {
 
 #[derive(Clone)]
 pub struct Object {
-    pub body: Bytes,
+    pub body: Body,
     /// Never the same for two writes to one bucket.
     pub etag: String,
     pub modified: SystemTime,
@@ -32,12 +34,41 @@ struct Usage {
     bytes: u64,
 }
 
-#[derive(Default)]
+/// Asks for up to `limit` entries under `prefix`. Keys that go on past a `delimiter` share one entry.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Listing {
+    pub prefix: String,
+    pub delimiter: String,
+    pub from: Bound<String>,
+    pub limit: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Listed {
+    pub size: usize,
+    pub etag: String,
+    pub modified: SystemTime,
+}
+
+#[derive(Default, Serialize, Deserialize)]
 pub struct Page {
-    pub objects: Vec<(String, Object)>,
-    pub common_prefixes: Vec<String>,
+    /// A common prefix has no object.
+    pub entries: BTreeMap<String, Option<Listed>>,
     /// Where the next page starts, if there is one.
     pub next_key: Option<String>,
+}
+
+impl Page {
+    /// Adds the page that other keys have given for the same listing.
+    pub fn absorb(&mut self, other: Self, limit: usize) {
+        self.entries.extend(other.entries);
+        let first_excess = self.entries.keys().nth(limit).cloned();
+        if let Some(key) = &first_excess {
+            self.entries.split_off(key);
+        }
+        self.next_key =
+            [self.next_key.take(), other.next_key, first_excess].into_iter().flatten().min();
+    }
 }
 
 impl Bucket {
@@ -46,7 +77,7 @@ impl Bucket {
     }
 
     /// Returns the new object's ETag.
-    pub fn put(&mut self, key: &str, body: Bytes) -> String {
+    pub fn put(&mut self, key: &str, body: Body) -> String {
         if let Some(earlier) = self.take(key) {
             self.replaced.insert(key.to_owned(), earlier);
         }
@@ -60,6 +91,10 @@ impl Bucket {
     pub fn remove(&mut self, key: &str) -> bool {
         self.replaced.remove(key);
         self.take(key).is_some()
+    }
+
+    pub fn remove_all(&mut self, keys: &[String]) {
+        keys.iter().for_each(|key| _ = self.remove(key));
     }
 
     /// Undoes the last write to `key`. Returns whether there was one.
@@ -88,37 +123,35 @@ impl Bucket {
 
     /// Damages an object and leaves its ETag and date alone. Returns whether it has that bit.
     pub fn flip_bit(&mut self, key: &str, bit: u64) -> bool {
-        match self.objects.get_mut(key) {
-            Some(object) if bit / 8 < object.body.len() as u64 => {
-                object.body = with_flipped_bit(&object.body, bit);
-                true
-            }
-            _ => false,
-        }
+        let Some(Object { body, .. }) = self.objects.get_mut(key) else { return false };
+        let bytes = body.blocking_read(0..body.len()).ok().filter(|it| bit / 8 < it.len() as u64);
+        bytes.map(|bytes| *body = Body::InMemory(with_flipped_bit(&bytes, bit))).is_some()
     }
 
-    /// Up to `limit` entries under `prefix`. Keys that go on past a `delimiter` share one entry.
-    pub fn list(&self, prefix: &str, delimiter: &str, from: Bound<&str>, limit: usize) -> Page {
+    pub fn objects(&self) -> impl Iterator<Item = (&String, &Object)> {
+        self.objects.iter()
+    }
+
+    pub fn list(&self, Listing { prefix, delimiter, from, limit }: &Listing) -> Page {
         let from = match from {
-            Bound::Included(key) | Bound::Excluded(key) if key >= prefix => from,
+            Bound::Included(key) | Bound::Excluded(key) if key >= prefix => from.as_ref(),
             _ => Bound::Included(prefix),
         };
         let mut page = Page::default();
-        for (key, object) in self.objects.range::<str, _>((from, Bound::Unbounded)) {
+        for (key, object) in self.objects.range::<String, _>((from, Bound::Unbounded)) {
             let Some(rest) = key.strip_prefix(prefix) else { break };
             let found = if delimiter.is_empty() { None } else { rest.find(delimiter) };
             let group = found.map(|at| &key[..prefix.len() + at + delimiter.len()]);
-            if group.is_some() && group == page.common_prefixes.last().map(String::as_str) {
+            if group.is_some_and(|group| page.entries.contains_key(group)) {
                 continue;
             }
-            if page.objects.len() + page.common_prefixes.len() == limit {
+            if page.entries.len() == *limit {
                 page.next_key = Some(key.clone());
                 break;
             }
-            match group {
-                Some(group) => page.common_prefixes.push(group.to_owned()),
-                None => page.objects.push((key.clone(), object.clone())),
-            }
+            let Object { body, etag, modified } = object;
+            let listed = Listed { size: body.len(), etag: etag.clone(), modified: *modified };
+            page.entries.insert(group.unwrap_or(key).to_owned(), group.is_none().then_some(listed));
         }
         page
     }

@@ -1,89 +1,44 @@
-//! Both ends of the calls that read the store's counts and make it misbehave while it runs.
+//! The calls that read the store's counts and make it misbehave while it runs, and those of a front to its parts.
 //!
-//! They answer at once, whatever the conditions, and are not counted.
+//! They are answered at once, whatever the conditions.
 
-use std::ops::Bound;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use axum::extract::State;
-use axum::routing::{get, post};
-use axum::{Json, Router};
-use http::StatusCode;
 use serde::{Deserialize, Serialize};
 
-use crate::{BUCKET, Conditions, Faults, LOG_BUCKETS, Latency, Limits, Stats, Store};
+use crate::bucket::{Listing, Page};
+use crate::{Conditions, Faults, LOG_BUCKETS, Latency, Limits, Stats};
+
+/// The bucket of every cluster that the harness starts.
+pub const BUCKET: &str = "freshet";
 
 #[derive(Serialize, Deserialize)]
-struct Damage {
-    bucket: String,
-    key: String,
-    harm: Harm,
+pub(super) struct Damage {
+    pub bucket: String,
+    pub key: String,
+    pub harm: Harm,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Harm {
+pub(super) enum Harm {
     Lose,
     ForgetWrite,
     FlipBit(u64),
 }
 
-pub(super) fn routes(store: Arc<Store>) -> Router {
-    // No bucket's name can start with an underscore.
-    Router::new()
-        .route("/stats", get(stats))
-        .route("/_lab/conditions", get(conditions).post(set_conditions))
-        .route("/_lab/damage", post(damage))
-        .route("/_lab/empty", post(empty))
-        .route("/_lab/objects", get(objects))
-        .route("/_lab/fronts", get(fronts))
-        .with_state(store)
+/// One part's share of a request to a front.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Delegated<T> {
+    pub bucket: String,
+    pub request: T,
+    pub is_counted: bool,
 }
 
-/// Where the same routes are for a log bucket.
+/// Where the routes are for a log bucket.
 pub(super) fn log_bucket_path(index: usize) -> String {
     format!("/_log/{index}")
-}
-
-async fn empty(State(store): State<Arc<Store>>) {
-    store.buckets.lock().clear();
-}
-
-async fn objects(State(store): State<Arc<Store>>) -> Json<Vec<(String, u64)>> {
-    let buckets = store.buckets.lock();
-    let objects =
-        buckets.values().flat_map(|it| it.list("", "", Bound::Unbounded, usize::MAX).objects);
-    Json(objects.map(|(key, object)| (key, object.body.len() as u64)).collect())
-}
-
-async fn fronts(State(store): State<Arc<Store>>) -> Json<Vec<(String, Vec<u8>)>> {
-    let buckets = store.buckets.lock();
-    let objects =
-        buckets.values().flat_map(|it| it.list("", "", Bound::Unbounded, usize::MAX).objects);
-    Json(objects.map(|(key, it)| (key, it.body.iter().take(64).copied().collect())).collect())
-}
-
-async fn stats(State(store): State<Arc<Store>>) -> Json<Stats> {
-    Json(store.stats())
-}
-
-async fn conditions(State(store): State<Arc<Store>>) -> Json<Conditions> {
-    Json(*store.conditions.lock())
-}
-
-async fn set_conditions(State(store): State<Arc<Store>>, Json(conditions): Json<Conditions>) {
-    store.set_conditions(conditions);
-}
-
-async fn damage(State(store): State<Arc<Store>>, Json(damage): Json<Damage>) -> StatusCode {
-    let found = store.in_bucket(&damage.bucket, |bucket| match damage.harm {
-        Harm::Lose => bucket.remove(&damage.key),
-        Harm::ForgetWrite => bucket.forget_write(&damage.key),
-        Harm::FlipBit(bit) => bucket.flip_bit(&damage.key, bit),
-    });
-    if found { StatusCode::OK } else { StatusCode::NOT_FOUND }
 }
 
 /// A handle on a running `freshet-lab store`. Keys are those of [`BUCKET`], or of one log bucket.
@@ -170,6 +125,30 @@ impl StoreControl {
         flipped.with_context(|| format!("flipping bit {bit} of {key}"))
     }
 
+    pub(super) fn url(&self) -> &str {
+        &self.url
+    }
+
+    pub(super) async fn list(
+        &self,
+        bucket: &str,
+        request: &Listing,
+        is_counted: bool,
+    ) -> Result<Page> {
+        let call = Delegated { bucket: bucket.into(), request, is_counted };
+        Ok(self.send("/_lab/list", &call).await?.json().await?)
+    }
+
+    pub(super) async fn remove(
+        &self,
+        bucket: &str,
+        keys: &[String],
+        is_counted: bool,
+    ) -> Result<()> {
+        self.post("/_lab/remove", &Delegated { bucket: bucket.into(), request: keys, is_counted })
+            .await
+    }
+
     async fn damage(&self, key: &str, harm: Harm) -> Result<()> {
         self.post("/_lab/damage", &Damage { bucket: self.bucket.into(), key: key.into(), harm })
             .await
@@ -181,12 +160,16 @@ impl StoreControl {
     }
 
     async fn post(&self, path: &str, body: &impl Serialize) -> Result<()> {
-        self.http
+        self.send(path, body).await.map(drop)
+    }
+
+    async fn send(&self, path: &str, body: &impl Serialize) -> Result<reqwest::Response> {
+        Ok(self
+            .http
             .post(format!("{}{path}", self.url))
             .json(body)
             .send()
             .await?
-            .error_for_status()?;
-        Ok(())
+            .error_for_status()?)
     }
 }

@@ -1,21 +1,25 @@
-//! An in-memory S3 server with the latency and the failures of a real one, and worse on request.
+//! An S3 server with the latency and the failures of a real one, and worse on request.
 //!
 //! Every bucket exists and any credentials are accepted. Beside S3 it serves `/stats` and, under
 //! `/_lab/`, the calls behind [`StoreControl`]. The [`LOG_BUCKETS`] imitate S3 Express.
 
+mod body;
 mod bucket;
 mod conditions;
 mod control;
+mod control_routes;
 mod express;
 mod gcs;
 mod limits;
 mod link;
+mod parts;
 mod s3;
 mod state;
 mod stats;
 mod upload;
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -23,13 +27,13 @@ use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use axum::serve::ListenerExt;
 pub use conditions::{Conditions, Faults, Latency};
-pub use control::StoreControl;
+pub use control::{BUCKET, StoreControl};
 pub use express::{LOG_BUCKETS, LogStores};
 use http::StatusCode;
 pub use limits::{Limits, SlowSpells};
 use object_store::aws::AmazonS3Builder;
+use parts::Parts;
 use s3s::service::{S3Service, S3ServiceBuilder};
-pub use state::BUCKET;
 use state::Store;
 pub use stats::{PrefixStats, Stats};
 use tokio::net::{TcpListener, TcpSocket};
@@ -46,30 +50,62 @@ pub struct Args {
     listen: SocketAddr,
     #[command(flatten)]
     conditions: Conditions,
+    #[command(flatten)]
+    room: Room,
+}
+
+/// Where a store keeps its objects. The default is its own memory.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Room {
+    /// Keep large objects in files here, to spare memory. Nothing is synced, and a store that starts
+    /// again is empty. Remove the directory afterwards.
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// Hold nothing, and spread the objects over these other stores. Give each such front the same
+    /// list, and the parts' conditions. Its /stats are those of all parts together.
+    #[arg(long, value_name = "URLS", value_delimiter = ',', conflicts_with = "dir")]
+    pub parts: Vec<String>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let listener = listen(args.listen)?;
     eprintln!("Serving S3 on http://{} with {:?}", listener.local_addr()?, args.conditions);
-    serve(listener, args.conditions).await
+    serve_in(args.room, listener, args.conditions).await
 }
 
 /// Serves an empty store on `listener` until the future is dropped.
 pub async fn serve(listener: TcpListener, conditions: Conditions) -> Result<()> {
-    let latency = LogStores::default().log_latency;
-    let log_buckets =
-        LOG_BUCKETS.map(|_| Store::new(Conditions { latency, ..conditions }, Vec::new()));
-    let store = Store::new(conditions, log_buckets.to_vec());
+    serve_in(Room::default(), listener, conditions).await
+}
+
+/// Like [`serve`], with the objects elsewhere.
+pub async fn serve_in(
+    Room { dir, parts }: Room,
+    listener: TcpListener,
+    conditions: Conditions,
+) -> Result<()> {
+    if let Some(dir) = &dir {
+        std::fs::create_dir_all(dir).with_context(|| format!("creating {}", dir.display()))?;
+    }
+    let parts = Parts::new(&parts)?;
+    let fast = Conditions { latency: LogStores::default().log_latency, ..conditions };
+    let log_bucket = |index| Store::new(fast, dir.clone(), parts.of_log_bucket(index), Vec::new());
+    let log_buckets: [_; LOG_BUCKETS.len()] = std::array::from_fn(log_bucket);
+    let store = Store::new(conditions, dir, parts.clone(), log_buckets.to_vec());
     let service_of =
         |store: &Arc<Store>| (store.clone(), S3ServiceBuilder::new(s3::Api(store.clone())).build());
     let services = Arc::new((service_of(&store), log_buckets.each_ref().map(service_of)));
-    let mut routes = control::routes(store.clone());
+    let mut routes = control_routes::routes(store.clone());
     let versions = axum::routing::get(gcs::list_old_versions).with_state(store.clone());
     routes = routes.route("/storage/v1/b/{bucket}/o", versions);
     for (index, bucket) in log_buckets.iter().enumerate() {
-        routes = routes.nest(&control::log_bucket_path(index), control::routes(bucket.clone()));
+        routes =
+            routes.nest(&control::log_bucket_path(index), control_routes::routes(bucket.clone()));
     }
     let routes = routes.fallback(async move |request: Request| {
+        if let Some(part) = parts.part_for(&request) {
+            return parts.forward(part, request).await;
+        }
         let (main, of_log_buckets) = &*services;
         let bucket = request.uri().path().split('/').nth(1);
         let Some(index) = LOG_BUCKETS.iter().position(|&it| Some(it) == bucket) else {

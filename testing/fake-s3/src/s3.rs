@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use bytes::Bytes;
 use http::StatusCode;
 use rand::seq::SliceRandom;
 use s3s::dto::*;
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use tokio::time::{Instant, sleep_until};
 
-use crate::bucket::{Bucket, with_flipped_bit};
+use crate::body::Body;
+use crate::bucket::{Bucket, Listed, Listing, with_flipped_bit};
 use crate::conditions::{Conditions, Faults, PutFate, happens};
 use crate::{LOG_BUCKETS, Store, upload};
 
@@ -106,11 +106,15 @@ async fn reach(moment: Instant) {
     }
 }
 
+fn part_failed(error: anyhow::Error) -> S3Error {
+    s3_error!(InternalError, "a part of the store failed: {error:#}")
+}
+
 /// Stores `body` if the request's preconditions hold, and returns its ETag.
 fn put_if(
     bucket: &mut Bucket,
     request: &PutObjectInput,
-    body: Bytes,
+    body: Body,
     faults: Faults,
 ) -> S3Result<String> {
     let current = bucket.get(&request.key);
@@ -150,6 +154,10 @@ impl S3 for Api {
         if let PutFate::LandsAfter(hang) = fate {
             lead += hang;
         }
+        let is_torn = fate == PutFate::Tears;
+        let torn = is_torn.then(|| body.slice(..rand::random_range(0..body.len().max(1))));
+        let body =
+            Body::keep(body, self.0.dir.as_deref()).await.map_err(S3Error::internal_error)?;
         let (input, faults) = (Arc::new(request.input), conditions.faults);
         if happens(faults.duplicate_rate) {
             let (store, input, body) = (self.0.clone(), input.clone(), body.clone());
@@ -163,10 +171,8 @@ impl S3 for Api {
                 PutFate::Lands | PutFate::LandsAfter(_) => {
                     return put_if(bucket, &input, body, faults);
                 }
-                PutFate::LandsButFails => drop(put_if(bucket, &input, body, faults)),
-                PutFate::Tears => {
-                    let kept = rand::random_range(0..body.len().max(1));
-                    drop(put_if(bucket, &input, body.slice(..kept), faults));
+                PutFate::LandsButFails | PutFate::Tears => {
+                    drop(put_if(bucket, &input, torn.map_or(body, Body::InMemory), faults));
                 }
                 PutFate::Fails => {}
             }
@@ -185,13 +191,14 @@ impl S3 for Api {
         self.0.stats.lock().count_get(&key, asked);
         let object = self.read(bucket, key.clone()).await?;
 
-        let (mut body, mut content_range) = (object.body, None);
+        let (mut wanted, mut content_range) = (0..object.body.len(), None);
         if let Some(range) = range {
-            let size = body.len() as u64;
+            let size = object.body.len() as u64;
             let std::ops::Range { start, end } = range.check(size)?;
             content_range = Some(format!("bytes {start}-{}/{size}", end.saturating_sub(1)));
-            body = body.slice(start as usize..end as usize);
+            wanted = start as usize..end as usize;
         }
+        let mut body = object.body.read(wanted).await.map_err(S3Error::internal_error)?;
         let conditions = self.conditions();
         if !body.is_empty() && happens(conditions.faults.flip_rate) {
             body = with_flipped_bit(&body, rand::random_range(0..body.len() as u64 * 8));
@@ -237,38 +244,38 @@ impl S3 for Api {
             return Err(s3_error!(InvalidRequest, "a directory bucket lists only whole folders"));
         }
         let delay = Duration::from_millis(self.conditions().limits.list_delay_ms);
-        let listing = self.perform(input.bucket, delay, move |bucket| {
-            let from = match (&input.continuation_token, &input.start_after) {
-                (Some(next_key), _) => Bound::Included(next_key.as_str()),
-                (None, Some(after)) => Bound::Excluded(after.as_str()),
-                (None, None) => Bound::Unbounded,
-            };
-            let (prefix, delimiter) = (input.prefix, input.delimiter);
-            let limit = input.max_keys.unwrap_or(MAX_KEYS).clamp(0, MAX_KEYS) as usize;
-            Ok(bucket.list(
-                &prefix.unwrap_or_default(),
-                &delimiter.unwrap_or_default(),
-                from,
-                limit,
-            ))
-        });
-        let mut page = listing.await?;
-        if is_directory_bucket {
-            page.objects.shuffle(&mut rand::rng());
+        let listing = Listing {
+            prefix: input.prefix.unwrap_or_default(),
+            delimiter: input.delimiter.unwrap_or_default(),
+            from: match (input.continuation_token, input.start_after) {
+                (Some(next_key), _) => Bound::Included(next_key),
+                (None, after) => after.map_or(Bound::Unbounded, Bound::Excluded),
+            },
+            limit: input.max_keys.unwrap_or(MAX_KEYS).clamp(0, MAX_KEYS) as usize,
+        };
+        let asked = listing.clone();
+        let own = self.perform(input.bucket.clone(), delay, move |it| Ok(it.list(&asked))).await?;
+        let page = self.0.parts.extend(own, &input.bucket, &listing).await.map_err(part_failed)?;
+        let (key_count, mut contents, mut groups) = (page.entries.len(), Vec::new(), Vec::new());
+        for (key, listed) in page.entries {
+            match listed {
+                None => groups.push(CommonPrefix { prefix: Some(key) }),
+                Some(Listed { size, etag, modified }) => contents.push(Object {
+                    key: Some(key),
+                    size: Some(size as i64),
+                    e_tag: Some(ETag::Strong(etag)),
+                    last_modified: Some(modified.into()),
+                    ..Default::default()
+                }),
+            }
         }
-        let key_count = page.objects.len() + page.common_prefixes.len();
-        let contents = page.objects.into_iter().map(|(key, object)| Object {
-            key: Some(key),
-            size: Some(object.body.len() as i64),
-            e_tag: Some(ETag::Strong(object.etag)),
-            last_modified: Some(object.modified.into()),
-            ..Default::default()
-        });
-        let groups = page.common_prefixes.into_iter().map(|it| CommonPrefix { prefix: Some(it) });
+        if is_directory_bucket {
+            contents.shuffle(&mut rand::rng());
+        }
         Ok(S3Response::new(ListObjectsV2Output {
             key_count: Some(key_count as i32),
-            contents: Some(contents.collect()),
-            common_prefixes: Some(groups.collect()),
+            contents: Some(contents),
+            common_prefixes: Some(groups),
             is_truncated: Some(page.next_key.is_some()),
             next_continuation_token: page.next_key,
             ..Default::default()
@@ -319,14 +326,15 @@ impl S3 for Api {
                 }),
             }
         }
-        let deletion = self.perform(bucket, self.delete_delay(), move |bucket| {
-            let remove = |key: String| {
-                bucket.remove(&key);
-                DeletedObject { key: Some(key), ..Default::default() }
-            };
-            Ok(accepted.into_iter().map(remove).collect())
+        let removal = self.perform(bucket.clone(), self.delete_delay(), move |bucket| {
+            bucket.remove_all(&accepted);
+            Ok(accepted)
         });
-        let deleted = Some(deletion.await?).filter(|_| delete.quiet != Some(true));
+        let keys = removal.await?;
+        self.0.parts.remove(&bucket, &keys).await.map_err(part_failed)?;
+        let deleted =
+            keys.into_iter().map(|key| DeletedObject { key: Some(key), ..Default::default() });
+        let deleted = (delete.quiet != Some(true)).then(|| deleted.collect());
         Ok(S3Response::new(DeleteObjectsOutput {
             deleted,
             errors: Some(errors),

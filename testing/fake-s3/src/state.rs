@@ -1,15 +1,14 @@
 //! The store's buckets, counts and conditions, which all requests share.
 
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
 
+use crate::parts::Parts;
 use crate::{Conditions, Stats, bucket, limits, link};
-
-/// The bucket of every cluster that the harness starts.
-pub const BUCKET: &str = "freshet";
 
 pub struct Store {
     pub buckets: Mutex<HashMap<String, bucket::Bucket>>,
@@ -18,12 +17,20 @@ pub struct Store {
     pub link: link::SharedLink,
     pub prefix_rates: Mutex<limits::PrefixRates>,
     pub started: Instant,
+    /// Where large objects are kept, if not in memory.
+    pub dir: Option<PathBuf>,
+    pub parts: Parts,
     /// Of the main store. A log bucket is a store of its own.
     pub log_buckets: Vec<Arc<Store>>,
 }
 
 impl Store {
-    pub fn new(conditions: Conditions, log_buckets: Vec<Arc<Self>>) -> Arc<Self> {
+    pub fn new(
+        conditions: Conditions,
+        dir: Option<PathBuf>,
+        parts: Parts,
+        log_buckets: Vec<Arc<Self>>,
+    ) -> Arc<Self> {
         let store = Self {
             buckets: Mutex::default(),
             stats: Mutex::default(),
@@ -31,6 +38,8 @@ impl Store {
             link: link::SharedLink::unlimited(),
             prefix_rates: Mutex::default(),
             started: Instant::now(),
+            dir,
+            parts,
             log_buckets,
         };
         store.set_conditions(conditions);

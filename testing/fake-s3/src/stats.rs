@@ -57,6 +57,37 @@ impl Stats {
         }
     }
 
+    pub(super) fn plus(mut self, other: Self) -> Self {
+        for (prefix, more) in other.prefixes {
+            let sum = self.prefixes.entry(prefix).or_default();
+            *sum = PrefixStats {
+                put: sum.put + more.put,
+                put_throttled: sum.put_throttled + more.put_throttled,
+                get: sum.get + more.get,
+                bytes_in: sum.bytes_in + more.bytes_in,
+                bytes_out: sum.bytes_out + more.bytes_out,
+                objects: sum.objects + more.objects,
+                bytes_stored: sum.bytes_stored + more.bytes_stored,
+            };
+        }
+        let log_buckets = self.log_buckets.into_iter().zip(other.log_buckets);
+        Self {
+            put: self.put + other.put,
+            put_throttled: self.put_throttled + other.put_throttled,
+            get: self.get + other.get,
+            wal_read_backs: self.wal_read_backs + other.wal_read_backs,
+            head: self.head + other.head,
+            list: self.list + other.list,
+            delete: self.delete + other.delete,
+            bytes_in: self.bytes_in + other.bytes_in,
+            bytes_out: self.bytes_out + other.bytes_out,
+            objects: self.objects + other.objects,
+            bytes_stored: self.bytes_stored + other.bytes_stored,
+            prefixes: self.prefixes,
+            log_buckets: log_buckets.map(|(own, more)| own.plus(more)).collect(),
+        }
+    }
+
     pub(super) fn count_put(&mut self, key: &str, bytes: usize) {
         self.put += 1;
         self.bytes_in += bytes as u64;

@@ -67,14 +67,14 @@ pub struct StoreServer {
 }
 
 impl StoreServer {
-    pub async fn start(choice: StoreChoice, log: &Path) -> Result<Self> {
+    pub async fn start(choice: StoreChoice, on_disk: bool, log: &Path) -> Result<Self> {
         let dir = TempDir::with_prefix("freshet-store-")?;
         match choice {
-            StoreChoice::Lab(conditions) => Self::start_lab(conditions, dir, log).await,
+            StoreChoice::Lab(conditions) => Self::start_lab(conditions, on_disk, dir, log).await,
             StoreChoice::SeaweedFs => Self::start_seaweedfs(dir, log).await,
             StoreChoice::LabAsGcs(mut conditions) => {
                 conditions.limits.key_writes_per_s = Some(1);
-                Self::start_lab(conditions, dir, log).await
+                Self::start_lab(conditions, on_disk, dir, log).await
             }
             StoreChoice::Azurite => Self::start_azurite(dir, log).await,
         }
@@ -84,10 +84,16 @@ impl StoreServer {
         self.port.address()
     }
 
-    async fn start_lab(conditions: Conditions, dir: TempDir, log: &Path) -> Result<Self> {
+    async fn start_lab(
+        conditions: Conditions,
+        on_disk: bool,
+        dir: TempDir,
+        log: &Path,
+    ) -> Result<Self> {
         let port = Port::claim()?;
         let mut process = Launch::new(&programs::freshet_lab()?)
             .args(["store", "--listen", &port.address().to_string()])
+            .args(on_disk.then_some("--dir=."))
             .spawn(dir.path(), log)?;
         let control = StoreControl::new(&port.url())?;
         process.wait_ready(|| control.set_conditions(conditions)).await?;

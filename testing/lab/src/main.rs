@@ -11,7 +11,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "freshet-lab", version)]
 enum Command {
-    /// Serve an in-memory S3 that is as slow and unreliable as the real one.
+    /// Serve an S3 that is as slow and unreliable as the real one.
     Store(fake_s3::Args),
     /// Run PostgreSQL, a store and some nodes on loopback until SIGINT or SIGTERM.
     Up(up::Args),

@@ -45,6 +45,8 @@ pub struct ClusterOptions {
     pub store: StoreChoice,
     /// Only with the lab's own store.
     pub log_stores: LogStores,
+    /// Have the lab's own store keep its objects in the temporary directory, and not in memory.
+    pub store_on_disk: bool,
     /// Put PgBouncer, in transaction mode, in front of PostgreSQL.
     pub pgbouncer: bool,
     /// Spread connections to [`State::balancer_url`] over the nodes.
@@ -68,6 +70,7 @@ impl Default for ClusterOptions {
             tenants: 0,
             store: StoreChoice::default(),
             log_stores: LogStores::default(),
+            store_on_disk: false,
             pgbouncer: false,
             balancer: false,
             cuttable: false,
@@ -103,7 +106,7 @@ impl Cluster {
         let (sql_log, store_log) = (logs.file("sql"), logs.file("store"));
         let (sql, store) = tokio::try_join!(
             Postgres::start(&sql_log, options.pgbouncer),
-            StoreServer::start(options.store, &store_log),
+            StoreServer::start(options.store, options.store_on_disk, &store_log),
         )?;
         if let Some(control) = &store.control {
             control.set_log_latency(options.log_stores.log_latency).await?;

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use freshet_fake_s3::{
-    self as fake_s3, Conditions, Faults, Latency, Limits, PrefixStats, StoreControl,
+    self as fake_s3, Conditions, Faults, Latency, Limits, PrefixStats, Room, StoreControl,
 };
 use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt};
@@ -21,9 +21,13 @@ fn client(url: &str) -> AmazonS3 {
 }
 
 async fn serve(conditions: Conditions) -> String {
+    serve_in(Room::default(), conditions).await
+}
+
+async fn serve_in(room: Room, conditions: Conditions) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(fake_s3::serve(listener, conditions));
+    tokio::spawn(fake_s3::serve_in(room, listener, conditions));
     url
 }
 
@@ -69,6 +73,44 @@ async fn one_of_racing_conditional_puts_wins_and_not_always_the_first_sent() {
 #[tokio::test]
 async fn listing_and_bulk_deletion_reach_every_key_across_pages() {
     let (s3, control) = start(Conditions::perfect()).await;
+    list_and_delete_across_pages(s3, control).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn three_parts_are_one_store_through_any_front() {
+    let parts = join_all((0..3).map(|_| serve(Conditions::perfect()))).await;
+    let front = || serve_in(Room { parts: parts.clone(), dir: None }, Conditions::perfect());
+    let (one, another) = (front().await, front().await);
+    list_and_delete_across_pages(client(&one), StoreControl::new(&another).unwrap()).await;
+    let winners = race(&client(&one)).await;
+    assert_eq!(read(&client(&another), "race/7").await.unwrap()[0], winners[7]);
+    for part in &parts {
+        assert!(StoreControl::new(part).unwrap().stats().await.unwrap().put > 700);
+    }
+}
+
+#[tokio::test]
+async fn a_large_object_is_kept_in_a_file_until_it_is_deleted() {
+    let dir = tempfile::tempdir().unwrap();
+    let room = Room { dir: Some(dir.path().into()), parts: Vec::new() };
+    let s3 = client(&serve_in(room, Conditions::perfect()).await);
+    let (key, body) =
+        (Path::from("large"), Bytes::from_iter((0..100_000).map(|n| (n % 251) as u8)));
+    create(&s3, "large", body.clone()).await.unwrap();
+    let files = || dir.path().read_dir().unwrap().count();
+    assert_eq!(files(), 1);
+    assert_eq!(s3.get_range(&key, 70_000..70_010).await.unwrap(), body[70_000..70_010]);
+    assert_eq!(read(&s3, "large").await.unwrap(), body);
+
+    s3.delete(&key).await.unwrap();
+    let deleted = Instant::now();
+    while files() > 0 {
+        assert!(deleted.elapsed() < Duration::from_secs(60), "the file is still there");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+async fn list_and_delete_across_pages(s3: AmazonS3, control: StoreControl) {
     let keys: Vec<Path> = (0..2500).map(|n| format!("log/{}/{n:04}", n / 1000).into()).collect();
     for key in keys.iter().map(Path::as_ref).chain(["lo", "log0", "runs/1"]) {
         create(&s3, key, BODY).await.unwrap();

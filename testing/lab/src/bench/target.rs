@@ -10,10 +10,11 @@ use freshet_fake_s3::{Conditions, LogStores};
 use freshet_harness::procfs;
 use freshet_harness::{Cluster, ClusterOptions, State, StoreChoice};
 
-const OWN_CLUSTER_ONLY: [&str; 9] = [
+const OWN_CLUSTER_ONLY: [&str; 10] = [
     "nodes",
     "tenants",
     "logs",
+    "store_on_disk",
     "latency",
     "bandwidth_mb_s",
     "put_failure_rate",
@@ -60,6 +61,9 @@ pub struct OwnCluster {
     /// Keep the cluster's logs in this directory
     #[arg(long, value_name = "DIR")]
     logs: Option<PathBuf>,
+    /// Keep the store's objects in $TMPDIR, and not in memory
+    #[arg(long)]
+    store_on_disk: bool,
     #[command(flatten)]
     conditions: Conditions,
     #[command(flatten)]
@@ -120,6 +124,7 @@ impl OwnCluster {
             node_flags: self.node_flags,
             store: StoreChoice::Lab(self.conditions),
             log_stores: self.log_stores,
+            store_on_disk: self.store_on_disk,
             log_dir: self.logs,
             ..ClusterOptions::default()
         }
